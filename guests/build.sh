@@ -1,9 +1,8 @@
 #!/bin/bash
-# Usage: guests/build.sh [small|large|shortener|axum]
+# Usage: guests/build.sh [small|large|axum]
 #   small  rebuilds the committed Rust components (needs cargo)
-#   large  builds the JavaScript and Python examples, and the test guests in guests/target/large
+#   large  builds the Python example, and the test guests in guests/target/large
 #          (needs cargo, Node 20, Python 3 and Go 1.24)
-#   shortener  builds only the JavaScript of examples/shortener (needs Node 20)
 #   axum   builds guests/target/axum-guest.wasm, for measurements (needs cargo)
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
@@ -12,12 +11,7 @@ source "$root/guests/tools.sh"
 
 # build_rust FOLDER OUTPUT [CARGO ARGUMENTS...]
 build_rust() {
-  local flags=("--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=/cargo")
-  # A registry's folder is named after its host, which differs between machines.
-  for registry in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
-    flags+=("--remap-path-prefix=$registry=/crates")
-  done
-  wasm_cargo "${flags[*]}" build --release --manifest-path "$root/$1/Cargo.toml" "${@:3}"
+  wasm_cargo "$(remapping)" build --release --manifest-path "$root/$1/Cargo.toml" "${@:3}"
   install -m 644 "$tools/rust/wasm32-wasip2/release/$(basename "$2")" "$root/$2"
 }
 
@@ -40,25 +34,17 @@ build_small() {
   build_rust guests/wander guests/wander.wasm --features p3
   mv "$root/guests/wander.wasm" "$root/guests/wander_p3.wasm"
   build_rust guests/wander guests/wander.wasm
+  build_rust guests/flow guests/flow.wasm --features p3
+  mv "$root/guests/flow.wasm" "$root/guests/flow_p3.wasm"
+  build_rust guests/flow guests/flow.wasm
   build_rust crates/bench/guest crates/bench/guest/template.wasm
   prepare_wasm_tools
   "$tools/bin/wasm-tools" compose "$root/guests/probe.wasm" \
     --definitions "$root/guests/composed/dice.wat" -o "$root/guests/composed.wasm"
 }
 
-# It uses the build.js of examples/hello-js, which must be prepared.
-build_shortener() (
-  prepare_javascript examples/shortener/front
-  cd "$root/examples/shortener/front" && npm run --silent build
-)
-
-build_javascript_examples() (
-  (cd "$root/examples/hello-js" && npm run --silent build)
-  build_shortener
-)
-
 build_javascript_and_go() (
-  prepare_javascript guests/probe-js
+  prepare_componentize_js
   cd "$root/guests/probe-js"
   npm run --silent bundle
   for app in plain hono; do
@@ -66,14 +52,9 @@ build_javascript_and_go() (
       npx componentize-js "bundled/$app.js" -w wit -o "$large/$app$copy.wasm"
     done
   done
-  node "$root/examples/hello-js/build.js" plain.js "$large/guarded.wasm"
   npx componentize-js bundled/plain.js -w wit --disable stdio -o "$large/no-stdio.wasm"
   npx componentize-js echo.js -w wit -o "$large/echo-js.wasm"
   npx componentize-js relay.js -w wit -o "$large/relay-js.wasm"
-  rm -rf "$tools/wit" && cp -r wit "$tools/wit"
-  cp "$root/examples/wit/deps/keyvalue.wit" "$tools/wit/deps"
-  sed -i 's|}$|import wasi:keyvalue/atomics@0.2.0-draft2; import wasi:keyvalue/batch@0.2.0-draft2; }|' "$tools/wit/app.wit"
-  node "$root/examples/hello-js/build.js" stores.js "$large/stores-js.wasm" "$tools/wit"
   GOOS=wasip1 GOARCH=wasm go build -C ../probe-go -buildmode=c-shared -o "$tools/go.wasm"
   prepare_wasm_tools
   local adapter=node_modules/@bytecodealliance/jco/lib/wasi_snapshot_preview1.reactor.wasm
@@ -103,8 +84,7 @@ build_large() {
   # No two snapshots are alike, so each guest is built twice.
   local copies=("" -again)
   mkdir -p "$large"
-  prepare_javascript examples/hello-js
-  for build in build_javascript_examples build_javascript_and_go build_python; do
+  for build in build_javascript_and_go build_python; do
     $build &
     builds+=($!)
   done
@@ -116,13 +96,9 @@ build_large() {
 case "${1:-small}" in
   small) build_small ;;
   large) build_large ;;
-  shortener)
-    prepare_javascript examples/hello-js
-    build_shortener
-    ;;
   axum) build_rust guests/axum guests/target/axum-guest.wasm ;;
   *)
-    echo "usage: $0 [small|large|shortener|axum]" >&2
+    echo "usage: $0 [small|large|axum]" >&2
     exit 2
     ;;
 esac

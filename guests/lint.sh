@@ -15,10 +15,17 @@ for feature in p3 drafts; do
 done
 wasm_cargo "" clippy --manifest-path "$root/guests/wander/Cargo.toml" --features p3 -- -D warnings
 
-for folder in examples/hello-js examples/shortener/front guests/probe-js; do
-  prepare_javascript $folder
+for folder in examples/hello-js examples/notes examples/shortener/front guests/apps guests/probe-js; do
+  prepare_npm $folder
   (cd "$root/$folder" && npm run --silent lint)
 done
+
+check_python() {
+  "$tools/python/bin/ruff" check --no-cache "$@"
+  "$tools/python/bin/ruff" format --no-cache --check "$@"
+  MYPYPATH=$tools/bindings:$root/examples/hello-py "$tools/python/bin/mypy" --strict --follow-imports=silent \
+    --cache-dir="$tools/mypy" "$@"
+}
 
 # lint_python FOLDER 2|3 FILES...
 lint_python() (
@@ -29,15 +36,16 @@ lint_python() (
   componentize_py bindings "$tools/bindings"
   # It is written in a newer Python than mypy can read here.
   rm -rf "$tools/bindings/componentize_py_async_support"
-  "$tools/python/bin/ruff" check --no-cache "$@"
-  "$tools/python/bin/ruff" format --no-cache --check "$@"
-  MYPYPATH=$tools/bindings "$tools/python/bin/mypy" --strict --follow-imports=silent \
-    --cache-dir="$tools/mypy" "$@"
+  check_python "$@"
 )
 
 prepare_python
-lint_python examples/hello-py 2 app.py entry.py
-lint_python guests/probe-py 2 p2.py behave.py echo.py late.py relay.py
+"$tools/python/bin/pip" install --quiet --disable-pip-version-check -r "$root/examples/weather/requirements.txt"
+for folder in examples/weather guests/apps/helpdesk guests/apps/receipts; do
+  (cd "$root/$folder" && check_python app.py)
+done
+lint_python examples/hello-py 2 app.py entry.py torpor_runtime
+lint_python guests/probe-py 2 p2.py behave.py echo.py late.py relay.py warm_up.py wsgi_app.py
 lint_python guests/probe-py 3 p3.py
 
 cd "$root/guests/probe-go"

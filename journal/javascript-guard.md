@@ -1,5 +1,7 @@
 # What the JavaScript template builds gives the right value or throws
 
+The guard has since gone, with [its engine](javascript-engine.md).
+
 **The problem.** Testers found the engine's silent faults one at a time, and each got a patch. Three more were open: a stored string erased its value,
 a proxy passed on packed bytes, and locales were ignored. Nothing told us how many were left.
 

@@ -1,9 +1,7 @@
-// The guest of ../web-cases, whose cases can also reach the key-value interfaces as the global `kv`.
+// The guest of ../web-cases, whose cases can also open key-value stores.
 
-import * as atomics from "wasi:keyvalue/atomics@0.2.0-draft2";
-import * as batch from "wasi:keyvalue/batch@0.2.0-draft2";
-import * as store from "wasi:keyvalue/store@0.2.0-draft2";
+import { open } from "torpor:key-value";
 
 import "../web-cases/guest.js";
 
-Object.assign(globalThis, { kv: { ...atomics, ...batch, ...store } });
+Object.assign(globalThis, { open });

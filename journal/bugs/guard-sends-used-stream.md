@@ -6,4 +6,4 @@
 
 **Fix.** It follows those ways too, asks again at the first pull, and is the `constructor` of what it makes.
 
-**Tests.** `javascript::javascript_gives_a_whole_body_or_a_failure` (`gives-a-piped-stream`, `reads-what-it-gives`), and `gives-a-view-by-constructor` in `the_guard_of_new_projects_mends_what_no_host_can_see`.
+**Tests.** `javascript::javascript_gives_a_whole_body_or_a_failure` (`gives-a-piped-stream`, `reads-what-it-gives`), and `gives-a-view-by-constructor` in `torpors_engine_has_none_of_the_faults`.

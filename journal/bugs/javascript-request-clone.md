@@ -8,4 +8,4 @@
 
 **What is left.** A project without `guard.js` has the bug, until the engine is mended.
 
-**Tests.** `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and the same cases as expected failures on the bare engine.
+**Tests.** `javascript::torpors_engine_has_none_of_the_faults`, and the same cases as expected failures on the bare engine.

@@ -10,4 +10,4 @@
   The host would have to know which engine a guest has, and act differently for it.
 - Mend it in `guard.js`. JavaScript has no hold on the future, so the guard would have to replace `fetch` with its own client on `wasi:http`.
 
-**Test.** `javascript::known_issue_the_engine_keeps_the_fetches_that_were_aborted`, an expected failure.
+**Test.** `javascript::known_issue_a_stock_build_keeps_the_fetches_that_were_aborted`, an expected failure.

@@ -14,4 +14,4 @@
 
 **Cost.** One more stream in each such upload. An upload that had ended before the abort may still arrive, whole, as anywhere.
 
-**Test.** The case "an aborted upload is sent as whole" of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and `the_guard_spoils_no_clone_pipe_or_length`.
+**Test.** The case "an aborted upload is sent as whole" of `javascript::torpors_engine_has_none_of_the_faults`, and `torpors_engine_spoils_no_clone_pipe_length_or_proxy`.

@@ -10,4 +10,4 @@
 
 **What that broke.** A blob's type is in lower case, so a form's boundary no longer matched, and another independent tester got an empty form. `formData()` now throws if it finds no boundary, which `reads_forms` tests.
 
-**Test.** The case "a message's blob has no type" of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`.
+**Test.** The case "a message's blob has no type" of `javascript::torpors_engine_has_none_of_the_faults`.

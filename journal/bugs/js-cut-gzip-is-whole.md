@@ -13,4 +13,4 @@ in the last byte for the end. That remains for raw blocks, which promise no chec
 
 **Cost.** Raw blocks are decompressed twice, and the checksum of `deflate` is added up in JavaScript. Not timed. The bare engine is as it was.
 
-**Tests.** Three cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, which try every cut and every byte of the trailer. The same cases are expected failures without the guard.
+**Tests.** Three cases of `javascript::torpors_engine_has_none_of_the_faults`, which try every cut and every byte of the trailer. The same cases are expected failures without the guard.

@@ -6,4 +6,4 @@
 
 **Fix.** `guard.js` asks each array that is given to `digest`, `sign` or `verify` for its buffer first, which takes the bytes out of the object.
 
-**Test.** `javascript::the_guard_keeps_a_small_array_in_place_for_its_digest`. Without the fix it saw five different digests of one array.
+**Test.** `javascript::a_digest_is_the_same_whenever_garbage_is_collected`. Without the fix it saw five different digests of one array.

@@ -6,4 +6,4 @@
 
 **Fix.** `guard.js` copies the form when a request or a response is made.
 
-**Test.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard.
+**Test.** A case of `javascript::torpors_engine_has_none_of_the_faults`, and an expected failure without the guard.

@@ -16,4 +16,4 @@ An answer that has it anyway can be given to the client whole, and throws if it 
 
 **Cost.** A proxy spends CPU on unpacking, and its client gets more bytes. A guest that always unpacks by itself now gets an error.
 
-**Tests.** Four cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and `guests/web-cases/cases/fetch.txt`.
+**Tests.** Four cases of `javascript::torpors_engine_has_none_of_the_faults`, and `guests/web-cases/cases/fetch.txt`.

@@ -10,4 +10,4 @@
 
 **Left.** The import of an RSA or ECDSA key traps inside the engine, in each of the formats that we tried. The guard would have to bring its own cryptography, so it throws instead.
 
-**Tests.** A case of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, an expected failure without the guard, and `guests/web-cases/cases/crypto.txt`.
+**Tests.** A case of `javascript::torpors_engine_has_none_of_the_faults`, an expected failure without the guard, and `guests/web-cases/cases/crypto.txt`.

@@ -8,4 +8,4 @@
 
 **Not fixed.** We tried no fix. The guard would have to replace `JSON.stringify`, and slow every use of it.
 
-**Test.** `javascript::known_issue_the_engine_runs_out_of_memory_on_a_long_string_in_json` is expected to fail.
+**Test.** `javascript::known_issue_a_stock_build_runs_out_of_memory_on_a_long_string_in_json` is expected to fail.

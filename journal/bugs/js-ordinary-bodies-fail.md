@@ -11,7 +11,7 @@
 
 **First attempt.** It dropped the length only where a `Headers` was given beside a new body. An independent tester of that fix showed that Hono copies headers one by one, so any error after `next()` still trapped.
 That tester also found that a `fetch` with a body ignores its signal. The guard now rejects its promise, and [stops the upload](js-aborted-upload-arrives-whole.md).
-The next tester saw that an empty buffer lost a length that was stated for a `HEAD`, which `the_guard_spoils_no_clone_pipe_or_length` now tests.
+The next tester saw that an empty buffer lost a length that was stated for a `HEAD`, which `torpors_engine_spoils_no_clone_pipe_length_or_proxy` now tests.
 
 **Cost.** `text()` leaves more garbage: a call that reads pages of 1 MB fits 50 in the default limit, and no longer 80. Freeing each buffer at once made that 60, and was left out.
 Hono's answers to `HEAD` have no `Content-Length`.
@@ -19,4 +19,4 @@ Hono's answers to `HEAD` have no `Content-Length`.
 **Later.** The engine ended the call if a body was cancelled while its end was being read, as by a `break` from a piped one. A message's `body` is now a stream of the guard's,
 which passes a cancel on only after the read.
 
-**Test.** Eight cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, each an expected failure without the guard.
+**Test.** Eight cases of `javascript::torpors_engine_has_none_of_the_faults`, each an expected failure without the guard.

@@ -8,4 +8,4 @@
 
 **Wrong guess.** That keeping the engine's combined signal alive would do. Its listener still was not called after a collection.
 
-**Tests.** Two cases of `javascript::the_guard_of_new_projects_mends_what_no_host_can_see`, and an expected failure without the guard.
+**Tests.** Two cases of `javascript::torpors_engine_has_none_of_the_faults`, and an expected failure without the guard.

@@ -1,4 +1,4 @@
-//! A manifest's `[build]` tables, with Spin's keys. Torpor knows no toolchain: it runs the commands.
+//! A manifest's `[build]` tables. Torpor runs the commands, and then makes the component of a `script` itself.
 //!
 //! They run only when the user asks for a build, never as a side effect of reading a manifest.
 
@@ -7,23 +7,36 @@ use std::process::Stdio;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer};
+use torpor_js::WarmUp;
+use torpor_model::text_file;
 
 use crate::oci::LOGIN_VARIABLE;
 use crate::output;
+use crate::package::read_at_most;
 use crate::settings::TOKEN_VARIABLE;
 
 /// The shell's exit code for a program that it cannot find.
 const NOT_FOUND: i32 = 127;
+/// Names a file with the warm-up requests in JSON, for a command that takes its own snapshot.
+const WARM_UP_VARIABLE: &str = "TORPOR_WARM_UP";
+const SCRIPT_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
-    #[serde(rename = "command", deserialize_with = "one_or_more")]
+    #[serde(default, rename = "command", deserialize_with = "one_or_more")]
     pub commands: Vec<String>,
     #[serde(default)]
     workdir: PathBuf,
     #[serde(default)]
     watch: Vec<Pattern>,
+    /// A JavaScript module, which the commands may write.
+    script: Option<PathBuf>,
+    #[serde(default)]
+    warm_up: Vec<WarmUp>,
+    /// The `source` beside this table, which a script is made into.
+    #[serde(skip)]
+    source: Option<PathBuf>,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -58,9 +71,21 @@ fn one_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Er
 }
 
 impl Build {
-    pub fn within(self, folder: &Path) -> Build {
+    pub fn within(self, folder: &Path, source: Option<&Path>) -> anyhow::Result<Build> {
+        if self.script.is_some() {
+            ensure!(source.is_some(), "a script needs one `source`: move it to its [routes.build]");
+            let is_component = source.and_then(Path::extension).is_some_and(|it| it == "wasm");
+            ensure!(is_component, "the build writes `source`, so its name must end in .wasm");
+        } else {
+            ensure!(
+                self.warm_up.is_empty()
+                    || self.commands.iter().any(|it| it.contains(WARM_UP_VARIABLE)),
+                "no step of the build uses warm_up: it needs a `script`, or a command that reads ${WARM_UP_VARIABLE}"
+            );
+        }
         // A manifest in the working directory has an empty folder, which no process can enter.
-        Build { workdir: Path::new(".").join(folder).join(self.workdir), ..self }
+        let workdir = Path::new(".").join(folder).join(self.workdir);
+        Ok(Build { workdir, source: source.map(|it| folder.join(it)), ..self })
     }
 
     /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
@@ -82,10 +107,13 @@ impl Build {
 
     async fn run(&self, secrets: &[String]) -> anyhow::Result<()> {
         ensure!(self.workdir.is_dir(), "the workdir {} is no folder", self.workdir.display());
+        let warm_up = tempfile::NamedTempFile::new()?;
+        std::fs::write(&warm_up, serde_json::to_vec(&self.warm_up)?)?;
         for command in &self.commands {
             output::progress(format_args!("Running {command}"));
             let mut shell = tokio::process::Command::new("sh");
             shell.args(["-c", command]).current_dir(&self.workdir).kill_on_drop(true);
+            shell.env(WARM_UP_VARIABLE, warm_up.path());
             // Stdout is for the result, and a dependency's build script has no use for tokens.
             shell.stdin(Stdio::null()).stdout(std::io::stderr());
             shell.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
@@ -97,7 +125,20 @@ impl Build {
             };
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
         }
-        Ok(())
+        self.componentize().await
+    }
+
+    async fn componentize(&self) -> anyhow::Result<()> {
+        let (Some(script), Some(source)) = (&self.script, &self.source) else { return Ok(()) };
+        output::progress(format_args!("Loading {}", script.display()));
+        let bytes = read_at_most(&self.workdir.join(script), SCRIPT_BYTES_MAX, "a script")?;
+        let warm_up = self.warm_up.clone();
+        let build = move || torpor_js::componentize(text_file::decode(&bytes)?, &warm_up);
+        let built = tokio::task::spawn_blocking(build).await?;
+        let built = built.with_context(|| script.display().to_string())?;
+        built.log.lines().for_each(output::progress);
+        std::fs::write(source, built.component)
+            .with_context(|| format!("cannot write {}", source.display()))
     }
 }
 
@@ -135,7 +176,7 @@ mod tests {
         let build =
             |pattern| toml::from_str::<Build>(&format!("command = []\nwatch = ['{pattern}']"));
         for pattern in ["src/**", "src", "src/", "**"] {
-            let build = build(pattern).unwrap().within(folder.path());
+            let build = build(pattern).unwrap().within(folder.path(), None).unwrap();
             assert_eq!(
                 build.watched().filter(|it| it.is_file()).collect::<Vec<_>>(),
                 files,
@@ -153,7 +194,7 @@ mod tests {
             std::fs::write(folder.path().join(OsStr::from_bytes(name)), "").unwrap();
         }
         let build: Build = toml::from_str("command = []\nwatch = ['**/*.py', '.env']").unwrap();
-        let watched: Vec<_> = build.within(folder.path()).watched().collect();
+        let watched: Vec<_> = build.within(folder.path(), None).unwrap().watched().collect();
         assert_eq!(watched, ["a.py", ".env"].map(|name| folder.path().join(name)));
     }
 }

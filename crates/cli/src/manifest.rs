@@ -104,8 +104,11 @@ impl Manifest {
             sticky_header,
             credential_headers,
         } = written;
-        let builds = build.into_iter().chain(routes.iter_mut().filter_map(|it| it.build.take()));
-        let builds = builds.map(|build| build.within(folder)).collect();
+        let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
+        let of_route =
+            |it: &mut WrittenRoute| Some(it.build.take()?.within(folder, Some(&it.source)));
+        let builds = own.into_iter().chain(routes.iter_mut().filter_map(of_route));
+        let builds = builds.collect::<anyhow::Result<_>>()?;
         let routes = match (source, routes.is_empty()) {
             (Some(source), true) => vec![("/".into(), folder.join(source.into_inner()))],
             (None, false) => routes.into_iter().map(|route| route.resolve(folder)).collect(),
@@ -239,6 +242,9 @@ mod tests {
             ("source = \"hello.wasm\"", "", "give the component as `source"),
             ("[limits]", "[build]\ncommand = 1\n[limits]", "line 4: give a command, or a list"),
             ("[limits]", "build = {command='a', watch=['**a']}\n[limits]", "line 3: \"**a\" is no"),
+            ("[limits]", "[[build.warm_up]]\npath='a'\n[limits]", "line 4: a path starts with /"),
+            ("[limits]", "[[build.warm_up]]\npath='/'\n[limits]", "no step of the build uses"),
+            (".wasm\"", ".js\"\nbuild.script='hello.js'", "the build writes `source`"),
             ("name = \"hello\"", "", "missing field `name`"),
         ] {
             let error = parse(HELLO.replacen(from, to, 1)).unwrap_err();

@@ -1,7 +1,5 @@
 // The shortener's public side. `POST /` with a URL makes a link, and `GET /CODE` follows one.
 
-import { getEnvironment } from "wasi:cli/environment@0.2.10";
-
 const LINKS = "http://links.torpor.internal/links";
 
 /**
@@ -28,31 +26,30 @@ async function shorten(request) {
 
 /**
  * @param {string} code
+ * @param {Env} env
  * @returns {Promise<Response>}
  */
-async function follow(code) {
+async function follow(code, env) {
   const found = await fetch(`${LINKS}/${code}/visits`, { method: "POST" });
   const body = await found.text();
   if (!found.ok) {
     return text(found.status, body);
   }
-  const status = Number(new Map(getEnvironment()).get("redirect_status") ?? 302);
+  const status = Number(env.redirect_status ?? 302);
   return new Response(null, { status, headers: { location: body } });
 }
 
 /**
  * @param {Request} request
+ * @param {Env} env
  * @returns {Promise<Response>}
  */
-async function answer(request) {
+async function answer(request, env) {
   const code = new URL(request.url).pathname.slice(1);
   if (code === "") {
     return request.method === "POST" ? shorten(request) : text(200, "POST a URL to shorten it.");
   }
-  return /^[0-9a-f]{1,16}$/.test(code) ? follow(code) : text(404, "there is no such link");
+  return /^[0-9a-f]{1,16}$/.test(code) ? follow(code, env) : text(404, "there is no such link");
 }
 
-addEventListener("fetch", (event) => {
-  const call = /** @type {FetchEvent} */ (event);
-  call.respondWith(answer(call.request));
-});
+export default { fetch: answer };

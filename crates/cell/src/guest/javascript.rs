@@ -1,4 +1,4 @@
-//! Tells when the JavaScript engine, StarlingMonkey, gives up on a body, and which uploads of it are unsafe.
+//! Tells when the engine of componentize-js, StarlingMonkey, gives up on a body, and which uploads of it are unsafe.
 //!
 //! If the stream of a response or an upload fails, the engine finishes the body as if it were whole.
 //! All that sets this apart is a warning on standard error, so the end of that line is a trap.
@@ -14,8 +14,6 @@ use super::exchange::Answer;
 
 pub(super) const STOPPED: &[u8] =
     b"Warning: JS event loop terminated without completing the request.\n";
-/// Raise it, here and in the template's `build.js`, when the guard mends another wrong answer.
-const GUARD_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum GaveUp {
@@ -82,44 +80,12 @@ pub fn check_warnings_show(component: &[u8]) -> Result<(), Problem> {
 
 /// What its uploader should know about a component that runs, but may give wrong answers.
 pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {
-    let lacks_guard = has_engine(component) && guard_version(component) < Some(GUARD_VERSION);
-    Vec::from_iter(lacks_guard.then_some(
-        "this JavaScript was built with no guard or an old one, so its engine can give wrong \
-         answers with no error: take build.js, guard.js and guard/ from `torpor new --language \
-         javascript`, and build with those",
+    Vec::from_iter(has_engine(component).then_some(
+        "this JavaScript was built with componentize-js, whose engine can give wrong answers with no \
+         error: `torpor new --language javascript` makes a project on another",
     ))
 }
 
 fn has_engine(component: &[u8]) -> bool {
     memmem::find(component, STOPPED.trim_ascii_end()).is_some()
-}
-
-/// It stands among the component's producers, where each text follows its length.
-fn guard_version(component: &[u8]) -> Option<u32> {
-    const NAME: &[u8] = b"\x0ctorpor-guard";
-    let (length, rest) = component[memmem::rfind(component, NAME)? + NAME.len()..].split_first()?;
-    str::from_utf8(rest.get(..usize::from(*length))?).ok()?.parse().ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_engine_with_no_current_guard_gets_a_warning() {
-        let warns = |parts: &[&[u8]]| !upload_warnings(&parts.concat()).is_empty();
-        assert!(!warns(&[b"any other guest"]));
-        for guard in
-            [&b""[..], b"\x0ctorpor-guard", b"\x0ctorpor-guard\x092", b"\x0ctorpor-guard\x011"]
-        {
-            assert!(warns(&[STOPPED, guard]), "{guard:?}");
-        }
-        assert!(!warns(&[STOPPED, b"\x0ctorpor-guard\x0210"]));
-    }
-
-    #[test]
-    fn the_template_has_the_current_guard() {
-        let script = include_str!("../../../../examples/hello-js/build.js");
-        assert!(script.contains(&format!(r#"["torpor-guard", "{GUARD_VERSION}"]"#)));
-    }
 }

@@ -16,7 +16,7 @@ use torpor_split::{Base, Image, PAGE_BYTES, Recipe, Split};
 use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
 
 /// Hardly anything but an interpreter has this much code.
-const INTERPRETER_BYTES_MIN: usize = 4 << 20;
+const INTERPRETER_BYTES_MIN: usize = 2_500_000;
 const SKELETONS_REMEMBERED_MAX: u64 = 16 << 10;
 const BASES_BYTES_MAX: u64 = 96 << 20;
 /// No cached base weighs less, which bounds their number.

@@ -29,12 +29,6 @@ async fn the_rust_examples_greet() {
 
 #[tokio::test]
 #[ignore = "needs `guests/build.sh large`"]
-async fn the_javascript_example_greets() {
-    greets(&built_example("hello-js")).await;
-}
-
-#[tokio::test]
-#[ignore = "needs `guests/build.sh large`"]
 async fn the_python_example_greets() {
     greets(&built_example("hello-py")).await;
 }

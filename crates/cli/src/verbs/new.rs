@@ -29,6 +29,8 @@ enum Language {
     Rust,
     #[value(alias = "js")]
     Javascript,
+    #[value(alias = "ts")]
+    Typescript,
     #[value(alias = "py")]
     Python,
 }
@@ -45,39 +47,28 @@ macro_rules! template {
     };
 }
 
-macro_rules! guard {
-    ($($part:literal),*) => {
-        [$((
-            concat!("guard/", $part, ".js"),
-            include_str!(concat!("../../../../examples/hello-js/guard/", $part, ".js")),
-        )),*]
+macro_rules! python {
+    ($($path:literal),*) => {
+        [$(($path, include_str!(concat!("../../../../examples/hello-py/", $path)))),*]
     };
 }
 
-const GUARD: &[(&str, &str)] = &guard!(
-    "bindings",
-    "bodies",
-    "clocks",
-    "collation",
-    "crypto",
-    "decompression",
-    "events",
-    "fetch",
-    "forms",
-    "locales",
-    "messages",
-    "streams",
-    "timers",
-    "urls",
-    "values",
-    "wrap"
+const PYTHON: &[(&str, &str)] = &python!(
+    "app.py",
+    "entry.py",
+    "torpor_runtime/__init__.py",
+    "torpor_runtime/client.py",
+    "torpor_runtime/imports.py",
+    "torpor_runtime/messages.py",
+    "torpor_runtime/warm_up.py",
+    "torpor_runtime/wsgi.py"
 );
 
 impl Language {
     fn needs(self) -> &'static str {
         match self {
             Language::Rust => "Rust, and `rustup target add wasm32-wasip2`",
-            Language::Javascript => "Node 20 or later",
+            Language::Javascript | Language::Typescript => "Node 20 or later",
             Language::Python => "Python 3 with venv",
         }
     }
@@ -86,6 +77,20 @@ impl Language {
     fn files(self, name: &Name) -> Vec<(&'static str, String)> {
         let manifest = |text: &str| ("torpor.toml", text.replace("NAME", name.as_str()));
         let package = |text: &str| text.replace("hello-js", "app").replace("hello", "app");
+        let scripted = |entry, source: &str| {
+            let example = example!("hello-js/torpor.toml");
+            vec![
+                manifest(&example.replace("hello-js", "NAME").replace("Torpor", "NAME")),
+                (".gitignore", template!("javascript/gitignore").into()),
+                (
+                    "package.json",
+                    package(example!("hello-js/package.json")).replacen("app.js", entry, 1),
+                ),
+                (entry, source.into()),
+                ("tsconfig.json", example!("hello-js/tsconfig.json").into()),
+                ("torpor.d.ts", example!("hello-js/torpor.d.ts").into()),
+            ]
+        };
         match self {
             Language::Rust => vec![
                 manifest(template!("rust/torpor.toml")),
@@ -93,28 +98,17 @@ impl Language {
                 ("Cargo.toml", package(example!("hello/Cargo.toml"))),
                 ("src/lib.rs", example!("hello/src/lib.rs").into()),
             ],
-            Language::Javascript => [
-                manifest(template!("javascript/torpor.toml")),
-                (".gitignore", template!("javascript/gitignore").into()),
-                ("wit/app.wit", template!("javascript/app.wit").into()),
-                ("package.json", package(example!("hello-js/package.json"))),
-                ("app.js", example!("hello-js/app.js").into()),
-                ("build.js", example!("hello-js/build.js").into()),
-                ("guard.js", example!("hello-js/guard.js").into()),
-                ("tsconfig.json", example!("hello-js/tsconfig.json").into()),
-                ("wasi.d.ts", example!("hello-js/wasi.d.ts").into()),
-            ]
-            .into_iter()
-            .chain(GUARD.iter().map(|&(path, text)| (path, text.into())))
-            .collect(),
-            Language::Python => vec![
+            Language::Javascript => scripted("app.js", example!("hello-js/app.js")),
+            Language::Typescript => scripted("app.ts", template!("typescript/app.ts")),
+            Language::Python => [
                 manifest(template!("python/torpor.toml")),
                 (".gitignore", template!("python/gitignore").into()),
                 ("wit/app.wit", template!("python/app.wit").into()),
                 ("requirements.txt", template!("python/requirements.txt").into()),
-                ("app.py", example!("hello-py/app.py").into()),
-                ("entry.py", example!("hello-py/entry.py").into()),
-            ],
+            ]
+            .into_iter()
+            .chain(PYTHON.iter().map(|&(path, text)| (path, text.into())))
+            .collect(),
         }
     }
 }

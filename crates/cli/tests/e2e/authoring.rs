@@ -42,7 +42,7 @@ impl Dev<'_> {
 #[test]
 fn new_makes_a_project_and_overwrites_nothing() {
     let folder = Cluster::unfounded(0);
-    for language in ["rust", "JavaScript", "py"] {
+    for language in ["rust", "JavaScript", "ts", "py"] {
         let made = folder.cli(&["new", language, "--lang", language, "--json"]).json();
         assert_eq!(made["service"], language.to_lowercase());
         for file in made["files"].as_array().unwrap() {
@@ -232,12 +232,30 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     run(Command::new("npm").args(install).current_dir(cluster.path("2-fresh"))).ok();
     let source = "import { Hono } from 'hono';
         const app = new Hono().get('/:sum', (it) => it.text(Number(it.req.param('sum')).toLocaleString()));
-        addEventListener('fetch', (event) => event.respondWith(app.fetch(event.request)));";
+        export default app;";
     fs::write(cluster.path("2-fresh/app.js"), source).unwrap();
     let deployed = cluster.cli(&["deploy", "--build", "2-fresh"]);
     assert!(!deployed.stderr.contains("warning: "), "{deployed:?}");
     deployed.ok();
     assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().text(), "1,234.5");
+}
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn a_new_typescript_project_has_data_and_secrets_as_it_is() {
+    let cluster = a_new_project_serves("typescript", |_| ());
+    let source = "import { open } from 'torpor:key-value';
+        const store = open();
+        export default {
+          fetch: async (_, env) => new Response(`${env.WORD} ${await store.increment('calls')}`),
+        } satisfies Service;";
+    fs::write(cluster.path("2-fresh/app.ts"), source).unwrap();
+    run(Command::new("npm").args(["run", "lint"]).current_dir(cluster.path("2-fresh"))).ok();
+    let mut deploy = cluster.command(&["deploy", "--build", "2-fresh", "--secret", "WORD"]);
+    run(deploy.env("WORD", "hush")).ok();
+    for answer in ["hush 1", "hush 2"] {
+        assert_eq!(cluster.call(0, "2-fresh", "/").send().text(), answer);
+    }
 }
 
 #[test]

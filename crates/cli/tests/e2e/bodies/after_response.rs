@@ -1,6 +1,6 @@
 //! A guest's work after its response is done, or the log says why not.
 
-use super::{PLAIN_JS, serving, wait_logged};
+use super::{PLAIN_JS, PLAIN_SCRIPT, serving, wait_logged};
 use crate::harness::{Cluster, Origin, wait_until};
 
 const CALLS: usize = 40;
@@ -49,8 +49,10 @@ fn the_client_does_not_wait_for_the_work_and_the_log_says_what_stopped_it() {
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
 fn javascript_delivers_what_it_waits_until() {
-    let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
-    delivers_all(&cluster, &origin, "js", &format!("/waits-until?{}", origin.url));
-    assert_eq!(cluster.call(0, "js", "/throws-later").send().text(), "accepted");
-    wait_logged(&cluster, "js", "Error: as asked");
+    let (cluster, origin) = serving(1, &[("stock", PLAIN_JS), ("own", PLAIN_SCRIPT)]);
+    for service in ["stock", "own"] {
+        delivers_all(&cluster, &origin, service, &format!("/waits-until?{}", origin.url));
+        assert_eq!(cluster.call(0, service, "/throws-later").send().text(), "accepted");
+        wait_logged(&cluster, service, "Error: as asked");
+    }
 }

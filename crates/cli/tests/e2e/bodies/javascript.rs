@@ -1,32 +1,31 @@
-//! The JavaScript engine ends some bodies wrongly. The host catches what it can see, and `guard.js` the rest.
+//! Bodies in JavaScript: on Torpor's own engine, and on that of componentize-js, where the host catches what it can see.
 
 use torpor_check::expect_failure;
 
-use super::{PLAIN_JS, serving, wait_logged};
-use crate::harness::{Cluster, Origin, repo};
-
-const GUARDED_JS: &str = "guests/target/large/guarded.wasm";
+use super::{PLAIN_JS, PLAIN_SCRIPT, deploy, serving, wait_logged};
+use crate::harness::{Cluster, Origin};
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
 fn javascript_gives_a_whole_body_or_a_failure() {
-    [PLAIN_JS, GUARDED_JS].into_iter().for_each(gives_a_whole_body_or_a_failure);
+    gives_a_whole_body_or_a_failure(PLAIN_JS, r#"Exception: (new Error("as asked""#, 502);
+    gives_a_whole_body_or_a_failure(PLAIN_SCRIPT, "Error: as asked", 500);
 }
 
-fn gives_a_whole_body_or_a_failure(component: &str) {
+/// `upload_status` is that of a call which does not catch the failure of its upload.
+fn gives_a_whole_body_or_a_failure(component: &str, logged: &str, upload_status: u16) {
     let (cluster, origin) = serving(1, &[("js", component)]);
     let call = |path: &str| cluster.call(0, "js", &format!("/{path}?{}", origin.url));
     assert_eq!(call("whole").send().text(), "the first half");
     assert_eq!(call("prints-the-warning").send().text(), "printed");
     assert_eq!(call("prints-the-warning-midway").send().text(), "the first half, and the second");
     assert_eq!(call("redirects").send().status, 301);
-    for path in
-        ["throws", "gives-text", "gives-long-text", "stalls", "timer-throws", "upload-throws"]
-    {
+    for path in ["throws", "gives-text", "gives-long-text", "stalls", "timer-throws"] {
         call(path).send().problem(502, "guest_trapped");
     }
+    wait_logged(&cluster, "js", logged);
+    assert_eq!(call("upload-throws").send().status, upload_status);
     assert!(call("upload-stalls").send().status >= 500);
-    wait_logged(&cluster, "js", r#"Exception: (new Error("as asked""#);
     assert_eq!(call("proxies").post("passed on").send().text(), "passed on");
     assert_eq!(origin.requests().len(), 1, "half an upload was sent");
     assert_eq!(call("forwards").post("as options").send().text(), "as options");
@@ -34,17 +33,6 @@ fn gives_a_whole_body_or_a_failure(component: &str) {
     for path in ["gives-a-piped-stream", "reads-what-it-gives"] {
         assert!(call(path).send().status >= 500, "{path}");
     }
-}
-
-/// The host knows a broken stream by the words of one engine, so users must get the one that is tested.
-#[test]
-fn the_javascript_template_has_the_tested_engine() {
-    let engine = |folder: &str| {
-        let package = std::fs::read(repo(&format!("{folder}/package.json"))).unwrap();
-        let package: serde_json::Value = serde_json::from_slice(&package).unwrap();
-        package["devDependencies"]["@bytecodealliance/componentize-js"].as_str().unwrap().to_owned()
-    };
-    assert_eq!(engine("examples/hello-js"), engine("guests/probe-js"));
 }
 
 #[test]
@@ -59,8 +47,8 @@ fn a_build_that_hides_the_engines_warnings_is_refused() {
 
 type Case = fn(&Cluster, &Origin);
 
-/// What only `guard.js` puts right.
-const GUARDED: [(&str, Case); 29] = [
+/// What the engine of componentize-js gets wrong where no host can see it.
+const FAULTS: [(&str, Case); 29] = [
     ("a view of a buffer is sent from the buffer's start", |cluster, _| {
         for path in ["/gives-a-view", "/gives-a-view-by-constructor"] {
             assert_eq!(cluster.call(0, "js", path).send().text(), "the first half, public");
@@ -165,7 +153,7 @@ const GUARDED: [(&str, Case); 29] = [
     ("a proxy asks for a coding that it cannot unpack", |cluster, origin| {
         let call = cluster.call(0, "js", &format!("/forwards?{}", origin.url));
         call.header("accept-encoding", "br, gzip;q=0.9, zstd, *").send().text();
-        assert!(origin.requests().pop().unwrap().contains("accept-encoding: gzip;q=0.9\r\n"));
+        assert!(origin.requests().pop().unwrap().contains("accept-encoding: br, gzip;q=0.9\r\n"));
     }),
     ("a piped body cannot be left at its last chunk", |cluster, origin| {
         let answer = cluster.call(0, "js", &format!("/leaves-a-piped-body?{}", origin.url)).send();
@@ -221,25 +209,25 @@ fn unpacks_only_whole(cluster: &Cluster, format: &str, header: &[u8], trailer: &
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn the_guard_of_new_projects_mends_what_no_host_can_see() {
-    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
-    GUARDED.iter().for_each(|(_, case)| case(&cluster, &origin));
+fn torpors_engine_has_none_of_the_faults() {
+    let (cluster, origin) = serving(1, &[("js", PLAIN_SCRIPT)]);
+    FAULTS.iter().for_each(|(_, case)| case(&cluster, &origin));
 }
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_bare_engine_has_the_faults_that_the_guard_mends() {
+fn known_issue_a_stock_build_has_the_faults() {
     let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
-    for (issue, case) in GUARDED {
+    for (issue, case) in FAULTS {
         expect_failure(issue, || case(&cluster, &origin));
     }
 }
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_engine_keeps_the_fetches_that_were_aborted() {
-    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+fn known_issue_a_stock_build_keeps_the_fetches_that_were_aborted() {
+    let (cluster, origin) = serving(1, &[("js", PLAIN_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
     let call = cluster.call(0, "js", &format!("/aborts-many?{}", origin.url));
     let answer = call.header("torpor-timeout-ms", "3000").send();
@@ -249,7 +237,7 @@ fn known_issue_the_engine_keeps_the_fetches_that_were_aborted() {
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
 fn known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails() {
-    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+    let (cluster, _) = serving(1, &[("js", PLAIN_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
     let answer = cluster.call(0, "js", "/prints-the-warning-last").send();
     wait_logged(&cluster, "js", "event loop terminated");
@@ -258,49 +246,51 @@ fn known_issue_a_guest_that_prints_the_engines_warning_as_its_body_ends_fails() 
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn the_guard_spoils_no_clone_pipe_length_or_proxy() {
-    let (cluster, origin) = serving(1, &[("js", GUARDED_JS)]);
+fn torpors_engine_spoils_no_clone_pipe_length_or_proxy() {
+    let (cluster, origin) = serving(1, &[("js", PLAIN_SCRIPT)]);
     for (path, expected) in [
         ("retries-with-a-clone", "two halves"),
         ("aborts-a-piped-upload", "handled"),
         ("reads-unpacked-text", "[1]"),
+        ("aborts-many", ""),
     ] {
         let call = cluster.call(0, "js", &format!("/{path}?{}", origin.url));
         assert_eq!(call.post("any").send().text(), expected, "{path}");
     }
     let answer = cluster.call(0, "js", "/states-a-length").method("HEAD").send();
     assert_eq!(answer.header("content-length"), Some("13"));
-    leaves_redirects_and_unknown_codings_to_a_proxys_client(&cluster, &origin);
+    a_proxy_passes_on_a_redirect_but_no_packed_bytes(&cluster, &origin);
 }
 
-fn leaves_redirects_and_unknown_codings_to_a_proxys_client(cluster: &Cluster, origin: &Origin) {
+fn a_proxy_passes_on_a_redirect_but_no_packed_bytes(cluster: &Cluster, origin: &Origin) {
     let redirect = "HTTP/1.1 302 Found\r\nlocation: /next\r\ncontent-length: 0\r\n\r\n";
     let answer = cluster.call(0, "js", &format!("/forwards?{}/raw", origin.url)).post(redirect);
     assert_eq!(answer.send().header("location"), Some("/next"));
-    let pass_on = |way| {
-        let call = cluster.call(0, "js", &format!("/passes-on-packed?{}", origin.url));
-        call.header("x-way", way).header("x-coding", "br").send()
-    };
-    let whole = pass_on("whole");
-    assert_eq!((whole.status, whole.header("content-encoding")), (200, Some("br")));
-    pass_on("without-headers").problem(502, "guest_trapped");
-    wait_logged(cluster, "js", "does not support an answer in the coding br");
+    for way in ["whole", "without-headers"] {
+        let pass_on = |coding| {
+            let call = cluster.call(0, "js", &format!("/passes-on-packed?{}", origin.url));
+            call.header("x-way", way).header("x-coding", coding).send()
+        };
+        pass_on("br").problem(502, "guest_trapped");
+        assert_eq!(pass_on("zstd").status, 500);
+    }
+    wait_logged(cluster, "js", "the format zstd is not supported");
 }
 
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn known_issue_the_engine_runs_out_of_memory_on_a_long_string_in_json() {
-    let (cluster, _) = serving(1, &[("js", GUARDED_JS)]);
+fn known_issue_a_stock_build_runs_out_of_memory_on_a_long_string_in_json() {
+    let (cluster, _) = serving(1, &[("js", PLAIN_JS)]);
     assert_eq!(cluster.call(0, "js", "/whole").send().text(), "the first half");
     let answer = cluster.call(0, "js", "/writes-long-json").send();
     expect_failure("2 MB do not fit in 128 MiB", || assert_eq!(answer.status, 200));
 }
 
-/// The bare engine fails this only by chance, so it is no case of [`GUARDED`].
+/// A stock build fails this only by chance, so it is no case of [`FAULTS`].
 #[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
-fn the_guard_keeps_a_small_array_in_place_for_its_digest() {
+fn a_digest_is_the_same_whenever_garbage_is_collected() {
     let cluster = Cluster::start(1);
-    cluster.deploy("js", GUARDED_JS, "limits = { cpu = '5min', timeout = '5min' }");
+    deploy(&cluster, "js", PLAIN_SCRIPT, "limits = { cpu = '5min', timeout = '5min' }");
     assert_eq!(cluster.call(0, "js", "/digests").send().text(), "1");
 }

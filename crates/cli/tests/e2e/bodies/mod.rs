@@ -4,16 +4,31 @@ mod after_response;
 mod javascript;
 mod web;
 
-use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, wait_until};
+use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
 
 const PLAIN_JS: &str = "guests/target/large/plain.wasm";
+/// The same guest for Torpor's own engine.
+const PLAIN_SCRIPT: &str = "guests/probe-js/bundled/plain.js";
+
+/// A script is first built into a component.
+fn deploy(cluster: &Cluster, service: &str, file: &str, rest: &str) {
+    if file.ends_with(".wasm") {
+        cluster.manifest(service, file, rest);
+    } else {
+        let script = repo(file);
+        let text =
+            format!("name = {service:?}\nsource = 'app.wasm'\nbuild.script = {script:?}\n{rest}");
+        std::fs::write(cluster.path("torpor.toml"), text).unwrap();
+    }
+    cluster.change(&["deploy", "--build"]);
+}
 
 /// With each component as a service that may reach the origin.
 fn serving(nodes: usize, services: &[(&str, &str)]) -> (Cluster, Origin) {
     let (cluster, origin) = (Cluster::start_with(nodes, &OPEN_LOOPBACK), Origin::start("http"));
     let grant = format!("capabilities.allowed_outbound_hosts = [{:?}]", origin.url);
     for (service, component) in services {
-        cluster.deploy(service, component, &grant);
+        deploy(&cluster, service, component, &grant);
     }
     (cluster, origin)
 }

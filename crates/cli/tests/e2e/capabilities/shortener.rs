@@ -97,10 +97,11 @@ fn deploy_links(cluster: &Cluster, reports: &Origin) {
 }
 
 #[test]
-#[ignore = "needs the component that `guests/build.sh large` builds"]
+#[ignore = "compiles the JavaScript engine on five nodes"]
 fn no_link_is_lost_through_a_canary_a_crash_and_a_rollback() {
     let (mut cluster, reports) = (Cluster::start_with(5, &OPEN_LOOPBACK), Origin::start("http"));
     deploy_links(&cluster, &reports);
+    cluster.cli(&["build", &repo("examples/shortener/front")]).ok();
     manifest(&cluster, "front", &[]);
     let first = cluster.change(&["deploy"]);
     assert_eq!(cluster.call(0, "links", "/links").post("https://a.test").send().status, 403);

@@ -1,0 +1,84 @@
+//! Python's template: WSGI, the HTTP clients and the warm-up.
+
+use std::fs;
+
+use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
+
+/// A new project in the folder `app`, which may reach the origin.
+fn project(source: &str) -> (Cluster, Origin) {
+    let (cluster, origin) = (Cluster::start_with(1, &OPEN_LOOPBACK), Origin::start("http"));
+    cluster.cli(&["new", "app", "--language", "python"]).ok();
+    fs::copy(repo(source), cluster.path("app/app.py")).unwrap();
+    let more = weather("more.toml").replace("https://api.example.com", &origin.url);
+    append(&cluster, "torpor.toml", &more);
+    (cluster, origin)
+}
+
+fn weather(file: &str) -> String {
+    fs::read_to_string(repo(&format!("examples/weather/{file}"))).unwrap()
+}
+
+fn append(cluster: &Cluster, file: &str, text: &str) {
+    let path = cluster.path("app").join(file);
+    fs::write(&path, fs::read_to_string(&path).unwrap_or_default() + text).unwrap();
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn the_weather_example_runs_flask_and_requests() {
+    let (cluster, origin) = project("examples/weather/app.py");
+    fs::create_dir(cluster.path("app/templates")).unwrap();
+    for file in ["requirements.txt", "templates/page.html"] {
+        append(&cluster, file, &weather(file));
+    }
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let call = || cluster.call(0, "app", "/");
+    let form = call().header("content-type", "application/x-www-form-urlencoded");
+    let page = form.post("city=Oslo").send();
+    assert!(page.text().contains("<p>city: Oslo</p>"), "{page:?}");
+    assert_eq!(page.header("set-cookie"), Some("city=Oslo; Path=/"));
+    assert!(origin.requests()[0].starts_with("POST /forecast "));
+    assert!(call().header("cookie", "city=Oslo").send().text().contains(r#"value="Oslo""#));
+    assert_eq!(cluster.call(0, "app", "/other").send().status, 404);
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
+    let (cluster, origin) = project("guests/probe-py/wsgi_app.py");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let call = |path: &str| cluster.call(0, "app", path);
+    let long = "0123456789".repeat(300_000);
+    let named = call("/%C3%A9").header("x-name", "a").header("x_name", "b").header("x-name", "c");
+    assert!(
+        named.post(long.clone()).method("PURGE").send().text() == format!("PURGE /é a,c{long}")
+    );
+    assert_eq!(call("/replaces").send().status, 409);
+    assert_eq!(call("/throws").send().status, 500);
+    wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("KeyError: 'as asked'"));
+    call("/throws").key("whole").post("the first half").send().problem(502, "guest_trapped");
+
+    let ask = |path: &str, body: &str| {
+        call(&path.replace('?', &format!("?{}", origin.url)))
+            .post(body.to_owned())
+            .send()
+            .text()
+            .to_owned()
+    };
+    assert!(ask("/asks?/echo", &long) == long);
+    let refusal = "HTTP/1.1 404 Not Found\r\nx-why: gone\r\ncontent-length: 0\r\n\r\n";
+    assert_eq!(ask("/asks?/raw", refusal), "404 Not Found gone");
+    assert!(ask("/asks-briefly?/silent", "a").starts_with("TimeoutError"));
+    assert!(ask("/asks?/hang-up", "a").starts_with("ConnectionError"));
+    let ungranted = call(&format!("/asks?{}", origin.url.replace("http", "https"))).send();
+    assert_eq!(ungranted.text(), "ConnectionError('HttpRequestDenied for 127.0.0.1')");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
+    let (cluster, _) = project("guests/probe-py/warm_up.py");
+    let built = cluster.cli(&["build", "app"]);
+    assert!(built.stderr.contains("The warm-up GET / failed"), "{built:?}");
+    built.fails(1, "only a real call can read the clock");
+}

@@ -1,0 +1,50 @@
+// What a service on Torpor has beside the web's APIs.
+
+/** The manifest's variables, and the service's secrets. */
+type Env = Record<string, string | undefined>;
+
+interface CallContext {
+  /** Keeps the call running after its response, until the promise has settled. */
+  waitUntil(promise: Promise<unknown>): void;
+}
+
+/** The default export of a service. */
+interface Service {
+  fetch(request: Request, env: Env, context: CallContext): Response | Promise<Response>;
+}
+
+declare module "torpor:key-value" {
+  /** A string is stored in UTF-8. */
+  type Value = string | ArrayBuffer | ArrayBufferView;
+
+  /** The forms in which a value can be read. */
+  interface Forms {
+    text: string;
+    json: unknown;
+    bytes: Uint8Array<ArrayBuffer>;
+  }
+
+  /** Each method but `keys` is atomic. An absent key reads as `null`. */
+  interface Store {
+    get<Form extends keyof Forms = "text">(key: string, form?: Form): Promise<Forms[Form] | null>;
+    getMany<Form extends keyof Forms = "text">(keys: string[], form?: Form): Promise<(Forms[Form] | null)[]>;
+    has(key: string): Promise<boolean>;
+    set(key: string, value: Value): Promise<void>;
+    setMany(entries: Iterable<[string, Value]>): Promise<void>;
+    delete(key: string): Promise<void>;
+    deleteMany(keys: string[]): Promise<void>;
+    /** Adds to a counter, which starts at zero, and gives the sum. */
+    increment(key: string, delta?: number): Promise<number>;
+    increment(key: string, delta: bigint): Promise<bigint>;
+    /** Stores what `change` makes of the value. It runs again if another call has changed the value meanwhile. */
+    update<Next extends Value, Form extends keyof Forms = "text">(
+      key: string,
+      change: (current: Forms[Form] | null) => Next | Promise<Next>,
+      form?: Form,
+    ): Promise<Next>;
+    keys(): AsyncIterable<string>;
+  }
+
+  /** The name must be among the manifest's `key_value_stores`. The default is `default`. */
+  export function open(name?: string): Store;
+}

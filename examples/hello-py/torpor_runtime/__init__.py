@@ -1,0 +1,1 @@
+"""What stands between a Python app and WASI. A project need not change these files."""

@@ -1,0 +1,169 @@
+"""Keeps all that a call may import.
+
+A component has no files, and so only the modules that were loaded at build time. This follows
+their `import` statements, also those inside functions, and keeps what they name as compressed
+bytecode. A call unpacks only what it imports.
+"""
+
+import dis
+import encodings
+import gc
+import importlib
+import marshal
+import os
+import sys
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from io import BytesIO
+from types import CodeType, ModuleType
+from typing import Any
+
+# The interpreter imports these by itself, where no statement shows it.
+HIDDEN = ["_pylong", "_strptime", "traceback", "warnings"]
+# The library needs these only if it lacks their versions in C, or is run from a shell.
+NEEDLESS = {"_py_abc", "_pydatetime", "_pydecimal", "doctest", "site"}
+# The library's functions import these for tests, tools, files and sockets. They would make
+# every service 1 MB larger, so they are kept only if other code names them.
+TOOLS = {
+    *("argparse", "codeop", "difflib", "getopt", "pdb", "py_compile"),
+    *("pydoc", "rlcompleter", "statistics", "tracemalloc", "unittest"),
+    *("importlib.metadata", "importlib.readers", "subprocess", "tarfile"),
+    *("urllib.request", "webbrowser", "zipfile"),
+}
+LIBRARY = (os.path.dirname(encodings.__path__[0]) + os.sep, "frozen")
+
+# By name: its path, whether it is a package, and its code, which a namespace package lacks.
+modules: dict[str, tuple[str, bool, bytes]] = {}
+
+# By name: what changes a module once it has loaded.
+adapters: dict[str, Callable[[Any], None]] = {}
+
+
+def adapt(wanted: dict[str, Callable[[Any], None]]) -> None:
+    adapters.update(wanted)
+    for name in adapters.keys() & sys.modules.keys():
+        adapters.pop(name)(sys.modules[name])
+
+
+class Kept:
+    """Finds and loads the kept modules."""
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        if name not in modules:
+            return None
+        origin, is_package, _ = modules[name]
+        spec = ModuleSpec(name, self, origin=origin, is_package=is_package)  # type: ignore[arg-type]
+        spec.has_location = True
+        return spec
+
+    def create_module(self, spec: ModuleSpec) -> None:
+        return None
+
+    def exec_module(self, module: ModuleType) -> None:
+        if packed := modules[module.__name__][2]:
+            exec(marshal.loads(zlib.decompress(packed)), vars(module))
+        if adapter := adapters.pop(module.__name__, None):
+            adapter(module)
+
+
+def find(name: str) -> ModuleSpec | None:
+    """Runs no module, not even the packages around it."""
+    if name in sys.modules:
+        return getattr(sys.modules[name], "__spec__", None)
+    parent, _, last = name.rpartition(".")
+    if not parent:
+        return PathFinder.find_spec(name)
+    around = find(parent)
+    folders = around and around.submodule_search_locations
+    # By its last part alone, or a namespace package would ask for its loaded parent.
+    return PathFinder.find_spec(last, list(folders)) if folders else None
+
+
+def code_of(spec: ModuleSpec) -> CodeType | None:
+    try:
+        return spec.loader.get_code(spec.name)  # type: ignore[union-attr,no-any-return]
+    except (AttributeError, ImportError, SyntaxError):
+        return None
+
+
+def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[str]:
+    """The names that its statements may import. Some are no modules."""
+    if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
+        # The two values before an import are its level and its members.
+        level: Any = None
+        members: Any = None
+        for step in dis.get_instructions(code):
+            if step.opname == "IMPORT_NAME":
+                base = package.rsplit(".", level - 1)[0] if level else ""
+                name = ".".join(filter(None, [base, step.argval]))
+                names = [name, *(f"{name}.{it}" for it in members or ())]
+                is_late = code.co_name != "<module>"
+                if not (is_late and unwanted.intersection(names)):
+                    yield from names
+            if step.opname != "EXTENDED_ARG":
+                level, members = members, step.argval
+    for inner in code.co_consts:
+        if isinstance(inner, CodeType):
+            yield from imported_by(inner, package, unwanted)
+
+
+def keep_modules() -> None:
+    codecs = [f"encodings.{it[:-3]}" for it in os.listdir(encodings.__path__[0])]
+    wanted, seen = [*sys.modules, *HIDDEN, *codecs], {"", "entry", __name__, *NEEDLESS}
+    while wanted:
+        name = wanted.pop()
+        spec = None if name in seen else find(name)
+        seen.add(name)
+        if not spec:
+            continue
+        origin, code = spec.origin or "", code_of(spec)
+        is_package = spec.submodule_search_locations is not None
+        wanted.append(parent := name.rpartition(".")[0])
+        if code:
+            unwanted = TOOLS if origin.startswith(LIBRARY) else set()
+            wanted += imported_by(code, name if is_package else parent, unwanted)
+        if name not in sys.modules and (code or is_package):
+            packed = zlib.compress(marshal.dumps(code), 9) if code else b""
+            modules[name] = (origin, is_package, packed)
+    sys.meta_path.append(Kept())
+
+
+def keep_time_zones() -> None:
+    """Gives `zoneinfo` the files of the package `tzdata`, if anything imports it."""
+    if "zoneinfo" not in sys.modules and "zoneinfo" not in modules:
+        return
+    zoneinfo = importlib.import_module("zoneinfo")
+    common, list_files = sys.modules["zoneinfo._common"], zoneinfo.available_timezones
+    zones = {}
+    for key in list_files():
+        with common.load_tzdata(key) as file:
+            zones[key] = zlib.compress(file.read(), 9)
+
+    def load(key: str) -> BytesIO:
+        if key not in zones:
+            raise zoneinfo.ZoneInfoNotFoundError(f"No time zone found with key {key}")
+        return BytesIO(zlib.decompress(zones[key]))
+
+    vars(common).update(load_tzdata=load)
+    for module in list(sys.modules.values()):
+        names = getattr(module, "__dict__", {})
+        if names.get("available_timezones") is list_files:
+            names["available_timezones"] = lambda: set(zones)
+
+
+def wipe_garbage() -> None:
+    """The component is a snapshot of memory, in which zeros take no room."""
+    gc.collect()
+    # There is more of it the more was compiled.
+    rounds = 1 + sum(len(packed) for _, _, packed in modules.values()) // 700_000
+    sizes = [65536] * 40 + [4096] * 200 + [600] * 500
+    _ = [bytearray(size) for size in sizes for _ in range(rounds)]
+
+
+def keep() -> None:
+    keep_modules()
+    keep_time_zones()
+    wipe_garbage()

@@ -1,0 +1,42 @@
+"""Unusual uses of WSGI and of `urllib`. The path is a behaviour, and the query a URL for it."""
+
+import sys
+from collections.abc import Iterator
+from wsgiref.types import StartResponse, WSGIEnvironment
+from wsgiref.validate import validator
+
+TEXT = [("Content-Type", "text/plain"), ("Connection", "keep-alive")]
+
+
+def ask(url: str, body: bytes, timeout: float) -> bytes:
+    from urllib.error import HTTPError, URLError
+    from urllib.request import urlopen
+
+    try:
+        with urlopen(url, body, timeout) as answer:
+            return bytes(answer.read())
+    except HTTPError as error:
+        return f"{error.code} {error.reason} {error.headers['x-why']}".encode()
+    except URLError as error:
+        return repr(error.reason).encode()
+
+
+@validator
+def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+    path, url = environ["PATH_INFO"], environ["QUERY_STRING"]
+    body = environ["wsgi.input"].read(1 << 24)
+    start_response("200 OK", TEXT)
+    if path == "/replaces":
+        try:
+            raise KeyError("as asked")
+        except KeyError:
+            start_response("409 Conflict", TEXT, sys.exc_info())
+    elif path.startswith("/throws"):
+        yield body
+        raise KeyError("as asked")
+    elif path.startswith("/asks"):
+        yield ask(url, body, 0.05 if path == "/asks-briefly" else 60)
+    else:
+        shown = environ["REQUEST_METHOD"], path, environ.get("HTTP_X_NAME", "")
+        yield " ".join(shown).encode("latin-1")
+        yield body
