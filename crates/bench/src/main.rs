@@ -1,5 +1,6 @@
 //! `torpor-bench`: makes traces, and replays them against real clusters.
 
+mod apps;
 mod audit;
 mod by_map;
 mod call;
@@ -68,6 +69,8 @@ enum Command {
     Scale(scale::Options),
     /// Measure warm calls to a component on Torpor and on other servers, side by side
     Versus(versus::Options),
+    /// Measure cold, second and warm calls to ordinary apps, on Torpor and on workerd
+    Apps(apps::Options),
     /// Measure what further services cost on an interpreter that a node already has
     Interpreter(interpreter::Options),
     /// Measure key-value operations, and the requests about tenants and secrets
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Replay(options) => replay::run(&options),
         Command::Floor(options) => floor::run(&options).map(|()| true),
         Command::Sum(options) => timeline::run(&options).map(|()| true),
+        Command::Apps(options) => apps::run(&options).map(|()| true),
         Command::Interpreter(options) => interpreter::run(&options).map(|()| true),
         Command::Scenario(options) => scenario::run(&options),
         Command::Scale(options) => scale::run(&options).map(|()| true),

@@ -108,6 +108,14 @@ impl Process {
         Ok(cpu(&self.tree()?))
     }
 
+    /// As [`Process::cpu`], to the nanosecond, but only of the threads that still live.
+    pub fn running_time(&self) -> Result<Duration> {
+        let threads = |stat: &Stat| procfs::process::Process::new(stat.pid)?.tasks();
+        let tree = self.tree()?;
+        let times = tree.iter().flat_map(threads).flatten().flat_map(|thread| thread?.schedstat());
+        Ok(Duration::from_nanos(times.map(|it| it.sum_exec_runtime).sum()))
+    }
+
     /// What the tree has in memory, with each shared page counted once.
     pub fn memory_bytes(&self) -> Result<u64> {
         let share = |stat: &Stat| {

@@ -35,6 +35,21 @@ fn waits_times_starts_commands_and_calls() {
 }
 
 #[test]
+#[ignore = "needs Node and its registry"]
+fn apps_builds_and_calls_the_javascript_apps() {
+    let names = ["orders", "shop", "wiki", "login", "graph"];
+    let guests = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
+    let torpor = env!("CARGO_BIN_EXE_torpor-bench").trim_end_matches("-bench");
+    let mut build = Command::new(format!("{guests}/apps/build.sh"));
+    let built = (MACHINE.lock(), build.args([torpor, "warmed"]).args(names).output().unwrap()).1;
+    assert!(built.status.success(), "{built:?}");
+    let folder = format!("{guests}/target/apps/warmed");
+    let printed = printed_by(&["apps", &folder, "--services=1", "--warm-ms=1"]);
+    assert!(names.iter().all(|name| printed.contains(&format!("\n| {name} | "))), "{printed}");
+    assert!(printed.contains("All routes, 20/s"), "{printed}");
+}
+
+#[test]
 fn forwarded_compares_calls_that_entries_run_with_calls_that_they_pass_on() {
     let size = ["--nodes=10", "--services=1000", "--own-code-every=1000", "--allowance-ms=5000"];
     let printed = printed_by(&[&["scenario", "forwarded"], &size[..]].concat());

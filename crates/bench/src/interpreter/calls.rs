@@ -48,7 +48,16 @@ impl fmt::Display for Wakes {
 }
 
 /// Calls each service once, in random order and at random times.
-pub async fn wake(to: SocketAddr, services: Range<u32>, rate: u32, cores: CpuSet) -> Result<Wakes> {
+pub async fn wake<F>(
+    to: SocketAddr,
+    services: Range<u32>,
+    rate: u32,
+    cores: CpuSet,
+    call: impl Fn(Arc<Pool>, u32) -> F + Send + 'static,
+) -> Result<Wakes>
+where
+    F: Future<Output = Result<Option<ServerTiming>>> + Send + 'static,
+{
     let send = async move {
         let (pool, timer) = (Pool::new(to, Protocol::Http1), PreciseTimer::new()?);
         let random = &mut SmallRng::seed_from_u64(clock::now().0);
@@ -61,9 +70,9 @@ pub async fn wake(to: SocketAddr, services: Range<u32>, rate: u32, cores: CpuSet
                     random.sample::<f64, _>(rand_distr::Exp1) / f64::from(rate),
                 );
             timer.sleep_until(due).await?;
-            let pool = pool.clone();
+            let answer = call(pool.clone(), service);
             calls.push(tokio::spawn(async move {
-                let timing = call(&pool, service).await?;
+                let timing = answer.await?;
                 Ok(timing.map(|timing| (Ms::from(clock::now() - due), timing)))
             }));
         }
@@ -92,7 +101,7 @@ pub async fn warm(to: SocketAddr, service: u32, lasting: Duration, cores: CpuSet
 }
 
 /// None if it was refused. Any answer but the service's own is an error.
-async fn call(pool: &Arc<Pool>, service: u32) -> Result<Option<ServerTiming>> {
+pub async fn call(pool: &Arc<Pool>, service: u32) -> Result<Option<ServerTiming>> {
     let id = id(service);
     let request =
         Request::get("/mark").header(HOST, format!("{}.{}.localhost", id.service, id.tenant));

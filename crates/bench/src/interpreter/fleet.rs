@@ -48,27 +48,34 @@ impl Fleet {
         services: Range<u32>,
         cores: CpuSet,
     ) -> Result<()> {
-        let deploy = async |service| {
+        let upload = |service| {
             let fleet = self.clone();
-            let make = move || {
-                let component = sched_setaffinity(None, &cores).map(|()| fleet.component(service));
-                component.map(|bytes| (Digest::of(&bytes), Bytes::from(bytes)))
-            };
-            let ((digest, body), id) = (tokio::task::spawn_blocking(make).await??, id(service));
-            let tenant = Ask::new(Method::PUT, format!("/v1/tenants/{}", id.tenant));
-            control.require(&Ask { body: "{}".into(), ..tenant }).await?;
-            let upload = Ask::about(Method::PUT, &id, &format!("/components/{digest}"));
-            control
-                .require(&Ask {
-                    body,
-                    content_type: "application/wasm",
-                    timeout: PATIENCE,
-                    ..upload
-                })
-                .await?;
-            let body = format!(r#"{{"component": "{digest}"}}"#).into();
-            control.require(&Ask { body, ..Ask::about(Method::POST, &id, "/generations") }).await
+            (id(service), move || fleet.component(service))
         };
-        stream::iter(services).map(deploy).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
+        deploy(control, services.map(upload), cores).await
     }
+}
+
+/// Makes each service's tenant and component, on those cores, and deploys it.
+pub async fn deploy(
+    control: &Control,
+    services: impl Iterator<Item = (ServiceId, impl FnOnce() -> Vec<u8> + Send + 'static)>,
+    cores: CpuSet,
+) -> Result<()> {
+    let deploys = services.map(async |(id, component)| {
+        let make = move || {
+            let component = sched_setaffinity(None, &cores).map(|()| component());
+            component.map(|bytes| (Digest::of(&bytes), Bytes::from(bytes)))
+        };
+        let (digest, body) = tokio::task::spawn_blocking(make).await??;
+        let tenant = Ask::new(Method::PUT, format!("/v1/tenants/{}", id.tenant));
+        control.require(&Ask { body: "{}".into(), ..tenant }).await?;
+        let upload = Ask::about(Method::PUT, &id, &format!("/components/{digest}"));
+        control
+            .require(&Ask { body, content_type: "application/wasm", timeout: PATIENCE, ..upload })
+            .await?;
+        let body = format!(r#"{{"component": "{digest}"}}"#).into();
+        control.require(&Ask { body, ..Ask::about(Method::POST, &id, "/generations") }).await
+    });
+    stream::iter(deploys).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
 }

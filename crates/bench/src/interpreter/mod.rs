@@ -3,8 +3,8 @@
 //! Its services are real builds of a test guest, each with its own mark written into its data. So
 //! each has its own digest and its own answer, and every answer is checked.
 
-mod calls;
-mod fleet;
+pub mod calls;
+pub mod fleet;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -24,8 +24,8 @@ use crate::{clock, disk, replay, runtime};
 
 /// The first two settle the engine and its base. After a restart, the others are enough to load
 /// those in every cell host.
-const PIONEERS_PER_CORE: u32 = 8;
-const MEGABYTE: f64 = 1e6;
+pub const PIONEERS_PER_CORE: u32 = 8;
+pub const MEGABYTE: f64 = 1e6;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -87,14 +87,15 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
         );
     }
 
+    let marked = |pool, service| async move { calls::call(&pool, service).await };
     for &rate in &options.rates {
         cluster.restart_cold(&Plan::faultless(1), &Network::new(1)).await?;
         control.settle().await?;
-        let engine = calls::wake(address, 0..pioneers, options.cores, sender_cores).await?;
+        let engine = calls::wake(address, 0..pioneers, options.cores, sender_cores, marked).await?;
         println!("loading the engine: {engine}");
         for round in 1..=options.rounds {
             let before = usage(&cluster)?.0;
-            let wakes = calls::wake(address, further.clone(), rate, sender_cores).await?;
+            let wakes = calls::wake(address, further.clone(), rate, sender_cores, marked).await?;
             let cpu = usage(&cluster)?.0.saturating_sub(before) / options.services;
             let node = cluster.nodes[0].process.as_ref().context("the node is down")?;
             let memory = node.memory_bytes()? as f64 / MEGABYTE;
@@ -119,11 +120,11 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
 }
 
 /// CPU time so far, and bytes on disk.
-fn usage(cluster: &Cluster) -> Result<(Duration, u64)> {
+pub fn usage(cluster: &Cluster) -> Result<(Duration, u64)> {
     Ok((cluster.nodes[0].cpu()?, disk::used_bytes(&cluster.nodes[0].data)))
 }
 
-async fn serve(command: &str, file: &Path) -> Result<(Process, SocketAddr)> {
+pub async fn serve(command: &str, file: &Path) -> Result<(Process, SocketAddr)> {
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let fill = |word: &str| {
         word.replace("ADDRESS", &address.to_string()).replace("WASM", &file.to_string_lossy())

@@ -1,0 +1,88 @@
+#!/bin/bash
+# Usage: guests/apps/build.sh TORPOR [warmed|unwarmed|stock] [APP...]
+# Builds the apps of `torpor-bench apps` into guests/target/apps/WAY, with that torpor binary.
+#   warmed    as the templates do, with each app's warm_up.toml
+#   unwarmed  the same without it
+#   stock     as unwarmed, but JavaScript by componentize-js
+set -euo pipefail
+root=$(realpath "$(dirname "$0")/../..")
+# shellcheck source=guests/tools.sh
+source "$root/guests/tools.sh"
+torpor=$(realpath "${1:?name the torpor binary}")
+way=${2:-warmed}
+[[ $way =~ ^(warmed|unwarmed|stock)$ ]]
+sources=$root/guests/apps
+out=$tools/apps/$way
+
+# Each of these takes the app's source, and runs in its new folder.
+warm_up() {
+  [[ $way != warmed || ! -e ${1%/*}/warm_up.toml ]] || cat "${1%/*}/warm_up.toml" >>torpor.toml
+}
+
+build_javascript() {
+  local bundle=("$sources/node_modules/.bin/esbuild" --bundle --format=esm --log-level=warning)
+  "${bundle[@]}" "$1" --outfile=bundle.js
+  if [[ $way == stock ]]; then
+    echo 'import app from "./bundle.js";
+      addEventListener("fetch", (it) => it.respondWith(app.fetch(it.request, {})));' | "${bundle[@]}" >stock.js
+    (cd "$root/guests/probe-js" && npx componentize-js "$OLDPWD/stock.js" -w wit -o "$OLDPWD/app.wasm")
+  else
+    printf 'name = "app"\nsource = "app.wasm"\n[build]\nscript = "bundle.js"\n' >torpor.toml
+    warm_up "$1"
+    "$torpor" build
+  fi
+}
+
+build_python() {
+  "$torpor" new project --language python >/dev/null
+  cd project
+  cp "$1" .
+  ! grep -q '^\(import jinja2\|from flask\)' app.py || cat "$root/examples/weather/requirements.txt" >>requirements.txt
+  warm_up "$1"
+  "$torpor" build
+  cd ..
+  mv project/app.wasm . && rm -r project
+}
+
+build_rust() {
+  wasm_cargo "" build --release --manifest-path "$1"
+  cp "$tools/rust/wasm32-wasip2/release/${PWD##*/}.wasm" app.wasm
+}
+
+# start NAME LANGUAGE SOURCE
+start() {
+  mkdir "$out/$1"
+  (cd "$out/$1" && "build_$2" "$3") &
+  builds+=($!)
+}
+
+# Two builds of an example bring each engine and its base.
+start_pioneers() {
+  for name in "$1-a" "$1-b"; do
+    [[ ! -d $out/$name ]] || continue
+    start "$name" "$1" "$root/examples/$2"
+    printf 'percent = 0\ncalls = [{ method = "GET", path = "/", status = 200, answer = "" }]\n' >"$out/$name/calls.toml"
+  done
+}
+
+apps=("${@:3}")
+((${#apps[@]})) || mapfile -t apps < <(cd "$sources" && dirname -- */calls.toml)
+prepare_npm guests/apps
+[[ $way != stock ]] || prepare_componentize_js
+rm -rf "$out" && mkdir -p "$out"
+builds=()
+for app in "${apps[@]}"; do
+  if [[ -e $sources/$app/Cargo.toml ]]; then
+    start "$app" rust "$sources/$app/Cargo.toml"
+  elif [[ -e $sources/$app/app.py ]]; then
+    start_pioneers python hello-py/app.py
+    start "$app" python "$sources/$app/app.py"
+  else
+    start_pioneers javascript hello-js/app.js
+    start "$app" javascript "$sources/$app"/app.js*
+  fi
+  cp "$sources/$app/calls.toml" "$out/$app"
+done
+for build in "${builds[@]}"; do
+  wait "$build"
+done
