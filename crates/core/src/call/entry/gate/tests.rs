@@ -1,0 +1,161 @@
+//! The gate, driven by modelled networks and queues.
+
+use std::collections::VecDeque;
+
+use super::*;
+use torpor_state::map::Hash;
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Offers each tenant's calls, one every so many milliseconds, to a way that carries one every 2 ms.
+/// Returns the percentage of each that was admitted from `judged_ms` on, and the last queue.
+fn admitted(gaps_ms: &[u64], far: impl Fn(u64) -> u64, judged_ms: u64) -> (Vec<u64>, usize) {
+    admitted_as(|tenant, _| format!("t{tenant}"), gaps_ms, far, judged_ms)
+}
+
+/// `name` gives a call's tenant from its index and its time. Only those that begin with `t` exist.
+fn admitted_as(
+    name: fn(usize, u64) -> String,
+    gaps_ms: &[u64],
+    far: impl Fn(u64) -> u64,
+    judged_ms: u64,
+) -> (Vec<u64>, usize) {
+    let (mut gate, mut queue, mut flying) = (Gate::default(), VecDeque::new(), Vec::new());
+    let (mut counts, mut waiting) = (vec![[0; 2]; gaps_ms.len()], Vec::new());
+    for at in 0..8000 {
+        let now = Instant(0) + ms(at);
+        let new = (0..gaps_ms.len()).filter(|it| at % gaps_ms[*it] == 0).map(|it| (it, None));
+        for (tenant, since) in std::mem::take(&mut waiting).into_iter().chain(new) {
+            let name: Name = name(tenant, at).parse().unwrap();
+            let verdict = gate.judge(&name, Hash(at).mix(tenant as u64), since, now);
+            if verdict == Verdict::Wait {
+                assert!(now - since.unwrap_or(now) < TICK);
+                waiting.push((tenant, since.or(Some(now))));
+                continue;
+            }
+            let admits = verdict == Verdict::Admit;
+            queue.extend(admits.then_some((at, name)));
+            counts[tenant][usize::from(admits)] += u64::from(at >= judged_ms);
+        }
+        if at % 2 == 0 {
+            flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
+        }
+        for ((sent, name), _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
+            gate.observe(Transit::Exact(ms(at - sent)), true, now);
+            gate.learn(&name, name.as_str().starts_with('t'));
+        }
+        if at % 100 == 99 {
+            gate.tick(now);
+        }
+    }
+    (
+        counts.iter().map(|[refused, let_in]| let_in * 100 / (refused + let_in)).collect(),
+        queue.len(),
+    )
+}
+
+#[test]
+fn a_flood_gets_what_a_modest_tenant_leaves_and_no_queue_stands() {
+    let (shares, queue) = admitted(&[1, 20], |_| 1, 4000);
+    assert!((40..50).contains(&shares[0]) && shares[1] == 100 && queue < 50, "{shares:?} {queue}");
+}
+
+#[test]
+fn a_gate_that_closes_refuses_no_call_of_a_modest_tenant() {
+    assert_eq!(admitted(&[1, 20], |_| 1, 0).0[1], 100);
+}
+
+#[test]
+fn a_flood_of_invented_names_counts_as_one_tenant() {
+    let name = |tenant, at| if tenant == 0 { format!("invented{at}") } else { "t".into() };
+    assert_eq!(admitted_as(name, &[1, 20], |_| 1, 2000).0[1], 100);
+}
+
+#[test]
+fn a_surge_that_meets_a_stall_or_a_long_way_refuses_nothing() {
+    let stalled = |at: u64| if (200..290).contains(&at) { 290 - at } else { 1 };
+    assert_eq!(admitted(&[2], stalled, 0).0, [100]);
+    assert_eq!(admitted(&[2], |_| 150, 0).0, [100]);
+    assert_eq!(admitted(&[3], |at| 50 + Hash(at).mix(0) % 100, 0).0, [100]);
+}
+
+#[test]
+fn calls_that_were_long_at_their_holders_show_a_queue_too() {
+    let mut gate = Gate::default();
+    for at in 0..2000 {
+        gate.observe(Transit::AtLeast(ms(at / 4)), true, Instant(0) + ms(at));
+    }
+    assert!(gate.limit.is_some());
+}
+
+#[test]
+fn a_queue_that_grows_unevenly_is_not_taken_for_distance() {
+    // The machine stalls for 60 ms in every 150, as a starved one does.
+    let (shares, queue) = admitted(&[1], |at| 60_u64.saturating_sub(at % 150), 2000);
+    assert!(shares[0] <= 50 && queue < 100, "{shares:?} {queue}");
+}
+
+#[test]
+fn a_queue_closes_the_gate_though_some_calls_pass_it_and_refusals_earn_no_room() {
+    let (mut gate, tenant, mut admitted) = (Gate::default(), "t".parse().unwrap(), 0);
+    for at in 0..3000 {
+        let now = Instant(0) + ms(at);
+        admitted += u64::from(
+            gate.judge(&tenant, Hash(at).mix(0), None, now) == Verdict::Admit && at >= 2000,
+        );
+        // One result in four is served, and one in eight has met no queue.
+        let was_served = at % 4 == 0;
+        gate.observe(Transit::Exact(ms(if at % 8 == 0 { 1 } else { at / 4 })), was_served, now);
+        if at % 100 == 99 {
+            gate.tick(now);
+        }
+    }
+    assert!((50..250).contains(&admitted), "{admitted} of 1000");
+}
+
+#[test]
+fn a_burst_that_drains_by_itself_refuses_nothing() {
+    let burst = |at: u64| 1 + 80_u64.saturating_sub(at.abs_diff(3000) / 2);
+    assert_eq!(admitted(&[3], burst, 0).0, [100]);
+}
+
+#[test]
+fn a_way_that_becomes_longer_during_a_burst_refuses_nothing() {
+    let burst = |at: u64| 1 + 80_u64.saturating_sub(at.abs_diff(3500) / 2);
+    let further = |at: u64| 75 * (u64::from(at > 3000) + u64::from(at > 3200));
+    assert_eq!(admitted(&[3], further, 0).0, [100]);
+    assert_eq!(admitted(&[3], |at| further(at) + burst(at), 0).0, [100]);
+}
+
+#[test]
+fn a_way_that_becomes_longer_as_a_burst_ends_refuses_nothing() {
+    for step in (3200..3450).step_by(10) {
+        let burst = |at: u64| (at.saturating_sub(3000) * 2 / 3).min(100);
+        let further = |at: u64| if at > step + 75 { 150 } else { 125 };
+        let far = |at: u64| if at > step { further(at) } else { 1 + burst(at) };
+        assert_eq!(admitted(&[3], far, 0).0, [100], "{step}");
+    }
+}
+
+#[test]
+fn a_gate_that_was_cut_far_down_refuses_nothing_soon_after_the_queue_is_gone() {
+    let others_flood = |at: u64| if (2000..4000).contains(&at) { (at - 2000) / 4 } else { 1 };
+    assert_eq!(admitted(&[3], others_flood, 5000).0, [100]);
+}
+
+#[test]
+fn a_mild_overload_that_comes_without_a_surge_closes_the_gate_too() {
+    // A tenth more than the way carries.
+    let (shares, queue) = admitted(&[2, 20], |_| 1, 4000);
+    assert!(shares[0] < 95 && shares[1] == 100 && queue < 50, "{shares:?} {queue}");
+}
+
+#[test]
+fn a_way_that_is_far_or_jittery_refuses_nothing() {
+    let further = |at| if at > 2000 { 300 } else { 1 };
+    let jittery = |at| further(at) + if at > 2000 { Hash(at).mix(0) % 100 } else { 0 };
+    assert_eq!(admitted(&[3], further, 0).0, [100]);
+    assert_eq!(admitted(&[3], jittery, 0).0, [100]);
+}
