@@ -38,7 +38,9 @@ Each figure is one run of 12 s over HTTP/2, unless it says otherwise.
 | 3 | The same | Its cell hosts | `14d1862` | 0.14% |
 | 3 | The same | Its front, its hosts or both | With `Stalls` | 0 of 27,669 |
 | 7 | 3,000 trivial | The same | With `Stalls` | 0 of 37,120 |
-| 3 | 9,000 trivial | The same | With `Stalls` | 2.5% |
-| 3 | 1,300 of 1 ms | The same | With `Stalls` | 2.8% |
+| 3 | 9,000 trivial | The same | With `Stalls` | 2.5%; a later run 0.6% |
+| 3 | 1,300 of 1 ms | The same | With `Stalls` | 2.8%; a later run 0.4% |
+
+At first the second for catching up ran on through stalls that had long been made up, and 4 simulated seeds in 60 refused calls. It now begins again once the queue has run empty, and none does.
 
 `a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline` used to demand refusals from a host that was idle before its stall. It now overloads the host first.

@@ -16,16 +16,25 @@ const CATCH_UP_MAX: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Default)]
 pub struct Stalls {
     ran_at: Option<Instant>,
+    /// The last long pause that seemed idle. Work that is found later can show it to have been a stall.
+    pause: (Instant, Instant),
     /// The end of the first stall that has not been made up.
-    behind_since: Instant,
+    behind_since: Option<Instant>,
     caught_up: Instant,
 }
 
 impl Stalls {
     /// The server runs, and has had work since `wanted`.
     pub fn runs(&mut self, wanted: Instant, now: Instant) {
-        let Some(ran_at) = self.ran_at.replace(now) else { return self.note(wanted, now) };
-        self.note(ran_at.max(wanted), now);
+        let ran_at = self.ran_at.replace(now).unwrap_or_default();
+        if now - ran_at >= STALL_MIN {
+            self.pause = (ran_at, now);
+        }
+        let (began, ended) = (self.pause.0.max(wanted), self.pause.1);
+        if ended - began >= STALL_MIN {
+            self.pause = Default::default();
+            self.note(began, ended);
+        }
     }
 
     /// The server runs, as it must once in each `period`.
@@ -38,14 +47,16 @@ impl Stalls {
     }
 
     fn note(&mut self, began: Instant, now: Instant) {
-        if now - began < STALL_MIN {
-            return;
-        }
         if began >= self.caught_up {
-            self.behind_since = now;
+            self.behind_since = None;
         }
         let owed = (self.caught_up - began) + (now - began) * CATCH_UP_FACTOR;
-        self.caught_up = (now + owed).min(self.behind_since + CATCH_UP_MAX);
+        self.caught_up = (now + owed).min(*self.behind_since.get_or_insert(now) + CATCH_UP_MAX);
+    }
+
+    /// Nothing waits, so all stalls so far have been made up.
+    pub fn drained(&mut self) {
+        self.behind_since = None;
     }
 
     pub fn ran_at(&self) -> Instant {
@@ -79,6 +90,15 @@ mod tests {
     }
 
     #[test]
+    fn work_that_is_found_later_shows_a_pause_to_have_been_a_stall() {
+        let mut stalls = Stalls::default();
+        for (wanted, now) in [(100, 100), (500, 500), (300, 501), (300, 502)] {
+            stalls.runs(at(wanted), at(now));
+        }
+        assert_eq!(stalls.caught_up, at(900));
+    }
+
+    #[test]
     fn neither_a_start_nor_idleness_is_a_stall() {
         let mut stalls = after_beats([5000, 5110, 5220]);
         stalls.runs(at(8990), at(9000));
@@ -95,5 +115,9 @@ mod tests {
     #[test]
     fn a_server_that_never_stops_stalling_is_not_excused_for_ever() {
         assert!(!after_beats((0..=1200).step_by(200)).is_catching_up(at(1200)));
+        let mut stalls = after_beats((0..=1000).step_by(200));
+        stalls.drained();
+        stalls.beats(PERIOD, at(1200));
+        assert!(stalls.is_catching_up(at(1200)));
     }
 }

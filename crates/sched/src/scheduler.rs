@@ -204,7 +204,10 @@ impl Scheduler {
         if let Some(refusal) = self.overdue(now) {
             return Some(refusal);
         }
-        let tenant = self.tenants.pick()?;
+        let Some(tenant) = self.tenants.pick() else {
+            self.stalls.drained();
+            return None;
+        };
         let seat = self.tenants[tenant].services.pick().expect("the tenant is queued");
         let service = &self.tenants[tenant].services[seat];
         let [new, short, cpu_bound] = service.lanes.each_ref().map(|lane| lane.front().copied());
@@ -258,7 +261,10 @@ impl Scheduler {
 
     /// The host runs. If it was idle, it has had work since `wanted`.
     fn look(&mut self, wanted: Instant, now: Instant) {
-        self.stalls.runs(if self.tenants.any_ready() { Instant(0) } else { wanted }, now);
+        self.stalls.runs(
+            if self.tenants.any_ready() { wanted.min(self.stalls.ran_at()) } else { wanted },
+            now,
+        );
     }
 
     /// Until when a call may wait because its host did not run, unless it waits for its tenant's own load.

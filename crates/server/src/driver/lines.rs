@@ -65,7 +65,7 @@ impl Lines {
 
     /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
     fn look(&mut self, wanted: Instant, now: Instant) {
-        self.stalls.runs(if self.len > 0 { Instant(0) } else { wanted }, now);
+        self.stalls.runs(if self.len > 0 { wanted.min(self.stalls.ran_at()) } else { wanted }, now);
     }
 
     /// Ask once for each call, when its head is read.
@@ -73,6 +73,9 @@ impl Lines {
         self.look(arrived, now);
         let since = self.lines.get(tenant).map_or(arrived, |line| arrived.min(line[0].since));
         let is_late = now - since > self.patience;
+        if !is_late {
+            self.stalls.drained();
+        }
         !(is_late && self.count_late(tenant, now)) && self.has_room(tenant)
     }
 
@@ -248,10 +251,13 @@ mod tests {
     fn a_thread_that_stays_behind_refuses_calls_until_it_has_caught_up() {
         let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
         let mut now = Instant(1 << 40);
-        let passed = [0, 1, 2, 3, 2, 1].map(|unread| {
+        let mut step = |unread| {
             now = now + PATIENCE / 2;
             passing(&mut lines, &tenant, unread * PATIENCE, now)
-        });
+        };
+        // The thread has run all the time that those calls lay unread.
+        assert_eq!([0; 4].map(&mut step), [1000; 4]);
+        let passed = [0, 1, 2, 3, 2, 1].map(step);
         assert_eq!(passed, [1000, 1000, STANDING_CALLS_MIN, 0, 0, 1000]);
     }
 

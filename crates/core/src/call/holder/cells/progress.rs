@@ -19,10 +19,11 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    /// A host has said something, which it had to say from `due` on.
+    /// A host has said something. From here on it judges for itself whether it will ever catch up.
     pub fn heard(&mut self, due: Instant, now: Instant) {
         self.look(now);
         self.stalls.runs(due, now);
+        self.stalls.drained();
     }
 
     pub fn stood(&mut self, now: Instant) {
