@@ -902,6 +902,7 @@ components:
         secrets: {$ref: "#/components/schemas/Strings"}
         sticky_header: {type: string}
         credential_headers: {type: array, items: {type: string}, maxItems: 16}
+        streaming: {type: boolean}
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
     Prune:
@@ -994,7 +995,7 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
     Revision:
       type: object
-      required: [routes, limits, variables, capabilities, schedules, secrets, sticky_header, credential_headers]
+      required: [routes, limits, variables, capabilities, schedules, secrets, sticky_header, credential_headers, streaming]
       properties:
         routes: {type: array, items: {$ref: "#/components/schemas/Route"}}
         limits: {$ref: "#/components/schemas/Limits"}
@@ -1004,6 +1005,7 @@ components:
         secrets: {type: array, items: {type: string}, description: Their names alone}
         sticky_header: {type: [string, "null"]}
         credential_headers: {type: [array, "null"], items: {type: string}, description: Null for the default}
+        streaming: {type: boolean, description: Whether bodies flow as they come}
     Outcome:
       type: object
       required: [outcome, generation, status, code, detail, headers, body_base64]

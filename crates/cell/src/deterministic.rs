@@ -73,7 +73,7 @@ impl DeterministicRunner {
         let call = runtime.spawn(async move {
             let (budget, responded) = (Budget::new(u64::MAX), OnceLock::new());
             let timed = |ending| (ending, running.now() - start);
-            let respond = |response| _ = responded.set(timed(Ending::Answered(response)));
+            let respond = |response, _| _ = responded.set(timed(Ending::Answered(response)));
             let ending = guest::run(running.clone(), &budget, &handler, activation, respond).await;
             responded.into_inner().unwrap_or_else(|| timed(ending))
         });

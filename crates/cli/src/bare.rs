@@ -57,7 +57,7 @@ fn with_settings_of(
         secrets: _,
         sticky_header,
         credential_headers,
-        streaming: _,
+        streaming,
     } = replaced;
     ensure!(
         routes.iter().all(|route| route.component == routes[0].component),
@@ -72,6 +72,7 @@ fn with_settings_of(
         schedules: Some(schedules),
         sticky_header,
         credential_headers,
+        streaming: streaming.then_some(true),
         ..change
     })
 }

@@ -29,6 +29,7 @@ pub struct Manifest {
     pub schedules: Vec<Schedule>,
     pub sticky_header: Option<String>,
     pub credential_headers: Option<Vec<String>>,
+    pub streaming: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +50,7 @@ struct Written {
     schedules: Vec<Schedule>,
     sticky_header: Option<String>,
     credential_headers: Option<Vec<String>>,
+    streaming: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -103,6 +105,7 @@ impl Manifest {
             schedules,
             sticky_header,
             credential_headers,
+            streaming,
         } = written;
         let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
         let of_route =
@@ -127,6 +130,7 @@ impl Manifest {
             schedules,
             sticky_header,
             credential_headers,
+            streaming,
         })
     }
 }

@@ -63,6 +63,7 @@ impl Package {
             schedules: Some(manifest.schedules),
             sticky_header: manifest.sticky_header,
             credential_headers: manifest.credential_headers,
+            streaming: manifest.streaming,
             ..ChangeBody::default()
         };
         package.validate().with_context(|| path.display().to_string())?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::limits::KEY_MARGIN;
+use torpor_model::limits::{KEY_MARGIN, TIMEOUT_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::Planted;
@@ -54,6 +54,8 @@ pub struct Bounds {
     pub queue_calls: usize,
     /// How long a call waits for a cell. Beyond it: `overloaded`.
     pub queue_wait: Duration,
+    /// How long a call may last whose streams keep moving. Beyond it: `deadline_exceeded`.
+    pub stream_time: Duration,
     /// Beyond it, routes that were not used lately are read from disk again.
     pub route_cache_bytes: usize,
     /// Guests' latest output. Beyond it, the oldest lines go.
@@ -115,6 +117,7 @@ impl Bounds {
             calls: 65_536,
             queue_calls: 16_384,
             queue_wait: Duration::from_millis(100),
+            stream_time: TIMEOUT_MAX.0,
             route_cache_bytes: 32 << 20,
             guest_log_bytes: 32 << 20,
             control_requests: 1024,

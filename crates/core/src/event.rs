@@ -11,6 +11,7 @@ use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
 use torpor_model::recovery::SignedNotice;
+use torpor_model::stream::{Frame, GuestEnd};
 use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
 use torpor_state::disk::{Read, ReadId, ReadResult, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
@@ -27,6 +28,14 @@ use crate::wire::{Envelope, Lane};
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
 pub struct RequestId(pub u64);
+
+/// An end of [streams](torpor_model::stream) that the driver keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Port {
+    Client(RequestId),
+    /// Of an outbound request.
+    Server(HostCallId),
+}
 
 #[derive(Debug)]
 pub enum Event {
@@ -125,6 +134,7 @@ pub enum Stop {
 
 #[derive(Debug)]
 pub enum Effect {
+    /// If it is the head of a stream, a success or a reset follows as the last of its frames.
     Reply {
         id: RequestId,
         reply: FencedReply,
@@ -132,6 +142,14 @@ pub enum Effect {
     ControlReply {
         id: RequestId,
         reply: Result<ControlReply, Problem>,
+    },
+
+    Frame(Port, Frame),
+    GuestFrame {
+        host: HostId,
+        end: GuestEnd,
+        tenant: Name,
+        frame: Frame,
     },
 
     /// May be lost, delayed or duplicated.
@@ -191,6 +209,7 @@ pub enum Effect {
     },
     /// Gets one `Event::Outbound` or `Event::OutboundFenced`, unless it is aborted first. Read the
     /// clock directly before writing the request, which may happen only before `valid_until`.
+    /// After the head of a stream, a second `Event::Outbound` follows its frames.
     SendOutbound {
         id: HostCallId,
         tenant: Name,
@@ -251,8 +270,18 @@ impl FencedReply {
         match self.reply.standing {
             Standing::Unkeyed | Standing::Recorded => Some(Overload::Refusal),
             Standing::Undecided => Some(Overload::Undecided),
-            Standing::Replayed | Standing::Streaming => None,
+            Standing::Replayed | Standing::Streaming | Standing::Announced => None,
         }
+    }
+
+    /// For a call whose body was to follow: whether to collect that, and call again.
+    pub fn wants_whole(&self) -> bool {
+        matches!(&self.reply.outcome, Outcome::Problem(it) if it.code == Code::BodyTooLarge)
+    }
+
+    /// The first fence, if this is the head of a stream.
+    pub fn stream_fence(&self) -> Option<Instant> {
+        self.reply.standing.is_head().then_some(self.valid_until)
     }
 
     /// The last check. Read the clock and call this directly before writing to the client.

@@ -129,6 +129,7 @@ pub(crate) enum Waiter {
     HostCall(HostCallId),
     Rpc(RpcId),
     Replay(CallId),
+    Stream(CallId),
 }
 
 pub(crate) struct Io {

@@ -69,7 +69,12 @@ pub fn flatten(headers: &HeaderMap) -> Headers {
     headers.iter().collect()
 }
 
-/// What is passed on of a request's headers, once its whole body has arrived, if `may_say` agrees.
+pub fn declared_length(headers: &Headers) -> Option<u64> {
+    let text = str::from_utf8(headers.get(CONTENT_LENGTH.as_str())?).ok()?;
+    Some(whole_number(text)?.min(i64::MAX as u64))
+}
+
+/// What is passed on of a request's headers, if `may_say` agrees. A stream of unknown length has no `body_bytes`.
 pub fn end_to_end(
     sent: &HeaderMap,
     body_bytes: usize,

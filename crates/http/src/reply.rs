@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::CONTENT_LENGTH;
-use http::{HeaderName, HeaderValue, Method, StatusCode};
-use torpor_model::Outcome;
+use http::header::{CONTENT_LENGTH, TRAILER};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use torpor_model::call::{Headers, REPEAT_ADVICE, Reply, Response, Standing, Timing, header};
 use torpor_model::limits::HEADERS_MAX;
+use torpor_model::stream::Reader;
+use torpor_model::{Instant, Outcome};
 
 use crate::{Answer, headers, problem_answer};
 
@@ -26,7 +27,9 @@ const RECORDED_NAMES_MAX: usize = 5 * HEADERS_MAX;
 /// It still lacks [`frame`].
 pub fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
+    let is_head = reply.standing == Standing::Streaming;
     let mut answer = match reply.outcome {
+        Outcome::Success(response) if is_head => convert_head(response, method, is_guests_own),
         Outcome::Success(response) => convert(response, method, is_guests_own),
         Outcome::Problem(mut problem) => {
             if invites_retry && reply.standing == Standing::Undecided {
@@ -36,7 +39,10 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
         }
     };
     let headers = answer.headers_mut();
-    headers.insert(headers::OUTCOME, HeaderValue::from_static(kind.as_str()));
+    headers.insert(
+        headers::OUTCOME,
+        HeaderValue::from_static(if is_head { "streaming" } else { kind.as_str() }),
+    );
     if let Some(generation) = reply.generation {
         headers.insert(headers::GENERATION, generation.0.into());
     }
@@ -72,12 +78,44 @@ pub fn pass_on(response: Response, method: &Method) -> Answer {
     convert(response, method, |_| true)
 }
 
+/// The same for the head of a stream, which needs no [`frame`].
+pub fn pass_on_head(response: Response, method: &Method) -> Answer {
+    convert_head(response, method, |_| true)
+}
+
+/// Its body is still to come, so what it says of that body stays.
+fn convert_head(response: Response, method: &Method, keeps: impl Fn(&str) -> bool) -> Answer {
+    let said = response.headers.clone();
+    let mut answer = convert(response, method, keeps);
+    // With a length of zero, the head alone would look complete.
+    if let Some(length) = headers::declared_length(&said).filter(|it| *it > 0) {
+        answer.headers_mut().insert(CONTENT_LENGTH, length.into());
+    }
+    for names in said.get_all(TRAILER.as_str()).flat_map(HeaderValue::try_from) {
+        answer.headers_mut().append(TRAILER, names);
+    }
+    answer
+}
+
+/// Gives `reader` the start of the body that came with a head, and its length.
+pub fn begin_reading(head: &mut Answer, fence: Option<Instant>, reader: &mut Reader) {
+    let length = head.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    reader.begin(std::mem::take(head.body_mut()), length, fence);
+}
+
+/// None if none of them may pass.
+pub fn trailers(trailers: &Headers) -> Option<HeaderMap> {
+    let parse =
+        |(name, value)| HeaderName::try_from(name).ok().zip(HeaderValue::try_from(value).ok());
+    let passed = HeaderMap::from_iter(fields(trailers).take(HEADERS_MAX).filter_map(parse));
+    (!passed.is_empty()).then_some(passed)
+}
+
 fn convert(response: Response, method: &Method, keeps: impl Fn(&str) -> bool) -> Answer {
     let Response { status, headers, body } = response;
     // Only here does a length speak of a body that is not there.
     let describes = method == Method::HEAD && body.is_empty() && !has_no_body(status);
-    let declared = describes.then(|| headers.get(CONTENT_LENGTH.as_str())).flatten();
-    let declared = declared.and_then(|text| headers::whole_number(str::from_utf8(text).ok()?));
+    let declared = describes.then(|| headers::declared_length(&headers)).flatten();
     let mut answer = Answer::new(if has_no_body(status) { Bytes::new() } else { body });
     // A cell host has parsed all of this already. One that lies must still not stop the node.
     let status = StatusCode::from_u16(status).ok().filter(|it| !it.is_informational());
@@ -92,7 +130,7 @@ fn convert(response: Response, method: &Method, keeps: impl Fn(&str) -> bool) ->
         }
     }
     if let Some(length) = declared {
-        answer.headers_mut().insert(CONTENT_LENGTH, length.min(i64::MAX as u64).into());
+        answer.headers_mut().insert(CONTENT_LENGTH, length.into());
     }
     answer
 }

@@ -40,6 +40,8 @@ pub struct ChangeBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub credential_headers: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub streaming: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<u8>,
@@ -114,6 +116,7 @@ impl Change {
             || body.secrets.is_some()
             || body.sticky_header.is_some()
             || body.credential_headers.is_some()
+            || body.streaming.is_some()
             || body.canary.is_some();
         let one_kind = "give exactly one of \"component\", \"routes\", \"rollout\", \"rollback\" \
                         and \"rollback_to\"";
@@ -149,7 +152,7 @@ impl Change {
             schedules: body.schedules.unwrap_or_default(),
             secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
             sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
-            streaming: false,
+            streaming: body.streaming.unwrap_or(false),
             credential_headers: body
                 .credential_headers
                 .map(|names| names.iter().map(|name| name.to_ascii_lowercase()).collect()),

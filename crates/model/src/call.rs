@@ -158,6 +158,15 @@ pub enum Standing {
     Undecided,
     /// The call has no key, and this is only the head of its response.
     Streaming,
+    /// The same, but the response is whole: nothing of it may be shown before the call has succeeded.
+    Announced,
+}
+
+impl Standing {
+    /// Whether frames follow the reply.
+    pub fn is_head(self) -> bool {
+        matches!(self, Standing::Streaming | Standing::Announced)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,13 +189,33 @@ impl Reply {
         Reply { outcome: problem.into(), generation: None, standing, timing: Timing::default() }
     }
 
-    /// What may be shown at `now` of a result whose lease was good until `valid_until`.
+    /// What may be shown at `now` of a result whose lease was good until `valid_until`. A head is no
+    /// result: its [reader](crate::stream::Reader) waits for a later fence.
     pub fn fenced(self, valid_until: Instant, now: Instant) -> Reply {
-        if now < valid_until {
+        if now < valid_until || self.standing.is_head() {
             return self;
         }
         let problem = Code::LeaseLost.because("the result came after its holder's lease had ended");
         Reply { outcome: problem.into(), ..self }
+    }
+
+    /// Of the body that it announces.
+    pub fn announced_bytes(&self) -> Option<usize> {
+        let (Standing::Announced, Outcome::Success(head)) = (self.standing, &self.outcome) else {
+            return None;
+        };
+        let length =
+            head.headers.get("content-length").and_then(|it| str::from_utf8(it).ok()?.parse().ok());
+        Some(length.unwrap_or(0).min(crate::limits::BODY_BYTES_MAX))
+    }
+
+    /// What an announcement becomes once its body is collected, or has failed.
+    pub fn completed(self, body: Result<Bytes, Problem>) -> Reply {
+        let outcome = match (self.outcome, body) {
+            (Outcome::Success(head), Ok(body)) => Outcome::Success(Response { body, ..head }),
+            (Outcome::Problem(problem), _) | (_, Err(problem)) => problem.into(),
+        };
+        Reply { outcome, standing: Standing::Unkeyed, ..self }
     }
 
     pub fn kind(&self) -> OutcomeKind {

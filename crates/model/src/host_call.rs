@@ -16,6 +16,8 @@ use crate::{Instant, Name, Problem};
 
 /// The host calls that one activation may have unanswered. Further ones wait in its host.
 pub const HOST_CALLS_AT_ONCE_MAX: usize = 16;
+/// The same, with those whose answers are still streaming. Further ones are refused.
+pub const OPEN_HOST_CALLS_MAX: usize = 256;
 /// The host calls that one activation may make in all.
 pub const HOST_CALLS_MAX: u32 = 10_000;
 
@@ -76,6 +78,8 @@ pub enum HostReply {
     KeyValue(KeyValueReply),
     /// A server's answer that is no success, and came before the request was all sent. The rest never is.
     Early(Response),
+    /// A server's answer whose body follows in frames.
+    Head(Response),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

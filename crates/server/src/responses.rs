@@ -1,8 +1,8 @@
 //! Room for a guest's response, from when the core lets go of it until its client, or its caller's host, has taken it.
 //!
-//! Its size is known only once its guest has run, and then a refusal would come too late. So there is a
-//! reserve that no request can take, and a call is refused if its response is likely to find no room.
-//! A tenant that holds little is refused only the calls of services that have given such a response.
+//! Its size is known only once its guest has run, and then a refusal would come too late. So a large one stays
+//! with its guest until it has room, and a small one is counted even beyond the bound. A reserve keeps
+//! requests from taking all the room. Calls are refused while their service's responses wait or pile up.
 
 use std::hash::Hash;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -13,7 +13,8 @@ use foldhash::HashMap;
 use torpor_fair::{Budget, Limit, Permit, Tenant};
 use torpor_model::call::{Call, Response};
 use torpor_model::host_call::{HostReply, HostResult};
-use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
+use torpor_model::limits::KEYED_BODY_BYTES_MAX;
+use torpor_model::stream::{FREE_BYTES, PIECE_BYTES_MAX};
 use torpor_model::{Executed, Name, Outcome, Problem, ServiceId};
 
 use crate::budget::{no_room_for, tie};
@@ -25,10 +26,9 @@ const STALL_FOR_CALL: Duration = Duration::from_secs(2);
 /// Unsent responses are few while they hold less than this part of the room.
 const FEW_PARTS: usize = 32;
 /// A body up to this size needs no room. Its call's seat covers it, or its connection.
-pub(crate) const UNCOUNTED_BYTES_MAX: usize = 2 << 10;
-/// A service's largest response is remembered if it has more than this, for so many services.
-const LARGE_BYTES: usize = 64 << 10;
-const LARGE_SERVICES_MAX: usize = 4096;
+pub(crate) const UNCOUNTED_BYTES_MAX: usize = FREE_BYTES;
+/// Room can come free in either budget, or by a transfer's stall, so a response that waits looks again.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub(crate) struct Room {
@@ -48,7 +48,7 @@ pub(crate) enum Place {
     /// The body needs no room.
     Anywhere,
     Held(Lodging),
-    /// The response is lost.
+    /// Only for a response of more than one piece.
     Nowhere,
 }
 
@@ -87,7 +87,26 @@ impl Room {
         self.place_for(service.tenant.clone(), Some(service), bytes)
     }
 
-    /// Holds a callee's answer to its room. One that finds none is lost, as an outbound one would be.
+    /// For a response that is still with its guest. The call's deadline ends the wait.
+    pub async fn await_place(
+        &self,
+        service: &ServiceId,
+        bytes: usize,
+        reclaim: impl Fn(Wanted),
+    ) -> Place {
+        let mut waiting = None;
+        loop {
+            let place = self.place(service.clone(), bytes);
+            place.wanted(service.tenant.clone(), bytes).into_iter().for_each(&reclaim);
+            if !matches!(place, Place::Nowhere) {
+                return place;
+            }
+            waiting.get_or_insert_with(|| Waiting::new(&self.unsent, service));
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Holds a callee's answer to its room. Only a key's can find none, and its ledger keeps it.
     pub fn carry(&self, tenant: &Name, mut result: HostResult) -> HostResult {
         if let Ok(HostReply::Service { reply, .. }) = &mut result
             && let Outcome::Success(Response { body, .. }) = &mut reply.outcome
@@ -120,7 +139,12 @@ impl Room {
                 });
             }
         }
-        Place::Nowhere
+        if bytes > PIECE_BYTES_MAX {
+            return Place::Nowhere;
+        }
+        let mut claim = self.reserve.open(Some(tenant));
+        claim.resize(bytes);
+        Place::Held(Lodging { _claim: claim, _counted, is_within_share: false })
     }
 
     /// Where a response may go, and at what cost, if its tenant has `unsent_bytes` of others.
@@ -138,7 +162,7 @@ impl Room {
         within_share.into_iter().chain(beyond.into_iter().filter(move |_| holds_little))
     }
 
-    /// Refuses a call whose service's responses pile up, or whose own is likely to find no room.
+    /// Refuses a call whose service's responses wait or pile up, or whose tenant's leave no room for one that cannot wait.
     pub fn admit(&self, call: &Call, reclaim: impl Fn(Wanted)) -> Result<(), Problem> {
         // Then the reserve has room for any response.
         if self.unsent.bytes.load(Relaxed) < self.few_bytes {
@@ -147,15 +171,17 @@ impl Room {
         let (owners, service) = (self.unsent.owners(), &call.service);
         let unsent_bytes = owners.tenants.get(&service.tenant).copied().unwrap_or(0);
         let has_unsent = owners.services.contains_key(service);
-        let largest = owners.largest.get(service).copied().unwrap_or(0);
+        let has_waiting = owners.waiting.contains_key(service);
         drop(owners);
-        let bytes_max = if call.key.is_some() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
-        let bytes = if unsent_bytes < self.few_bytes { largest.min(bytes_max) } else { bytes_max };
+        let bytes = if call.key.is_some() { KEYED_BODY_BYTES_MAX } else { PIECE_BYTES_MAX };
         let tenant = Some(service.tenant.clone());
         let piles_up = has_unsent && !self.bodies.has_room(&tenant, unsent_bytes, Limit::Share);
         let has_room =
             |(shares, bytes, limit): (&Budget, _, _)| shares.has_room(&tenant, bytes, limit);
-        if !piles_up && (bytes == 0 || self.ways(bytes, unsent_bytes).any(has_room)) {
+        if !has_waiting
+            && !piles_up
+            && (unsent_bytes == 0 || self.ways(bytes, unsent_bytes).any(has_room))
+        {
             return Ok(());
         }
         reclaim(Wanted { tenant, bytes: unsent_bytes / 4, stalled_for: STALL_FOR_CALL });
@@ -191,18 +217,22 @@ struct Owners {
     services: HashMap<ServiceId, usize>,
     /// The part of a tenant's that is callees' answers.
     callers: HashMap<Name, usize>,
-    /// Of any one response so far. All are forgotten once there are too many.
-    largest: HashMap<ServiceId, usize>,
+    /// Not bytes, but how many responses wait for room.
+    waiting: HashMap<ServiceId, usize>,
 }
 
-impl Owners {
-    fn remember(&mut self, service: &ServiceId, bytes: usize) {
-        if bytes > self.largest.get(service).copied().unwrap_or(LARGE_BYTES) {
-            if self.largest.len() >= LARGE_SERVICES_MAX {
-                self.largest.clear();
-            }
-            self.largest.insert(service.clone(), bytes);
-        }
+struct Waiting<'a>(&'a Unsent, &'a ServiceId);
+
+impl<'a> Waiting<'a> {
+    fn new(unsent: &'a Unsent, service: &'a ServiceId) -> Waiting<'a> {
+        *unsent.owners().waiting.entry(service.clone()).or_default() += 1;
+        Waiting(unsent, service)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        subtract(&mut self.0.owners().waiting, self.1, 1);
     }
 }
 
@@ -231,7 +261,6 @@ impl Counted {
         let mut owners = unsent.owners();
         if let Some(service) = &service {
             *owners.services.entry(service.clone()).or_default() += bytes;
-            owners.remember(service, bytes);
         } else {
             *owners.callers.entry(tenant.clone()).or_default() += bytes;
         }
@@ -336,13 +365,15 @@ mod tests {
         assert!(admits(&room, "orders.slow"));
     }
 
-    #[test]
-    fn on_a_full_node_only_services_with_large_responses_are_refused() {
-        let room = Room::new(48 * MIB, 1);
-        lodge(&room, "files.acme", 8 * MIB).unwrap();
+    #[tokio::test]
+    async fn on_a_full_node_a_large_response_waits_and_only_its_service_is_refused() {
+        let (room, files) = (Room::new(48 * MIB, 1), service("files.acme"));
         let unread = ["a.a", "b.b", "c.c"].map(|host| burst(&room, host, MIB));
+        let mut waiting = Box::pin(room.await_place(&files, 8 * MIB, drop));
+        assert!(futures_util::FutureExt::now_or_never(&mut waiting).is_none());
         assert!(!admits(&room, "files.acme") && admits(&room, "orders.acme"));
         drop(unread);
+        assert!(matches!(waiting.await, Place::Held(_)));
         assert!(admits(&room, "files.acme"));
     }
 
@@ -363,24 +394,9 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_calls_that_started_together_answer_with_more_than_there_is_room_for() {
-        let room = Room::new(48 * MIB, 1);
-        let admitted = (0..8).filter(|_| admits(&room, "files.acme")).count();
-        let placed: Vec<_> = (0..admitted).map(|_| lodge(&room, "files.acme", 16 * MIB)).collect();
-        torpor_check::expect_failure("the last responses are lost", || {
-            assert!(placed.iter().all(Option::is_some));
-        });
-    }
-
-    #[test]
-    fn known_issue_callees_answer_with_more_than_there_is_room_for_while_a_host_is_stalled() {
-        let (room, answer) = (Room::new(48 * MIB, 1), callees_answer(16 * MIB));
-        let admitted = (0..8).filter(|_| admits(&room, "a.acme")).count();
-        let tenant = service("a.acme").tenant;
-        let untaken: Vec<_> = (0..admitted).map(|_| room.carry(&tenant, answer.clone())).collect();
-        assert!(untaken[0].is_ok());
-        torpor_check::expect_failure("the last answers are lost", || {
-            assert!(untaken.iter().all(Result::is_ok));
-        });
+    fn a_small_response_always_has_room_and_then_its_tenant_is_refused() {
+        let room = Room::new(MIB, 1);
+        let _unread = [(); 32].map(|()| lodge(&room, "files.acme", PIECE_BYTES_MAX).unwrap());
+        assert!(!admits(&room, "orders.acme") && admits(&room, "orders.other"));
     }
 }

@@ -212,6 +212,7 @@ impl World {
             Effect::PushCode { upload, to } => self.push_code(node, upload, to),
             Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
             Effect::ReadCodeAhead(_) => {}
+            Effect::Frame(..) | Effect::GuestFrame { .. } => unreachable!("no client here streams"),
             Effect::Code(effect) => self.code_effect(node, effect),
             Effect::Run { host, activation } => self.run_on_host(node, host, activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),

@@ -1,18 +1,24 @@
 //! Takes a guest's response piece by piece, and holds it to its limits and to its own headers.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_http::headers;
-use torpor_model::call::{Headers, Response};
+use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
 
+use super::Stream;
+use super::exchange::Outflow;
 use super::host_link::HostLink;
 use super::memory::host_is_short;
 use super::state::Body;
@@ -25,6 +31,8 @@ pub(super) struct Collector {
     pub link: Arc<HostLink>,
     pub body_bytes_max: usize,
     pub head_only: bool,
+    /// None if the response must be whole.
+    pub outflow: Option<Arc<Outflow>>,
 }
 
 /// A response whose head is known.
@@ -33,17 +41,36 @@ pub(super) struct Collecting {
     status: u16,
     headers: Headers,
     declared: Option<u64>,
+    written_bytes: u64,
+    /// Unless it has an outflow.
     body: Vec<u8>,
+    trailers: Headers,
 }
 
 impl Collector {
-    pub fn begin(self, status: u16, headers: Headers) -> Result<Collecting> {
+    /// Where the body of the call's request comes from, unless it is whole.
+    pub fn stream_of(&self, request: &Request) -> Option<Arc<Stream>> {
+        Some(self.outflow.as_ref().filter(|_| request.streams == Streams::Both)?.stream.clone())
+    }
+
+    pub fn begin(mut self, status: u16, headers: Headers) -> Result<Collecting> {
         ensure!(status >= 200, "the guest answered with the interim status {status}");
-        check_size(headers.len(), headers.text_bytes() + headers.len() * LINE_FRAMING_BYTES)?;
+        check_fields(&headers)?;
         let parse = |value| str::from_utf8(value).ok()?.parse().ok();
         let parse = |value| parse(value).context("the guest's content-length is not a number");
         let declared = headers.get(CONTENT_LENGTH.as_str()).map(parse).transpose()?;
-        Ok(Collecting { collector: self, status, headers, declared, body: Vec::new() })
+        if !self.sends_body(status) || declared == Some(0) {
+            self.outflow = None;
+        }
+        if let Some(outflow) = &self.outflow {
+            outflow.begin(Response { status, headers: headers.clone(), body: Default::default() });
+        }
+        let (written_bytes, body, trailers) = Default::default();
+        Ok(Collecting { collector: self, status, headers, declared, written_bytes, body, trailers })
+    }
+
+    fn sends_body(&self, status: u16) -> bool {
+        !self.head_only && !matches!(status, 204 | 205 | 304)
     }
 
     pub fn begin_with_map(self, status: StatusCode, headers: &HeaderMap) -> Result<Collecting> {
@@ -53,7 +80,11 @@ impl Collector {
     }
 
     /// For a 0.2 response.
-    pub async fn collect(self, response: http::Response<Body>) -> Result<()> {
+    pub async fn collect(
+        self,
+        response: http::Response<Body>,
+        has_returned: &AtomicBool,
+    ) -> Result<()> {
         let (head, mut frames) = response.into_parts();
         let mut collecting = self.begin_with_map(head.status, &head.headers)?;
         if frames.is_end_stream() {
@@ -61,15 +92,55 @@ impl Collector {
         }
         while let Some(frame) = frames.frame().await {
             let Ok(frame) = frame else { return collecting.end(true) };
-            collecting.push(&collecting.collector.link.data_of(frame))?;
+            frame.trailers_ref().map(|it| collecting.set_trailer_map(it)).transpose()?;
+            frame.data_ref().map(|it| collecting.push(it)).transpose()?;
+            // What a guest has written before it returned is in memory anyway.
+            let has_returned = || has_returned.load(Relaxed);
+            poll_fn(|it| if has_returned() { Poll::Ready(()) } else { collecting.poll_room(it) })
+                .await;
         }
         collecting.end(false)
     }
 }
 
 impl Collecting {
+    pub fn has_room(&self) -> bool {
+        self.collector.outflow.as_ref().is_none_or(|it| it.stream.has_room() != Some(false))
+    }
+
+    pub fn poll_room(&self, context: &std::task::Context) -> Poll<()> {
+        self.collector
+            .outflow
+            .as_ref()
+            .map_or(Poll::Ready(()), |it| it.stream.poll_room(context).map(drop))
+    }
+
+    pub fn set_trailers(&mut self, trailers: Headers) -> Result<(), Problem> {
+        match self.collector.outflow {
+            Some(_) => check_fields(&trailers).map(|()| self.trailers = trailers)?,
+            None => self.collector.link.drop_trailers(trailers.len()),
+        }
+        Ok(())
+    }
+
+    pub fn set_trailer_map(&mut self, trailers: &HeaderMap) -> Result<(), Problem> {
+        if self.collector.outflow.is_none() {
+            self.collector.link.drop_trailers(trailers.len());
+            return Ok(());
+        }
+        // Before they are copied.
+        check_size(trailers.len(), headers::size(trailers))?;
+        self.set_trailers(headers::flatten(trailers))
+    }
+
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
-        let Collector { link, body_bytes_max, .. } = &self.collector;
+        let Collector { link, body_bytes_max, outflow, .. } = &self.collector;
+        link.answer.set_stopped(false);
+        self.written_bytes += data.len() as u64;
+        if let Some(outflow) = outflow {
+            let passed = self.declared.filter(|declared| self.written_bytes > *declared);
+            return passed.map_or_else(|| outflow.stream.write(data), |it| Err(wrong_length(it)));
+        }
         if self.body.len() + data.len() > *body_bytes_max {
             let limit = Size(*body_bytes_max as u64);
             let detail = format!("the guest's body is over the limit of {limit}");
@@ -78,7 +149,6 @@ impl Collecting {
         if !link.holding.take(data.len() as u64) {
             return Err(host_is_short());
         }
-        link.answer.set_stopped(false);
         // The body has a limit of its own, so it is left out of what the host holds for the guest.
         heap::weigh(|| self.body.extend_from_slice(data));
         Ok(())
@@ -91,18 +161,22 @@ impl Collecting {
 
     /// Gives the answer, unless the body is broken.
     pub fn end(self, is_abandoned: bool) -> Result<()> {
-        let Collecting { collector, status, headers, declared, mut body } = self;
-        let is_sent = !collector.head_only && !matches!(status, 204 | 205 | 304);
-        match declared.filter(|declared| *declared != body.len() as u64) {
+        let Collecting { collector, status, headers, declared, written_bytes, mut body, trailers } =
+            self;
+        let is_sent = collector.sends_body(status);
+        match declared.filter(|declared| *declared != written_bytes) {
             // The length is that of a body which some other request would get.
             Some(_) if !is_sent => body.clear(),
             // An empty redirect or error may keep the length of the response that it replaced.
-            Some(declared) if !body.is_empty() || status < 300 => {
-                bail!("the guest's body does not match its content-length of {declared}")
+            Some(declared) if written_bytes > 0 || status < 300 => {
+                bail!("{}", wrong_length(declared).detail)
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
         }
-        let response = Response { status, headers, body: body.into() };
+        let response = match collector.outflow {
+            Some(outflow) => outflow.end(status, trailers),
+            None => Response { status, headers, body: body.into() },
+        };
         Ok(collector.link.answer.give(response)?)
     }
 }
@@ -120,11 +194,20 @@ pub(super) fn error_code(code: impl std::fmt::Debug) -> wasmtime::Error {
     GaveError { name: whole.chars().take_while(|it| *it != '(').collect(), whole }.into()
 }
 
+fn wrong_length(declared: u64) -> Problem {
+    Code::GuestTrapped
+        .because(format!("the guest's body does not match its content-length of {declared}"))
+}
+
 pub(super) fn headers_too_large() -> Problem {
     let limit = Size(HEADER_BYTES_MAX as u64);
     Code::ResponseTooLarge.because(format!(
         "the guest's headers are over the limit of {limit}, or there are over {HEADERS_MAX}"
     ))
+}
+
+pub(super) fn check_fields(fields: &Headers) -> Result<(), Problem> {
+    check_size(fields.len(), fields.text_bytes() + fields.len() * LINE_FRAMING_BYTES)
 }
 
 fn check_size(count: usize, bytes: usize) -> Result<(), Problem> {

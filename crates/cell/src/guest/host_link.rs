@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body::Frame;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, Semaphore};
 use torpor_model::activation::{Activation, ActivationId, Secrets};
@@ -28,11 +26,16 @@ use super::exchange::Answer;
 use super::mask::Mask;
 use super::memory::Holding;
 use crate::heap;
+use crate::host::HostCallRouter;
 
 pub(super) struct HostLink {
     machine: Arc<dyn Machine>,
     pub holding: Arc<Holding>,
     pub answer: Answer,
+    /// Whether the guest's requests may stream.
+    pub is_streaming: bool,
+    /// One has, so its body may outlast its answer.
+    pub has_streamed_upload: AtomicBool,
     service: ServiceId,
     generation: Generation,
     activation: ActivationId,
@@ -63,6 +66,8 @@ impl HostLink {
             machine,
             holding: holding.clone(),
             answer: Answer::default(),
+            is_streaming: activation.streaming,
+            has_streamed_upload: AtomicBool::new(false),
             service: activation.service.clone(),
             generation: activation.lease.generation,
             activation: activation.lease.id,
@@ -83,6 +88,14 @@ impl HostLink {
         self.machine.now()
     }
 
+    pub fn router(&self) -> Option<&HostCallRouter> {
+        self.machine.router()
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.machine.sleep_until(self.now() + span).await
+    }
+
     pub fn random(&self) -> StdRng {
         self.machine.random()
     }
@@ -94,19 +107,24 @@ impl HostLink {
     }
 
     pub async fn call(&self, call: HostCall) -> HostResult {
-        self.call_within(call, None).await
+        self.call_within(call, None, None).await
     }
 
     /// `queue_timeout` bounds the wait behind the guest's other host calls. A denial also goes to the
     /// log, because the guest's error has no room for its reason.
-    pub async fn call_within(&self, call: HostCall, queue_timeout: Option<Duration>) -> HostResult {
+    pub async fn call_within(
+        &self,
+        call: HostCall,
+        queue_timeout: Option<Duration>,
+        stream: Option<&Arc<super::Stream>>,
+    ) -> HostResult {
         let no_node = || Err(HostFailure::Denied("this guest has no line to a node".into()));
         let router = self.machine.router().filter(|_| !self.hung_up.load(Ordering::Relaxed));
         let Some(router) = router else { return no_node() };
         let at_once = self.at_once.get_or_init(|| Semaphore::new(HOST_CALLS_AT_ONCE_MAX).into());
         let waited_out = async {
             let Some(queue_timeout) = queue_timeout else { return std::future::pending().await };
-            self.machine.sleep_until(self.now() + queue_timeout.min(TIMEOUT_MAX.0)).await;
+            self.sleep(queue_timeout.min(TIMEOUT_MAX.0)).await;
         };
         let permit = tokio::select! {
             biased;
@@ -116,6 +134,7 @@ impl HostLink {
         let Ok(permit) = permit else { return no_node() };
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let id = HostCallId { activation: self.activation, number };
+        stream.inspect(|it| it.connect(id.into()));
         let _callee = matches!(call, HostCall::Service(_)).then(|| self.holding.await_callee());
         let result = router.call(id, call, permit, self.holding.clone()).await;
         let result = result.unwrap_or_else(no_node);
@@ -152,11 +171,6 @@ impl HostLink {
         self.mask.get_or_init(|| heap::weigh(|| Mask::new(&self.secrets)).0)
     }
 
-    pub fn data_of(&self, frame: Frame<Bytes>) -> Bytes {
-        frame.trailers_ref().inspect(|trailers| self.drop_trailers(trailers.len()));
-        frame.into_data().unwrap_or_default()
-    }
-
     pub fn drop_trailers(&self, count: usize) {
         if count > 0 {
             self.remark("dropped the trailers of a body: Torpor does not carry them");
@@ -173,7 +187,9 @@ impl HostLink {
 
     /// Whether the body of the response, or of a request, may be half written.
     pub fn is_sending(&self) -> bool {
-        self.answer.is_open() || self.has_unanswered()
+        self.answer.is_open()
+            || self.has_unanswered()
+            || self.has_streamed_upload.load(Ordering::Relaxed)
     }
 
     /// Whether the guest gets no turn until it is known what becomes of its growth.
@@ -240,7 +256,6 @@ mod tests {
     use super::*;
     use crate::guest::memory::Initial;
     use crate::guest::{Budget, State, Wait};
-    use crate::host::HostCallRouter;
 
     /// A machine that runs no guest.
     impl Machine for HostCallRouter {

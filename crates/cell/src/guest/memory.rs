@@ -34,6 +34,8 @@ const TABLE_ELEMENT_BYTES: u64 = size_of::<usize>() as u64;
 const OVER_LIMIT_BYTES: u64 = 1 << 20;
 /// The host's bytes that come with a cell, so that a plain call does not ask the budget for them.
 const UNBUDGETED_BYTES: u64 = 128 << 10;
+/// The same for the buffers of its streams.
+const UNBUDGETED_STREAM_BYTES: usize = 64 << 10;
 /// One function of the host may always copy this much out of a guest.
 pub(super) const COPY_BYTES_MIN: usize = 4 << 20;
 
@@ -67,8 +69,17 @@ impl Budget {
         let (id, limit) = (call.lease.id, call.limits.memory);
         let (memory_bytes, host_bytes, peak_bytes, may_wait, denial) = Default::default();
         let budget = self.clone();
-        let holding =
-            Holding { budget, id, limit, memory_bytes, host_bytes, peak_bytes, may_wait, denial };
+        let holding = Holding {
+            budget,
+            id,
+            limit,
+            memory_bytes,
+            host_bytes,
+            peak_bytes,
+            may_wait,
+            denial,
+            lent_bytes: Mutex::new((0, UNBUDGETED_STREAM_BYTES)),
+        };
         let body_bytes = call.request.body.len() as u64;
         // Memories over the call's own limit are its own fault, and fail as they are made.
         let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
@@ -143,6 +154,8 @@ pub(crate) struct Holding {
     /// From when some growth has to wait until the guest's next turn.
     may_wait: AtomicBool,
     denial: Mutex<Option<Problem>>,
+    /// What its streams have now, and the most that they have had.
+    lent_bytes: Mutex<(usize, usize)>,
 }
 
 impl Holding {
@@ -150,6 +163,27 @@ impl Holding {
     #[must_use]
     pub fn take(&self, bytes: u64) -> bool {
         self.ask(bytes, true)
+    }
+
+    /// For the buffers of its streams. Together they may hold as much as its limit, or as two whole bodies.
+    pub fn lend(&self, bytes: usize, may_wait: bool) -> Result<(), Problem> {
+        let (lent, most) = &mut *self.lent_bytes.lock().expect("a panic ends the host");
+        if *lent + bytes > (self.limit.0 as usize).max(2 * BODY_BYTES_MAX) {
+            return Err(self.over_limit(*lent as u64));
+        }
+        let more = (*lent + bytes).saturating_sub(*most) as u64;
+        let takes = || {
+            if may_wait { self.take(more) } else { self.budget.with(|it| it.take(self.id, more)) }
+        };
+        if more > 0 && !takes() {
+            return Err(host_is_short());
+        }
+        (*lent, *most) = (*lent + bytes, *most + more as usize);
+        Ok(())
+    }
+
+    pub fn take_back(&self, bytes: usize) {
+        self.lent_bytes.lock().expect("a panic ends the host").0 -= bytes;
     }
 
     /// True if the bytes are granted, or waited for.

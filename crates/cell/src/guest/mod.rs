@@ -20,6 +20,8 @@ mod meter;
 mod outgoing;
 mod sequel;
 mod state;
+mod stream;
+mod upload;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
@@ -36,14 +38,15 @@ use wasmtime_wasi_http::FieldMapError;
 
 use self::cell::Cell;
 use self::collector::{Collector, GaveError};
-use self::exchange::NO_RESPONSE;
-use self::host_link::HostLink;
+use self::exchange::{Delivery, NO_RESPONSE};
+use self::host_link::{HostLink, OpenHostLink};
 pub use self::javascript::{check_warnings_show, upload_warnings};
 pub(crate) use self::key_value::has_older_batch;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, Holding};
 pub(crate) use self::state::State;
+pub(crate) use self::stream::Stream;
 use crate::detail::plain;
 use crate::host::HostCallRouter;
 
@@ -75,26 +78,47 @@ pub(crate) trait Machine: Send + Sync {
 /// When this returns or is dropped, the guest has stopped and its cell is free. The caller then
 /// releases its part of the budget.
 ///
-/// `respond` gets the response of a guest that has not returned soon after it completed it.
+/// `respond` gets the response of a guest that has not returned soon after it completed it, and the head
+/// of a stream, with whether it is that.
 pub(crate) async fn run(
     machine: Arc<dyn Machine>,
     budget: &Budget,
     handler: &Handler,
     mut activation: Activation,
-    respond: impl Fn(Response),
+    respond: impl Fn(Response, bool),
 ) -> Ending {
     let holding = match budget.admit(&activation, handler.initial, machine.now()) {
         Ok(holding) => Arc::new(holding),
         Err(problem) => return Ending::Failed(problem),
     };
     let link = HostLink::open(machine.clone(), &holding, &mut activation);
+    let mut delivery = Delivery::new(&link.0, &activation, respond);
+    let mut ending = run_instance(machine, link, handler, activation, &mut delivery).await;
+    if let Ending::Answered(response) = &mut ending {
+        poll_fn(|context| delivery.poll(response, context)).await;
+    }
+    ending
+}
+
+async fn run_instance(
+    machine: Arc<dyn Machine>,
+    link: OpenHostLink,
+    handler: &Handler,
+    activation: Activation,
+    delivery: &mut Delivery<impl Fn(Response, bool)>,
+) -> Ending {
     let Activation { lease, limits, response_bytes_max, request, .. } = activation;
+    let holding = &link.0.holding;
     // The host's count for the guest never had these bytes, so it must not see them freed.
     let _request_body = request.body.clone();
     let answer = &link.0.answer;
     let head_only = request.method == "HEAD";
-    let collector =
-        Collector { link: link.0.clone(), body_bytes_max: response_bytes_max, head_only };
+    let collector = Collector {
+        link: link.0.clone(),
+        body_bytes_max: response_bytes_max,
+        head_only,
+        outflow: delivery.outflow.clone(),
+    };
     let limiter = Limiter(holding.clone());
     let mut store = State::store(handler.engine(), machine.clone(), limiter, link.0.clone());
     store.data_mut().filling = handler.filling.clone();
@@ -116,20 +140,22 @@ pub(crate) async fn run(
     let deadline = lease.host_deadline(now, &limits);
     let time_up = sequel::time_up(&*machine, answer, deadline, (now, limits.timeout));
     let mut metered = pin!(meter::run(&*machine, &link.0, guest, limits.cpu, time_up));
-    let mut has_responded = false;
+    let (mut has_responded, mut complete) = (false, None);
     let turns = poll_fn(|context| {
         let progress = metered.as_mut().poll(context);
         if progress.is_pending() {
             link.0.send_lines();
-            if let Some(response) = answer.end_turn(holding.may_wait()) {
+            complete = answer.end_turn(holding.may_wait()).or(complete.take());
+            delivery.end_turn(|| answer.was_preempted());
+            if let Some(response) = complete.take_if(|it| delivery.poll(it, context).is_ready()) {
                 has_responded = true;
-                respond(response);
+                (delivery.respond)(response, false);
             }
         }
         progress
     });
     let ended = turns.await.flatten();
-    let ending = match answer.take() {
+    let ending = match answer.take().or(complete) {
         Some(response) => Ending::Answered(response),
         None if has_responded => Ending::AfterResponse,
         None => {

@@ -1,26 +1,26 @@
 //! A guest's own HTTP requests, in `wasi:http` 0.2 and 0.3: to other services, and to the outside.
 //!
-//! A request leaves once its body is complete, and its response comes back whole. Another service's
+//! Unless the guest streams, a request leaves once its body is complete, and its response comes back whole. Another service's
 //! reply reads as it would for any client, refusals and failures included. Each error says whether
 //! the server may have the whole request: see [`may_have_been_sent`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method};
-use http_body_util::BodyExt;
 use tokio::sync::oneshot;
 use torpor_http::{Answer, headers, reply};
-use torpor_model::call::{Reply, Request, Scheme};
+use torpor_model::call::{Reply, Request, Scheme, Standing};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, NetworkFailure, Outbound, ServiceCall,
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
-use torpor_model::{Code, Executed};
+use torpor_model::stream::Streams;
+use torpor_model::{Code, Executed, Instant, Name, Outcome};
 use wasmtime::StoreContextMut;
 use wasmtime::component::{Accessor, HasData, Linker, Resource, ResourceType};
 use wasmtime_wasi::TrappableError;
@@ -34,11 +34,12 @@ use wasmtime_wasi_http::{
     Error, FieldMap, RequestOptions, WasiHttp, WasiHttpCtxView, WasiHttpHooks, WasiHttpView, p3,
 };
 
-use super::State;
-use super::exchange::whole;
+use super::exchange::{Backlog, whole};
 use super::host_link::HostLink;
 use super::memory::Counted;
 use super::state::Body;
+use super::upload::{self, Departure, Upload};
+use super::{State, Stream};
 
 pub(super) const BODY_CHUNK_BYTES: usize = 64 << 10;
 /// Nothing reads a 0.2 body until the guest hands over its response or request, which it may do last.
@@ -52,11 +53,13 @@ pub(super) struct Outgoing {
     link: Arc<HostLink>,
     /// For the next request: tells the `send` of 0.3 that its answer came [early](HostReply::Early).
     early: Option<oneshot::Sender<()>>,
+    /// Of the 0.2 bodies that have yet to give their streams.
+    pub backlogs: BTreeMap<u32, Arc<Backlog>>,
 }
 
 impl Outgoing {
     pub fn new(link: Arc<HostLink>) -> Outgoing {
-        Outgoing { link, early: None }
+        Outgoing { link, early: None, backlogs: BTreeMap::new() }
     }
 }
 
@@ -74,12 +77,30 @@ impl WasiHttpHooks for Outgoing {
         let (holding, is_p3) = (link.holding.clone(), early.is_some());
         let attempt = Counted::new(holding, async move {
             let (head, frames) = request.into_parts();
-            let (body, options) = (upload(&link, frames), options.unwrap_or_default());
+            let (mut pump, options) = (None, options.unwrap_or_default());
+            let body = async {
+                if !link.is_streaming {
+                    return Upload::collect(frames).await;
+                }
+                let stream = Stream::new(&link);
+                let pumping =
+                    Counted::new(link.holding.clone(), upload::pump(frames, stream.clone()));
+                pump = Some(wasmtime_wasi::runtime::spawn(pumping));
+                Ok(Upload::Flowing(stream))
+            };
             let (answer, is_early) = send(&link, head, body, options).await;
             if let Some(early) = early.filter(|_| is_early) {
                 let _nobody_asks = early.send(());
             }
-            Ok((answer?.map(whole), Box::new(async { Ok(()) }) as Attempt<()>))
+            let (answer, stream) = answer?;
+            let rest = async move {
+                if let Some(pump) = pump {
+                    pump.await;
+                }
+                Ok(())
+            };
+            let body = |bytes| stream.map_or_else(|| whole(bytes), Stream::into_body);
+            Ok((answer.map(body), Box::new(rest) as Attempt<()>))
         });
         // Wasmtime gives only a 0.2 request a task. One of 0.3 would stand still while its guest
         // computes or blocks, with a permit that it does not use or a result whose fence passes.
@@ -99,46 +120,28 @@ impl WasiHttpHooks for Outgoing {
     }
 }
 
-/// The body of a request so far. In pieces, because the spare room of a growing buffer would count
-/// toward the memory limit.
-#[derive(Default)]
-pub(super) struct Upload {
-    pieces: Vec<Bytes>,
-    bytes: usize,
-}
-
-impl Upload {
-    pub fn push(&mut self, piece: Bytes) -> Result<(), ErrorCode> {
-        self.bytes += piece.len();
-        if self.bytes > BODY_BYTES_MAX {
-            return Err(ErrorCode::HttpRequestBodySize(Some(BODY_BYTES_MAX as u64)));
-        }
-        self.pieces.push(piece);
-        Ok(())
-    }
-}
-
-async fn upload(link: &HostLink, mut frames: Body) -> Result<Upload, Error> {
-    let mut upload = Upload::default();
-    while let Some(frame) = frames.frame().await {
-        upload.push(link.data_of(frame?))?;
-    }
-    Ok(upload)
-}
+/// With the stream that has its body, unless it is whole.
+pub(super) type Answered = (Answer, Option<Arc<Stream>>);
 
 /// For a request that the link counts as unanswered. Also says whether the answer came
 /// [early](HostReply::Early).
 pub(super) async fn send<E: From<ErrorCode>>(
-    link: &HostLink,
+    link: &Arc<HostLink>,
     head: Parts,
     body: impl Future<Output = Result<Upload, E>>,
     options: RequestOptions,
-) -> (Result<Answer, E>, bool) {
+) -> (Result<Answered, E>, bool) {
     let mut is_early = false;
     let sending = async {
         check(link, &head)?;
         let body = body.await?;
-        Ok(ask(link, (head, body), options, &mut is_early).await?)
+        let stream = body.stream();
+        let answer = ask(link, (head, body), options, &mut is_early).await;
+        if let Some(stream) = stream.filter(|_| !matches!(answer, Ok((_, Some(_))))) {
+            stream.close();
+            return Ok(answer.map_err(|error| stream.failure().unwrap_or(error))?);
+        }
+        Ok(answer?)
     };
     let answer = sending.await;
     link.count_unanswered(-1);
@@ -146,45 +149,85 @@ pub(super) async fn send<E: From<ErrorCode>>(
 }
 
 async fn ask(
-    link: &HostLink,
+    link: &Arc<HostLink>,
     (head, body): (Parts, Upload),
     options: RequestOptions,
     is_early: &mut bool,
-) -> Result<Answer, ErrorCode> {
+) -> Result<Answered, ErrorCode> {
     let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
-    let request = flatten(&head, body);
+    let declared = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+    let stream =
+        body.stream().or_else(|| host.ends_with(SERVICE_DOMAIN).then(|| Stream::new(link)));
+    let request = flatten(link, &head, body.depart(link, declared).await?);
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
-    drop(head);
+    let head = Some(head).filter(|_| request.streams == Streams::Both);
     let queue_timeout = options.connect_timeout.or(options.first_byte_timeout);
-    let mut ask = async |call| {
-        let result = link.call_within(call, queue_timeout).await;
-        *is_early = matches!(result, Ok(HostReply::Early(_)));
-        render(link, result, &host, &method)
-    };
-    let mut answer = match (host.strip_suffix(SERVICE_DOMAIN), timeout) {
+    let ask = |call| link.call_within(call, queue_timeout, stream.as_ref());
+    let result = match (host.strip_suffix(SERVICE_DOMAIN), timeout) {
         // It counts as a host call, since each 0.2 answer leaves the count of memory a little short.
         (Some(_), Err(problem)) if link.skip_call() => {
-            reply::render(Reply::unrecorded(problem, keyed), &method)
+            let (reply, valid_until) = (Reply::unrecorded(problem, keyed), Instant::NEVER);
+            Ok(HostReply::Service { reply, valid_until })
         }
         (Some(_), Err(problem)) => return Err(ErrorCode::InternalError(Some(problem.to_string()))),
         (Some(service), Ok(timeout)) => {
-            let service = service.parse().map_err(|_| ErrorCode::HttpRequestUriInvalid)?;
+            let service: Name = service.parse().map_err(|_| ErrorCode::HttpRequestUriInvalid)?;
             let timeout = timeout.into_iter().chain(options.first_byte_timeout).min();
-            let call = ServiceCall { service, request, timeout };
-            ask(HostCall::Service(call)).await?
+            let call = |request| {
+                ask(HostCall::Service(ServiceCall { service: service.clone(), request, timeout }))
+            };
+            match (call(request).await, head.zip(stream.as_ref())) {
+                (result, Some((head, stream))) if wants_whole(&result) => {
+                    call(flatten(link, &head, upload::await_whole(stream).await?)).await
+                }
+                (result, _) => result,
+            }
         }
         (None, _) => {
             let RequestOptions { connect_timeout, first_byte_timeout, between_bytes_timeout } =
                 options;
             let call =
                 Outbound { request, connect_timeout, first_byte_timeout, between_bytes_timeout };
-            ask(HostCall::Outbound(call)).await?
+            ask(HostCall::Outbound(call)).await
         }
     };
+    let result = match (result, &stream) {
+        (Ok(HostReply::Service { reply, .. }), Some(stream))
+            if let Some(length) = reply.announced_bytes() =>
+        {
+            let complete = |body| HostReply::Service {
+                reply: reply.completed(body),
+                valid_until: Instant::NEVER,
+            };
+            stream.collect(length).await.map(complete).map_err(HostFailure::from)
+        }
+        (result, _) => result,
+    };
+    *is_early = matches!(result, Ok(HostReply::Early(_)));
+    let (stream, fence) = match &result {
+        Ok(HostReply::Head(_)) => (stream, None),
+        Ok(HostReply::Service { reply, valid_until }) if reply.standing == Standing::Streaming => {
+            (stream, Some(*valid_until))
+        }
+        _ => (None, None),
+    };
+    let mut answer = render(link, result, &host, &method)?;
+    if let Some(stream) = stream {
+        match stream.begin_answer(&mut answer, fence).await {
+            Ok(()) => return Ok((answer, Some(stream))),
+            Err(problem) => answer = reply::render(Reply::unrecorded(problem, false), &method),
+        }
+    }
     reply::frame(&mut answer, &method);
-    Ok(answer)
+    Ok((answer, None))
+}
+
+/// No other refusal of a body that was to follow has this code.
+fn wants_whole(result: &HostResult) -> bool {
+    let Ok(HostReply::Service { reply, .. }) = result else { return false };
+    matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::BodyTooLarge)
 }
 
 fn render(
@@ -200,6 +243,7 @@ fn render(
         Ok(HostReply::Service { reply, valid_until }) => {
             Ok(reply::render(reply.fenced(valid_until, link.now()), method))
         }
+        Ok(HostReply::Head(response)) => Ok(reply::pass_on_head(response, method)),
         Ok(HostReply::KeyValue(_)) => unreachable!("a reply has the variant of its call"),
         Err(HostFailure::Denied(_)) => Err(ErrorCode::HttpRequestDenied),
         Err(HostFailure::Problem(problem)) if problem.executed == Executed::No => {
@@ -239,7 +283,14 @@ fn check(link: &HostLink, head: &Parts) -> Result<(), ErrorCode> {
     Ok(())
 }
 
-fn flatten(head: &Parts, Upload { pieces, bytes }: Upload) -> Request {
+fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Request {
+    let (bytes, body, streams) = match body {
+        Departure::Whole(body) if link.is_streaming => (body.len(), body, Streams::Response),
+        Departure::Whole(body) => (body.len(), body, Streams::Announced),
+        Departure::Follows(length) => {
+            (length.unwrap_or(0) as usize, Default::default(), Streams::Both)
+        }
+    };
     let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
     let target = format!("{}{target}", if target.starts_with('/') { "" } else { "/" });
     let secure = head.uri.scheme() == Some(&http::uri::Scheme::HTTPS);
@@ -249,8 +300,8 @@ fn flatten(head: &Parts, Upload { pieces, bytes }: Upload) -> Request {
         authority: head.uri.authority().map_or("", |it| it.as_str()).into(),
         target: target.into(),
         headers: headers::end_to_end(&head.headers, bytes, |_| true).build(),
-        body: pieces.concat().into(),
-        streams: Default::default(),
+        body,
+        streams,
     }
 }
 

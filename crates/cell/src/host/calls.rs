@@ -43,8 +43,8 @@ struct Host {
     code: CodeCache,
     machine: Arc<RealMachine>,
     budget: Budget,
-    /// Left by a call that goes on, once its response is complete. With the time of its wake.
-    response: Mutex<Option<(Response, Option<Duration>)>>,
+    /// Left by a call that goes on, with whether it is only a head, and the time of its wake.
+    response: Mutex<Option<(Response, bool, Option<Duration>)>>,
 }
 
 struct Started {
@@ -218,13 +218,13 @@ impl Calls {
 
     fn report_response(&mut self, id: ActivationId, now: Instant) {
         let left = self.host.response.lock().expect("a panic ends the host").take();
-        let Some((response, wake)) = left else { return };
+        let Some((response, is_head, wake)) = left else { return };
         let started = &self.started[&id];
         let (waited, run) = (started.waited, started.run(wake, now));
         self.reports.push(Report::Responded(Responded {
             id,
             response,
-            is_head: false,
+            is_head,
             waited,
             wake,
             run,
@@ -279,8 +279,8 @@ async fn call(
             (Box::pin(wake(&host, &activation, &signals)).await, Some(now() - start))
         }
     };
-    let respond = |response| {
-        *host.response.lock().expect("a panic ends the host") = Some((response, wake));
+    let respond = |response, is_head| {
+        *host.response.lock().expect("a panic ends the host") = Some((response, is_head, wake));
     };
     let ending = match handler {
         Err(ending) => ending,

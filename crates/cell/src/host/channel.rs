@@ -38,6 +38,8 @@ struct Queue {
     kill: Option<Arc<Notify>>,
     attached: Option<Link>,
     orders: VecDeque<Order>,
+    /// So many of those are frames, which their credit bounds.
+    frames: usize,
 }
 
 struct Sender {
@@ -98,8 +100,13 @@ impl Channel {
         match &queue.attached {
             None => return false,
             // An order must not be lost while its host lives.
-            Some(link) if queue.orders.len() >= self.orders_max => link.kill.notify_one(),
-            Some(_) => queue.orders.push_back(order),
+            Some(link) if queue.orders.len() - queue.frames >= self.orders_max => {
+                link.kill.notify_one()
+            }
+            Some(_) => {
+                queue.frames += usize::from(matches!(order, Order::Frame(..)));
+                queue.orders.push_back(order)
+            }
         }
         queue.orders.len() == 1
     }
@@ -121,7 +128,9 @@ impl Channel {
                 && taken.is_empty()
                 && outbox.waiting_messages() < self.orders_max;
             if is_fresh {
-                std::mem::swap(&mut self.queue().orders, taken);
+                let mut queue = self.queue();
+                std::mem::swap(&mut queue.orders, taken);
+                queue.frames = 0;
             }
             while !outbox.has_backlog()
                 && let Some(mut order) = taken.pop_front()
@@ -179,6 +188,7 @@ impl Channel {
             }
             match report {
                 Report::Beat => {}
+                Report::Frame(end, it) => events.push(HostEvent::Frame(self.host, end, it)),
                 Report::Responded(it) => events.push(HostEvent::Responded(self.host, it)),
                 Report::Finished(it) => events.push(HostEvent::Finished(self.host, it)),
                 Report::Guest(it) => events.push(HostEvent::Guest(self.host, it)),

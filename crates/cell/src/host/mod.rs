@@ -16,6 +16,7 @@ mod machine;
 mod process;
 mod reporter;
 mod router;
+mod streams;
 
 use std::io;
 use std::path::PathBuf;
@@ -28,6 +29,7 @@ use tokio::sync::{Notify, mpsc};
 use torpor_model::Name;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
+use torpor_model::stream::{Frame, GuestEnd};
 
 pub use self::channels::HostChannels;
 use self::process::Settings;
@@ -95,6 +97,7 @@ pub enum HostEvent {
     Finished(HostId, Finished),
     /// Comes before the `Finished` of its activation.
     Guest(HostId, FromGuest),
+    Frame(HostId, GuestEnd, Frame),
     /// The process is dead and reaped, and its unfinished calls will never finish.
     Down(HostId),
 }
@@ -120,6 +123,7 @@ enum Order {
     Refuse(ActivationId),
     Cancel(ActivationId),
     Answer(HostCallId, Box<Answer>, #[serde(skip)] Option<Name>),
+    Frame(GuestEnd, Frame, #[serde(skip)] Option<Name>),
 }
 
 impl Order {
@@ -129,13 +133,18 @@ impl Order {
             Order::Run(activation) => (activation.lease.id, Some(&activation.service.tenant)),
             Order::Refuse(id) | Order::Cancel(id) => (*id, None),
             Order::Answer(id, _, tenant) => (id.activation, tenant.as_ref()),
+            Order::Frame(end, _, tenant) => (end.activation, tenant.as_ref()),
         }
     }
 }
 
 impl Message for Order {
     fn body(&mut self) -> Option<&mut Bytes> {
-        if let Order::Run(activation) = self { Some(&mut activation.request.body) } else { None }
+        match self {
+            Order::Run(activation) => Some(&mut activation.request.body),
+            Order::Frame(_, frame, _) => frame.data_mut(),
+            _ => None,
+        }
     }
 }
 
@@ -155,6 +164,7 @@ enum Report {
     Responded(Responded),
     Finished(Finished),
     Guest(FromGuest),
+    Frame(GuestEnd, Frame),
 }
 
 impl Message for Report {
@@ -164,6 +174,7 @@ impl Message for Report {
             | Report::Finished(Finished { ending: Ending::Answered(response), .. }) => {
                 Some(&mut response.body)
             }
+            Report::Frame(_, frame) => frame.data_mut(),
             _ => None,
         }
     }
@@ -177,6 +188,7 @@ impl Report {
                 Some(*id)
             }
             Report::Guest(FromGuest::Call(id, _) | FromGuest::Abandoned(id)) => Some(id.activation),
+            Report::Frame(end, _) => Some(end.activation),
             Report::Guest(FromGuest::Output(output)) => Some(output.activation),
         }
     }
@@ -241,6 +253,10 @@ impl Hosts {
 
     pub fn answer(&self, host: HostId, id: HostCallId, tenant: Name, result: HostResult) {
         self.order(host, Order::Answer(id, Box::new(Answer(result, 0)), Some(tenant)));
+    }
+
+    pub fn pass_frame(&self, host: HostId, end: GuestEnd, tenant: Name, frame: Frame) {
+        self.order(host, Order::Frame(end, frame, Some(tenant)));
     }
 
     pub fn kill(&self, host: HostId) {

@@ -117,6 +117,7 @@ impl Host {
                 Order::Run(activation) => calls.arrive(activation),
                 Order::Refuse(id) => calls.refuse(id),
                 Order::Cancel(id) => calls.cancel(id),
+                Order::Frame(end, frame, _) => router.streams.receive(end, frame),
                 Order::Answer(id, result, _) => router.answer(id, *result),
             }
         }

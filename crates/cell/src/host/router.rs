@@ -13,10 +13,12 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use torpor_model::activation::ActivationId;
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId, HostResult};
+use torpor_model::stream::GuestEnd;
 
 use super::Report;
 use super::bell::Bell;
 use super::reporter::Reporter;
+use super::streams::StreamTable;
 use crate::guest::Holding;
 use crate::heap;
 
@@ -33,6 +35,7 @@ pub(crate) struct HostCallRouter {
     /// There may be something in the channel or the notices.
     has_news: AtomicBool,
     bell: Arc<Bell>,
+    pub streams: StreamTable,
 }
 
 /// Tells the node if a guest stops waiting before it has its answer.
@@ -42,8 +45,7 @@ impl Drop for Wait<'_> {
     fn drop(&mut self) {
         let Wait(router, id) = *self;
         if router.waiting().contains_key(&id) {
-            router.notify(FromGuest::Abandoned(id));
-            router.bell.ring();
+            router.abandon(id);
         }
     }
 }
@@ -71,8 +73,8 @@ impl<'de> Deserialize<'de> for Answer {
 impl HostCallRouter {
     pub fn new() -> (HostCallRouter, mpsc::Receiver<FromGuest>) {
         let (to_node, from_guests) = mpsc::channel(MESSAGES_MAX);
-        let (waiting, notices, has_news, bell) = Default::default();
-        (HostCallRouter { to_node, waiting, notices, has_news, bell }, from_guests)
+        let (waiting, notices, has_news, bell, streams) = Default::default();
+        (HostCallRouter { to_node, waiting, notices, has_news, bell, streams }, from_guests)
     }
 
     pub(super) fn bell(&self) -> Arc<Bell> {
@@ -109,6 +111,19 @@ impl HostCallRouter {
         self.has_news.store(true, SeqCst);
     }
 
+    pub fn abandon(&self, id: HostCallId) {
+        self.notify(FromGuest::Abandoned(id));
+        self.bell.ring();
+    }
+
+    /// The stream's frames leave after this turn.
+    pub fn stir(&self, end: GuestEnd) {
+        if self.streams.stir(end) {
+            self.has_news.store(true, SeqCst);
+            self.bell.ring();
+        }
+    }
+
     fn forward(&self, message: FromGuest, wire: &mut Reporter) {
         let id = if let FromGuest::Call(id, _) = message { Some(id) } else { None };
         let mut report = Report::Guest(message);
@@ -129,6 +144,9 @@ impl HostCallRouter {
     ) {
         if self.has_news.swap(false, SeqCst) {
             self.take_all(from_guests).for_each(|message| self.forward(message, wire));
+            self.streams
+                .transmit()
+                .for_each(|(end, frame)| wire.queue(&mut Report::Frame(end, frame)));
         }
     }
 

@@ -52,6 +52,9 @@ fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result
     for name in revision.secrets.0.keys() {
         writeln!(f, "  secret    {name}")?;
     }
+    if revision.streaming {
+        writeln!(f, "  bodies    streamed")?;
+    }
     if let Some(names) = &revision.credential_headers {
         writeln!(f, "  keys      bound to the credential headers {names:?}")?;
     }

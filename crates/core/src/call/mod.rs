@@ -12,6 +12,7 @@ mod holder;
 mod host_calls;
 mod keyed;
 mod results;
+mod stream;
 mod timeouts;
 
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub(crate) use self::keyed::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::keyed::{Keyed, in_progress};
 use self::results::LastWord;
 pub(crate) use self::results::{UncheckedResults, retry_result, withhold_overdue_results};
+pub(crate) use self::stream::StreamMessage;
 use crate::config::{LEASE, max_elapsed, min_elapsed};
 use crate::event::RequestId;
 use crate::io::Io;
@@ -180,11 +182,13 @@ impl PinnedCall {
 
     /// Its caller has more time now, and gives it `timeout` from its arrival.
     fn extend(&mut self, timeout: Duration) {
-        let AcceptedCall { deadline, earliest_arrival, lease, .. } = &mut self.accepted;
+        let AcceptedCall { call, deadline, earliest_arrival, lease, .. } = &mut self.accepted;
         if let EffectLease::Claim { until, .. } = lease {
             deadline.extend(timeout.saturating_sub(keyed::RECORD_MARGIN));
             *until = (*until).max(*earliest_arrival + deadline.timeout);
         } else {
+            // A stream can come to use more of it than its service allows so far.
+            call.timeout = call.timeout.max(Some(timeout));
             deadline.extend(timeout);
         }
         self.stops_at = deadline.at();

@@ -53,6 +53,7 @@ impl Node {
                 Waiter::Replay(id) => self.keyed.replay(id, &self.leases, io),
                 Waiter::Rpc(id) if io.rpcs.is_pending(id) => io.send_rpc(id),
                 Waiter::Rpc(_) => {}
+                Waiter::Stream(id) => self.cells.give_fence(id, &self.leases, io),
             }
         }
     }
@@ -70,6 +71,9 @@ pub(super) fn put_on_machine_clock(effect: &mut Effect, clock: &Clock) {
         }
         Effect::Answer { result: Ok(HostReply::Service { valid_until, .. }), .. }
         | Effect::SendOutbound { valid_until, .. } => convert(valid_until),
+        Effect::Frame(_, frame) | Effect::GuestFrame { frame, .. } => {
+            frame.instant_mut().into_iter().for_each(convert)
+        }
         _ => {}
     }
 }

@@ -36,7 +36,9 @@ impl Message {
             | Message::Call(CallMessage::Return { call, .. }) => {
                 Some(Hash::of_tenant(&call.service.tenant))
             }
-            Message::Call(CallMessage::Result { tenant, .. }) => *tenant,
+            Message::Call(
+                CallMessage::Result { tenant, .. } | CallMessage::Stream { tenant, .. },
+            ) => *tenant,
             _ => None,
         }
     }
@@ -50,8 +52,14 @@ impl Message {
                 Outcome::Success(response) => Some(&mut response.body),
                 Outcome::Problem(_) => None,
             },
+            Message::Call(CallMessage::Stream { message, .. }) => message.frame_mut()?.data_mut(),
             _ => None,
         }
+    }
+
+    /// Whether its reader has given credit for it. Its writer counts its memory, and a driver must not drop it.
+    pub fn has_credit(&self) -> bool {
+        matches!(self, Message::Call(CallMessage::Stream { .. }))
     }
 
     /// The call that it dispatches, or whose dispatch it must not overtake.

@@ -9,6 +9,7 @@ use torpor_state::Written;
 use torpor_state::map::Hash;
 
 use super::{Lane, LateBody};
+use crate::call::StreamMessage;
 use crate::event::RequestId;
 use crate::shard::lease::LeaseRun;
 
@@ -95,6 +96,13 @@ pub enum CallMessage {
     LateBody(RequestId, LateBody),
     /// These services will soon fire at the receiver, each with this component.
     ReadAhead(Vec<(ServiceId, Digest)>),
+    Stream {
+        id: RequestId,
+        message: StreamMessage,
+        /// Known only to the sender.
+        #[serde(skip)]
+        tenant: Option<Hash>,
+    },
 }
 
 impl CallMessage {
@@ -107,6 +115,7 @@ impl CallMessage {
                 Lane::for_body(&response.body)
             }
             Self::Abandon { lane, .. } | Self::Extend { lane, .. } => *lane,
+            Self::Stream { message, .. } => message.lane(),
             Self::ReadAhead(_) => Lane::Log,
             Self::LateBody(..) => Lane::Control,
             _ => Lane::Calls,

@@ -24,6 +24,8 @@ use crate::{Instant, Problem};
 
 /// So much of a body needs no room in a budget, because every open call is allowed for it.
 pub const FREE_BYTES: usize = 2 << 10;
+/// A body of up to this size travels whole, if it is complete when its head is due.
+pub const WHOLE_BYTES_MAX: usize = 16 << 10;
 /// The most credit that one body can have. It carries 1 GB a second over a round trip of 1 ms.
 pub const WINDOW_BYTES_MAX: usize = 1 << 20;
 /// The most data in one frame, which is how long another tenant's frame can wait behind it.
@@ -32,10 +34,14 @@ pub const PIECE_BYTES_MAX: usize = 128 << 10;
 const FRAME_BYTES: usize = 256;
 
 /// Which bodies of a call may stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Streams {
+    /// Each is one message, as for a key or a firing.
     #[default]
     Neither,
+    /// Both are whole. But a response of more than one piece is only announced, and stays with its guest
+    /// until its reader has room to collect it.
+    Announced,
     Response,
     /// The request's body is empty, and follows in frames.
     Both,

@@ -171,6 +171,20 @@ impl Reader {
         Poll::Ready(Ok(Piece::Data(bytes)))
     }
 
+    /// For a response that was announced. Only the fence of its success counts.
+    pub fn begin_collecting(&mut self, length: usize) -> Vec<u8> {
+        self.begin(Bytes::new(), Some(length as u64), Some(Instant::NEVER));
+        Vec::with_capacity(length)
+    }
+
+    /// Adds what has come to `body`, whose memory covers the window too. Once it is ready, the last check is made.
+    pub fn collect(&mut self, body: &mut Vec<u8>, now: Instant) -> Poll<Result<(), Problem>> {
+        while let Piece::Data(bytes) = ready!(self.read(now, |_| true))? {
+            body.extend_from_slice(&bytes);
+        }
+        Poll::Ready(Ok(()))
+    }
+
     fn read_end(&mut self) -> Poll<Result<Piece, Problem>> {
         match (&mut self.outcome, &self.trailers) {
             (Some(Err(problem)), _) => Poll::Ready(Err(problem.clone())),
@@ -184,6 +198,11 @@ impl Reader {
             }
             (_, None) => Poll::Pending,
         }
+    }
+
+    /// Whether it has a frame to send.
+    pub fn has_news(&self) -> bool {
+        self.window.unsent_credit > 0 || [self.asked_for_fence, self.taken].contains(&Said::Soon)
     }
 
     pub(super) fn transmit(&mut self) -> Option<Frame> {

@@ -27,6 +27,7 @@ function ofRevision({
   schedules,
   sticky_header,
   credential_headers,
+  streaming,
 }) {
   const all = [
     ...routes.map((it) => [`Route ${it.prefix}`, it.component]),
@@ -45,6 +46,7 @@ function ofRevision({
     ]),
     ["Sticky header", sticky_header ?? ""],
     ["Credential headers", credential_headers ? credential_headers.join(", ") || "(none)" : ""],
+    ["Streaming", streaming ? "on" : ""],
   ];
   return new Map(all.filter(([, it]) => it).map(([name, it]) => [visible(name), visible(it)]));
 }

@@ -77,6 +77,7 @@ interface Revision {
   secrets: string[];
   sticky_header: string | null;
   credential_headers: string[] | null;
+  streaming: boolean;
 }
 interface Acknowledgment {
   generation: number;

@@ -46,6 +46,8 @@ pub(super) struct Executor {
 pub(super) struct DeferredWork {
     pub replies: Vec<(RequestId, FencedReply)>,
     pub wakes: Wakes,
+    /// Of streams that have had frames.
+    pub tasks: Vec<std::task::Waker>,
 }
 
 impl Executor {
@@ -127,7 +129,7 @@ impl Executor {
         batch[first_call.unwrap_or(posted)..].rotate_right(taken);
     }
 
-    fn run_deferred(&self, DeferredWork { replies, wakes }: &mut DeferredWork) {
+    fn run_deferred(&self, DeferredWork { replies, wakes, tasks }: &mut DeferredWork) {
         let (channels, here) = (self.channels(), workers::index());
         let mut to_signal = 0_u64;
         for (id, reply) in replies.drain(..) {
@@ -139,6 +141,7 @@ impl Executor {
             }
         }
         channels.send(here);
+        tasks.drain(..).for_each(|task| task.wake());
         wakes.drain(..).for_each(|lane| lane.send());
         (0..self.call_threads.len())
             .filter(|it| to_signal >> it & 1 == 1)

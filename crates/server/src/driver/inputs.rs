@@ -50,6 +50,7 @@ pub(crate) struct Inspection {
 pub(crate) enum Input {
     Event { event: Box<Event>, _claim: Option<Permit> },
     Host(HostEvent),
+    Frame(torpor_core::event::Port, torpor_model::stream::Frame),
     Call { id: RequestId, call: Box<Call>, arrived: Instant },
     HungUp { id: RequestId },
     Control { id: RequestId, request: Box<ControlRequest>, client: Box<ControlClient> },
@@ -79,6 +80,7 @@ pub(crate) struct Inputs {
     pub(super) reserved_seats: Budget,
     pub reads: Reads,
     pub(super) executor: Arc<Executor>,
+    pub(super) ports: super::ports::Ports,
     next_id: Arc<AtomicU64>,
 }
 
@@ -128,6 +130,7 @@ pub(crate) fn inputs(
         reserved_seats: Budget::new(reserved_seats),
         reads: Reads::default(),
         executor,
+        ports: Default::default(),
         next_id: Arc::default(),
     };
     (inputs, Inbox { queues })

@@ -9,6 +9,7 @@ pub(crate) mod disk;
 mod executor;
 mod inputs;
 mod lines;
+mod ports;
 mod reads;
 mod seat;
 mod usage;
@@ -38,7 +39,8 @@ use self::disk::DiskThreads;
 use self::executor::DeferredWork;
 use self::inputs::ControlClient;
 pub(crate) use self::inputs::{Inbox, Input, Inputs, Inspection, LaneInput, inputs};
-pub(crate) use self::seat::ControlSeat;
+pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
+pub(crate) use self::seat::{ControlSeat, Seat};
 use self::usage::UsageWriter;
 use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;
@@ -181,6 +183,14 @@ impl Driver {
                 self.controls.insert(id, client);
                 Event::Control { id, request: *request }
             }
+            Input::Frame(from, frame) => {
+                self.node.handle_frame(now(), from, frame);
+                return None;
+            }
+            Input::Host(HostEvent::Frame(host, from, frame)) => {
+                self.node.handle_guests_frame(now(), host, from, frame);
+                return None;
+            }
             Input::AlarmRang => {
                 self.alarm.clear();
                 return None;
@@ -216,6 +226,10 @@ impl Driver {
         let Outputs { links, disk, hosts, code, .. } = &self.outputs;
         match effect {
             Effect::Reply { id, reply } => deferred.replies.push((id, reply)),
+            Effect::Frame(to, frame) => self.inputs.ports.deliver(to, frame, &mut deferred.tasks),
+            Effect::GuestFrame { host, end, tenant, frame } => {
+                hosts.pass_frame(host, end, tenant, frame)
+            }
             Effect::ControlReply { id, reply } => {
                 let client = self.controls.remove(&id).expect("a request gets one reply");
                 let _client_left = client.answer.send(reply);

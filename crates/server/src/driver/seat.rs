@@ -88,12 +88,15 @@ impl ControlSeat<'_> {
 
 impl Seat<'_> {
     /// Refuses the call if the core does not take it in time. Dropping the future hangs up.
+    /// `named` learns the call's ID before the core does.
     pub async fn call(
-        self,
+        &self,
         call: Box<Call>,
         arrived: Instant,
+        named: impl FnOnce(RequestId),
     ) -> Result<(FencedReply, Place), Problem> {
         let (id, reply) = self.call_thread.join(call, arrived).ok_or_else(behind)?;
+        named(id);
         let line = Open(self.call_thread, id);
         let reply = reply.await;
         std::mem::forget(line);
@@ -137,7 +140,7 @@ mod tests {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
         let request = Request::default();
         let call = Call { service, key: None, timeout, doubt: Duration::ZERO, request };
-        inputs.seat(&call, now()).unwrap().call(call.into(), now()).await.err()
+        inputs.seat(&call, now()).unwrap().call(call.into(), now(), drop).await.err()
     }
 
     fn gather(inputs: &Inputs, calls_max: usize) -> Vec<Input> {

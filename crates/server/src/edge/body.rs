@@ -1,6 +1,7 @@
 //! Reading a request's body whole, within a size, a time and its tenant's share of the memory budget.
 //!
 //! Memory is claimed as bytes come, so announcing a large body and sending nothing holds none.
+//! A call's body can be [lent](Body::lend) to an [`Upload`] instead.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -12,9 +13,12 @@ use bytes::Bytes;
 use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
+use tokio::task::JoinHandle;
 use torpor_cell::now;
 use torpor_fair::Permit;
+use torpor_model::call::Headers;
 use torpor_model::overload::Overload;
+use torpor_model::stream::WHOLE_BYTES_MAX;
 use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
@@ -22,13 +26,17 @@ use super::arrival::ArrivalTime;
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
+use super::upload::{Unread, Upload};
 use crate::budget::{no_room_for, tie};
+use crate::driver::poll_gather;
 use crate::responses::UNCOUNTED_BYTES_MAX;
 
 const RESET_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct Body {
-    incoming: Incoming,
+    /// None while an upload has it, and once that has used it up.
+    unread: Option<Unread>,
+    upload: Option<JoinHandle<Result<Option<Unread>, Problem>>>,
     read: bool,
     exchange: Exchange,
     /// When its head arrived. Its time counts from then.
@@ -41,7 +49,46 @@ impl Body {
         let read = incoming.is_end_stream();
         let stage = if read { Stage::Running } else { Stage::Unattended };
         let (exchange, arrival) = activity.begin(stage, bytes);
-        Body { incoming, read, exchange, arrival }
+        let unread = Some(Unread { start: Default::default(), rest: incoming });
+        Body { unread, upload: None, read, exchange, arrival }
+    }
+
+    pub(super) fn declared_length(&self) -> Option<u64> {
+        self.unread.as_ref()?.rest.size_hint().exact()
+    }
+
+    /// Whether it is small, by its length or because all of it came with its head.
+    pub(super) async fn travels_whole(&mut self) -> bool {
+        if self.read || self.declared_length().is_some() {
+            return self.declared_length() <= Some(WHOLE_BYTES_MAX as u64);
+        }
+        let Some(Unread { start: (start, end), rest }) = &mut self.unread else { return false };
+        // Hyper needs a poll for a chunk, and another for the end.
+        for _ in 0..3 {
+            if let Poll::Ready(more) = poll_fn(|it| Poll::Ready(poll_gather(rest, it))).await {
+                (*start, *end) = ([&start[..], &more.0].concat().into(), more.1);
+            }
+            if end.is_some() || start.len() > WHOLE_BYTES_MAX {
+                break;
+            }
+            poll_again().await;
+        }
+        let is_whole = |trailers: &Headers| trailers.is_empty() && start.len() <= WHOLE_BYTES_MAX;
+        end.as_ref().is_some_and(|end| end.as_ref().map_or(true, is_whole))
+    }
+
+    pub(super) fn lend(&mut self, upload: Upload) {
+        self.exchange.enter(Stage::Running);
+        self.upload = self.unread.take().map(|unread| tokio::spawn(upload.run(unread)));
+    }
+
+    /// For when the upload's end is closed.
+    pub(super) async fn take_back(&mut self) -> Result<(), Problem> {
+        if let Some(upload) = self.upload.take() {
+            self.unread = upload.await.expect("a panic ends the process")?;
+            self.read = self.unread.is_none();
+        }
+        Ok(())
     }
 
     /// Over HTTP/2, waits until hyper has had all that came with a request that lay unread. If its
@@ -67,15 +114,21 @@ impl Body {
     /// Over HTTP/2 it discards the rest for a while. Dropping it would reset the stream, and some
     /// clients then throw away the answer.
     pub(super) fn end(self, version: Version) -> Exchange {
-        let Body { mut incoming, read, exchange, .. } = self;
+        let Body { mut unread, upload, read, exchange, .. } = self;
         if !read && version != Version::HTTP_2 {
-            exchange.activity().is_draining = true;
+            exchange.activity().is_draining = upload.is_none();
         } else if !read {
             let lingering = exchange.linger();
-            spawn_unless_done(Box::pin(tokio::time::timeout(LINGER_MAX, async move {
-                let _counted = lingering;
-                while let Some(Ok(_)) = incoming.frame().await {}
-            })));
+            spawn_unless_done(Box::pin(async move {
+                let mut _counted = Some(lingering);
+                if let Some(upload) = upload {
+                    _counted = None;
+                    unread = upload.await.expect("a panic ends the process").ok()?;
+                }
+                let rest = &mut unread?.rest;
+                let discard = async { while let Some(Ok(_)) = rest.frame().await {} };
+                tokio::time::timeout(LINGER_MAX, discard).await.ok()
+            }));
         }
         exchange
     }
@@ -91,7 +144,7 @@ impl Body {
     }
 
     pub(super) fn is_small(&self) -> bool {
-        self.incoming.size_hint().exact().is_some_and(|it| it <= UNCOUNTED_BYTES_MAX as u64)
+        self.declared_length().is_some_and(|it| it <= UNCOUNTED_BYTES_MAX as u64)
     }
 
     /// Only a small body may do without a claim.
@@ -108,7 +161,8 @@ impl Body {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        let Body { incoming, read, exchange, arrival } = self;
+        let Body { unread, read, exchange, arrival, .. } = self;
+        let incoming = unread.as_mut().expect("it is not read");
         let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Permit::units));
         let mut collect = pin!(async {
             collect(incoming, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
@@ -148,7 +202,7 @@ impl Body {
 }
 
 async fn collect(
-    incoming: &mut Incoming,
+    Unread { start, rest: incoming }: &mut Unread,
     bytes_max: usize,
     mut claim: Option<Permit>,
     claimed: &AtomicUsize,
@@ -162,11 +216,17 @@ async fn collect(
     }
     let length_max = incoming.size_hint().exact().map_or(bytes_max, |length| length as usize);
     let mut bytes = Vec::new();
-    while let Some(frame) = incoming.frame().await {
-        let frame = frame.map_err(|error| {
-            invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
-        })?;
-        let Some(data) = frame.data_ref() else { continue };
+    let (mut start, end) = std::mem::take(start);
+    let has_ended = end.transpose().map_err(cut_short)?.is_some();
+    loop {
+        let data = match std::mem::take(&mut start) {
+            start if !start.is_empty() => start,
+            _ if has_ended => break,
+            _ => match incoming.frame().await {
+                Some(frame) => frame.map_err(cut_short)?.into_data().unwrap_or_default(),
+                None => break,
+            },
+        };
         let length = bytes.len() + data.len();
         if length > bytes_max {
             return Err(too_large());
@@ -179,9 +239,13 @@ async fn collect(
             claimed.store(claim.as_ref().map_or(0, Permit::units), Relaxed);
             bytes.reserve_exact(capacity - bytes.len());
         }
-        bytes.extend_from_slice(data);
+        bytes.extend_from_slice(&data);
     }
     Ok(held(bytes, claim))
+}
+
+pub(super) fn cut_short(error: hyper::Error) -> Problem {
+    invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
 }
 
 fn held(bytes: Vec<u8>, claim: Option<Permit>) -> Bytes {

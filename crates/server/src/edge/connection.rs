@@ -27,19 +27,20 @@ use torpor_model::call::Scheme;
 use super::activity::{request_weight, weight};
 use super::arrival::Arrivals;
 use super::body::Body;
+use super::call::Download;
 use super::linger::Lingering;
 use super::payload::Payload;
 use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX, Socket};
 use super::screen::HEADER_LIST_BYTES_MAX;
+use super::streamed::Streamed;
 use super::tls::HANDSHAKE_RECORD;
 use super::transfer::until_cut;
 use super::writer::{Answering, ConnectionWriter};
 use super::{
-    Answer, Certificates, Client, ConnectionSlot, Edge, Proxies, Withheld, headers, proxy_protocol,
-    reply,
+    Answer, Certificates, Client, ConnectionSlot, Edge, Proxies, headers, proxy_protocol, reply,
 };
 
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Balancers reuse a connection for 1 to 15 minutes, and some cannot be told otherwise.
 const KEEP_ALIVE: Duration = Duration::from_secs(16 * 60);
 /// Idle connections count toward their tenants' shares, so many of them cannot stay that long.
@@ -47,6 +48,9 @@ const KEEP_ALIVE_WHEN_BUSY: Duration = Duration::from_secs(75);
 /// How long a connection has to close, and an unwelcome one of HTTP/2 before it is asked to.
 const GRACE: Duration = Duration::from_secs(1);
 const STREAMS_MAX: u32 = 4096;
+/// What hyper buffers of one HTTP/2 body that nobody reads. So many of those stop a connection's uploads.
+pub(super) const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const STALLED_UPLOADS_MAX: u32 = 16;
 /// What TLS holds for a connection, and what a client's first message can add to that.
 const TLS_BYTES: usize = 24 << 10;
 const HANDSHAKE_BYTES: usize = 64 << 10;
@@ -75,6 +79,8 @@ pub(super) fn protocols() -> Builder<Eager> {
     http.http2()
         .max_header_list_size(HEADER_LIST_BYTES_MAX as u32)
         .max_concurrent_streams(STREAMS_MAX)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(STALLED_UPLOADS_MAX * STREAM_WINDOW_BYTES)
         // Hyper's count never falls, so a proxy would reach any limit. `Activity` counts their memory.
         .max_local_error_reset_streams(None)
         // A proxy whose own clients leave cancels many streams at once.
@@ -215,9 +221,6 @@ impl<E: Edge> Connection<E> {
                 Ok(()) => edge.answer(&head, &mut body, slot).await,
                 Err(problem) => edge.refuse(&head, problem),
             };
-            if answer.extensions().get::<Withheld>().is_some() {
-                return Err(io::ErrorKind::OutOfMemory.into());
-            }
             if head.version != Version::HTTP_2 && (slot.must_leave() || !body.is_read()) {
                 answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -232,7 +235,13 @@ impl<E: Edge> Connection<E> {
                 // A connection whose client does not read is not polled for this answer.
                 slot.settle();
             }
-            Ok(answer.map(|bytes| Payload::new(bytes, exchange, head.version)))
+            let download = answer.extensions_mut().remove::<Arc<Download>>();
+            Ok(answer.map(|bytes| match download {
+                None => Payload::new(bytes, exchange, head.version),
+                Some(download) => {
+                    Payload::streamed(Streamed::new(download, exchange, head.version))
+                }
+            }))
         }
     }
 }

@@ -21,10 +21,12 @@ mod resets;
 mod roaming;
 mod screen;
 mod small_frames;
+mod streamed;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod transfer;
+mod upload;
 mod writer;
 
 use http::request::Parts;
@@ -40,10 +42,6 @@ pub(crate) use self::connection_table::{ConnectionTable, Crowd};
 pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
 pub(crate) use self::listener::Listener;
 pub(crate) use self::tls::Certificates;
-
-/// An extension of an answer that must not be sent. Its stream or connection is broken instead.
-#[derive(Clone)]
-struct Withheld;
 
 pub(crate) trait Edge: Send + Sync + 'static {
     /// A request's task and its stream, from its head until its answer is written.

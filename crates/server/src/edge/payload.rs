@@ -1,6 +1,5 @@
 //! An answer's body, which keeps its request counted until hyper has written its last byte.
 
-use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
@@ -8,38 +7,59 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes};
 use http::Version;
 use hyper::body::{Frame, SizeHint};
+use torpor_model::Problem;
 
 use super::activity::Exchange;
+use super::streamed::{Flow, Streamed};
 use super::transfer::{Transfer, answer_stream_with};
 
 pub(super) struct Payload {
     unwritten: Option<Unwritten>,
     /// The end of an HTTP/2 stream waits until this is written, so that the stream can be reset till then.
     awaited: Option<Weak<Transfer>>,
+    /// In place of both.
+    streamed: Option<Streamed>,
 }
 
 pub(super) struct Unwritten {
-    bytes: Bytes,
-    exchange: Exchange,
+    pub bytes: Bytes,
+    pub keeper: Keeper,
+}
+
+pub(super) enum Keeper {
+    Exchange(Exchange),
+    Flow { _flow: Arc<Flow> },
 }
 
 impl Payload {
+    pub fn streamed(streamed: Streamed) -> Payload {
+        Payload { unwritten: None, awaited: None, streamed: Some(streamed) }
+    }
+
     pub fn new(bytes: Bytes, exchange: Exchange, version: Version) -> Payload {
         let awaited =
             exchange.transfer().filter(|_| version == Version::HTTP_2).map(Arc::downgrade);
         awaited.clone().into_iter().for_each(answer_stream_with);
-        Payload { unwritten: (!bytes.is_empty()).then_some(Unwritten { bytes, exchange }), awaited }
+        Payload {
+            unwritten: (!bytes.is_empty())
+                .then_some(Unwritten { bytes, keeper: Keeper::Exchange(exchange) }),
+            awaited,
+            streamed: None,
+        }
     }
 }
 
 impl hyper::body::Body for Payload {
     type Data = Unwritten;
-    type Error = Infallible;
+    type Error = Problem;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Unwritten>, Infallible>>> {
+    ) -> Poll<Option<Result<Frame<Unwritten>, Problem>>> {
+        if let Some(streamed) = &mut self.streamed {
+            return streamed.poll_frame(context);
+        }
         if let Some(body) = self.unwritten.take() {
             return Poll::Ready(Some(Ok(Frame::data(body))));
         }
@@ -51,10 +71,13 @@ impl hyper::body::Body for Payload {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unwritten.is_none() && self.awaited.is_none()
+        self.unwritten.is_none() && self.awaited.is_none() && self.streamed.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
+        if self.streamed.is_some() {
+            return SizeHint::default();
+        }
         SizeHint::with_exact(self.unwritten.as_ref().map_or(0, Buf::remaining) as u64)
     }
 }
@@ -70,6 +93,8 @@ impl Buf for Unwritten {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
-        self.exchange.note_progress();
+        if let Keeper::Exchange(exchange) = &self.keeper {
+            exchange.note_progress();
+        }
     }
 }

@@ -60,7 +60,7 @@ impl Screen {
         if !self.is_broken && self.try_take(piece, allowance).is_none() {
             (self.is_broken, self.head) = (true, None);
             // Hyper answers an index of zero with GOAWAY.
-            self.put_head(Header::new(HEADERS, 0, 1, 0), &[0x80]);
+            put_head(Header::new(HEADERS, 0, 1, 0), &[0x80], &mut self.output);
         }
     }
 
@@ -147,9 +147,12 @@ impl Screen {
         let mut fields = Fields { plain: Vec::with_capacity(512), ..Fields::default() };
         self.decoder.decode(&head.block, |name, value| fields.add(name, value))?;
         let stream = head.first.stream();
-        // These are trailers, which nothing reads.
+        // These are trailers.
         if self.small_frames.has(stream) {
             match head.first.has(END_STREAM) && !fields.is_malformed {
+                true if self.small_frames.has_bytes(stream) => {
+                    put_head(head.first, &fields.into_block(), self.small_frames.trailers(stream))
+                }
                 true => self.small_frames.end_stream(stream, &mut self.output),
                 false => self.abandon(stream),
             }
@@ -160,21 +163,21 @@ impl Screen {
         // A few bytes can stand for a large head.
         let growth = plain.len().saturating_sub(head.block.len());
         allowance.head_bytes = allowance.head_bytes.saturating_sub(growth);
-        self.put_head(head.first, &plain);
+        put_head(head.first, &plain, &mut self.output);
         Some(())
     }
+}
 
-    fn put_head(&mut self, first: Header, mut block: &[u8]) {
-        let (mut kind, mut flags) = (HEADERS, if first.has(END_STREAM) { END_STREAM } else { 0 });
-        while flags & END_HEADERS == 0 {
-            let part;
-            (part, block) = block.split_at(block.len().min(FRAME_BYTES_MAX));
-            if block.is_empty() {
-                flags |= END_HEADERS;
-            }
-            put_frame(kind, flags, first.stream(), part, &mut self.output);
-            (kind, flags) = (CONTINUATION, flags & END_HEADERS);
+fn put_head(first: Header, mut block: &[u8], output: &mut BytesMut) {
+    let (mut kind, mut flags) = (HEADERS, if first.has(END_STREAM) { END_STREAM } else { 0 });
+    while flags & END_HEADERS == 0 {
+        let part;
+        (part, block) = block.split_at(block.len().min(FRAME_BYTES_MAX));
+        if block.is_empty() {
+            flags |= END_HEADERS;
         }
+        put_frame(kind, flags, first.stream(), part, output);
+        (kind, flags) = (CONTINUATION, flags & END_HEADERS);
     }
 }
 

@@ -25,12 +25,21 @@ pub(super) struct SmallFrames(BTreeMap<u32, Stream>);
 #[derive(Default)]
 struct Stream {
     bytes: Vec<u8>,
+    /// The frames that follow those bytes.
+    trailers: BytesMut,
     is_reset: bool,
 }
 
 impl SmallFrames {
     pub fn bytes(&self) -> usize {
-        self.0.len() * STREAM_BYTES
+        self.0.values().map(|it| STREAM_BYTES + it.trailers.capacity()).sum()
+    }
+
+    /// For a stream of which it has bytes. It keeps only the latest.
+    pub fn trailers(&mut self, stream: u32) -> &mut BytesMut {
+        let Stream { trailers, .. } = self.0.entry(stream).or_default();
+        trailers.clear();
+        trailers
     }
 
     pub fn has(&self, stream: u32) -> bool {
@@ -69,7 +78,8 @@ impl SmallFrames {
 
     /// Passes on what it has of a stream, however little.
     pub fn release(&mut self, stream: u32, output: &mut BytesMut) {
-        let Some(Stream { bytes, is_reset }) = self.0.get_mut(&stream) else { return };
+        let Some(Stream { bytes, trailers, is_reset }) = self.0.get_mut(&stream) else { return };
+        let trailers = Some(std::mem::take(trailers)).filter(|_| !*is_reset);
         // Hyper ignores the frames of a stream that it has reset, so each may pass for the last.
         let (bytes, flags) = (std::mem::take(bytes), if *is_reset { END_STREAM } else { 0 });
         if !*is_reset {
@@ -78,6 +88,7 @@ impl SmallFrames {
         if !bytes.is_empty() {
             put_data(stream, &bytes, flags, output);
         }
+        output.extend_from_slice(&trailers.unwrap_or_default());
     }
 
     pub fn has_any_bytes(&self) -> bool {

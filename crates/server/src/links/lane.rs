@@ -178,14 +178,15 @@ impl Outbox {
         let mut contents = lock(&queue.contents);
         let of_tenant = contents.envelopes.bytes_of_tenant(&envelope);
         let for_others = of_tenant.unwrap_or(0) / SPARED_PARTS;
-        let mut fits = queue.unsent.take(bytes, contents.bytes + bytes, for_others);
+        let mut fits =
+            has_credit(&envelope) || queue.unsent.take(bytes, contents.bytes + bytes, for_others);
         if !fits && of_tenant.is_some() {
             envelope.messages[0].shed_body();
             bytes = torpor_state::size_of(&envelope);
             fits = queue.unsent.take(bytes, contents.bytes + bytes, 0);
         }
         if fits {
-            contents.bytes += bytes;
+            contents.bytes += if has_credit(&envelope) { 0 } else { bytes };
             contents.envelopes.push(Waiting { envelope, bytes, since: now() });
         } else {
             contents.overflowed = true;
@@ -194,6 +195,10 @@ impl Outbox {
         wakes.push(queue);
         fits
     }
+}
+
+fn has_credit(envelope: &Envelope) -> bool {
+    envelope.lane == Lane::Bodies && envelope.messages.iter().all(|it| it.has_credit())
 }
 
 impl Drop for OpenOutbox<'_> {
@@ -247,6 +252,7 @@ async fn write(mut writer: impl AsyncWrite + Unpin, queue: Arc<Queue>) -> io::Re
             let Waiting { envelope, bytes, .. } =
                 contents().envelopes.pop(now()).expect("it was counted");
             let (start, body) = wire::encode_apart(&envelope);
+            let bytes = if has_credit(&envelope) { 0 } else { bytes };
             drop(envelope);
             let length = start.len() + body.len();
             assert!(length <= ENVELOPE_BYTES_MAX);

@@ -6,23 +6,28 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use http::header::{CONTENT_LENGTH, HOST};
+use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
 use http::{HeaderValue, Method};
-use http_body_util::{BodyExt, Full};
+use http_body_util::{BodyExt, Either, Full};
 use hyper::body::{Body, Incoming};
+use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
+use torpor_core::event::{Event, Port};
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_http::headers;
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::Origin;
-use torpor_model::host_call::{HostFailure, HostReply, NetworkFailure, Outbound};
+use torpor_model::host_call::{HostCallId, HostFailure, HostReply, NetworkFailure, Outbound};
 use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
+use torpor_model::stream::{Streams, WHOLE_BYTES_MAX};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
+use super::stream::{Download, Upload};
 use crate::budget::{no_room_for, tie};
+use crate::driver::Inputs;
 
 pub(super) struct Client {
     dialer: Dialer,
@@ -49,8 +54,10 @@ impl Client {
     }
 
     /// None if the connection was ready only after `valid_until`. It is then kept for the next try.
+    /// The head of a stream and its frames go to the core on the way.
     pub async fn send(
         &self,
+        (id, inputs): (HostCallId, &Inputs),
         tenant: Name,
         outbound: Outbound,
         valid_until: Instant,
@@ -62,13 +69,28 @@ impl Client {
         let place = (tenant.clone(), origin.ok_or_else(malformed)?);
         let (mut request, mut sent) = (outbound.request, self.bytes.open(Some(tenant.clone())));
         let body = std::mem::take(&mut request.body);
-        let head = to_head(request, body.len()).ok_or_else(malformed)?;
+        let (streams, declared) = (request.streams, headers::declared_length(&request.headers));
+        let length = if streams == Streams::Both { declared } else { Some(body.len() as u64) };
+        let head = to_head(request, length).ok_or_else(malformed)?;
         let bytes = size(&head) + body.len();
         if !sent.try_grow_to(bytes, Limit::Share) {
             return Err(no_room_for("outbound bodies").into());
         }
         // The claim ends once the body is written, which leaves its memory to the answer.
-        let mut request = head.map(|()| Full::new(tie(body, sent)));
+        let end = (streams >= Streams::Response).then(|| inputs.open_end(Port::Server(id)));
+        let (is_complete, mut has_all) = watch::channel(streams != Streams::Both);
+        let mut request = head.map(|()| match end.as_ref().filter(|_| streams == Streams::Both) {
+            None => Either::Left(Full::new(tie(body, sent))),
+            Some(end) => {
+                end.0.reader(|it| it.begin(body, declared, None));
+                Either::Right(Upload {
+                    end: end.0.clone(),
+                    permit: sent,
+                    missing_bytes: declared,
+                    is_complete,
+                })
+            }
+        });
 
         let (mut connection, head, whole_at, first_byte_by) = loop {
             let connecting = self.connection(&place);
@@ -83,7 +105,7 @@ impl Client {
             let first_byte_by = after(outbound.first_byte_timeout);
             let head = connection.sender.try_send_request(request);
             let head = by(first_byte_by, NetworkFailure::ResponseTimeout, head).await;
-            let is_whole = *connection.written.borrow() >= whole_at;
+            let is_whole = *connection.written.borrow() >= whole_at && *has_all.borrow();
             let failure = match head {
                 Ok(Ok(head)) => break (connection, head, whole_at, first_byte_by),
                 // Hyper gives a request back only if it has written none of it.
@@ -107,15 +129,39 @@ impl Client {
         };
         connection.has_answered = true;
         connection.expiry = now() + reusable_for(head.headers(), connection.round_trip);
-        let (is_success, received) = (head.status().is_success(), self.bytes.open(Some(tenant)));
-        let response = collect(head, received, first_byte_by, outbound.between_bytes_timeout).await;
+        let (is_success, pause_max) = (head.status().is_success(), outbound.between_bytes_timeout);
+        let is_small =
+            head.body().size_hint().exact().is_some_and(|it| it <= WHOLE_BYTES_MAX as u64);
+        let streamed = end.as_ref().filter(|_| !is_small).map(|end| &*end.0);
+        let response = async {
+            let (head, body) = split(head)?;
+            let Some(end) = streamed else {
+                return collect(
+                    head,
+                    body,
+                    self.bytes.open(Some(tenant.clone())),
+                    first_byte_by,
+                    pause_max,
+                )
+                .await;
+            };
+            inputs.post(Event::Outbound { id, result: Ok(HostReply::Head(head.clone())) });
+            let download =
+                Download { end, tenant: &tenant, budget: &self.bytes, first_byte_by, pause_max };
+            Ok(Response { headers: download.run(body).await?, ..head })
+        };
+        let response = response.await;
         // A server may accept a request by its head, and read the body afterwards.
         if is_success && response.is_ok() {
+            has_all.wait_for(|it| *it).await.or(Err(NetworkFailure::RequestCut))?;
             let written = connection.written.wait_for(|written| *written >= whole_at);
             let written = by(first_byte_by, NetworkFailure::RequestTimeout, written).await?;
             written.or(Err(NetworkFailure::RequestCut))?;
         }
-        if *connection.written.borrow() < whole_at {
+        if let (Some(end), Ok(Response { headers: trailers, .. })) = (streamed, &response) {
+            end.finish(Ok(trailers.clone()));
+        }
+        if *connection.written.borrow() < whole_at || !*has_all.borrow() {
             let response = response.or(Err(NetworkFailure::RequestCut))?;
             return Ok(Some(HostReply::Early(response)));
         }
@@ -142,13 +188,15 @@ impl Client {
 }
 
 /// A cell host has parsed all of this already. One that lies must still not reach past its grant.
-fn to_head(request: Request, body_bytes: usize) -> Option<http::Request<()>> {
+fn to_head(request: Request, length: Option<u64>) -> Option<http::Request<()>> {
     let method = request.method.parse().ok().filter(|method| method != Method::CONNECT)?;
     let target: http::uri::PathAndQuery = request.target.parse().ok()?;
     let mut builder = http::Request::builder().uri(target).header(HOST, &*request.authority);
-    if [Method::POST, Method::PUT, Method::PATCH].contains(&method) || body_bytes > 0 {
-        builder = builder.header(CONTENT_LENGTH, body_bytes);
-    }
+    builder = match length {
+        Some(0) if ![Method::POST, Method::PUT, Method::PATCH].contains(&method) => builder,
+        Some(bytes) => builder.header(CONTENT_LENGTH, bytes),
+        None => builder.header(TRANSFER_ENCODING, "chunked"),
+    };
     if headers::passed(&request.headers).count() > HEADERS_MAX {
         return None;
     }
@@ -165,21 +213,27 @@ fn size(head: &http::Request<()>) -> usize {
     line.len() + headers::size(head.headers()) + "\r\n".len()
 }
 
+fn split(response: http::Response<Incoming>) -> Failed<(Response, Incoming)> {
+    let (head, body) = response.into_parts();
+    if head.status.is_informational() {
+        return Err(NetworkFailure::ResponseIncomplete.into());
+    }
+    if !body.is_end_stream() && headers::has_other_coding(&head.headers) {
+        return Err(NetworkFailure::ResponseCoded.into());
+    }
+    let (status, headers) = (head.status.into(), headers::flatten(&head.headers));
+    Ok((Response { status, headers, body: Default::default() }, body))
+}
+
 /// Trailers are dropped.
 async fn collect(
-    response: http::Response<Incoming>,
+    head: Response,
+    mut frames: Incoming,
     mut claim: Permit,
     first_byte_by: Option<Deadline>,
     pause_max: Option<Duration>,
 ) -> Failed<Response> {
-    let (head, mut frames) = response.into_parts();
-    if head.status.is_informational() {
-        return Err(NetworkFailure::ResponseIncomplete.into());
-    }
-    if !frames.is_end_stream() && headers::has_other_coding(&head.headers) {
-        return Err(NetworkFailure::ResponseCoded.into());
-    }
-    let (head_bytes, mut body) = (headers::size(&head.headers), Vec::new());
+    let (head_bytes, mut body) = (head.headers.text_bytes(), Vec::new());
     loop {
         // With what is declared and still to come.
         if frames.size_hint().lower().saturating_add(body.len() as u64) > BODY_BYTES_MAX as u64 {
@@ -196,16 +250,15 @@ async fn collect(
         let frame = frame.map_err(|error| NetworkFailure::ResponseIncomplete.because(&error))?;
         body.extend_from_slice(&frame.into_data().unwrap_or_default());
     }
-    let headers = headers::flatten(&head.headers);
     // The bytes count until the last copy of them is gone, on their way to the guest.
-    Ok(Response { status: head.status.into(), headers, body: tie(body, claim) })
+    Ok(Response { body: tie(body, claim), ..head })
 }
 
-fn after(limit: Option<Duration>) -> Option<Deadline> {
+pub(super) fn after(limit: Option<Duration>) -> Option<Deadline> {
     Deadline::now().checked_add(limit?)
 }
 
-async fn by<T>(
+pub(super) async fn by<T>(
     limit: Option<Deadline>,
     failure: NetworkFailure,
     work: impl Future<Output = T>,

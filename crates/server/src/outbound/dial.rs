@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use http_body_util::Full;
+use http_body_util::{Either, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use ipnet::IpNet;
@@ -44,7 +44,7 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Dropping it closes the socket, whatever the server is doing.
 pub(super) struct Connection {
-    pub sender: http1::SendRequest<Full<Bytes>>,
+    pub sender: http1::SendRequest<Either<Full<Bytes>, super::stream::Upload>>,
     /// How long connecting took.
     pub round_trip: Duration,
     /// When it is no longer to be taken from the idle ones.

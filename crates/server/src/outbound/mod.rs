@@ -6,6 +6,7 @@ mod addresses;
 mod client;
 mod dial;
 mod idle;
+mod stream;
 mod written;
 
 use std::collections::HashMap;
@@ -85,12 +86,17 @@ impl Outbound {
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
-            let event = match shared.client.send(tenant, outbound, valid_until).await.transpose() {
+            let event = match shared
+                .client
+                .send((id, &shared.inputs), tenant, outbound, valid_until)
+                .await
+                .transpose()
+            {
                 Some(result) => Event::Outbound { id, result },
                 None => Event::OutboundFenced(id),
             };
             shared.tasks().remove(&id);
-            shared.inputs.complete(event).await;
+            shared.inputs.post(event);
         });
         tasks.insert(id, task.abort_handle());
     }

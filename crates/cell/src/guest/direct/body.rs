@@ -1,26 +1,61 @@
 //! Bodies, as both versions of `wasi:http` read and write them.
 //!
-//! Only this file knows that they are whole. A writer asks for [room](Sink::room) first, and an import
+//! Only this file knows whether they are whole. A writer asks for [room](Sink::room) first, and an import
 //! that blocks on a body is one that may wait.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Poll, ready};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
+use torpor_model::stream::Piece as Read;
 use wasmtime::Result;
 
 use super::types::ErrorCode;
 use crate::guest::collector::Collecting;
-use crate::guest::outgoing::Upload;
+pub(super) use crate::guest::stream::Ending;
+use crate::guest::stream::Stream;
+use crate::guest::upload::{self, Pieces, Upload};
 
 /// What is unread of a body that comes to the guest.
 #[derive(Default)]
-pub(super) struct Source(pub Bytes);
+pub(super) struct Source {
+    pub bytes: Bytes,
+    /// Brings the rest, if it is not whole.
+    pub stream: Option<Arc<Stream>>,
+}
 
 impl Source {
-    /// None at its end.
-    pub fn read(&mut self, bytes_max: usize) -> Option<Bytes> {
-        (!self.0.is_empty()).then(|| self.0.split_to(bytes_max.min(self.0.len())))
+    /// Its end, or its failure, can be read again and again.
+    pub fn read(&mut self, bytes_max: usize) -> Poll<Result<Read, ErrorCode>> {
+        if self.bytes.is_empty() {
+            let Some(stream) = &self.stream else {
+                return Poll::Ready(Ok(Read::End(Default::default())));
+            };
+            match ready!(stream.read()) {
+                Ok(Read::Data(bytes)) => self.bytes = bytes,
+                ending => return Poll::Ready(ending),
+            }
+        }
+        Poll::Ready(Ok(Read::Data(match bytes_max < self.bytes.len() {
+            true => self.bytes.split_to(bytes_max),
+            false => std::mem::take(&mut self.bytes),
+        })))
+    }
+
+    /// Gives `take` all that has come.
+    pub fn read_to_end(&mut self, mut take: impl FnMut(&[u8])) -> Poll<Ending> {
+        loop {
+            match ready!(self.read(usize::MAX))? {
+                Read::Data(bytes) => take(&bytes),
+                Read::End(trailers) => return Poll::Ready(Ok(trailers)),
+            }
+        }
+    }
+
+    /// Another source, which has what this one leaves unread of its stream.
+    pub fn rest(&self) -> Source {
+        Source { bytes: Bytes::new(), stream: self.stream.clone() }
     }
 }
 
@@ -41,16 +76,18 @@ impl Piece for Bytes {
     }
 }
 
-/// How a guest ends a body that it writes.
+/// Whether something went well.
 pub(super) type End = Result<(), ErrorCode>;
 
 /// Who gets such a body.
 pub(super) enum Recipient {
     /// Its message is not sent yet. In pieces, as the spare room of a growing buffer would count toward
     /// the memory limit.
-    Undecided(Vec<Bytes>, Option<End>),
+    Undecided(Vec<Bytes>, Option<Ending>),
     Client(Collecting),
-    Server(Upload, oneshot::Sender<Result<Upload, ErrorCode>>),
+    Server(Pieces, oneshot::Sender<Result<Upload, ErrorCode>>),
+    /// A server or a callee, for a guest that streams.
+    Stream(Arc<Stream>),
     Nobody,
 }
 
@@ -86,12 +123,12 @@ impl Sink {
 
     /// How much one write may hold, of the `bytes_max` that the writer wants. None once nobody reads.
     pub fn room(&self, bytes_max: usize) -> Option<usize> {
-        self.progress().to.is_reading().then_some(bytes_max)
+        Some(if self.progress().to.has_room()? { bytes_max } else { 0 })
     }
 
     pub fn write(&self, piece: impl Piece) -> Result<Result<(), Refusal>> {
         let Progress { to, written, declared } = &mut *self.progress();
-        if !to.is_reading() {
+        if to.has_room().is_none() {
             return Ok(Err(Refusal::Closed));
         }
         if piece.as_ref().is_empty() {
@@ -113,7 +150,7 @@ impl Sink {
         }
     }
 
-    pub fn end(&self, end: End) -> Result<()> {
+    pub fn end(&self, end: Ending) -> Result<()> {
         self.progress().to.end(end)
     }
 
@@ -143,11 +180,14 @@ impl Drop for Outlet {
 }
 
 impl Recipient {
-    fn is_reading(&self) -> bool {
+    /// None once it does not read.
+    fn has_room(&self) -> Option<bool> {
         match self {
-            Recipient::Undecided(..) | Recipient::Client(_) => true,
-            Recipient::Server(_, attempt) => !attempt.is_closed(),
-            Recipient::Nobody => false,
+            Recipient::Undecided(..) => Some(true),
+            Recipient::Client(collecting) => Some(collecting.has_room()),
+            Recipient::Server(_, attempt) => (!attempt.is_closed()).then_some(true),
+            Recipient::Stream(stream) => stream.has_room(),
+            Recipient::Nobody => None,
         }
     }
 
@@ -162,16 +202,28 @@ impl Recipient {
                     return self.end(Err(code));
                 }
             }
+            Recipient::Stream(stream) => {
+                if let Err(code) = upload::write(stream, piece.as_ref()) {
+                    return self.end(Err(code));
+                }
+            }
             Recipient::Nobody => {}
         }
         Ok(())
     }
 
-    pub fn end(&mut self, end: End) -> Result<()> {
+    pub fn end(&mut self, end: Ending) -> Result<()> {
         match std::mem::replace(self, Recipient::Nobody) {
             Recipient::Undecided(pieces, _) => *self = Recipient::Undecided(pieces, Some(end)),
-            Recipient::Client(collecting) => collecting.end(end.is_err())?,
-            Recipient::Server(upload, attempt) => _ = attempt.send(end.map(|()| upload)),
+            Recipient::Client(mut collecting) => {
+                let is_abandoned = end.is_err();
+                collecting.set_trailers(end.unwrap_or_default())?;
+                collecting.end(is_abandoned)?
+            }
+            Recipient::Server(pieces, attempt) => {
+                _ = attempt.send(end.map(|it| Upload::Whole(pieces, it.len())))
+            }
+            Recipient::Stream(stream) => upload::end(&stream, end),
             Recipient::Nobody => {}
         }
         Ok(())

@@ -60,6 +60,12 @@ pub(super) fn visible(mut headers: Headers) -> Headers {
     headers
 }
 
+pub(super) fn trailers(trailers: Headers) -> Option<Own<Fields>> {
+    let trailers = Some(trailers).filter(|it| !it.is_empty())?;
+    let passed: Headers = torpor_http::headers::passed(&trailers).collect();
+    (!passed.is_empty()).then(|| Fields::of(&passed))
+}
+
 /// Every way to a message's fields leaves at most one, which is a number.
 pub(super) fn declared_length(headers: &Headers) -> Option<u64> {
     str::from_utf8(headers.get(CONTENT_LENGTH)?).ok()?.parse().ok()

@@ -18,7 +18,8 @@ use super::table::{Handle, Own};
 use super::types::{ErrorCode, Method, Scheme};
 use super::{Wasi, fields};
 use crate::guest::memory::Counted;
-use crate::guest::outgoing::{self, Upload};
+use crate::guest::upload::Upload;
+use crate::guest::{Stream, outgoing};
 
 /// Each part has been checked as it was set.
 pub(super) struct Head {
@@ -35,7 +36,8 @@ impl Head {
     }
 
     /// Of the call's own request, with its body.
-    pub fn of(request: Request) -> (Head, Source) {
+    pub fn of(request: Request, wasi: &Wasi) -> (Head, Source) {
+        let stream = wasi.collector.as_ref().and_then(|it| it.stream_of(&request));
         let head = Head {
             method: method(&request.method),
             scheme: Some(match request.scheme {
@@ -46,7 +48,7 @@ impl Head {
             target: Some(request.target),
             headers: fields::visible(request.headers),
         };
-        (head, Source(request.body))
+        (head, Source { bytes: request.body, stream })
     }
 
     fn parts(self) -> Result<http::request::Parts, ErrorCode> {
@@ -134,17 +136,24 @@ impl Attempt {
         let body = async { uploaded.await.unwrap_or(Err(ErrorCode::HttpProtocolError)) };
         let link = wasi.link.clone();
         link.count_unanswered(1);
+        let recipient = match link.is_streaming.then(|| Stream::new(&link)) {
+            Some(stream) => {
+                let _is_awaited = upload.send(Ok(Upload::Flowing(stream.clone())));
+                Recipient::Stream(stream)
+            }
+            None => Recipient::Server(Default::default(), upload),
+        };
         let task = spawn(Counted::new(link.holding.clone(), async move {
             let (answer, is_early) = outgoing::send(&link, head, body, options).await;
-            let reply = answer.map(|answer| Reply {
+            let reply = answer.map(|(answer, stream)| Reply {
                 status: answer.status().as_u16(),
                 headers: fields::visible(headers::flatten(answer.headers())),
-                body: Source(answer.into_body()),
+                body: Source { bytes: answer.into_body(), stream },
             });
             let _guest_moved_on = tell.send(Outcome { reply, is_early });
             link.answered.notify_one();
         }));
-        Ok((Attempt { _task: task, outcome }, Recipient::Server(Upload::default(), upload)))
+        Ok((Attempt { _task: task, outcome }, recipient))
     }
 
     /// It gives it only once.

@@ -27,6 +27,7 @@ struct Slot {
     /// The guest has said that it stopped, and has not shown otherwise since.
     has_stopped: bool,
     is_preempted: bool,
+    was_preempted: bool,
     slices_held: u8,
     unsent: Option<Response>,
     /// Why a 0.2 guest that runs directly will give none, until its turn ends.
@@ -88,6 +89,11 @@ impl Answer {
         self.slot().is_preempted = true;
     }
 
+    /// Whether the guest's last turn ended in the middle of its code.
+    pub fn was_preempted(&self) -> bool {
+        self.slot().was_preempted
+    }
+
     /// Whether a complete response stays for the guest's next slices, which nothing may then delay.
     pub fn is_held(&self) -> bool {
         self.slot().is_held()
@@ -96,7 +102,8 @@ impl Answer {
     /// The response, if it is to leave now. A guest that `waits_for_memory` is in the middle of its code.
     pub fn end_turn(&self, waits_for_memory: bool) -> Option<Response> {
         let mut slot = self.slot();
-        if !mem::take(&mut slot.is_preempted) {
+        slot.was_preempted = mem::take(&mut slot.is_preempted);
+        if !slot.was_preempted {
             slot.has_stopped &= waits_for_memory;
         } else if slot.is_held() && slot.slices_held < SLICES_HELD {
             slot.slices_held += 1;

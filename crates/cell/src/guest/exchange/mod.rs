@@ -4,8 +4,11 @@
 //! or returns earlier has failed, whatever it has sent. The exchange lasts until the guest returns.
 
 mod answer;
+mod delivery;
+mod outflow;
 mod p2;
 mod p3;
+mod pace;
 mod relay;
 
 use bytes::Bytes;
@@ -17,7 +20,10 @@ use wasmtime::component::Linker;
 use wasmtime::{Result, Store};
 
 pub(super) use self::answer::Answer;
+pub(super) use self::delivery::Delivery;
+pub(super) use self::outflow::Outflow;
 pub(super) use self::p2::conclude;
+pub(super) use self::pace::Backlog;
 use super::collector::Collector;
 use super::linker::Export;
 use super::state::Body;
@@ -29,6 +35,7 @@ pub(super) const NO_RESPONSE: &str = "the guest gave no response";
 /// Replaces some functions of `wasi:http` that `linker` already has.
 pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
     p2::link(linker)?;
+    pace::link(linker)?;
     if linker.engine().get_concurrency_support() { relay::link(linker) } else { Ok(()) }
 }
 
@@ -42,21 +49,24 @@ pub(super) async fn run(
     // The futures of whole components are large, and would be copied with each direct call's.
     match &handler.export {
         Export::Direct(linked) => linked.run(store, request, collector).await,
-        Export::P2(proxy) => Box::pin(p2::run(store, proxy, into_http(request)?, collector)).await,
+        Export::P2(proxy) => {
+            Box::pin(p2::run(store, proxy, into_http(request, &collector)?, collector)).await
+        }
         Export::P3(service) => {
-            Box::pin(p3::run(store, service, into_http(request)?, collector)).await
+            Box::pin(p3::run(store, service, into_http(request, &collector)?, collector)).await
         }
     }
 }
 
 /// `wasi:http` forbids a `host` field, so the guest finds the host name in the authority.
-fn into_http(request: Request) -> Result<http::Request<Body>, Problem> {
+fn into_http(request: Request, collector: &Collector) -> Result<http::Request<Body>, Problem> {
+    let stream = collector.stream_of(&request);
     let convert = || {
         let uri = Uri::builder().scheme(request.scheme.as_str()).authority(&*request.authority);
         let uri = uri.path_and_query(&*request.target).build()?;
         let head = http::Request::builder().method(request.method.as_str()).uri(uri);
         let head = request.headers.iter().fold(head, |to, (name, value)| to.header(name, value));
-        head.body(whole(request.body))
+        head.body(stream.map_or_else(|| whole(request.body), super::Stream::into_body))
     };
     convert().map_err(|error| Code::InvalidRequest.because(plain(&error)))
 }

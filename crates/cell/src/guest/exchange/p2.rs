@@ -3,6 +3,7 @@
 //! The response is complete when the guest finishes its body, or at once if it has none.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use torpor_model::Problem;
 use wasmtime::component::{Linker, Resource};
@@ -30,11 +31,17 @@ pub(super) async fn run(
     let scheme = if secure { Scheme::Https } else { Scheme::Http };
     let request = store.data_mut().http().new_incoming_request(scheme, request)?;
     let out = store.data_mut().http().new_response_outparam(sender)?;
+    let has_returned = AtomicBool::new(false);
     let collected = async {
         let head = head.await.map_err(|_| format_err!(NO_RESPONSE))?;
-        collector.collect(head.map_err(error_code)?).await
+        collector.collect(head.map_err(error_code)?, &has_returned).await
     };
-    conclude(proxy.wasi_http_incoming_handler().call_handle(store, request, out), collected).await
+    let guest = async {
+        let returned = proxy.wasi_http_incoming_handler().call_handle(store, request, out).await;
+        has_returned.store(true, Relaxed);
+        returned
+    };
+    conclude(guest, collected).await
 }
 
 /// Runs a 0.2 guest until it returns, or until a turn ends in which its response has failed.
@@ -79,5 +86,9 @@ fn open_body(
     let headers = std::mem::take(&mut state.table.get_mut(&response)?.headers);
     let body = state.http().body(Resource::<OutgoingResponse>::new_borrow(response.rep()));
     state.table.get_mut(&response)?.headers = headers;
+    if let Ok(Ok(body)) = &body {
+        let frames = state.table.get_mut(&response)?.body.take();
+        state.table.get_mut(&response)?.body = frames.map(|it| super::pace::watch(state, body, it));
+    }
     body
 }

@@ -104,11 +104,20 @@ impl StreamConsumer<State> for Contents {
 
     fn poll_consume(
         self: Pin<&mut Self>,
-        _: &mut Context<'_>,
+        context: &mut Context<'_>,
         store: StoreContextMut<State>,
         source: Source<u8>,
-        _: bool,
+        finish: bool,
     ) -> Poll<Result<StreamResult>> {
+        if self
+            .0
+            .progress()
+            .collecting
+            .as_ref()
+            .is_some_and(|it| it.poll_room(context).is_pending())
+        {
+            return super::relay::pending(finish);
+        }
         let mut source = source.as_direct(store);
         let bytes = source.remaining().len().min(BODY_CHUNK_BYTES);
         let mut progress = self.0.progress();
@@ -143,11 +152,11 @@ impl FutureConsumer<State> for Trailers {
     ) -> Poll<Result<()>> {
         let mut trailers = None;
         source.read(&mut store, &mut trailers)?;
-        if let Some(Ok(Some(fields))) = &trailers {
-            store.data().link.drop_trailers(store.data().table.get(fields)?.len());
-        }
         self.0.changed.notify_one();
         let mut progress = self.0.progress();
+        if let (Some(Ok(Some(fields))), Some(collecting)) = (&trailers, &mut progress.collecting) {
+            collecting.set_trailer_map(store.data().table.get(fields)?)?;
+        }
         progress.is_abandoned = Some(!matches!(trailers, Some(Ok(_))));
         Poll::Ready(progress.end_if_over().map(drop))
     }

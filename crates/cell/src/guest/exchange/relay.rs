@@ -89,6 +89,6 @@ impl StreamProducer<State> for ChunkSource {
 }
 
 /// A read or write that is being cancelled may not wait.
-fn pending(finish: bool) -> Poll<Result<StreamResult>> {
+pub(super) fn pending(finish: bool) -> Poll<Result<StreamResult>> {
     if finish { Poll::Ready(Ok(StreamResult::Cancelled)) } else { Poll::Pending }
 }

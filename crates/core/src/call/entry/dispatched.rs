@@ -18,10 +18,11 @@ use torpor_state::map::{Hash, NodeId, home};
 
 use crate::call::holder::lease::FIRST_CALL_LEASE;
 use crate::call::host_calls::is_nested;
+use crate::call::stream::{Sequence, last_frame};
 use crate::call::timeouts::LastTimeouts;
 use crate::call::{Deadline, FencedResult, never_started, rejection};
 use crate::config::{LEASE, TICK};
-use crate::event::{Effect, FencedReply, RequestId};
+use crate::event::{Effect, FencedReply, Port, RequestId};
 use crate::io::{Io, Signal};
 use crate::schedule::is_firing;
 use crate::shares::OfTenant;
@@ -96,6 +97,8 @@ pub(crate) struct Client {
     pub redirects: u8,
     /// The end of the leases that a guest's call or a firing inherits, as of when it was made.
     pub inherited: Instant,
+    /// It has had the head of a stream, so the reply that it is still owed becomes a frame.
+    pub has_head: bool,
 }
 
 pub(in crate::call) struct Dispatched {
@@ -121,6 +124,7 @@ pub(in crate::call) struct Dispatched {
     pub is_lost: bool,
     /// A large result, while its holder is asked for a later fence.
     pub late: Option<Box<FencedResult>>,
+    stream: Option<Box<Sequence>>,
 }
 
 impl OfTenant for Dispatched {
@@ -154,7 +158,17 @@ impl Dispatched {
             postponed_to: Instant(0),
             is_lost: false,
             late: None,
+            stream: None,
         }
+    }
+
+    pub fn stream(&mut self) -> &mut Sequence {
+        self.stream.get_or_insert_default()
+    }
+
+    /// Each frame of a stream moves the service's `timeout`, so only the holder keeps that.
+    pub fn lift_timeout(&mut self) {
+        (self.timeout, self.likely, self.pause) = (Some(Duration::MAX), None, None);
     }
 
     /// The client, held to the service's `timeout` too.
@@ -231,7 +245,7 @@ impl Dispatched {
     /// Without `likely` it is the holder's word. Any other is the longest of the generations that it may
     /// have chosen.
     pub fn learn_timeout(&mut self, timeout: Duration, likely: Option<Duration>) {
-        if likely.is_none() || self.pause.is_some() {
+        if (likely.is_none() && self.timeout != Some(Duration::MAX)) || self.pause.is_some() {
             let allowed = if likely.is_some() { timeout + self.unread } else { timeout };
             (self.timeout, self.likely) = (Some(allowed), likely);
             self.pause = self.pause.filter(|_| likely.is_some());
@@ -290,6 +304,10 @@ impl Client {
         match id {
             _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
             _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),
+            _ if self.has_head => {
+                let frame = last_frame(reply.reply, reply.valid_until);
+                io.effects.push(Effect::Frame(Port::Client(id), frame));
+            }
             _ => io.effects.push(Effect::Reply { id, reply }),
         }
     }

@@ -6,6 +6,7 @@ mod dispatched;
 mod gate;
 mod heat;
 pub(super) mod spill;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -87,7 +88,7 @@ impl Unplaced {
 impl Client {
     pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
-        Client { id, keyed, deadline, redirects: 0, inherited }
+        Client { id, keyed, deadline, redirects: 0, inherited, has_head: false }
     }
 
     /// A guest's call is never given more time than the guest `asked` for.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::overload::Overload;
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
@@ -15,6 +16,7 @@ use torpor_state::{self as state, ShardResponse};
 
 use super::lookups::Lookups;
 use super::route_cache::{Route, RouteCache};
+use crate::call::StreamMessage;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
 use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT, TRANSIT_MAX};
@@ -288,6 +290,16 @@ fn pin(
         Some(_) => return accepted.reject(Code::NotFound.because("the schedule is gone"), io),
     };
     let revision = release.revision(draw);
+    let allowed = match accepted.call.key {
+        Some(_) => Streams::Neither,
+        None if revision.streaming => Streams::Both,
+        None => Streams::Announced,
+    };
+    let streams = &mut accepted.call.request.streams;
+    if *streams == Streams::Both && allowed < Streams::Both {
+        return accepted.tell_stream(StreamMessage::WantWhole, io);
+    }
+    *streams = allowed.min(*streams);
     // Its result will need this, so the question goes beside the wake and the run. A key-value operation
     // brings the answer anyway.
     let has_data = !revision.capabilities.key_value_stores.is_empty();

@@ -6,6 +6,7 @@
 
 mod inherited_claim;
 mod service;
+mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::{Call, Reply};
 use torpor_model::host_call::{
     HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
-    HostResult, Outbound,
+    HostResult, OPEN_HOST_CALLS_MAX, Outbound,
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::{Code, Instant, Name, Problem};
@@ -25,6 +26,7 @@ use torpor_state::{Access, Point, ShardResponse, Written};
 use self::inherited_claim::Doubt;
 pub(super) use self::inherited_claim::InheritedClaim;
 pub(crate) use self::service::is_nested;
+use super::stream::Credits;
 use super::{Cells, Client, PinnedCall};
 use crate::call::holder::lease::{FIRST_CALL_LEASE, Fence};
 use crate::config::{CHECK_LASTS, LEASE, TICK};
@@ -54,6 +56,9 @@ struct Pending {
     waits: bool,
     /// How far the clock must be checked for its next try.
     tried: Option<Instant>,
+    /// Its answer is a stream, and has begun.
+    has_head: bool,
+    credits: Credits,
 }
 
 enum Work {
@@ -113,7 +118,16 @@ impl HostCalls {
                 self.ids.insert(id);
                 self.advance(
                     id,
-                    Pending { tenant, host, work, fence, waits: false, tried: None },
+                    Pending {
+                        tenant,
+                        host,
+                        work,
+                        fence,
+                        waits: false,
+                        tried: None,
+                        has_head: false,
+                        credits: Credits::default(),
+                    },
                     cells,
                     leases,
                     io,
@@ -334,7 +348,9 @@ impl HostCalls {
             let detail = format!("one call may make {HOST_CALLS_MAX} host calls");
             return Err(Code::QuotaExceeded.because(detail));
         }
-        if self.of(id.activation).count() >= HOST_CALLS_AT_ONCE_MAX
+        let open = || self.of(id.activation).filter_map(|id| self.pending.get(id));
+        if open().filter(|it| !it.has_head).count() >= HOST_CALLS_AT_ONCE_MAX
+            || open().count() >= OPEN_HOST_CALLS_MAX
             || !self.pending.has_room(tenant, io.config.bounds.calls)
         {
             return Err(Code::Overloaded.because("too many host calls are in flight"));
@@ -366,9 +382,23 @@ impl HostCalls {
     }
 
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
-        let Some(Pending { host, tenant, .. }) = self.pending.remove(id) else { return };
+        let Some(pending) = self.pending.get_mut(id) else { return };
+        let (host, tenant, is_head) =
+            (pending.host, pending.tenant.clone(), stream::is_head(&result));
+        io.effects.push(match std::mem::replace(&mut pending.has_head, is_head) {
+            true => Effect::GuestFrame {
+                host,
+                end: id.into(),
+                tenant,
+                frame: stream::last_frame(result),
+            },
+            false => Effect::Answer { host, id, tenant, result },
+        });
+        if is_head {
+            return;
+        }
+        self.pending.remove(id);
         self.ids.remove(&id);
-        io.effects.push(Effect::Answer { host, id, tenant, result });
         if let Some((_, pinned)) = cells.running(id.activation) {
             let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
             pinned.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
@@ -377,8 +407,11 @@ impl HostCalls {
 
     /// The node's own entry has replied to a call from a guest.
     pub fn replied(&mut self, request: RequestId, reply: FencedReply, io: &mut Io) {
-        if let Some(id) = self.nested.remove(&request) {
+        if let Some(id) = self.caller_of(request) {
             let FencedReply { reply, valid_until, .. } = reply;
+            if !reply.standing.is_head() {
+                self.nested.remove(&request);
+            }
             io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
         }
     }

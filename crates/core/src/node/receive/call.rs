@@ -1,5 +1,7 @@
 //! Messages about a call, each for the stage that has it.
 
+mod stream;
+
 use std::collections::BTreeSet;
 
 use torpor_model::Instant;
@@ -101,6 +103,7 @@ impl Node {
                     self.host_calls.extend(activation, &mut self.cells, io);
                 }
             }
+            CallMessage::Stream { id, message, .. } => self.receive_stream(call_id(id), message),
             CallMessage::Disown { id } => self.entry.lose(id, io),
             CallMessage::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }

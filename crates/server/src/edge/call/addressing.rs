@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::request::Parts;
 use http::uri::PathAndQuery;
-use http::{HeaderName, Method};
+use http::{HeaderName, Method, Version};
 use torpor_model::call::{Call, Request, header};
+use torpor_model::stream::Streams;
 use torpor_model::{Name, Problem, ServiceId};
 
 use crate::edge::{Client, headers, invalid};
@@ -43,8 +44,13 @@ pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
     })
 }
 
-pub(super) fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Request, Problem> {
-    let (headers, scheme) = client.introduce(&head.headers, body.len());
+/// It still lacks its body. A stream of unknown length has no `body_bytes`.
+pub(super) fn request(
+    head: &Parts,
+    body_bytes: usize,
+    client: &Client,
+) -> Result<Request, Problem> {
+    let (headers, scheme) = client.introduce(&head.headers, body_bytes);
     Ok(Request {
         method: head.method.as_str().into(),
         scheme,
@@ -55,8 +61,13 @@ pub(super) fn request(head: &Parts, body: Bytes, client: &Client) -> Result<Requ
             query => ["/", query.unwrap_or_default()].into_iter().collect(),
         },
         headers,
-        body,
-        streams: Default::default(),
+        body: Bytes::new(),
+        // Without chunks, a client could not tell a broken stream from a complete one.
+        streams: if head.version < Version::HTTP_11 {
+            Streams::Announced
+        } else {
+            Streams::Response
+        },
     })
 }
 
@@ -66,7 +77,6 @@ fn is_port(text: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use http::Version;
     use torpor_model::Code;
     use torpor_model::limits::TIMEOUT_MAX;
 
@@ -79,7 +89,7 @@ mod tests {
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
         let head = request.body(()).unwrap().into_parts().0;
         let call = address(&head, "localhost")?;
-        Ok(Call { request: super::request(&head, Bytes::new(), &Client::default())?, ..call })
+        Ok(Call { request: super::request(&head, 0, &Client::default())?, ..call })
     }
 
     fn with(headers: &[(&str, &str)]) -> Result<Call, Problem> {

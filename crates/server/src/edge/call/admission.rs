@@ -2,20 +2,23 @@
 
 use std::time::Duration;
 
+use http::Version;
 use http::request::Parts;
 use torpor_cell::now;
+use torpor_core::event::Port;
 use torpor_fair::Permit;
 use torpor_model::call::Call;
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Limits, Name, OutcomeKind, Problem};
+use torpor_model::{Limits, Name, Problem};
 
 use super::CallEdge;
 use super::addressing::request;
 use super::response::{Ended, keep};
+use super::stream::Replied;
 use crate::budget::no_room_for;
 use crate::edge::activity::request_weight;
 use crate::edge::{Body, ConnectionSlot, Edge};
-use crate::responses::{Place, UNCOUNTED_BYTES_MAX};
+use crate::responses::UNCOUNTED_BYTES_MAX;
 
 /// Whatever deadline a client asks for, its unfinished body holds memory no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
@@ -45,22 +48,38 @@ impl CallEdge {
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
+        let dated = call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout));
+        let answer_by = torpor_core::refuse_by(&call, arrived);
+        let may_stream = call.key.is_none() && head.version >= Version::HTTP_11 && dated.is_ok();
+        if may_stream && !body.travels_whole().await {
+            body.await_reset(head.version, answer_by).await?;
+            let ahead = self.call_ahead(&seat, call.clone(), (head, &slot.client), body);
+            if let Some(replied) = Box::pin(ahead).await? {
+                return Ok(self.end(call.service.tenant, replied, slot));
+            }
+        }
         let bytes = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
         // Not before the body is read, or its connection would have to close.
-        call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout))?;
-        let answer_by = torpor_core::refuse_by(&call, arrived);
+        dated?;
         body.await_reset(head.version, answer_by).await?;
         if !bytes.is_empty() {
             // The memory budget may have filled while the body came.
             self.room.admit(&call, reclaim)?;
         }
-        call.request = request(head, bytes, &slot.client)?;
+        call.request = request(head, bytes.len(), &slot.client)?;
+        call.request.body = bytes;
         let tenant = call.service.tenant.clone();
-        let (fenced, place) = seat.call(call, arrived).await?;
-        place.wanted(tenant, fenced.body_bytes()).into_iter().for_each(reclaim);
-        let is_lost = fenced.is_confirmed && matches!(place, Place::Nowhere);
+        let mut id = None;
+        let (fenced, place) = seat.call(call, arrived, |it| id = Some(it)).await?;
+        Ok(self.end(tenant, (id.expect("the core has had it"), fenced, place, None), slot))
+    }
+
+    fn end(&self, tenant: Name, (id, fenced, place, end): Replied, slot: &ConnectionSlot) -> Ended {
+        let open = || self.inputs.open_end(Port::Client(id));
+        let stream = fenced.stream_fence().map(|fence| (id, end.unwrap_or_else(open), fence));
+        place.wanted(tenant, fenced.body_bytes()).into_iter().for_each(|it| slot.table.reclaim(it));
         let (redirects, reply) = (fenced.redirects, keep(fenced.release(now()), place));
-        Ok(Ended { is_withheld: is_lost && reply.kind() == OutcomeKind::Failure, reply, redirects })
+        Ended { reply, redirects, stream }
     }
 
     /// Memory for the head, to which the body will be added. None if the call's seat covers both.

@@ -3,19 +3,21 @@
 mod addressing;
 mod admission;
 mod response;
+mod stream;
 
 use std::sync::Arc;
 
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Reply};
+use torpor_model::call::{Call, Reply, Standing};
 use torpor_model::{Name, Problem};
 
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 use self::response::{Ended, account, rejection};
+pub(super) use self::stream::Download;
 use super::arrival::ArrivalTime;
-use super::{Answer, Body, ConnectionSlot, Edge, Withheld, headers, reply};
+use super::{Answer, Body, ConnectionSlot, Edge, headers, reply};
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
 use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
@@ -52,15 +54,19 @@ impl Edge for CallEdge {
             }
             Err(problem) => (Err(problem), None, None),
         };
-        let unrun =
-            |problem| Ended { reply: rejection(head, problem), redirects: 0, is_withheld: false };
-        let Ended { reply, redirects, is_withheld } = reply.unwrap_or_else(unrun);
-        let mut answer = self.render(head, tenant, account(reply, now() - arrived, timeout));
+        let unrun = |problem| Ended { reply: rejection(head, problem), redirects: 0, stream: None };
+        let Ended { mut reply, redirects, mut stream } = reply.unwrap_or_else(unrun);
+        if let Some((id, end, _)) = stream.take_if(|_| reply.standing == Standing::Announced) {
+            let service = address(head, &self.domain).expect("it was called").service;
+            reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
+        }
+        let reply = account(reply, now() - arrived, timeout);
+        let mut answer = match stream {
+            None => self.render(head, tenant, reply),
+            Some(stream) => Box::pin(self.begin_download((head, tenant), reply, stream)).await,
+        };
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
-        }
-        if is_withheld {
-            answer.extensions_mut().insert(Withheld);
         }
         answer
     }

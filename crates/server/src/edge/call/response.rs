@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use http::request::Parts;
+use torpor_core::event::RequestId;
 use torpor_model::call::{Reply, Standing, Timing, never_started};
-use torpor_model::{Code, Executed, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
 
 use crate::budget::tie;
+use crate::driver::OpenEnd;
 use crate::edge::headers;
 use crate::responses::Place;
 
@@ -14,15 +16,15 @@ pub(super) struct Ended {
     pub reply: Reply,
     /// How often the call was sent back by a holder.
     pub redirects: u8,
-    /// Its success is lost, and its guest goes on. A failure would say that nothing more happens.
-    pub is_withheld: bool,
+    /// If the reply is only a head: the call, its end, and the first fence.
+    pub stream: Option<(RequestId, OpenEnd, Instant)>,
 }
 
 pub(super) fn rejection(head: &Parts, problem: Problem) -> Reply {
     Reply::unrecorded(problem, head.headers.contains_key(headers::IDEMPOTENCY_KEY))
 }
 
-/// A response holds its memory until its client has taken it, and is lost without any.
+/// A response holds its memory until its client has taken it. Only a key's can find none, and its ledger keeps it.
 pub(super) fn keep(mut reply: Reply, place: Place) -> Reply {
     let Outcome::Success(response) = &mut reply.outcome else { return reply };
     match place {

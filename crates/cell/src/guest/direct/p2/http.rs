@@ -1,6 +1,7 @@
 //! The messages and bodies of `wasi:http` 0.2.
 
 use std::mem;
+use std::task::Poll;
 
 use torpor_model::call::Headers;
 use torpor_model::call::SmolStr;
@@ -10,7 +11,7 @@ use super::poll::Pollable;
 use super::streams::{Input, IoError, Output};
 use crate::guest::collector::error_code;
 use crate::guest::direct::Wasi;
-use crate::guest::direct::body::{End, Outlet, Recipient, Sink, Source};
+use crate::guest::direct::body::{End, Ending, Outlet, Recipient, Sink, Source};
 use crate::guest::direct::fields::{self, Fields};
 use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::outbound::{self, Attempt, Head, Options, Reply};
@@ -29,8 +30,10 @@ pub(in crate::guest::direct) struct IncomingResponse {
     body: Option<Source>,
 }
 
-/// None once it has given its stream.
-pub(in crate::guest::direct) struct IncomingBody(Option<Source>);
+pub(in crate::guest::direct) struct IncomingBody {
+    source: Source,
+    has_stream: bool,
+}
 
 pub(in crate::guest::direct) struct OutgoingRequest {
     head: Head,
@@ -56,9 +59,8 @@ pub(in crate::guest::direct) enum FutureResponse {
     Taken,
 }
 
-pub(in crate::guest::direct) struct FutureTrailers {
-    is_taken: bool,
-}
+/// What is left of their body, which is discarded. None once they are taken.
+pub(in crate::guest::direct) struct FutureTrailers(Option<Source>);
 
 /// None while it is awaited, and an error once it is taken.
 type Future<T> = Option<Result<Result<T, ErrorCode>, ()>>;
@@ -81,8 +83,21 @@ impl FutureResponse {
     }
 }
 
+impl FutureTrailers {
+    pub(super) fn is_ready(&mut self) -> bool {
+        self.0.as_mut().is_none_or(|rest| rest.read_to_end(|_| ()).is_ready())
+    }
+
+    fn take(&mut self) -> Future<Option<Own<Fields>>> {
+        let Some(rest) = &mut self.0 else { return Some(Err(())) };
+        let Poll::Ready(ending) = rest.read_to_end(|_| ()) else { return None };
+        self.0 = None;
+        Some(Ok(ending.map(fields::trailers)))
+    }
+}
+
 fn consume(body: &mut Option<Source>) -> Result<Own<IncomingBody>, ()> {
-    body.take().map(|source| Own(IncomingBody(Some(source)))).ok_or(())
+    body.take().map(|source| Own(IncomingBody { source, has_stream: true })).ok_or(())
 }
 
 fn open(body: &mut Option<Outlet>, declared: Option<u64>) -> Result<Own<OutgoingBody>, ()> {
@@ -103,7 +118,7 @@ impl Wasi {
         }
     }
 
-    fn end_body(&mut self, body: OutgoingBody, end: End) {
+    fn end_body(&mut self, body: OutgoingBody, end: Ending) {
         self.link.answer.unless_failed(body.sink.end(end));
     }
 
@@ -122,7 +137,7 @@ impl Wasi {
         };
         match body {
             Some(body) => body.open(recipient)?,
-            None => recipient.end(Ok(()))?,
+            None => recipient.end(Ok(Headers::default()))?,
         }
         Ok(Ok(Own(FutureResponse::Awaited(attempt))))
     }
@@ -170,23 +185,23 @@ pub(super) const IMPORTS: &[Import] = imports! {
     }
     "wasi:http/types@0.2.incoming-body" => {
         fn stream(wasi, this: Handle<IncomingBody>) -> Result<Handle<Input>, ()> {
-            match wasi.table.get(this)?.0.take() {
+            let IncomingBody { source, has_stream } = wasi.table.get(this)?;
+            match mem::take(has_stream).then(|| mem::replace(source, source.rest())) {
                 Some(source) => wasi.table.insert_child(Input(source), this).map(Ok),
                 None => Ok(Err(())),
             }
         }
-        fn finish(_, _this: Own<IncomingBody>) -> Own<FutureTrailers> {
-            Ok(Own(FutureTrailers { is_taken: false }))
+        fn finish(_, this: Own<IncomingBody>) -> Own<FutureTrailers> {
+            Ok(Own(FutureTrailers(Some(this.0.source))))
         }
         fn drop(_, _this: Own<IncomingBody>) -> () { Ok(()) }
     }
     "wasi:http/types@0.2.future-trailers" => {
         fn subscribe(wasi, this: Handle<FutureTrailers>) -> Handle<Pollable> {
-            wasi.table.insert_child(Pollable::Whole, this)
+            wasi.table.insert_child(Pollable::Trailers(this), this)
         }
         fn get(wasi, this: Handle<FutureTrailers>) -> Future<Option<Own<Fields>>> {
-            let was_taken = mem::replace(&mut wasi.table.get(this)?.is_taken, true);
-            Ok(Some(if was_taken { Err(()) } else { Ok(Ok(None)) }))
+            Ok(wasi.table.get(this)?.take())
         }
         fn drop(_, _this: Own<FutureTrailers>) -> () { Ok(()) }
     }
@@ -260,10 +275,9 @@ pub(super) const IMPORTS: &[Import] = imports! {
         }
         fn finish(wasi, this: Own<OutgoingBody>, trailers: Option<Own<Fields>>) -> End {
             let checked = this.0.sink.check_length();
-            if let (Ok(()), Some(Own(trailers))) = (&checked, trailers) {
-                wasi.link.drop_trailers(trailers.headers.len());
-            }
-            wasi.end_body(this.0, checked.clone().map_err(|_| ErrorCode::HttpProtocolError));
+            let trailers = trailers.map(|it| it.0.headers).unwrap_or_default();
+            let ending = checked.is_ok().then_some(trailers).ok_or(ErrorCode::HttpProtocolError);
+            wasi.end_body(this.0, ending);
             Ok(checked)
         }
         fn drop(wasi, this: Own<OutgoingBody>) -> () {

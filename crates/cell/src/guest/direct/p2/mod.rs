@@ -21,7 +21,8 @@ use crate::guest::exchange::conclude;
 pub(super) const IMPORTS: [&[Import]; 3] = [http::IMPORTS, poll::IMPORTS, streams::IMPORTS];
 
 pub(super) async fn run(store: &mut Store<State>, handle: Func, request: Request) -> Result<()> {
-    let (handle, (head, body)) = (handle.typed::<_, ()>(&*store)?, Head::of(request));
+    let (handle, (head, body)) =
+        (handle.typed::<_, ()>(&*store)?, Head::of(request, &store.data().direct));
     let wasi = &mut store.data_mut().direct;
     let request = wasi.table.insert(Box::new(IncomingRequest { head, body: Some(body) }));
     let (out, link) = (wasi.table.insert(Outparam), wasi.link.clone());

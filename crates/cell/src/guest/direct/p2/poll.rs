@@ -5,15 +5,15 @@ use std::task::Poll::{Pending, Ready};
 use torpor_model::Instant;
 use wasmtime::{Result, ensure};
 
-use super::{FutureResponse, Output};
+use super::{FutureResponse, FutureTrailers, Input, Output};
 use crate::guest::direct::Wasi;
 use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::table::{Handle, Own};
 
 #[derive(Clone, Copy)]
 pub(in crate::guest::direct) enum Pollable {
-    /// Of a body that came whole, or of its trailers.
-    Whole,
+    Input(Handle<Input>),
+    Trailers(Handle<FutureTrailers>),
     Output(Handle<Output>),
     Response(Handle<FutureResponse>),
     Timer(Instant),
@@ -24,7 +24,8 @@ type This = Handle<Pollable>;
 impl Wasi {
     fn is_ready(&mut self, pollable: This) -> Result<bool> {
         Ok(match *self.table.get(pollable)? {
-            Pollable::Whole => true,
+            Pollable::Input(stream) => self.table.get(stream)?.0.read(0).is_ready(),
+            Pollable::Trailers(trailers) => self.table.get(trailers)?.is_ready(),
             Pollable::Output(stream) => self.room(stream)? != Some(0),
             Pollable::Response(response) => self.table.get(response)?.is_ready(),
             Pollable::Timer(at) => at <= self.link.now(),

@@ -4,6 +4,7 @@ use std::task::Poll::{self, Pending, Ready};
 
 use bytes::Bytes;
 use torpor_model::logs::{CALL_BYTES_MAX, Stream};
+use torpor_model::stream::Piece;
 use wasmtime::{Result, ensure};
 
 use super::poll::Pollable;
@@ -25,13 +26,16 @@ pub(in crate::guest::direct) enum Output {
     Body(Sink),
 }
 
-/// The only way in which a stream fails: a request's body had this many bytes, and was to have fewer.
-pub(in crate::guest::direct) struct IoError(u64);
+pub(in crate::guest::direct) struct IoError(Box<ErrorCode>);
 
 impl IoError {
     pub fn code(&self) -> ErrorCode {
-        ErrorCode::HttpRequestBodySize(Some(self.0))
+        (*self.0).clone()
     }
+}
+
+fn failed(code: ErrorCode) -> StreamError {
+    StreamError::LastOperationFailed(Own(IoError(code.into())))
 }
 
 enum StreamError {
@@ -57,7 +61,21 @@ macro_rules! moved {
 
 impl Wasi {
     fn read(&mut self, from: In, count: u64) -> Result<Moved<Bytes>> {
-        Ok(self.table.get(from)?.0.read(count as usize).ok_or(StreamError::Closed))
+        Ok(match self.table.get(from)?.0.read(count as usize) {
+            Pending => Ok(Bytes::new()),
+            Ready(Ok(Piece::Data(bytes))) => Ok(bytes),
+            Ready(Ok(Piece::End(_))) => Err(StreamError::Closed),
+            Ready(Err(code)) => Err(failed(code)),
+        })
+    }
+
+    /// Does `work` once the stream has bytes, or has ended.
+    fn with_input<T>(
+        &mut self,
+        from: In,
+        work: impl FnOnce(&mut Wasi) -> Result<Poll<T>>,
+    ) -> Result<Poll<T>> {
+        if self.table.get(from)?.0.read(0).is_ready() { work(self) } else { Ok(Pending) }
     }
 
     fn skip(&mut self, from: In, count: u64) -> Result<Moved<u64>> {
@@ -91,7 +109,7 @@ impl Wasi {
             Some(Ok(())) | None => Ok(()),
             Some(Err(Refusal::Closed)) => Err(StreamError::Closed),
             Some(Err(Refusal::TooLong(it))) => {
-                Err(StreamError::LastOperationFailed(Own(IoError(it))))
+                Err(failed(ErrorCode::HttpRequestBodySize(Some(it))))
             }
         })
     }
@@ -148,13 +166,13 @@ pub(super) const IMPORTS: &[Import] = imports! {
         fn read(wasi, this: In, count: u64) -> Moved<Bytes> { wasi.read(this, count) }
         fn skip(wasi, this: In, count: u64) -> Moved<u64> { wasi.skip(this, count) }
         poll blocking_read(wasi, this: In, count: u64) -> Moved<Bytes> {
-            wasi.read(this, count).map(Ready)
+            wasi.with_input(this, |wasi| wasi.read(this, count).map(Ready))
         }
         poll blocking_skip(wasi, this: In, count: u64) -> Moved<u64> {
-            wasi.skip(this, count).map(Ready)
+            wasi.with_input(this, |wasi| wasi.skip(this, count).map(Ready))
         }
         fn subscribe(wasi, this: In) -> Handle<Pollable> {
-            wasi.table.insert_child(Pollable::Whole, this)
+            wasi.table.insert_child(Pollable::Input(this), this)
         }
         fn drop(_, _this: Own<Input>) -> () { Ok(()) }
     }
@@ -176,7 +194,7 @@ pub(super) const IMPORTS: &[Import] = imports! {
             wasi.with_room(this, |wasi| Ok(wasi.permit(this)?.map(drop)))
         }
         poll blocking_splice(wasi, this: Out, from: In, count: u64) -> Moved<u64> {
-            wasi.with_room(this, |wasi| wasi.splice(this, from, count))
+            wasi.with_input(from, |wasi| wasi.with_room(this, |wasi| wasi.splice(this, from, count)))
         }
         fn subscribe(wasi, this: Out) -> Handle<Pollable> {
             wasi.table.insert_child(Pollable::Output(this), this)

@@ -8,10 +8,10 @@ use wasmtime::error::Context;
 
 use super::names::TASK;
 use super::pipes::{HostEnd, Kind};
-use super::task::{Job, Sending};
+use super::task::{Feed, Job, Sending};
 use crate::guest::collector::error_code;
 use crate::guest::direct::Wasi;
-use crate::guest::direct::body::{End, Recipient, Sink, Source};
+use crate::guest::direct::body::{End, Recipient, Sink};
 use crate::guest::direct::fields::{self, Fields};
 use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::outbound::{self, Attempt, Head, Options, Outcome, Reply};
@@ -31,11 +31,11 @@ pub(in crate::guest::direct) struct Response {
     body: Body,
 }
 
-/// One that came to the guest has only a source.
+/// One that came to the guest has only a feed.
 #[derive(Default)]
 struct Body {
     /// Empty if there are contents.
-    source: Source,
+    feed: Feed,
     contents: Option<HostEnd>,
     trailers: Option<HostEnd>,
     /// Tells its maker what has become of it.
@@ -43,15 +43,23 @@ struct Body {
 }
 
 impl Request {
-    pub(super) fn of(request: call::Request) -> Request {
-        let (head, source) = Head::of(request);
-        Request { head, options: None, body: Body { source, ..Body::default() } }
+    pub(super) fn of(request: call::Request, wasi: &Wasi) -> Request {
+        let (head, source) = Head::of(request, wasi);
+        Request {
+            head,
+            options: None,
+            body: Body { feed: Feed { source, trailers: None }, ..Body::default() },
+        }
     }
 }
 
 impl Response {
     pub(super) fn of(Reply { status, headers, body }: Reply) -> Response {
-        Response { status, headers, body: Body { source: body, ..Body::default() } }
+        Response {
+            status,
+            headers,
+            body: Body { feed: Feed { source: body, trailers: None }, ..Body::default() },
+        }
     }
 }
 
@@ -59,10 +67,10 @@ impl Wasi {
     /// With the reader of its delivery.
     fn new_body(&mut self, contents: Option<u32>, trailers: u32) -> Result<(Body, u32)> {
         let contents = contents.map(|it| self.task.take_stream(it)).transpose()?;
-        let (source, contents) = contents.unwrap_or_default();
+        let (feed, contents) = contents.unwrap_or_default();
         let trailers = Some(self.task.pipes.take_reader(Kind::Trailers, trailers)?);
         let (reader, delivery) = self.task.pipes.create_for_guest(Kind::Verdict);
-        Ok((Body { source, contents, trailers, delivery: Some(delivery) }, reader))
+        Ok((Body { feed, contents, trailers, delivery: Some(delivery) }, reader))
     }
 
     /// The readers of its contents and of its trailers. A body that came whole has those at once.
@@ -70,21 +78,26 @@ impl Wasi {
         let task = &mut self.task;
         let verdict = task.pipes.take_reader(Kind::Verdict, verdict)?;
         task.begin(Job::Verdict(verdict, body.delivery));
+        let mut feed = body.feed;
+        let trailers = body.trailers.map(|it| task.pipes.give_reader(it)).unwrap_or_else(|| {
+            let (reader, writer) = task.pipes.create_for_guest(Kind::Trailers);
+            match feed.source.stream {
+                Some(_) => feed.trailers = Some(writer),
+                None => task.pipes.fulfil(writer, Ok(()), memory),
+            }
+            reader
+        });
         let contents = match body.contents {
             Some(contents) => task.pipes.give_reader(contents),
-            None => task.feed(body.source),
+            None => task.feed(feed),
         };
-        let Some(trailers) = body.trailers else {
-            let (reader, writer) = task.pipes.create_for_guest(Kind::Trailers);
-            task.pipes.fulfil(writer, Ok(()), memory);
-            return Ok((contents, reader));
-        };
-        Ok((contents, task.pipes.give_reader(trailers)))
+        Ok((contents, trailers))
     }
 
     fn discard(&mut self, body: Body, verdict: End, memory: &mut [u8]) -> Result<()> {
         let ends = [body.contents, body.trailers].into_iter().flatten();
         ends.for_each(|end| self.task.pipes.release(end));
+        self.task.discard(body.feed);
         self.deliver(body.delivery, verdict, memory);
         Ok(())
     }
@@ -92,7 +105,7 @@ impl Wasi {
     fn respond(&mut self, response: Response, memory: &mut [u8]) -> Result<()> {
         let collector = self.collector.take().context("the task returned twice")?;
         let collecting = collector.begin(response.status, response.headers)?;
-        let (sending, delivery) = response.body.send(Recipient::Client(collecting), None)?;
+        let (sending, delivery) = response.body.send(Recipient::Client(collecting), None);
         self.deliver(delivery, Ok(()), memory);
         self.task.response = Some(sending);
         Ok(())
@@ -107,7 +120,7 @@ impl Wasi {
             Ok((attempt, recipient)) => (Ok(attempt), recipient),
             Err(code) => (Err(code), Recipient::Nobody),
         };
-        let (sending, delivery) = body.send(recipient, declared)?;
+        let (sending, delivery) = body.send(recipient, declared);
         self.task.begin(Job::Upload(sending));
         match attempt {
             Ok(attempt) => self.task.begin(Job::Fetch { attempt, subtask, address, delivery }),
@@ -127,11 +140,10 @@ impl Wasi {
 
 impl Body {
     /// With its delivery.
-    fn send(self, to: Recipient, declared: Option<u64>) -> Result<(Box<Sending>, Option<HostEnd>)> {
-        let Body { source, contents, trailers, delivery } = self;
-        let sending = Sending { sink: Sink::new(to, declared), contents, trailers, end: Ok(()) };
-        sending.write(source.0)?;
-        Ok((sending.into(), delivery))
+    fn send(self, to: Recipient, declared: Option<u64>) -> (Box<Sending>, Option<HostEnd>) {
+        let Body { feed, contents, trailers, delivery } = self;
+        let (sink, end) = (Sink::new(to, declared), Ok(Headers::default()));
+        (Sending { sink, feed: Some(feed), contents, trailers, end }.into(), delivery)
     }
 }
 

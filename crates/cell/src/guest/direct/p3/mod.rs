@@ -42,6 +42,8 @@ pub(super) async fn run(
     drive: Func,
     request: call::Request,
 ) -> Result<()> {
-    let request = store.data_mut().direct.table.insert(Box::new(Request::of(request)));
+    let wasi = &mut store.data_mut().direct;
+    let request = Box::new(Request::of(request, wasi));
+    let request = wasi.table.insert(request);
     drive.typed(&*store)?.call_async(store, request.number()).await
 }

@@ -73,7 +73,7 @@ enum Holder {
     #[default]
     Guest,
     Host,
-    /// The writer of a future whose value is its pipe's failure, or else all zeros: an empty `ok`.
+    /// The writer of a future whose value is its pipe's, or else all zeros: an empty `ok`.
     Fulfilled,
     Nobody,
 }
@@ -91,7 +91,7 @@ struct End {
 struct Pipe {
     kind: Kind,
     ends: [End; 2],
-    failure: Option<Box<ErrorCode>>,
+    value: Option<Box<body::Ending>>,
 }
 
 /// An end that the host holds. Its pipe lasts until it is given up.
@@ -103,8 +103,8 @@ pub(super) struct Pipes {
     sets: Slab<()>,
     /// The ends that have an outcome, oldest first.
     ready: VecDeque<u32>,
-    /// Failures that are still to be written at these addresses, which may take an allocation.
-    failed_reads: Vec<(usize, ErrorCode)>,
+    /// Values that are still to be written at these addresses, which may take an allocation.
+    unwritten: Vec<(usize, body::Ending)>,
 }
 
 fn place(handle: u32) -> usize {
@@ -123,8 +123,7 @@ fn other(end: u32) -> u32 {
 impl Pipes {
     /// The reader and the writer.
     pub fn create(&mut self, kind: Kind) -> (u32, u32) {
-        let place =
-            self.pipes.insert(Pipe { kind, ends: Default::default(), failure: None }) as u32;
+        let place = self.pipes.insert(Pipe { kind, ends: Default::default(), value: None }) as u32;
         let reader = place << TAG_BITS | Side::Reader as u32;
         (reader, other(reader))
     }
@@ -278,8 +277,8 @@ impl Pipes {
     fn read_value(&mut self, reader: u32, memory: &mut [u8]) {
         if let Some(Buffer { address, .. }) = self.end(reader).waiting {
             let pipe = &mut self.pipes[place(reader)];
-            match pipe.failure.take() {
-                Some(code) => self.failed_reads.push((address, *code)),
+            match pipe.value.take() {
+                Some(value) => self.unwritten.push((address, *value)),
                 None => memory[address..][..pipe.kind.value().bytes].fill(0),
             }
             self.finish(reader, COMPLETED, 1);
@@ -323,12 +322,12 @@ impl Pipes {
     }
 
     /// The value of a future that the host has fulfilled.
-    pub fn take_verdict(&mut self, reader: &HostEnd) -> body::End {
-        self.pipes[place(reader.0)].failure.take().map_or(Ok(()), |code| Err(*code))
+    pub fn take_value(&mut self, reader: &HostEnd) -> body::Ending {
+        self.pipes[place(reader.0)].value.take().map_or(Ok(Default::default()), |value| *value)
     }
 
-    pub fn failed_reads(&mut self) -> Vec<(usize, ErrorCode)> {
-        std::mem::take(&mut self.failed_reads)
+    pub fn take_unwritten(&mut self) -> Vec<(usize, body::Ending)> {
+        std::mem::take(&mut self.unwritten)
     }
 
     /// It lies within the memory, unless it is empty.
@@ -354,7 +353,13 @@ impl Pipes {
 
     /// Only a verdict may be an error.
     pub fn fulfil(&mut self, writer: HostEnd, verdict: body::End, memory: &mut [u8]) {
-        self.pipes[place(writer.0)].failure = verdict.err().map(Box::new);
+        self.fulfil_with(writer, verdict.map(|()| Default::default()), memory);
+    }
+
+    /// For trailers.
+    pub fn fulfil_with(&mut self, writer: HostEnd, value: body::Ending, memory: &mut [u8]) {
+        let is_empty = value.as_ref().is_ok_and(|it| it.is_empty());
+        self.pipes[place(writer.0)].value = (!is_empty).then(|| value.into());
         if self.leave(&writer, Holder::Fulfilled) {
             self.read_value(other(writer.0), memory);
         }

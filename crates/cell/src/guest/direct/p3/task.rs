@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use torpor_model::Instant;
+use torpor_model::call::Headers;
 use torpor_model::logs::Stream;
+use torpor_model::stream::Piece as Read;
 use wasmtime::Result;
 
 use super::http::Response;
 use super::pipes::{HostEnd, Kind, Pipes};
 use crate::guest::direct::Wasi;
 use crate::guest::direct::abi::{Lift, Place, Reader};
-use crate::guest::direct::body::{End, Piece, Refusal, Sink, Source};
-use crate::guest::direct::fields::Fields;
+use crate::guest::direct::body::{End, Ending, Piece, Refusal, Sink, Source};
+use crate::guest::direct::fields::{self, Fields};
 use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::outbound::{Attempt, Outcome};
 use crate::guest::direct::table::Own;
@@ -33,7 +35,9 @@ pub(in crate::guest::direct) struct Task {
 
 pub(super) enum Job {
     /// Writes a body that the guest reads.
-    Feed(Source, HostEnd),
+    Feed(Feed, HostEnd),
+    /// Reads one to its end: for its trailers alone, or to print it and then to fulfil a future.
+    Spill(Feed, Option<(Stream, HostEnd)>),
     /// Reads what the guest prints, and then fulfils a future.
     Print(Stream, HostEnd, HostEnd),
     Upload(Box<Sending>),
@@ -48,13 +52,31 @@ pub(super) enum Job {
     },
 }
 
+/// A body that comes to the guest.
+#[derive(Default)]
+pub(super) struct Feed {
+    pub source: Source,
+    /// The future that is told how it ends, if it is a stream.
+    pub trailers: Option<HostEnd>,
+}
+
+impl Feed {
+    fn end(self, ending: Ending, pipes: &mut Pipes, memory: &mut [u8]) {
+        if let Some(writer) = self.trailers {
+            pipes.fulfil_with(writer, ending, memory);
+        }
+    }
+}
+
 /// A body that the guest writes, once its message is sent.
 pub(super) struct Sending {
     pub sink: Sink,
+    /// What it passes on without reading it.
+    pub feed: Option<Feed>,
     pub contents: Option<HostEnd>,
     pub trailers: Option<HostEnd>,
-    /// As the trailers say.
-    pub end: End,
+    /// As the trailers say, unless the feed is broken.
+    pub end: Ending,
 }
 
 impl Task {
@@ -63,26 +85,37 @@ impl Task {
     }
 
     /// Gives the reader of a stream with these bytes.
-    pub(super) fn feed(&mut self, source: Source) -> u32 {
+    pub(super) fn feed(&mut self, feed: Feed) -> u32 {
         let (reader, writer) = self.pipes.create_for_guest(Kind::Bytes);
-        self.begin(Job::Feed(source, writer));
+        self.begin(Job::Feed(feed, writer));
         reader
     }
 
+    /// The guest will not read it, but may still wait for its trailers.
+    pub(super) fn discard(&mut self, feed: Feed) {
+        if feed.trailers.is_some() {
+            self.begin(Job::Spill(feed, None));
+        }
+    }
+
     /// Takes a stream from the guest. Of one that the host feeds, all that is left is its source.
-    pub(super) fn take_stream(&mut self, reader: u32) -> Result<(Source, Option<HostEnd>)> {
+    pub(super) fn take_stream(&mut self, reader: u32) -> Result<(Feed, Option<HostEnd>)> {
         let reader = self.pipes.take_reader(Kind::Bytes, reader)?;
         let feeds = |job: &Job| matches!(job, Job::Feed(_, writer) if writer.is_opposite(&reader));
         let job = self.jobs.iter().position(feeds).and_then(|place| self.jobs.remove(place));
         let Some(Job::Feed(source, writer)) = job else {
-            return Ok((Source::default(), Some(reader)));
+            return Ok((Feed::default(), Some(reader)));
         };
         [reader, writer].into_iter().for_each(|end| self.pipes.release(end));
         Ok((source, None))
     }
 
     pub(super) fn has_subtasks(&self) -> bool {
-        self.jobs.iter().any(|job| matches!(job, Job::Sleep(..) | Job::Fetch { .. }))
+        self.jobs.iter().any(|job| match job {
+            Job::Feed(feed, _) => feed.source.stream.is_some(),
+            Job::Upload(it) => it.feed.is_some() || it.sink.room(1) == Some(0),
+            other => matches!(other, Job::Spill(..) | Job::Sleep(..) | Job::Fetch { .. }),
+        })
     }
 
     /// After the trailers and between callbacks, as for a whole component.
@@ -93,7 +126,7 @@ impl Task {
 
 impl Sending {
     fn is_over(&self) -> bool {
-        self.contents.is_none() && self.trailers.is_none()
+        self.feed.is_none() && self.contents.is_none() && self.trailers.is_none()
     }
 
     /// Says how many of the bytes it took. None if it takes no more.
@@ -103,7 +136,7 @@ impl Sending {
             Ok(()) => Some(count),
             Err(Refusal::Closed) => None,
             Err(Refusal::TooLong(_)) => {
-                self.sink.end(self.sink.check_length())?;
+                self.sink.end(self.sink.check_length().map(|()| Headers::default()))?;
                 Some(count)
             }
         })
@@ -139,8 +172,12 @@ impl Wasi {
             let left = self.work_on(job, memory)?;
             self.task.jobs.extend(left);
         }
-        // A verdict may be what an earlier job waits for. A long chain of them must not be one step.
-        let passes_on = |job: &Job| matches!(job, Job::Verdict(_, Some(_)));
+        // A verdict or trailers may be what an earlier job waits for. A long chain must not be one step.
+        let is_streaming = self.link.is_streaming;
+        let passes_on = |job: &Job| {
+            matches!(job, Job::Verdict(_, Some(_)))
+                || (is_streaming && matches!(job, Job::Upload(_)))
+        };
         if self.task.jobs.len() < jobs && self.task.jobs.iter().any(passes_on) {
             self.set_alarm(Instant(0));
         }
@@ -151,8 +188,8 @@ impl Wasi {
                 self.task.end_response_if_over()?;
             }
         }
-        for (address, code) in self.task.pipes.failed_reads() {
-            self.parcels.push((address as u32, Box::new(End::Err(code))));
+        for (address, value) in self.task.pipes.take_unwritten() {
+            self.parcels.push((address as u32, Box::new(value.map(fields::trailers))));
         }
         Ok(())
     }
@@ -161,20 +198,39 @@ impl Wasi {
     fn work_on(&mut self, job: Job, memory: &mut [u8]) -> Result<Option<Job>> {
         let pipes = &mut self.task.pipes;
         match job {
-            Job::Feed(mut source, writer) => {
+            Job::Feed(mut feed, writer) => {
                 let Some(buffer) = pipes.buffer_opposite(&writer) else {
                     if !pipes.is_alone(&writer) {
-                        return Ok(Some(Job::Feed(source, writer)));
+                        return Ok(Some(Job::Feed(feed, writer)));
                     }
                     pipes.release(writer);
-                    return Ok(None);
+                    return self.work_on(Job::Spill(feed, None), memory);
                 };
-                if let Some(bytes) = source.read(buffer.count) {
-                    memory[buffer.bytes(bytes.len())].copy_from_slice(&bytes);
-                    pipes.complete(&writer, bytes.len());
-                    return Ok(Some(Job::Feed(source, writer)));
-                }
+                let ending = match feed.source.read(buffer.count) {
+                    Poll::Pending => return Ok(Some(Job::Feed(feed, writer))),
+                    Poll::Ready(Ok(Read::Data(bytes))) => {
+                        memory[buffer.bytes(bytes.len())].copy_from_slice(&bytes);
+                        pipes.complete(&writer, bytes.len());
+                        return Ok(Some(Job::Feed(feed, writer)));
+                    }
+                    Poll::Ready(Ok(Read::End(trailers))) => Ok(trailers),
+                    Poll::Ready(Err(code)) => Err(code),
+                };
                 pipes.release(writer);
+                feed.end(ending, pipes, memory);
+            }
+            Job::Spill(Feed { trailers, .. }, None)
+                if trailers.as_ref().is_none_or(|it| pipes.is_alone(it)) =>
+            {
+                trailers.into_iter().for_each(|it| pipes.release(it));
+            }
+            Job::Spill(mut feed, print) => {
+                let take = |bytes: &[u8]| print.iter().for_each(|it| self.link.print(it.0, bytes));
+                let Poll::Ready(ending) = feed.source.read_to_end(take) else {
+                    return Ok(Some(Job::Spill(feed, print)));
+                };
+                feed.end(ending, pipes, memory);
+                print.into_iter().for_each(|(_, closure)| pipes.fulfil(closure, Ok(()), memory));
             }
             Job::Print(stream, reader, closure) => {
                 let mut reader = Some(reader);
@@ -189,8 +245,10 @@ impl Wasi {
             }
             Job::Upload(mut sending) => {
                 self.take_body(&mut sending, memory)?;
-                if let (None, short @ Err(_)) = (&sending.contents, sending.sink.check_length()) {
-                    sending.sink.end(short)?;
+                if let (None, None, Err(short)) =
+                    (&sending.feed, &sending.contents, sending.sink.check_length())
+                {
+                    sending.sink.end(Err(short))?;
                 }
                 if !sending.is_over() {
                     return Ok(Some(Job::Upload(sending)));
@@ -199,8 +257,14 @@ impl Wasi {
             }
             Job::Verdict(reader, delivery) => {
                 let mut reader = Some(reader);
-                match (self.take_value::<()>(&mut reader, memory)?, reader, delivery) {
-                    (Some(verdict), _, Some(to)) => self.task.pipes.fulfil(to, verdict, memory),
+                match (
+                    self.take_value(&mut reader, memory, |()| Headers::default())?,
+                    reader,
+                    delivery,
+                ) {
+                    (Some(verdict), _, Some(to)) => {
+                        self.task.pipes.fulfil_with(to, verdict, memory)
+                    }
                     (_, reader, delivery) => return Ok(reader.map(|it| Job::Verdict(it, delivery))),
                 }
             }
@@ -248,37 +312,70 @@ impl Wasi {
         }
     }
 
+    /// Moves what has come of its feed, as far as there is room.
+    fn pass_on(&mut self, sending: &mut Sending, memory: &mut [u8]) -> Result<()> {
+        while let Some(mut feed) = sending.feed.take_if(|_| sending.sink.room(1) != Some(0)) {
+            let read = if sending.sink.room(1).is_some() {
+                feed.source.read(usize::MAX)
+            } else {
+                self.task.discard(feed);
+                break;
+            };
+            let ending = match read {
+                Poll::Pending => {
+                    sending.feed = Some(feed);
+                    break;
+                }
+                Poll::Ready(Ok(Read::Data(bytes))) => {
+                    sending.write(bytes)?;
+                    sending.feed = Some(feed);
+                    continue;
+                }
+                Poll::Ready(Ok(Read::End(trailers))) => Ok(trailers),
+                Poll::Ready(Err(code)) => {
+                    sending.end = Err(code.clone());
+                    Err(code)
+                }
+            };
+            feed.end(ending, &mut self.task.pipes, memory);
+        }
+        Ok(())
+    }
+
     /// Says whether the trailers came just now.
-    fn take_body(&mut self, sending: &mut Sending, memory: &[u8]) -> Result<bool> {
+    fn take_body(&mut self, sending: &mut Sending, memory: &mut [u8]) -> Result<bool> {
+        self.pass_on(sending, memory)?;
         // A sink that is closed refuses the next write.
         let room = sending.sink.room(BODY_CHUNK_BYTES).unwrap_or(BODY_CHUNK_BYTES);
         let mut contents = sending.contents.take();
         drain(&mut self.task.pipes, &mut contents, (memory, room), |bytes| sending.write(bytes))?;
         sending.contents = contents;
-        let trailers = self.take_value::<Option<Own<Fields>>>(&mut sending.trailers, memory)?;
+        let headers = |it: Option<Own<Fields>>| it.map(|it| it.0.headers).unwrap_or_default();
+        let trailers = self.take_value(&mut sending.trailers, memory, headers)?;
         let Some(trailers) = trailers else { return Ok(false) };
-        sending.end =
-            trailers.map(|it| self.link.drop_trailers(it.map_or(0, |it| it.0.headers.len())));
+        sending.end = sending.end.clone().and(trailers);
         Ok(true)
     }
 
     /// Reads a future, and gives up its reader once there is a value.
-    fn take_value<T: for<'m> Lift<'m> + Default>(
+    fn take_value<T: for<'m> Lift<'m>>(
         &mut self,
         slot: &mut Option<HostEnd>,
         memory: &[u8],
-    ) -> Result<Option<Result<T, ErrorCode>>> {
+        headers_of: impl FnOnce(T) -> Headers,
+    ) -> Result<Option<Ending>> {
         let pipes = &mut self.task.pipes;
         let has_value =
             |it: &mut HostEnd| pipes.is_alone(it) || pipes.buffer_opposite(it).is_some();
         let Some(reader) = slot.take_if(has_value) else { return Ok(None) };
-        let (buffer, verdict) = (pipes.buffer_opposite(&reader), pipes.take_verdict(&reader));
+        let (buffer, verdict) = (pipes.buffer_opposite(&reader), pipes.take_value(&reader));
         buffer.inspect(|_| pipes.complete(&reader, 1));
         pipes.release(reader);
-        let Some(buffer) = buffer else { return Ok(Some(verdict.map(|()| T::default()))) };
+        let Some(buffer) = buffer else { return Ok(Some(verdict)) };
         let (table, holding, slots) = (&mut self.table, &self.link.holding, &Default::default());
         let from = &mut Reader { memory, table, holding, slots, list_bytes: 0 };
-        Lift::lift(from, Place::Address(buffer.address)).map(Some)
+        let value: Result<T, ErrorCode> = Lift::lift(from, Place::Address(buffer.address))?;
+        Ok(Some(value.map(headers_of)))
     }
 
     /// Gives the status of its subtask.
@@ -293,12 +390,14 @@ impl Wasi {
 
     /// Gives the future of its end.
     fn print(&mut self, stream: Stream, reader: u32, memory: &mut [u8]) -> Result<u32> {
-        let (source, reader) = self.task.take_stream(reader)?;
-        self.link.print(stream, &source.0);
+        let (feed, reader) = self.task.take_stream(reader)?;
         let (future, closure) = self.task.pipes.create_for_guest(Kind::Closure);
         match reader {
             Some(reader) => self.task.begin(Job::Print(stream, reader, closure)),
-            None => self.task.pipes.fulfil(closure, Ok(()), memory),
+            None => {
+                let left = self.work_on(Job::Spill(feed, Some((stream, closure))), memory)?;
+                self.task.jobs.extend(left);
+            }
         }
         Ok(future)
     }
@@ -317,7 +416,7 @@ pub(super) const IMPORTS: &[Import] = imports! {
         task read_via_stream((wasi, memory)) -> (u32, u32) {
             let (future, closure) = wasi.task.pipes.create_for_guest(Kind::Closure);
             wasi.task.pipes.fulfil(closure, Ok(()), memory);
-            Ok((wasi.task.feed(Source::default()), future))
+            Ok((wasi.task.feed(Feed::default()), future))
         }
     }
     "wasi:cli/stdout@0.3" => {

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
+use torpor_model::limits::{Limits, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
@@ -108,7 +109,9 @@ impl Cells {
         let wait = io.config.bounds.queue_wait + passage;
         let respite = self.progress.respite(pinned.accepted.deadline.arrived, deadline, io.now);
         let turn_by = pinned.waits_until(entered, wait).max(respite);
-        let may_be_extended = deadline < pinned.accepted.deadline.latest();
+        let may_be_extended = deadline < pinned.accepted.deadline.latest() || pinned.streams();
+        // Only this node knows for how long a stream may last.
+        let timeout = if pinned.streams() { TIMEOUT_MAX } else { revision.limits.timeout };
         let run = Activation {
             lease: ActivationLease {
                 id: activation,
@@ -121,7 +124,7 @@ impl Cells {
             },
             service: pinned.accepted.call.service.clone(),
             component: pinned.component,
-            limits: revision.limits,
+            limits: Limits { timeout, ..revision.limits },
             variables: revision.variables.clone(),
             secrets,
             response_bytes_max: pinned.response_bytes_max(),

@@ -9,6 +9,7 @@ mod ending;
 mod progress;
 mod quota;
 mod reports;
+mod stream;
 mod tentative;
 
 use std::collections::BTreeSet;
@@ -67,6 +68,8 @@ struct Admitted {
     stage: Stage,
     repairs: u8,
     answer: Answer,
+    /// From its first frame on.
+    stream: Option<Box<stream::Stream>>,
 }
 
 enum Answer {
@@ -330,8 +333,10 @@ impl Cells {
         }
         self.give_verdicts(io);
         while let Some((id, admitted)) = self.jobs.pop_due(io.now) {
-            if let Some(until) =
-                admitted.awaits_ledger_until(io).or_else(|| self.respite(&admitted, io.now))
+            if let Some(until) = admitted
+                .awaits_ledger_until(io)
+                .or(admitted.streams_until(io.now))
+                .or_else(|| self.respite(&admitted, io.now))
             {
                 self.jobs.insert(id, until, admitted);
                 continue;
@@ -368,7 +373,7 @@ impl Cells {
 
 impl Admitted {
     fn new(pinned: PinnedCall, stage: Stage, repairs: u8) -> Admitted {
-        Admitted { pinned, stage, repairs, answer: Answer::Owed }
+        Admitted { pinned, stage, repairs, answer: Answer::Owed, stream: None }
     }
 
     fn activation(&self) -> Option<ActivationId> {

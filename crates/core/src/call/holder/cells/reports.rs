@@ -33,7 +33,7 @@ impl Cells {
         is_on
     }
 
-    fn distrust(&mut self, host: HostId, io: &mut Io) {
+    pub fn distrust(&mut self, host: HostId, io: &mut Io) {
         io.note(Note::HostLied, None);
         self.hosts.kill(host, io);
     }
@@ -44,6 +44,15 @@ impl Cells {
             FromGuest::Call(id, _) | FromGuest::Abandoned(id) => (id.activation, None),
             FromGuest::Output(output) => (output.activation, Some(&output.service)),
         };
+        self.believes_of(host, (activation, named), io)
+    }
+
+    pub fn believes_of(
+        &mut self,
+        host: HostId,
+        (activation, named): (ActivationId, Option<&torpor_model::ServiceId>),
+        io: &mut Io,
+    ) -> bool {
         let Some((on, _, service)) = self.activations.get(&activation) else { return false };
         let is_true = *on == host && named.is_none_or(|named| named == service);
         if !is_true {
@@ -58,6 +67,9 @@ impl Cells {
         }
         let id = self.activations[&it.id].1;
         let Some(admitted) = self.jobs.get(id) else { return };
+        if it.is_head {
+            return self.pass_head((host, id), it, leases, io);
+        }
         if !admitted.may_answer(&it.response) {
             return self.distrust(host, io);
         }
@@ -68,6 +80,7 @@ impl Cells {
         let mut admitted = self.jobs.remove(id).expect("just found");
         let timing = admitted.reported(it.waited, it.wake, it.run);
         let Stage::Running { since, .. } = admitted.stage else { unreachable!("it has a cell") };
+        let since = admitted.stream.as_ref().map_or(since, |stream| stream.moved_at.max(since));
         let response = admitted.wanted_part(it.response);
         let pinned = &mut admitted.pinned;
         let due = if pinned.accepted.call.request.schedule().is_some() {
@@ -158,6 +171,7 @@ impl Cells {
 impl Admitted {
     fn may_answer(&self, response: &Response) -> bool {
         matches!(self.answer, Answer::Owed)
+            && !self.is_in_mid_stream()
             && response.body.len() <= self.pinned.response_bytes_max()
     }
 
@@ -172,7 +186,12 @@ impl Admitted {
     }
 
     /// The call's timing, with its host's part within what any call can take.
-    fn reported(&self, waited: Duration, wake: Option<Duration>, run: Duration) -> Timing {
+    pub(super) fn reported(
+        &self,
+        waited: Duration,
+        wake: Option<Duration>,
+        run: Duration,
+    ) -> Timing {
         let Stage::Running { since, .. } = self.stage else { unreachable!("it has a cell") };
         let sane = |span: Duration| span.min(TIMEOUT_MAX.0);
         let queue = since - self.pinned.accepted.deadline.arrived + sane(waited);

@@ -1,0 +1,52 @@
+//! When a response is reported: a head as soon as it is due, and a complete one once its reader has it all.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use torpor_model::activation::{Activation, ActivationId};
+use torpor_model::call::Response;
+use torpor_model::stream::{PIECE_BYTES_MAX, Streams};
+
+use super::Outflow;
+use crate::guest::host_link::HostLink;
+
+/// `R` reports a response, with whether it is only a head.
+pub(in crate::guest) struct Delivery<R> {
+    link: Arc<HostLink>,
+    activation: ActivationId,
+    may_announce: bool,
+    pub outflow: Option<Arc<Outflow>>,
+    pub respond: R,
+}
+
+impl<R: Fn(Response, bool)> Delivery<R> {
+    pub fn new(
+        link: &Arc<HostLink>,
+        Activation { lease, request, .. }: &Activation,
+        respond: R,
+    ) -> Self {
+        let may_announce = request.streams > Streams::Neither && link.router().is_some();
+        let outflow = Outflow::of(link, lease.id, request);
+        Delivery { link: link.clone(), activation: lease.id, may_announce, outflow, respond }
+    }
+
+    pub fn end_turn(&self, was_preempted: impl FnOnce() -> bool) {
+        if let Some(head) = self.outflow.as_ref().and_then(|it| it.release(was_preempted())) {
+            (self.respond)(head, true);
+        }
+    }
+
+    /// Ready once what is left of a complete `response` may be reported.
+    pub fn poll(&mut self, response: &mut Response, context: &Context) -> Poll<()> {
+        if self.may_announce && response.body.len() > PIECE_BYTES_MAX {
+            let (outflow, head) = Outflow::announce(&self.link, self.activation, response);
+            self.outflow = Some(outflow);
+            (self.respond)(head, true);
+        }
+        self.end_turn(|| false);
+        match self.outflow.as_ref().is_none_or(|it| it.is_delivered(context.waker())) {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    }
+}

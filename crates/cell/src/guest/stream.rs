@@ -1,0 +1,337 @@
+//! A guest's end of [streams](torpor_model::stream): of its own call, or of a request that it has made.
+//!
+//! The guest writes without waiting, and is told that there is no room while much is unsent. The host's
+//! loop sends the frames after the turn, so small writes leave together. Buffers here count toward the
+//! host's budget by their size, and not at the allocator, because the loop makes and frees them too.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use torpor_http::{Answer, reply};
+use torpor_model::call::Headers;
+use torpor_model::host_call::HostCallId;
+use torpor_model::stream::{Duplex, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Reader, Writer};
+use torpor_model::{Code, Instant, Problem};
+use wasmtime_wasi_http::p2::bindings::http::types::ErrorCode;
+
+use super::host_link::HostLink;
+use super::memory::Holding;
+use super::state::Body;
+use crate::heap;
+
+const UNSENT_BYTES_MAX: usize = 2 * PIECE_BYTES_MAX;
+
+/// How a guest ends a body that it writes, or finds one ended that it reads: with its trailers, or broken.
+pub(super) type Ending = Result<Headers, ErrorCode>;
+
+pub(crate) struct Stream {
+    link: Arc<HostLink>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    duplex: Duplex,
+    /// Set once frames can come for it.
+    end: Option<GuestEnd>,
+    /// In the order of [`Waiter`].
+    wakers: [Option<Waker>; 3],
+    unsent_bytes_max: usize,
+    /// What it has of the budget, for each body.
+    written_bytes: usize,
+    window_bytes: usize,
+    /// The guest's own error, with which it broke off its body.
+    failure: Option<ErrorCode>,
+    /// It is a request's, and that was answered with a head.
+    has_head: bool,
+    is_closed: bool,
+}
+
+/// A guest that runs directly is none of these. It is woken for all that happens.
+#[derive(Clone, Copy)]
+pub(super) enum Waiter {
+    Reader,
+    Writer,
+    /// The call or the request that it belongs to.
+    Owner,
+}
+
+impl Stream {
+    pub(super) fn new(link: &Arc<HostLink>) -> Arc<Stream> {
+        let state = State { unsent_bytes_max: UNSENT_BYTES_MAX, ..State::default() };
+        Arc::new(Stream { link: link.clone(), state: Mutex::new(state) })
+    }
+
+    /// From now on, frames pass.
+    pub(super) fn connect(self: &Arc<Self>, end: GuestEnd) {
+        let (router, earlier) = (self.link.router(), self.with(|it| it.end.replace(end)));
+        if let Some(router) = router.filter(|_| earlier != Some(end)) {
+            earlier.into_iter().for_each(|it| router.streams.remove(it));
+            router.streams.insert(end, self);
+        }
+    }
+
+    pub fn receive(&self, frame: Frame) {
+        self.with(|it| it.duplex.receive(frame));
+        self.stir();
+        self.wake();
+    }
+
+    pub fn transmit(&self) -> Vec<Frame> {
+        let (frames, was_full) = self.with(|it| {
+            let was_full = !it.has_room();
+            (Vec::from_iter(std::iter::from_fn(|| it.duplex.transmit())), was_full)
+        });
+        if was_full && !frames.is_empty() {
+            self.wake();
+        }
+        frames
+    }
+
+    /// `waker` is woken at the next change.
+    pub(super) fn watch(&self, waiter: Waiter, waker: &Waker) {
+        self.with(|it| it.wakers[waiter as usize] = Some(waker.clone()));
+    }
+
+    /// Waits until `check` finds something in the body that is written.
+    pub(super) async fn until<T>(&self, mut check: impl FnMut(&mut Writer) -> Option<T>) -> T {
+        std::future::poll_fn(|context| {
+            self.watch(Waiter::Owner, context.waker());
+            self.writer(&mut check).map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    fn wake(&self) {
+        self.with(|it| std::mem::take(&mut it.wakers)).into_iter().flatten().for_each(Waker::wake);
+        self.link.answered.notify_one();
+    }
+
+    fn stir(&self) {
+        if let Some((end, router)) = self.with(|it| it.end).zip(self.link.router()) {
+            router.stir(end);
+        }
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        heap::weigh(|| work(&mut self.state.lock().expect("a panic ends the host"))).0
+    }
+}
+
+/// The body that the guest writes.
+impl Stream {
+    pub(super) fn writer<T>(&self, work: impl FnOnce(&mut Writer) -> T) -> T {
+        self.with(|it| work(&mut it.duplex.writer))
+    }
+
+    /// None once nobody reads.
+    pub(super) fn has_room(&self) -> Option<bool> {
+        self.with(|it| {
+            let is_over = it.is_closed || (it.has_head && it.duplex.reader.outcome().is_some());
+            (!is_over).then(|| it.has_room())
+        })
+    }
+
+    pub(super) fn poll_room(&self, context: &Context) -> Poll<Option<()>> {
+        self.watch(Waiter::Writer, context.waker());
+        match self.has_room() {
+            Some(false) => Poll::Pending,
+            room => Poll::Ready(room.map(drop)),
+        }
+    }
+
+    pub(super) fn write(&self, bytes: &[u8]) -> Result<(), Problem> {
+        let is_full = self.with(|it| {
+            let unsent_bytes = it.duplex.writer.unsent_bytes() + bytes.len();
+            self.link.holding.lend(unsent_bytes.saturating_sub(it.written_bytes), true)?;
+            it.written_bytes = it.written_bytes.max(unsent_bytes);
+            it.duplex.writer.write(bytes);
+            Ok::<_, Problem>(!it.has_room() && !it.duplex.writer.is_heard())
+        })?;
+        if is_full {
+            self.wake();
+        }
+        self.stir();
+        Ok(())
+    }
+
+    pub(super) fn end(&self, ending: Ending) {
+        self.with(|it| {
+            it.failure = ending.clone().err();
+            let broken = |_| Code::InvalidRequest.because("the guest broke off its body");
+            it.duplex.writer.end(ending.map_err(broken));
+        });
+        self.stir();
+        self.wake();
+    }
+
+    pub(super) fn failure(&self) -> Option<ErrorCode> {
+        self.with(|it| it.failure.clone())
+    }
+
+    /// For a body that has to leave whole.
+    pub(super) fn allow_unsent(&self, bytes: usize) {
+        self.with(|it| it.unsent_bytes_max = bytes);
+        self.wake();
+    }
+
+    /// Takes all that is unsent. From here on it counts as the guest's.
+    pub(super) fn take_all(&self) -> Bytes {
+        Lent::bytes(self.writer(Writer::take_all), &self.link.holding)
+    }
+
+    /// Its request has been answered whole, or has failed.
+    pub(super) fn close(&self) {
+        self.with(|it| it.is_closed = true);
+        self.wake();
+    }
+}
+
+/// The body that the guest reads.
+impl Stream {
+    pub(super) fn begin_request(&self, declared: Option<u64>) {
+        self.with(|it| it.duplex.reader.begin(Bytes::new(), declared, None));
+    }
+
+    /// Returns once the guest may see the `head` of an answer. Only a service's has a `fence`.
+    pub(super) async fn begin_answer(
+        &self,
+        head: &mut Answer,
+        fence: Option<Instant>,
+    ) -> Result<(), Problem> {
+        // The original was counted as it came, so it is freed out here.
+        let first = std::mem::take(head.body_mut());
+        self.with(|it| {
+            (*head.body_mut(), it.has_head) = (Bytes::copy_from_slice(&first), true);
+            reply::begin_reading(head, fence, &mut it.duplex.reader)
+        });
+        std::future::poll_fn(|context| {
+            self.watch(Waiter::Owner, context.waker());
+            self.reader(|reader, now, reserve| {
+                reader.open(now, reserve);
+                reader.check_fence(now)
+            })
+        })
+        .await
+    }
+
+    /// For an answer that was announced. It counts toward the guest's memory, as a whole one does.
+    pub(super) async fn collect(&self, length: usize) -> Result<Result<Bytes, Problem>, Problem> {
+        self.with(|it| it.has_head = true);
+        let mut body = self.reader(|it, _, _| it.begin_collecting(length));
+        self.link.holding.count(length as i64);
+        self.link.holding.check()?;
+        let collected = std::future::poll_fn(|context| {
+            self.watch(Waiter::Owner, context.waker());
+            self.reader(|it, now, _| it.collect(&mut body, now))
+        });
+        Ok(collected.await.map(|()| body.into()))
+    }
+
+    pub(super) fn read(&self) -> Poll<Result<Piece, ErrorCode>> {
+        Poll::Ready(match ready!(self.reader(|reader, now, reserve| reader.read(now, reserve))) {
+            Ok(Piece::Data(bytes)) => Ok(Piece::Data(Lent::bytes(bytes, &self.link.holding))),
+            Ok(end) => Ok(end),
+            Err(problem) => Err(self.with(|it| match (it.has_head, { problem }.code) {
+                (false, _) => ErrorCode::HttpProtocolError,
+                (true, Code::DeadlineExceeded) => ErrorCode::ConnectionReadTimeout,
+                (true, _) => ErrorCode::HttpResponseIncomplete,
+            })),
+        })
+    }
+
+    fn reader<T>(
+        &self,
+        work: impl FnOnce(&mut Reader, Instant, &mut dyn FnMut(usize) -> bool) -> T,
+    ) -> T {
+        let (result, has_news) = self.with(|State { duplex, window_bytes, .. }| {
+            let mut reserve = |bytes| {
+                let lent = self.link.holding.lend(bytes - *window_bytes, false);
+                lent.map(|()| *window_bytes = bytes).is_ok()
+            };
+            (work(&mut duplex.reader, self.link.now(), &mut reserve), duplex.reader.has_news())
+        });
+        if has_news {
+            self.stir();
+        }
+        result
+    }
+
+    /// For a whole component.
+    pub(super) fn into_body(self: Arc<Self>) -> Body {
+        Incoming(Some(self)).boxed_unsync()
+    }
+}
+
+impl State {
+    fn has_room(&self) -> bool {
+        self.duplex.writer.unsent_bytes() < self.unsent_bytes_max
+    }
+}
+
+/// Calls off a request whose answer is still coming.
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.with(|state| {
+            let State { duplex, end, written_bytes, window_bytes, has_head, .. } =
+                std::mem::take(state);
+            self.link.holding.take_back(written_bytes + window_bytes);
+            let Some((end, router)) = end.zip(self.link.router()) else { return };
+            router.streams.remove(end);
+            if let Some(number) =
+                end.host_call.filter(|_| has_head && duplex.reader.outcome().is_none())
+            {
+                router.abandon(HostCallId { activation: end.activation, number });
+            }
+        });
+    }
+}
+
+/// Bytes from a buffer here, which count toward a guest's memory for as long as it keeps any of them.
+struct Lent(Bytes, Arc<Holding>);
+
+impl Lent {
+    fn bytes(bytes: Bytes, holding: &Arc<Holding>) -> Bytes {
+        holding.count(bytes.len() as i64);
+        Bytes::from_owner(Lent(bytes, holding.clone()))
+    }
+}
+
+impl AsRef<[u8]> for Lent {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.1.count(-(self.0.len() as i64));
+        heap::weigh(|| self.0 = Bytes::new());
+    }
+}
+
+/// None once it has ended.
+struct Incoming(Option<Arc<Stream>>);
+
+impl http_body::Body for Incoming {
+    type Data = Bytes;
+    type Error = wasmtime_wasi_http::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<http_body::Frame<Bytes>, Self::Error>>> {
+        let Some(stream) = &self.0 else { return Poll::Ready(None) };
+        stream.watch(Waiter::Reader, context.waker());
+        Poll::Ready(match ready!(stream.read())? {
+            Piece::Data(bytes) => Some(Ok(http_body::Frame::data(bytes))),
+            Piece::End(trailers) => {
+                self.0 = None;
+                reply::trailers(&trailers).map(|it| Ok(http_body::Frame::trailers(it)))
+            }
+        })
+    }
+}

@@ -1,0 +1,251 @@
+//! Streams at a call's holder, which gives their fences and keeps their time.
+//!
+//! A fence is the end of the route lease that the call was pinned under, once a second clock has borne
+//! that out. Each frame gives the call its service's `timeout` anew, up to the node's limit for streams.
+//! A streamed response counts as complete only after its reader has taken all of it.
+//!
+//! An announced response takes the same way, but gets no more time, and only its result has a fence.
+
+use std::time::Duration;
+
+use torpor_model::Instant;
+use torpor_model::Outcome;
+use torpor_model::activation::{ActivationId, HostId, Responded};
+use torpor_model::call::{Reply, Standing};
+use torpor_model::limits::TIMEOUT_MAX;
+use torpor_model::stream::{FREE_BYTES, Frame, Streams};
+
+use super::ending::reply;
+use super::{Admitted, Answer, Cells, LAPSED, Stage};
+use crate::call::StreamMessage;
+use crate::call::stream::{Credits, Sequence};
+use crate::call::{AcceptedCall, CallId, PinnedCall};
+use crate::config::{CHECK_LASTS, LEASE};
+use crate::event::Effect;
+use crate::io::{Io, Waiter};
+use crate::shard::lease::RouteLeases;
+use crate::wire::CallMessage;
+
+/// Callees are given their caller's new deadline once it has moved by this part of its `timeout`.
+const EXTENSION_PARTS: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Stream {
+    sequence: Sequence,
+    credits: Credits,
+    response: Progress,
+    /// Only where that renews the timeout.
+    pub moved_at: Instant,
+    extended_callees_at: Instant,
+    /// The latest that the reader was given.
+    fence: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    NoHead,
+    Open,
+    Ended,
+    Taken,
+}
+
+enum Fence {
+    Until(Instant),
+    /// The call is tried again at the next check of the clock.
+    Unchecked,
+    Lapsed,
+}
+
+impl Cells {
+    pub(super) fn pass_head(
+        &mut self,
+        (host, id): (HostId, CallId),
+        head: Responded,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let admitted = self.jobs.get_mut(id).expect("it was found");
+        let timing = admitted.reported(head.waited, head.wake, head.run);
+        let is_due = |it: &&mut Stream| it.response == Progress::NoHead;
+        match admitted.stream(io).filter(is_due) {
+            Some(stream) if head.response.body.len() <= FREE_BYTES => {
+                stream.response = Progress::Open
+            }
+            _ => return self.distrust(host, io),
+        }
+        let Admitted { pinned, stream: Some(stream), .. } = admitted else { unreachable!() };
+        match pinned.stream_fence(leases, io) {
+            Fence::Until(until) => stream.fence = until,
+            Fence::Unchecked => {}
+            Fence::Lapsed => return self.stop(id, LAPSED, io),
+        }
+        let standing = if pinned.streams() { Standing::Streaming } else { Standing::Announced };
+        let reply = reply(pinned, Outcome::Success(head.response), timing);
+        let reply = Box::new(Reply { standing, ..reply });
+        let fence = io.peers.translate_proven(id.entry, stream.fence, io.now);
+        pinned.accepted.tell_stream(StreamMessage::Head { reply, fence }, io);
+    }
+
+    /// For a frame of the guest's own call. Returns the activation if its callees should get more time.
+    pub fn pass_to_entry(
+        &mut self,
+        activation: ActivationId,
+        frame: Frame,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<ActivationId> {
+        let (host, id) = self.activations.get(&activation).map(|it| (it.0, it.1))?;
+        let stream = self.jobs.get_mut(id)?.stream(io)?;
+        let is_in_turn = match frame {
+            Frame::Credit(_) => true,
+            Frame::Data(_) | Frame::End(_) => stream.response == Progress::Open,
+            _ => false,
+        };
+        if !(is_in_turn && stream.credits.allow_from_guest(&frame)) {
+            self.distrust(host, io);
+            return None;
+        }
+        match frame {
+            Frame::End(_) => stream.response = Progress::Ended,
+            Frame::Data(_) if stream.fence < io.now + LEASE / 4 => self.give_fence(id, leases, io),
+            _ => {}
+        }
+        let admitted = self.jobs.get_mut(id)?;
+        admitted.tell_entry(frame, io);
+        admitted.take_extension()
+    }
+
+    /// Likewise for one from the call's entry.
+    pub fn pass_to_guest(
+        &mut self,
+        id: CallId,
+        (number, frame): (u64, Frame),
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) -> Option<ActivationId> {
+        let admitted = self.jobs.get_mut(id)?;
+        let Stage::Running { host, activation, .. } = admitted.stage else { return None };
+        let tenant = admitted.pinned.accepted.call.service.tenant.clone();
+        let stream = admitted.stream(io)?;
+        if frame == Frame::AskFence {
+            self.give_fence(id, leases, io);
+            return self.jobs.get_mut(id)?.take_extension();
+        }
+        if frame == Frame::Taken && stream.response == Progress::Ended {
+            stream.response = Progress::Taken;
+        }
+        for frame in stream.sequence.order(number, frame) {
+            stream.credits.note_to_guest(&frame);
+            let (end, tenant) = (activation.into(), tenant.clone());
+            io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
+        }
+        admitted.take_extension()
+    }
+
+    /// Sends the reader a later fence, now or once the clock is checked, or else ends the call.
+    pub fn give_fence(&mut self, id: CallId, leases: &RouteLeases, io: &mut Io) {
+        let Some(admitted) = self.jobs.get_mut(id) else { return };
+        let (Some(stream), Answer::Owed) = (&mut admitted.stream, &admitted.answer) else { return };
+        match admitted.pinned.stream_fence(leases, io) {
+            Fence::Until(until) => {
+                stream.fence = until;
+                let until = io.peers.translate_proven(id.entry, until, io.now);
+                admitted.tell_entry(Frame::Fence(until), io);
+            }
+            Fence::Unchecked => {}
+            Fence::Lapsed => self.stop(id, LAPSED, io),
+        }
+    }
+}
+
+impl Admitted {
+    /// Notes that a frame passes. None if the call may have none.
+    fn stream(&mut self, io: &Io) -> Option<&mut Stream> {
+        if self.pinned.accepted.call.request.streams == Streams::Neither
+            || !matches!(self.answer, Answer::Owed)
+        {
+            return None;
+        }
+        let stream = self.stream.get_or_insert_default();
+        if self.pinned.streams() {
+            self.pinned.renew_timeout(io.now, io.config.bounds.stream_time);
+            stream.moved_at = io.now;
+        }
+        Some(stream)
+    }
+
+    fn tell_entry(&mut self, frame: Frame, io: &mut Io) {
+        let number = self.stream.as_mut().expect("it has had a frame").sequence.number(&frame);
+        self.pinned.accepted.tell_stream(StreamMessage::ToEntry(number, frame), io);
+    }
+
+    fn take_extension(&mut self) -> Option<ActivationId> {
+        let stream = self.stream.as_mut()?;
+        let pause = self.pinned.revision().limits.timeout.0 / EXTENSION_PARTS;
+        if stream.moved_at - stream.extended_callees_at < pause {
+            return None;
+        }
+        stream.extended_callees_at = stream.moved_at;
+        self.activation()
+    }
+
+    /// Whether a response has begun that its reader has yet to take whole.
+    pub(super) fn is_in_mid_stream(&self) -> bool {
+        self.stream
+            .as_ref()
+            .is_some_and(|it| matches!(it.response, Progress::Open | Progress::Ended))
+    }
+
+    /// Frames move a deadline without touching its timer, so that can ring early.
+    pub(super) fn streams_until(&self, now: Instant) -> Option<Instant> {
+        let is_open = self.stream.is_some() && matches!(self.answer, Answer::Owed);
+        Some(self.pinned.stops_at).filter(|until| is_open && now < *until)
+    }
+}
+
+impl PinnedCall {
+    pub(super) fn streams(&self) -> bool {
+        self.accepted.call.request.streams >= Streams::Response
+    }
+
+    /// The time that its client has named holds all the same.
+    fn renew_timeout(&mut self, now: Instant, limit: Duration) {
+        let timeout = self.revision().limits.timeout.0;
+        let AcceptedCall { deadline, call, .. } = &mut self.accepted;
+        deadline.longest = deadline.longest.max(limit.min(now - deadline.arrived + timeout));
+        deadline.extend(call.timeout.unwrap_or(TIMEOUT_MAX.0));
+        self.stops_at = deadline.at();
+    }
+
+    fn stream_fence(&self, leases: &RouteLeases, io: &mut Io) -> Fence {
+        if !self.streams() {
+            return Fence::Until(Instant::NEVER);
+        }
+        let AcceptedCall { id, arrival, .. } = self.accepted;
+        let is_stale = |ends| io.peers.clock.was_misled(arrival.received, ends);
+        let ends = leases.ends(self.lease, io.now);
+        let Some(ends) = ends.filter(|_| !arrival.route_ends.is_some_and(is_stale)) else {
+            return Fence::Lapsed;
+        };
+        // An entry's clock is the second one. This node's own could stand still beneath a long fence.
+        let (since, until) = match id.entry == io.config.node {
+            true => (Some(arrival.received.max(io.now - CHECK_LASTS)), io.now + CHECK_LASTS),
+            false => (
+                io.peers.unproven_since(id.entry, arrival.route_ends.unwrap_or(ends), io.now),
+                ends,
+            ),
+        };
+        match since.is_none_or(|since| io.is_checked(since, Waiter::Stream(id))) {
+            true => Fence::Until(ends.min(until)),
+            false => Fence::Unchecked,
+        }
+    }
+}
+
+impl AcceptedCall {
+    pub(in crate::call) fn tell_stream(&self, message: StreamMessage, io: &mut Io) {
+        let (id, tenant) = (self.id.request, Some(self.arrival.tenant));
+        self.id.tell(CallMessage::Stream { id, message, tenant }, io);
+    }
+}

@@ -1,0 +1,208 @@
+//! The ends of [streams](torpor_model::stream) that this process keeps, for clients and for servers.
+//!
+//! A turn of the core puts frames into an end at once, so they keep their order whichever threads take
+//! the turns. Frames for the core are posted, and their credit bounds them.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use hyper::body::{Body, Incoming};
+use torpor_cell::now;
+use torpor_core::event::{Event, Port};
+use torpor_fair::Budget;
+use torpor_http::headers;
+use torpor_model::call::Headers;
+use torpor_model::stream::{Duplex, FREE_BYTES, Frame, PIECE_BYTES_MAX, Reader, Writer};
+use torpor_model::{Name, Problem};
+
+use super::{Input, Inputs};
+use crate::budget::tie;
+
+/// Bounded by the core's tables of calls and host calls.
+#[derive(Clone, Default)]
+pub(super) struct Ports(Arc<Mutex<HashMap<Port, Arc<End>>>>);
+
+pub(crate) struct End {
+    port: Port,
+    inputs: Inputs,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    duplex: Duplex,
+    /// In the order of [`Waiter`].
+    wakers: [Option<Waker>; 3],
+    is_closed: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Waiter {
+    Reader,
+    Writer,
+    Outcome,
+}
+
+/// Dropping it closes the end.
+pub(crate) struct OpenEnd(pub Arc<End>);
+
+impl Ports {
+    /// Adds those whom the frame concerns to `wakers`.
+    pub fn deliver(&self, port: Port, frame: Frame, wakers: &mut Vec<Waker>) {
+        let Some(end) = lock(&self.0).get(&port).cloned() else { return };
+        let concerned = match frame {
+            Frame::Credit(_) => &[Waiter::Writer][..],
+            Frame::Success(_) | Frame::Reset(_) => &[Waiter::Reader, Waiter::Outcome],
+            _ => &[Waiter::Reader],
+        };
+        let state = &mut *lock(&end.state);
+        state.duplex.receive(frame);
+        wakers.extend(concerned.iter().filter_map(|it| state.wakers[*it as usize].take()));
+    }
+}
+
+impl Inputs {
+    pub fn open_end(&self, port: Port) -> OpenEnd {
+        let end = Arc::new(End { port, inputs: self.clone(), state: Mutex::default() });
+        lock(&self.ports.0).insert(port, end.clone());
+        OpenEnd(end)
+    }
+
+    /// Unlike [`Inputs::complete`], it keeps the event's place among frames.
+    pub fn post(&self, event: Event) {
+        self.executor.post([posted(event)].into_iter());
+        self.executor.work();
+    }
+}
+
+fn posted(event: Event) -> Input {
+    Input::Event { event: event.into(), _claim: None }
+}
+
+impl Drop for OpenEnd {
+    fn drop(&mut self) {
+        let OpenEnd(end) = self;
+        lock(&end.inputs.ports.0).remove(&end.port);
+        let state = &mut *lock(&end.state);
+        state.is_closed = true;
+        state.wakers.iter_mut().filter_map(Option::take).for_each(Waker::wake);
+    }
+}
+
+impl End {
+    pub fn reader<T>(&self, work: impl FnOnce(&mut Reader) -> T) -> T {
+        self.with(|it| work(&mut it.duplex.reader))
+    }
+
+    /// None once the end is closed.
+    pub fn poll_reader<T>(
+        &self,
+        context: &Context,
+        work: impl FnOnce(&mut Reader) -> Poll<T>,
+    ) -> Poll<Option<T>> {
+        self.poll(Waiter::Reader, context, |it| work(&mut it.reader))
+    }
+
+    /// Of a call's response: whether it has succeeded.
+    pub async fn outcome(&self) -> Option<bool> {
+        self.until(Waiter::Outcome, |it| it.reader.outcome().map(|it| it.is_ok())).await
+    }
+
+    /// Waits until the writer is in that state. None if the end is closed first.
+    pub async fn writer_is(&self, state: impl Fn(&Writer) -> bool) -> Option<()> {
+        self.until(Waiter::Writer, |it| state(&it.writer).then_some(())).await
+    }
+
+    /// The bytes take their tenant's memory until they have left this process, and may wait for that.
+    pub async fn write(&self, bytes: Bytes, tenant: &Name, budget: &Budget) {
+        let mut permit =
+            budget.acquire(Some(tenant.clone()), bytes.len().min(FREE_BYTES), now()).await;
+        permit.resize(bytes.len());
+        self.with(|it| it.duplex.writer.push(tie(bytes, permit)));
+    }
+
+    /// Gives no credit, but has the core send a reset if the call failed before this end was open.
+    pub fn greet(&self) {
+        self.inputs.executor.post([Input::Frame(self.port, Frame::Credit(0))].into_iter());
+        self.inputs.executor.work();
+    }
+
+    pub fn finish(&self, end: Result<Headers, Problem>) {
+        self.with(|it| it.duplex.writer.end(end));
+    }
+
+    async fn until<T>(&self, waiter: Waiter, find: impl Fn(&Duplex) -> Option<T>) -> Option<T> {
+        poll_fn(|context| {
+            self.poll(waiter, context, |it| find(it).map_or(Poll::Pending, Poll::Ready))
+        })
+        .await
+    }
+
+    fn poll<T>(
+        &self,
+        waiter: Waiter,
+        context: &Context,
+        work: impl FnOnce(&mut Duplex) -> Poll<T>,
+    ) -> Poll<Option<T>> {
+        // What new credit lets leave does so first, as `work` may wait for just that.
+        self.with(|_| ());
+        self.with(|it| {
+            let progress =
+                if it.is_closed { Poll::Ready(None) } else { work(&mut it.duplex).map(Some) };
+            it.wakers[waiter as usize] = progress.is_pending().then(|| context.waker().clone());
+            progress
+        })
+    }
+
+    /// Gives the core the frames that `work` leads to.
+    fn with<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = lock(&self.state);
+        let result = work(&mut state);
+        let frames = std::iter::from_fn(|| state.duplex.transmit());
+        let mut inputs = frames.map(|frame| Input::Frame(self.port, frame)).peekable();
+        if inputs.peek().is_some() {
+            self.inputs.executor.post(inputs);
+            drop(state);
+            self.inputs.executor.work();
+        }
+        result
+    }
+}
+
+/// What has come of a body, and its trailers or its error if that was all.
+pub(crate) type Gathered = (Bytes, Option<hyper::Result<Headers>>);
+
+/// Joins what hyper has at hand, as each frame costs a turn, and a small one keeps a large buffer alive.
+pub(crate) fn poll_gather(body: &mut Incoming, context: &mut Context) -> Poll<Gathered> {
+    let mut bytes = Vec::new();
+    let end = loop {
+        let frame = match Pin::new(&mut *body).poll_frame(context) {
+            Poll::Pending if bytes.is_empty() => return Poll::Pending,
+            Poll::Pending => break None,
+            Poll::Ready(None) => break Some(Ok(Headers::default())),
+            Poll::Ready(Some(Err(error))) => break Some(Err(error)),
+            Poll::Ready(Some(Ok(frame))) => frame,
+        };
+        match frame.into_data() {
+            Ok(data) if bytes.is_empty() && data.len() >= PIECE_BYTES_MAX / 4 => {
+                return Poll::Ready((data, None));
+            }
+            Ok(data) => bytes.extend_from_slice(&data),
+            Err(last) => {
+                break Some(Ok(last.trailers_ref().map(headers::flatten).unwrap_or_default()));
+            }
+        }
+        if bytes.len() >= PIECE_BYTES_MAX {
+            break None;
+        }
+    };
+    Poll::Ready((bytes.into(), end))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

@@ -1,0 +1,92 @@
+//! The body of a streamed answer, as hyper takes it.
+//!
+//! A failure is an error here, for which hyper resets the HTTP/2 stream or closes without a last chunk. But
+//! hyper asks for nothing while its client does not read. So once the call is over, that client has only
+//! a short time to take the rest.
+
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use http::Version;
+use hyper::body::Frame;
+use tokio::task::JoinSet;
+use torpor_model::Problem;
+use torpor_model::stream::Piece;
+
+use super::activity::{Exchange, Stage};
+use super::call::Download;
+use super::connection::CLIENT_TIMEOUT;
+use super::payload::{Keeper, Unwritten};
+use super::reply;
+use super::transfer::{Transfer, answer_stream_with};
+
+const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub(super) struct Streamed {
+    flow: Arc<Flow>,
+    has_ended: bool,
+}
+
+/// It lasts until hyper has written the last byte.
+pub(super) struct Flow {
+    download: Arc<Download>,
+    exchange: Exchange,
+    transfer: Arc<Transfer>,
+    _watch: JoinSet<Option<()>>,
+}
+
+impl Streamed {
+    pub fn new(download: Arc<Download>, mut exchange: Exchange, version: Version) -> Streamed {
+        exchange.enter(Stage::Running);
+        let transfer = Transfer::new(exchange.tenant.clone(), true, 0);
+        if version == Version::HTTP_2 {
+            answer_stream_with(Arc::downgrade(&transfer));
+        }
+        let flow = Arc::new_cyclic(|flow: &Weak<Flow>| {
+            let (mut _watch, end, flow) = (JoinSet::new(), download.end(), flow.clone());
+            _watch.spawn(async move {
+                let has_succeeded = end.outcome().await?;
+                tokio::time::sleep(if has_succeeded {
+                    CLIENT_TIMEOUT
+                } else {
+                    GRACE_AFTER_FAILURE
+                })
+                .await;
+                loop {
+                    let cut = |it: Arc<Flow>| {
+                        it.exchange.activity().give_up(&it.transfer, tokio::time::Instant::now())
+                    };
+                    flow.upgrade().map(cut)?;
+                    tokio::time::sleep(CLIENT_TIMEOUT).await;
+                }
+            });
+            Flow { download, exchange, transfer, _watch }
+        });
+        Streamed { flow, has_ended: false }
+    }
+
+    pub fn poll_frame(
+        &mut self,
+        context: &Context,
+    ) -> Poll<Option<Result<Frame<Unwritten>, Problem>>> {
+        let read = ready!(self.flow.download.poll_read(context));
+        let had_ended = std::mem::replace(&mut self.has_ended, !matches!(read, Ok(Piece::Data(_))));
+        Poll::Ready(match read {
+            Ok(Piece::Data(bytes)) => Some(Ok(Frame::data(Unwritten {
+                bytes,
+                keeper: Keeper::Flow { _flow: self.flow.clone() },
+            }))),
+            Ok(Piece::End(_)) if had_ended => None,
+            Ok(Piece::End(trailers)) => {
+                reply::trailers(&trailers).map(|it| Ok(Frame::trailers(it)))
+            }
+            Err(problem) if had_ended => Some(Err(problem)),
+            // Hyper would drop what it has not written yet.
+            Err(_) => {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+        })
+    }
+}
