@@ -1,5 +1,6 @@
 //! More calls than there is room for: in the cluster, for one tenant, or at one node.
 
+mod slow_holder;
 #[cfg(test)]
 mod tests;
 
@@ -235,7 +236,9 @@ pub fn spill(world: &mut World) -> Script {
     }
     let dispatches = &world.observer.dispatches;
     let once: BTreeSet<u64> = dispatches.iter().map(|dispatch| dispatch.call).collect();
-    measure(world, "calls dispatched again", (dispatches.len() - once.len()) as u64, 0)
+    measure(world, "calls dispatched again", (dispatches.len() - once.len()) as u64, 0)?;
+    // Only an entry with no replica has a choice of other nodes.
+    if entries.len() > 1 { slow_holder::play(world) } else { Ok(()) }
 }
 
 pub fn holders_in(world: &World, span: &Range<Instant>) -> BTreeSet<NodeId> {

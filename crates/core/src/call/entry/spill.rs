@@ -34,9 +34,17 @@ const SINK_PERCENT_PER_TICK: u8 = 2;
 /// the first is about to refuse calls.
 const ADVANTAGE_PERCENT: u8 = 25;
 
-/// A holder whose transit is this much longer than others' is avoided for twice the difference.
-const SLOW_TRANSIT: Duration = Duration::from_millis(40);
-const AVOIDED_FOR_MAX: Duration = Duration::from_secs(1);
+/// A holder is slow if its results are this much later, on average, than twice those of the median holder.
+const SLOW_MIN: Duration = Duration::from_millis(4);
+/// One result moves a holder's lateness by one part in this many of the difference, so that a single
+/// hiccup moves no call.
+const LATENESS_PARTS: u32 = 8;
+const LATENESS_MAX: Duration = Duration::from_millis(200);
+/// It loses one part in this many each tick, and so half in 2 s: an avoided holder cannot show that it is well.
+const FADING_PARTS: u32 = 30;
+/// It also loses one part in this many each time that it keeps a call away. In a flood, seconds of fading
+/// would leave that holder idle and swamp the others.
+const WEAR_PARTS: u32 = 48;
 
 /// The holder's side.
 #[derive(Default)]
@@ -87,28 +95,34 @@ impl Given {
     }
 }
 
-/// Holders that are behind with their packets, which their own load does not show.
+/// Holders that are behind with their packets or that stall, which their own load does not show.
 #[derive(Default)]
 pub(in crate::call) struct SlowHolders {
-    avoided_until: BTreeMap<NodeId, Instant>,
+    /// At most one for each member.
+    lateness: BTreeMap<NodeId, Duration>,
+    /// Of those, as of the last tick.
+    median: Duration,
 }
 
 impl SlowHolders {
     /// `excess` is how much longer a result's transit was than the quickest of late.
-    pub fn observe(&mut self, holder: NodeId, excess: Duration, now: Instant) {
-        if excess > SLOW_TRANSIT {
-            self.avoided_until.insert(holder, now + AVOIDED_FOR_MAX.min(2 * excess));
-        } else {
-            self.avoided_until.remove(&holder);
+    pub fn observe(&mut self, holder: NodeId, excess: Duration, _: Instant) {
+        let mean = self.lateness.entry(holder).or_default();
+        *mean = *mean - *mean / LATENESS_PARTS + excess.min(LATENESS_MAX) / LATENESS_PARTS;
+    }
+
+    /// Each yes wears the holder's lateness down.
+    pub fn contains(&mut self, holder: NodeId) -> bool {
+        let slow = self.lateness.get_mut(&holder).filter(|it| **it > SLOW_MIN + 2 * self.median);
+        slow.map(|mean| *mean -= *mean / WEAR_PARTS).is_some()
+    }
+
+    pub fn tick(&mut self, _: Instant) {
+        self.lateness.values_mut().for_each(|mean| *mean -= *mean / FADING_PARTS);
+        let mut all: Vec<_> = self.lateness.values().copied().collect();
+        if let Some(last) = all.len().checked_sub(1) {
+            self.median = *all.select_nth_unstable(last / 2).1;
         }
-    }
-
-    pub fn contains(&self, holder: NodeId) -> bool {
-        self.avoided_until.contains_key(&holder)
-    }
-
-    pub fn tick(&mut self, now: Instant) {
-        self.avoided_until.retain(|_, until| now < *until);
     }
 }
 
@@ -169,6 +183,25 @@ impl Offer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_late_holder_is_avoided_for_seconds_or_for_some_calls_but_not_for_a_hiccup() {
+        let (holder, now) = (NodeId(1), Instant(0));
+        let late_by = |ms, results| {
+            let mut slow = SlowHolders::default();
+            slow.observe(NodeId(2), Duration::ZERO, now);
+            (0..results).for_each(|_| slow.observe(holder, Duration::from_millis(ms), now));
+            slow
+        };
+        assert!(!late_by(25, 1).contains(holder));
+        let (mut flooded, mut quiet) = (late_by(100, 100), late_by(5000, 100));
+        let avoided = (0..1000).take_while(|_| flooded.contains(holder)).count();
+        assert!((100..200).contains(&avoided), "{avoided}");
+        (0..60).for_each(|_| quiet.tick(now));
+        assert!(quiet.contains(holder));
+        (0..60).for_each(|_| quiet.tick(now));
+        assert!(!quiet.contains(holder));
+    }
 
     #[test]
     fn the_spared_share_settles_where_the_rest_fits() {
