@@ -22,7 +22,17 @@ A forwarded call takes 2.0 in every row. Checks come with the calls that an entr
 | Before | 149 | 1,068 | 1,091 | 1,204 |
 | No beats, timeouts on evidence, and usage in batches | 131 | 140 | 192 | 257 |
 
-The last step was not measured on 400 nodes, and nothing on 1,000, where a run takes over a quarter of an hour. The kinds of envelopes tell the changes apart:
+With [usage going to each tenant's shard](usage.md) again, and the checks of clocks counted after the plus sign:
+
+| Nodes | Idle | 5% active | 55%, and one hot | The same, 150 ms slower |
+|---|---|---|---|---|
+| 100 | 106 | 145 + 75 | 135 + 270 | 135 + 26 |
+| 400 | 107 | 145 + 18 | 139 + 228 | 137 + 26 |
+
+A phase lasts 2 s, so it does not show a whole round of usage. The one run on 1,000 nodes took about half an hour and failed: 2,500 calls did not succeed, with no fault.
+It printed no figures, and the cause is not known.
+
+The kinds of envelopes tell the changes apart:
 
 | Change | Kind | Before, and after |
 |---|---|---|
@@ -94,6 +104,22 @@ Four lanes pinged every 10 s, and 0.7 or 2 s after their last envelope. Two conn
 The kernel ends a connection whose bytes go unacknowledged, and probes one that is idle for three minutes, for the sake of firewalls.
 
 That left one hole. Only the member with the higher ID dials, and it would never learn that an idle peer has lost power and come back. So a node *knocks* at those that have not dialled it, which makes them ping.
+
+## Bare acknowledgments
+
+Linux stops delaying acknowledgments on a socket once one has gone alone, as after each result. The next request is then acknowledged at once, apart from its answer.
+Two sockets on loopback made 120 exchanges, five a second, from either end:
+
+| `TCP_QUICKACK` | Segments for an exchange |
+|---|---|
+| Left alone | 3.46 |
+| Cleared before each request, or after each answer | 3.37, 3.30 |
+| Set to 2 after each answer, which would cost a busy pair a segment | 3.03 |
+| **Cleared 50 ms after the last read** | 2.98 |
+
+One task does that for all lanes (`links/acks.rs`). On 40 real nodes at 600 calls a second, a node's segments fell from 898 to 821 a second, in one pair of runs on overloaded cores with unlike build profiles.
+At 4,000 a second on 32 quiet cores, this and the batches of usage together took a call from 18.4 to 19.2 segments (three runs) to 17.9 to 18.2 (five). The aim was 15.5.
+On those two machines the CPU for a call was 1,707 to 1,799 µs before and 1,842 to 1,960 after, and the p99 of warm calls 89 to 122 ms and 140 to 172. The builds did not alternate, and differ in other changes too.
 
 ## What is left
 

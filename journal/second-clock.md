@@ -57,6 +57,14 @@ so a call causes 2.3 more at the low rate and 1.4 at the high one. Few calls sha
 One run refused 2% of its calls. Between runs with equal settings the median varied by up to two times, so the latencies at the high rate show little.
 Between real zones, a call that is shorter than the round trip takes that round trip. That was not measured.
 
+## Riding on other envelopes
+
+A check needs an envelope that leaves after the call came, and an answer to it. So it can ride on other traffic only by waiting for some. `cf8b2664` waits up to 1 ms for a dispatch or an RPC to any
+peer in another zone, and calls that arrive meanwhile share the question. In `envelopes` on 30 nodes, a node's envelopes for checks fell from 237 to 119 a second, and from 392 to 196 with a hot service.
+
+That is 7 to 12% of all its envelopes, for up to 1 ms more on every local call, and a lone client saves nothing. The next commit removes it. It was not measured on real processes.
+Waiting only while a node is short of CPU was not tried.
+
 ## On real processes
 
 A preloaded library (`crates/cell/examples/slipping_clock.rs`) hid pauses of 50 ms to 15 s from one node at a time. In three pauses of four, that node also heard no peer

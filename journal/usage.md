@@ -29,3 +29,5 @@ A batch is one envelope of ordinary reports, each with its own receipt, so a spl
 | 5% of the services active | 257 | 87 |
 | 55% active, and one hot | 261 | 88 |
 | The same, with 150 ms more for each round trip | 310 | 90 |
+
+To each tenant's shard it is 116, 95 and 99. The first phase includes the burst that the budget allows.

@@ -51,5 +51,5 @@ The refusals fell, most likely because a load is now as of its envelope, and no 
 
 ## Why it is not in the product
 
-`spill` held in 52 seeds and `overload` in 12. But in `traffic`, seed 0, the p99 of successes at the start of a flood was 227 ms, and 220 are allowed. The cause was not found, and that seed
-was not run on the parent commit. A guess: in a flood every result is late, so lateness moves calls among holders for no gain. A next attempt should start there.
+`spill` held in 52 seeds and `overload` in 12. But in `traffic`, seed 0, the p99 of successes at the start of a flood was 227 ms, and 220 are allowed.
+Lateness faded too slowly for a flood. [A later attempt](../choosing-a-holder.md) mended that, and kept only the lateness.
