@@ -27,8 +27,8 @@ got no call for seconds, and the others were swamped. Wear makes that time short
 
 In the last three rows the slow machine added nothing to the p99 of 120 services. None of them was measured on real processes.
 
-The sum is simpler, and refused no call as an overload began, where the spared share refuses 89. But with it, sleeping calls used two holders where one is allowed, in one seed of `spill`,
-and a single node refused 23 calls after stalls. Neither cause was found.
+The sum is simpler, and refused no call as an overload began, where the spared share refuses 89. But with it, sleeping calls used two holders where one is allowed, in one seed of `spill`.
+The cause was not found.
 
 ## What it costs
 
