@@ -13,9 +13,6 @@ const PROBATION_DIVISOR: u64 = 10;
 const HITS_TO_PROVE: u8 = 2;
 /// Each hit buys proven code one more round of its queue.
 const HITS_MAX: u8 = 3;
-/// The newest code is not shed, since its second call may be on the way.
-const SHED_KEEPS: usize = 32;
-const SHED_LOOKS_MAX: usize = 8;
 
 pub struct Cache<T> {
     weight_max: u64,
@@ -106,21 +103,6 @@ impl<T> Cache<T> {
         }
     }
 
-    /// Evicts code that has had only one call, if plenty has, although there may be room for it.
-    pub fn shed(&mut self) -> bool {
-        let judged = self.probation.items.len().saturating_sub(SHED_KEEPS).min(SHED_LOOKS_MAX);
-        for _ in 0..judged {
-            let (digest, weight) = self.probation.items[0];
-            if self.entries[&digest].hits == 0 {
-                self.judge_probation();
-                return true;
-            }
-            self.probation.pop();
-            self.proven.push(digest, weight);
-        }
-        false
-    }
-
     fn judge_probation(&mut self) {
         let (digest, weight) = self.probation.pop().expect("it has weight");
         if self.entries[&digest].hits >= HITS_TO_PROVE {
@@ -172,15 +154,6 @@ mod tests {
         assert_eq!(misses(&mut cache, 1000..9000), 8000);
         assert_eq!(misses(&mut cache, 0..80), 0);
         assert_eq!([(); 5].map(|()| misses(&mut cache, 100..180))[4], 0);
-    }
-
-    #[test]
-    fn shedding_spares_the_newest_and_whatever_was_called_twice() {
-        let mut cache = Cache::new(1000);
-        assert_eq!([0..20, 0..90].map(|keys| misses(&mut cache, keys)), [20, 70]);
-        let shed = (0..100).filter(|_| cache.shed()).count();
-        assert_eq!(shed, 70 - SHED_KEEPS);
-        assert_eq!([0..20, 58..90, 20..58].map(|keys| misses(&mut cache, keys)), [0, 0, shed]);
     }
 
     #[test]

@@ -2,13 +2,16 @@
 //!
 //! Two snapshots of one interpreter differ in over half their pages, but in a third of their blocks.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::glue::STEP_BYTES;
 use crate::{Damaged, IMAGE_BYTES_MAX, Whole};
 
-pub(crate) const BLOCK_BYTES: usize = 64;
+/// A page of the host's memory.
+pub(crate) const STEP_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 64;
 pub(crate) type Block = [u8; BLOCK_BYTES];
 const ZEROS: Block = [0; BLOCK_BYTES];
 
@@ -55,16 +58,16 @@ impl Blocks {
     }
 
     /// The address after the last block.
-    pub(crate) fn end(&self) -> usize {
+    pub fn end(&self) -> usize {
         self.numbers.last().map_or(0, |last| *last as usize + 1) * BLOCK_BYTES
     }
 
-    /// The memory from address zero, long enough for these blocks and at least `bytes`.
-    pub fn expand(&self, bytes: usize) -> Vec<u8> {
-        let mut memory = vec![0; bytes.max(self.end())];
-        let (places, _) = memory.as_chunks_mut();
-        self.iter().for_each(|(number, block)| places[number as usize] = *block);
-        memory
+    /// The runs of a host's pages that have any of these blocks.
+    pub fn stretches(&self) -> Vec<Range<usize>> {
+        let page = |number: &u32| *number as usize * BLOCK_BYTES / STEP_BYTES;
+        let runs = self.numbers.chunk_by(|a, b| page(b) - page(a) <= 1);
+        runs.map(|run| page(&run[0]) * STEP_BYTES..(page(&run[run.len() - 1]) + 1) * STEP_BYTES)
+            .collect()
     }
 
     /// Writes the blocks that lie there over `out`, which stands for the memory from `start` on.

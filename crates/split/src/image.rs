@@ -41,13 +41,6 @@ impl Image {
         let patch = Patch::new(&split.memory.changes(&base.blocks));
         Image { pages: split.pages, globals: split.globals.clone(), patch }
     }
-
-    /// The service's memory from address zero, as far as it has data.
-    pub fn expand(&self, base: &BaseMemory) -> Result<Vec<u8>, Damaged> {
-        let (mut memory, scratch) = (base.blocks.expand(self.patch.end), &mut Vec::new());
-        (0..self.patch.chunks()).try_for_each(|it| self.patch.write(it, &mut memory, scratch))?;
-        Ok(memory)
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +80,11 @@ impl Patch {
         self.chunks.len()
     }
 
+    /// The address after its last block.
+    pub fn end(&self) -> usize {
+        self.end
+    }
+
     pub fn plain_bytes(&self) -> usize {
         self.chunks.iter().map(|chunk| usize::from(chunk.blocks) * BLOCK_BYTES).sum()
     }
@@ -103,22 +101,19 @@ impl Patch {
         Ok(blocks)
     }
 
-    /// Writes one chunk over a memory that started as the base.
-    pub fn write(
-        &self,
-        chunk: usize,
-        memory: &mut [u8],
-        scratch: &mut Vec<u8>,
-    ) -> Result<(), Damaged> {
-        let places = memory.as_chunks_mut::<BLOCK_BYTES>().0;
-        for (number, block) in self.read(chunk, scratch)? {
-            *places.get_mut(number).ok_or(Damaged)? = *block;
+    /// Writes it over a memory that started as the base.
+    pub fn write(&self, memory: &mut [u8]) -> Result<(), Damaged> {
+        let (places, scratch) = (memory.as_chunks_mut::<BLOCK_BYTES>().0, &mut Vec::new());
+        for chunk in 0..self.chunks() {
+            for (number, block) in self.read(chunk, scratch)? {
+                *places.get_mut(number).ok_or(Damaged)? = *block;
+            }
         }
         Ok(())
     }
 
     /// One chunk's blocks, with their numbers.
-    fn read<'a>(
+    pub fn read<'a>(
         &self,
         chunk: usize,
         scratch: &'a mut Vec<u8>,

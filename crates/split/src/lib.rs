@@ -1,7 +1,7 @@
 //! Splits a component into code that many services share, and an image of its own.
 //!
 //! ```text
-//! upload ─ Split::of ─┬─ skeleton ─ engine() ─► a component that imports its memory
+//! upload ─ Split::of ─┬─ skeleton ─ engine() ─► a component with an empty memory
 //!                     ├─ memory ──── less a Base ─► Image: what a cell host reads
 //!                     └─ the rest ── less a Base ─► Recipe: gives the upload back exactly
 //! ```
@@ -27,11 +27,11 @@ mod scan;
 mod sections;
 
 pub use base::{Base, BaseMemory, BaseNotes};
-pub use blocks::Blocks;
+pub use blocks::{BLOCK_BYTES, Blocks};
 pub use image::{Image, Patch};
 pub use recipe::Recipe;
 pub use rewrite::engine;
-pub use scan::{Split, has_large_images, packing_bytes};
+pub use scan::{Split, packing_bytes};
 
 pub const PAGE_BYTES: u64 = 64 << 10;
 /// No data may lie above this address, which bounds the images that hosts expand.

@@ -1,4 +1,4 @@
-//! Turns a skeleton into an engine: the same code, which imports its memory and its own globals.
+//! Turns a skeleton into an engine: the same code, which imports its own globals.
 //!
 //! No function body changes. A module's new imports come last, so they take the very indices that
 //! its definitions had. The component gains a prelude, which shifts its own indices by constants.
@@ -7,26 +7,21 @@ use std::collections::BTreeMap;
 
 use wasm_encoder::reencode::{Error, Reencode, ReencodeComponent, component_utils};
 use wasm_encoder::{
-    CanonicalOption, Component, ComponentBuilder, ComponentTypeRef, ComponentValType, Encode,
-    EntityType, ExportKind, InstanceSection, MemoryType, ModuleArg, ModuleType, PrimitiveValType,
-    RawSection,
+    Component, ComponentBuilder, ComponentTypeRef, ComponentValType, Encode, EntityType,
+    ExportKind, InstanceSection, ModuleArg, PrimitiveValType, RawSection,
 };
 use wasmparser::{CanonicalFunction, Instance, Parser, Validator, WasmFeatures};
 
 use crate::Whole;
-use crate::glue::{self, FILL, GLOBAL, MEMORY, NAMESPACE};
-use crate::sections::{
-    PREAMBLE_BYTES, Section, component, module, only_memory, own_globals, sections,
-};
+use crate::glue::{self, GLOBAL, NAMESPACE};
+use crate::sections::{PREAMBLE_BYTES, Section, component, module, own_globals, sections};
 
 /// What the prelude adds to each index space. The filler's instance is its last.
-const CORE_TYPES: u32 = 1;
-const MODULES: u32 = 2;
-const CORE_INSTANCES: u32 = 3;
-const CORE_MEMORIES: u32 = 1;
-const CORE_FUNCTIONS: u32 = 2;
-const TYPES: u32 = 2;
-const FUNCTIONS: u32 = 2;
+const MODULES: u32 = 1;
+const CORE_INSTANCES: u32 = 2;
+const CORE_FUNCTIONS: u32 = 1;
+const TYPES: u32 = 1;
+const FUNCTIONS: u32 = 1;
 
 /// The engine of a skeleton from [`crate::Split`]. It validates the skeleton first, so that no
 /// stray index in it can reach the prelude.
@@ -40,30 +35,23 @@ pub fn engine(skeleton: &[u8], features: WasmFeatures) -> Result<Vec<u8>, Whole>
     if rewrite.passed_on || rewrite.instances.values().any(|count| *count != 1) {
         return Err(Whole::Instances);
     }
-    let mut engine = prelude(rewrite.memory.ok_or(Whole::Memories)?, rewrite.globals);
+    if rewrite.globals == 0 {
+        return Ok(skeleton.to_vec());
+    }
+    let mut engine = prelude(rewrite.globals);
     engine.extend_from_slice(&body.as_slice()[PREAMBLE_BYTES..]);
     Ok(engine)
 }
 
-fn prelude(memory: MemoryType, globals: u32) -> Vec<u8> {
+fn prelude(globals: u32) -> Vec<u8> {
     let mut builder = ComponentBuilder::default();
-    let (module_type, encoder) = builder.core_type(None);
-    encoder.module(ModuleType::new().export(MEMORY, EntityType::Memory(memory)));
-    let module = builder.import(MEMORY, ComponentTypeRef::Module(module_type));
-    let instance = builder.core_instantiate(None, module, []);
-    let shared = builder.core_alias_export(None, instance, MEMORY, ExportKind::Memory);
-
     let number = ComponentValType::Primitive(PrimitiveValType::U32);
-    let mut exports = vec![(MEMORY, ExportKind::Memory, shared)];
-    for (name, parameter) in [(FILL, None), (GLOBAL, Some(("index", number)))] {
-        let (function_type, mut encoder) = builder.type_function(None);
-        encoder.params(Vec::from_iter(parameter)).result(Some(number));
-        let function = builder.import(name, ComponentTypeRef::Func(function_type));
-        let lowered = builder.lower_func(None, function, [CanonicalOption::Memory(shared)]);
-        exports.push((name, ExportKind::Func, lowered));
-    }
-    let host = builder.core_instantiate_exports(None, exports);
-    let filler = builder.core_module(None, &glue::filler(memory, globals));
+    let (function_type, mut encoder) = builder.type_function(None);
+    encoder.params([("index", number)]).result(Some(number));
+    let function = builder.import(GLOBAL, ComponentTypeRef::Func(function_type));
+    let lowered = builder.lower_func(None, function, []);
+    let host = builder.core_instantiate_exports(None, [(GLOBAL, ExportKind::Func, lowered)]);
+    let filler = builder.core_module(None, &glue::filler(globals));
     let last = builder.core_instantiate(None, filler, [(NAMESPACE, ModuleArg::Instance(host))]);
     assert_eq!((filler + 1, last + 1), (MODULES, CORE_INSTANCES));
     builder.finish()
@@ -74,11 +62,10 @@ struct Rewrite {
     /// Of components and types. Only the outermost scope has a prelude.
     depth: u32,
     modules: u32,
-    /// How often each module that was changed is instantiated, by its index in the skeleton.
+    /// How often each module with state is instantiated, by its index in the skeleton.
     instances: BTreeMap<u32, u32>,
     /// Whether the outermost scope has a module that is not defined there, or gives one away.
     passed_on: bool,
-    memory: Option<MemoryType>,
     globals: u32,
 }
 
@@ -90,24 +77,21 @@ impl Rewrite {
         if levels == self.depth { index + added } else { index }
     }
 
-    /// None if the module has no state to import.
+    /// None if the module has no state.
     fn module(&mut self, binary: &[u8]) -> Result<Option<Vec<u8>>, Whole> {
         let mut sections = sections(binary).collect::<Result<Vec<_>, _>>()?;
         let find = |id| sections.iter().find(|section| section.id == id);
-        let (imports, replaced): (Vec<(String, EntityType)>, &[u8]) =
-            if let Some(section) = find(module::MEMORIES) {
-                let memory = *self.memory.insert(only_memory(section)?);
-                (vec![(MEMORY.into(), memory.into())], &[module::MEMORIES, module::DATA])
-            } else if let Some(Some(values)) = find(module::GLOBALS).map(own_globals).transpose()? {
-                let numbers = self.globals..self.globals + values.len() as u32;
-                self.globals = numbers.end;
-                let imports = numbers.map(|number| (number.to_string(), glue::VARIABLE.into()));
-                (imports.collect(), &[module::GLOBALS])
-            } else {
-                return Ok(None);
-            };
-        let imports = extended(find(module::IMPORTS), &imports)?;
-        sections.retain(|it| it.id != module::IMPORTS && !replaced.contains(&it.id));
+        if find(module::MEMORIES).is_some() {
+            return Ok(Some(binary.to_vec()));
+        }
+        let Some(Some(values)) = find(module::GLOBALS).map(own_globals).transpose()? else {
+            return Ok(None);
+        };
+        let numbers = self.globals..self.globals + values.len() as u32;
+        self.globals = numbers.end;
+        let imports = numbers.map(|number| (number.to_string(), glue::VARIABLE.into()));
+        let imports = extended(find(module::IMPORTS), &Vec::from_iter(imports))?;
+        sections.retain(|it| !matches!(it.id, module::IMPORTS | module::GLOBALS));
         let (types, rest) =
             sections.split_at(sections.partition_point(|it| it.id == module::TYPES));
         let mut rewritten = binary[..PREAMBLE_BYTES].to_vec();
@@ -135,16 +119,8 @@ fn extended(section: Option<&Section>, added: &[(String, EntityType)]) -> Result
 impl Reencode for Rewrite {
     type Error = Whole;
 
-    fn type_index(&mut self, index: u32) -> Reencoded<u32> {
-        Ok(self.shift(0, index, CORE_TYPES))
-    }
-
     fn function_index(&mut self, index: u32) -> Reencoded<u32> {
         Ok(self.shift(0, index, CORE_FUNCTIONS))
-    }
-
-    fn memory_index(&mut self, index: u32) -> Reencoded<u32> {
-        Ok(self.shift(0, index, CORE_MEMORIES))
     }
 }
 
@@ -163,10 +139,6 @@ impl ReencodeComponent for Rewrite {
 
     fn outer_component_type_index(&mut self, levels: u32, index: u32) -> u32 {
         self.shift(levels, index, TYPES)
-    }
-
-    fn outer_type_index(&mut self, levels: u32, index: u32) -> Reencoded<u32> {
-        Ok(self.shift(levels, index, CORE_TYPES))
     }
 
     fn component_func_index(&mut self, index: u32) -> u32 {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use wasm_encoder::{ConstExpr, GlobalSection, MemorySection, MemoryType, Section as _};
 use wasmparser::{DataKind, Parser, TypeRef};
 
-use crate::blocks::Blocks;
+use crate::blocks::{Blocks, STEP_BYTES};
 use crate::sections::{
     CUSTOM, PREAMBLE_BYTES, Section, component, constant, module, only_memory, own_globals,
     sections,
@@ -33,13 +33,8 @@ const PIECE_BYTES: usize = 640;
 
 /// Up to this, a host copies an image faster than it maps one.
 const SMALL_IMAGE_BYTES_MAX: usize = 512 << 10;
-/// A custom section, and the only one that a skeleton can have.
+/// A custom section, and the only one that a skeleton can have. It keeps the bases of large images apart.
 const LARGE_IMAGES: &[u8] = b"\x00\x06\x05large";
-
-/// Whether the uploads with this skeleton have images that should be mapped.
-pub fn has_large_images(skeleton: &[u8]) -> bool {
-    sections(skeleton).map_while(Result::ok).any(|section| section.bytes == LARGE_IMAGES)
-}
 
 /// About the most memory that packing an upload takes: copies of its bytes, and much more for each section
 /// and segment, however short. It reads only the headers of sections.
@@ -89,7 +84,7 @@ impl<'a> Split<'a> {
             _ => None,
         });
         let blocks = Blocks::of(segments.collect())?;
-        if blocks.pages_touched() * glue::STEP_BYTES > SMALL_IMAGE_BYTES_MAX {
+        if blocks.pages_touched() * STEP_BYTES > SMALL_IMAGE_BYTES_MAX {
             scan.skeleton.extend_from_slice(LARGE_IMAGES);
         }
         Ok(Split {
@@ -296,6 +291,10 @@ impl<'a> Scan<'a> {
         let mut done = 0;
         for segment in segments {
             let wasmparser::Data { kind, data: bytes, range } = segment?;
+            // Snapshots leave these in place of their module's own segments.
+            if matches!(kind, DataKind::Passive) && bytes.is_empty() {
+                continue;
+            }
             let DataKind::Active { memory_index: 0, offset_expr } = kind else {
                 return Err(Whole::UnusualSegment);
             };

@@ -8,7 +8,7 @@ use std::io;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::limits::{COMPONENT_BYTES_MAX, MEMORY_MAX};
 use torpor_model::{Code, Problem, Size};
-use torpor_split::{PAGE_BYTES, bulk, glue};
+use torpor_split::bulk;
 use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
@@ -56,17 +56,14 @@ pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
 pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Problem> {
     let build = || {
         let engine = torpor_split::engine(skeleton, linker.engine().get_wasm_features())?;
-        let needs = Needs::of(linker.engine(), skeleton)?;
-        Needs { core_instances: needs.core_instances + glue::INSTANCES, ..needs }.check_fit()?;
+        let needs = Needs::of(linker.engine(), &engine)?;
+        needs.check_fit()?;
         let component = compile(linker.engine(), &engine)?;
-        let pages = (needs.memory_bytes / PAGE_BYTES) as u32;
-        let memory = glue::memory_module(pages, Some(pages.into()), &[], false);
-        let memory = wasmtime::Module::from_binary(linker.engine(), &memory)?;
         let facts = ComponentFacts {
             size_bytes: engine.len() as u64,
             memory_bytes_min: needs.memory_bytes,
         };
-        Ok(Built { handler: linker.link_engine(&component, &memory, pages, 0)?, component, facts })
+        Ok(Built { handler: linker.link_engine(&component)?, component, facts })
     };
     build().map_err(invalid)
 }

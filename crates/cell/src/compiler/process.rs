@@ -59,8 +59,8 @@ fn plain_linker(parallel: bool) -> Linker {
 
 fn compile(source: &Source, parallel: bool) -> Verdict {
     let profile = match source {
-        Source::Skeleton(bytes) if torpor_split::has_large_images(bytes) => Profile::Mapped,
-        Source::Skeleton(bytes) | Source::Component(bytes) => Profile::for_component(bytes),
+        Source::Skeleton(bytes) => Profile::for_engine(bytes),
+        Source::Component(bytes) => Profile::for_component(bytes),
     };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
     let linker = linker(profile, parallel).expect("there is room for one cell");
@@ -68,12 +68,10 @@ fn compile(source: &Source, parallel: bool) -> Verdict {
         Source::Component(bytes) => (Digest::of(bytes), bytes),
         Source::Skeleton(bytes) => (parts::engine_name(bytes), bytes),
     };
-    let peeled = match (source, profile) {
-        // Only a module of its own can have an engine's image mapped.
-        (Source::Skeleton(_), Profile::Mapped) => None,
-        (_, Profile::Mapped | Profile::Plain) => direct::compile(&linker, &linker, bytes),
+    let peeled = match profile {
+        Profile::Mapped | Profile::Plain => direct::compile(&linker, &linker, bytes),
         // A module needs none of Wasmtime's concurrency.
-        (_, Profile::Copied) => direct::compile(&linker, &plain_linker(parallel), bytes),
+        Profile::Copied => direct::compile(&linker, &plain_linker(parallel), bytes),
     };
     let whole =
         |built: build::Built| (Executable::Component(built.component), built.facts, profile);

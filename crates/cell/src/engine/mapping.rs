@@ -1,6 +1,7 @@
 //! A range of addresses that this process owns.
 
 use std::ffi::c_void;
+use std::fs::File;
 use std::ops::Range;
 use std::ptr::NonNull;
 
@@ -9,7 +10,7 @@ use rustix::mm::{Advice, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
 
 pub(crate) const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 
-/// Private, and unmapped when dropped. Ranges are offsets into it, in whole pages.
+/// Unmapped when dropped. Ranges are offsets into it, in whole pages.
 pub(crate) struct Mapping {
     start: NonNull<u8>,
     bytes: usize,
@@ -29,6 +30,25 @@ impl Mapping {
     /// Writable, with all its pages present.
     pub fn populate(bytes: usize) -> Result<Mapping> {
         Mapping::new(bytes, ProtFlags::READ | ProtFlags::WRITE, MapFlags::POPULATE)
+    }
+
+    /// The start of a file, writable.
+    pub fn share(file: &File, bytes: usize) -> Result<Mapping> {
+        let (anywhere, access) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        // SAFETY: the kernel chooses an unused address.
+        let start =
+            unsafe { rustix::mm::mmap(anywhere, bytes, access, MapFlags::SHARED, file, 0) }?;
+        Ok(Mapping { start: NonNull::new(start.cast()).expect("it was mapped"), bytes })
+    }
+
+    /// Makes the range a private copy of the start of a file, and inaccessible.
+    pub fn cover(&mut self, range: Range<usize>, file: &File) -> Result<()> {
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: as for `protect`.
+        unsafe {
+            rustix::mm::mmap(self.start_of(&range), range.len(), ProtFlags::empty(), flags, file, 0)
+        }
+        .map(drop)
     }
 
     fn new(bytes: usize, access: ProtFlags, flags: MapFlags) -> Result<Mapping> {

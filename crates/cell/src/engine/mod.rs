@@ -4,10 +4,12 @@
 //! that fit the shape. So a host that runs at most `cells` calls never runs out of slots.
 
 mod executable;
+mod image_file;
 mod mapping;
 mod memories;
 mod profile;
 mod stacks;
+mod start;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -16,11 +18,12 @@ use torpor_model::limits::MEMORY_MAX;
 use wasmtime::{Config, CustomCodeMemory, Enabled, Engine, PoolingAllocationConfig};
 
 pub(crate) use self::executable::Executable;
+pub(crate) use self::image_file::ImageFile;
 pub(crate) use self::mapping::{Mapping, READ_WRITE};
-use self::memories::Memories;
-pub(crate) use self::memories::expecting;
+pub(crate) use self::memories::Memories;
 pub(crate) use self::profile::Profile;
 use self::stacks::Stacks;
+pub(crate) use self::start::{Start, starting};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -51,7 +54,7 @@ const INSTANCE_BYTES_MAX: usize = 8 * MIB;
 const BUDGET_BYTES_LEAN: u64 = 128 * MIB as u64;
 /// The memories outside the pool share one eighth, within these bounds.
 const RESIDENT_BYTES_PER_HOST: RangeInclusive<usize> = 4 * MIB..=256 * MIB;
-/// An interpreter dirties megabytes in each call, so the pool keeps few slots warm, and much of each.
+/// A guest with much data dirties megabytes in each call, so the pool keeps few slots warm, and much of each.
 /// A burst can leave every cell's slot warm, which at worst takes four eighths.
 const RESIDENT_BYTES_PER_MEMORY_MAX: usize = 12 * MIB;
 const CELLS_PER_WARM_SLOT: u32 = 4;

@@ -1,7 +1,7 @@
 //! Which of a host's engines runs a component.
 //!
 //! Wasmtime settles for a whole engine how a memory gets its data, and whether calls can be
-//! concurrent. Interpreters need mapped images and 0.3 needs concurrency, but each of the two makes
+//! concurrent. Much data needs mapped images and 0.3 needs concurrency, but each of the two makes
 //! every other guest slower. The compiler chooses, and the native code says what it chose.
 
 use wasmtime::Config;
@@ -56,6 +56,14 @@ impl Profile {
             }
         }
         if synchronous.is_some() { Profile::Plain } else { Profile::Copied }
+    }
+
+    /// An engine's memory is never in the pool, because the host gives it its contents.
+    pub fn for_engine(skeleton: &[u8]) -> Profile {
+        match Profile::for_component(skeleton) {
+            Profile::Mapped | Profile::Copied => Profile::Copied,
+            Profile::Plain => Profile::Plain,
+        }
     }
 
     /// Everything that its native code depends on.

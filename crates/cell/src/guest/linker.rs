@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use torpor_split::Image;
+use torpor_split::PAGE_BYTES;
 use wasmtime::component::Component;
 use wasmtime::error::Context;
-use wasmtime::{Engine, Module, Result, bail};
+use wasmtime::{Engine, Module, ResourcesRequired, Result, bail};
 use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
-use super::image::{self, Filling};
 use super::memory::Initial;
-use super::{State, clocks, config, direct, exchange, key_value, outgoing};
+use super::{State, clocks, config, direct, exchange, image, key_value, outgoing};
+use crate::engine::Start;
 
 pub(crate) struct Linker {
     components: ComponentLinker,
@@ -25,7 +25,9 @@ type ComponentLinker = wasmtime::component::Linker<State>;
 pub(crate) struct Handler {
     pub(super) export: Export,
     pub(super) initial: Initial,
-    pub(super) filling: Filling,
+    /// The size of its memory, if it has no image.
+    pub(super) declared_bytes: usize,
+    pub(super) start: Option<Arc<dyn Start>>,
 }
 
 #[derive(Clone)]
@@ -58,33 +60,28 @@ impl Linker {
 
     /// Imports and exports match by semver, so any 0.2.x and any 0.3.x will do.
     pub fn link(&self, component: &Component) -> Result<Handler> {
-        let export = export(&self.components, component)?;
-        let needs =
-            component.resources_required().context("the component imports a core module")?;
-        Ok(Handler { export, initial: Initial::of(needs), filling: Filling::default() })
+        link(&self.components, component)
     }
 
     /// For a module that was peeled out of its component.
     pub fn link_module(&self, module: &Module) -> Result<Handler> {
         let export =
             Export::Direct(direct::Linked::new(self.modules.instantiate_pre(module)?)?.into());
-        let initial = Initial::of(module.resources_required());
-        Ok(Handler { export, initial, filling: Filling::default() })
+        Ok(Handler::new(export, module.resources_required()))
     }
 
-    /// The memory goes into a copy of this linker, so no other component can import it.
-    pub fn link_engine(
-        &self,
-        engine: &Component,
-        memory: &Module,
-        pages: u32,
-        table_elements: u64,
-    ) -> Result<Handler> {
+    /// What an engine imports goes into a copy of this linker, so no other component can import it.
+    pub fn link_engine(&self, engine: &Component) -> Result<Handler> {
         let mut linker = self.components.clone();
-        image::link(&mut linker, memory, |state| &mut state.filling)?;
-        let (initial, filling) = (Initial::new(pages, table_elements), Filling::new(pages));
-        Ok(Handler { export: export(&linker, engine)?, initial, filling })
+        image::link_globals(&mut linker, |state| state.start.as_deref())?;
+        link(&linker, engine)
     }
+}
+
+fn link(linker: &ComponentLinker, component: &Component) -> Result<Handler> {
+    let export = export(linker, component)?;
+    let needs = component.resources_required().context("the component imports a core module")?;
+    Ok(Handler::new(export, needs))
 }
 
 fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
@@ -104,16 +101,20 @@ fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
 }
 
 impl Handler {
-    /// For the module of an engine, whose memory is empty. Also gives the bytes that it keeps.
-    pub fn with_base(&self, contents: &[u8]) -> (Handler, u64) {
-        let (filling, bytes) = Filling::from_base(contents);
-        (Handler { filling, ..self.clone() }, bytes)
+    fn new(export: Export, needs: ResourcesRequired) -> Handler {
+        let declared_bytes = (needs.max_initial_memory_size.unwrap_or(0) * PAGE_BYTES) as usize;
+        Handler { export, initial: Initial::of(needs), declared_bytes, start: None }
     }
 
-    /// For a handler whose memory starts as the image's base.
-    pub fn with_image(&self, image: Arc<Image>) -> Handler {
-        let initial = self.initial.with_pages(image.pages);
-        Handler { export: self.export.clone(), initial, filling: self.filling.with_image(image) }
+    /// For an engine, whose tables have so many elements together.
+    pub fn with_tables(self, elements: u64) -> Handler {
+        Handler { initial: Initial::new(0, elements), ..self }
+    }
+
+    /// For an engine.
+    pub fn with_start(&self, start: Arc<dyn Start>) -> Handler {
+        let initial = self.initial.with_pages((start.bytes() as u64 / PAGE_BYTES) as u32);
+        Handler { export: self.export.clone(), initial, start: Some(start), ..*self }
     }
 
     pub fn engine(&self) -> &Engine {

@@ -40,6 +40,8 @@ use self::cell::Cell;
 use self::collector::{Collector, GaveError};
 use self::exchange::{Delivery, NO_RESPONSE};
 use self::host_link::{HostLink, OpenHostLink};
+#[cfg(test)]
+pub(crate) use self::image::link_globals;
 pub use self::javascript::{check_warnings_show, upload_warnings};
 pub(crate) use self::key_value::has_older_batch;
 pub(crate) use self::linker::{Handler, Linker};
@@ -120,8 +122,7 @@ async fn run_instance(
         outflow: delivery.outflow.clone(),
     };
     let limiter = Limiter(holding.clone());
-    let mut store = State::store(handler.engine(), machine.clone(), limiter, link.0.clone());
-    store.data_mut().filling = handler.filling.clone();
+    let store = State::store(handler.engine(), machine.clone(), limiter, link.0.clone());
     let now = machine.now();
     let mut cell = Cell::new(store, &*machine, now);
     let store = cell.store();
@@ -129,7 +130,7 @@ async fn run_instance(
         return Ending::TooLate;
     }
     let guest = async {
-        let Err(error) = exchange::run(store, handler, request, collector).await else {
+        let Err(error) = image::run(store, handler, request, collector).await else {
             return Ok(());
         };
         if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {

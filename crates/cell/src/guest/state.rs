@@ -18,9 +18,9 @@ use super::clocks::Clocks;
 use super::console::Printer;
 use super::direct;
 use super::host_link::HostLink;
-use super::image::Filling;
 use super::memory::Limiter;
 use super::outgoing::Outgoing;
+use crate::engine::Start;
 use crate::heap;
 
 /// The host makes these up in one step, which nothing can interrupt.
@@ -29,7 +29,7 @@ pub(super) const RANDOM_BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct State {
     pub(super) link: Arc<HostLink>,
     pub(super) limiter: Limiter,
-    pub(super) filling: Filling,
+    pub(super) start: Option<Arc<dyn Start>>,
     pub(super) direct: direct::Wasi,
     // The rest is for whole components.
     pub(super) clocks: Clocks,
@@ -57,7 +57,7 @@ impl State {
             hooks: Outgoing::new(link.clone()),
             link,
             limiter,
-            filling: Filling::default(),
+            start: None,
         };
         let mut store = Store::new(engine, state);
         store.limiter_async(|state| &mut state.limiter);

@@ -13,7 +13,7 @@ use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
-use torpor_model::{Digest, Instant, Name};
+use torpor_model::{Digest, Name};
 use torpor_packs::Reader;
 use torpor_sched::Cache;
 use torpor_split::{BaseMemory, Image, Stored};
@@ -21,7 +21,8 @@ use wasmtime::Engine;
 
 use super::code_file::{Loader, Native};
 use super::code_pages::CodePages;
-use super::images::{Service, SharedEngine, Stem};
+use super::growth::Growth;
+use super::images::{Base, Service, Stem, Written};
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
 use crate::guest::{Handler, Linker};
@@ -37,10 +38,6 @@ const DESCRIPTORS_SPARE: u64 = 64 + Reader::DESCRIPTORS_MAX as u64;
 const LOADS_PER_TENANT_MAX: usize = 4;
 /// Enough to keep a disk busy. More would only wait there, or queue ahead of warm calls.
 const LOADS_MAX: usize = 2 * LOADS_PER_TENANT_MAX;
-/// Fresh memory doubles the cost of a wake. So the cache grows by one entry in this long, after a
-/// burst, and the rest of a storm takes the place of code that has had only one call.
-const GROWTH_INTERVAL: Duration = Duration::from_millis(2);
-const GROWTH_BURST: Duration = Duration::from_millis(256);
 /// Of a host's cells, one in this many may wait for a load, which leaves the rest to loaded code.
 const CELLS_PER_WAITER: usize = 4;
 /// A small host can still take a burst.
@@ -62,11 +59,12 @@ pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
 
 #[derive(Clone)]
 enum Loaded {
-    /// A component that is whole, or a split one with a mapping of its own.
-    Ready(Handler),
+    Whole(Handler),
+    /// A split service with a file of its own, under the [`file_name`] of its digest.
+    Expanded(Handler, Needs),
     Service(Arc<Service>),
     Stem(Arc<Stem>),
-    Engine(SharedEngine),
+    Engine(Handler),
 }
 
 pub(super) struct CodeCache {
@@ -81,8 +79,6 @@ pub(super) struct CodeCache {
     /// Places in the queue for `loads`.
     waiters: Semaphore,
     entries: Arc<Mutex<Entries>>,
-    /// The right to make a service its own mapping.
-    mapping: Arc<Semaphore>,
 }
 
 struct Entries {
@@ -91,8 +87,7 @@ struct Entries {
     /// At most two for each cell.
     permits: HashMap<Name, Arc<Semaphore>>,
     loaded: Cache<Loaded>,
-    /// When the cache's recent growth will have been paid for.
-    grown_until: Instant,
+    growth: Growth,
 }
 
 impl CodeCache {
@@ -117,7 +112,7 @@ impl CodeCache {
             loading: HashMap::new(),
             permits: HashMap::new(),
             loaded,
-            grown_until: now(),
+            growth: Growth::new(),
         }));
         tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));
         Ok(CodeCache {
@@ -129,7 +124,6 @@ impl CodeCache {
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
             waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
             entries,
-            mapping: Arc::new(Semaphore::new(1)),
         })
     }
 
@@ -139,44 +133,23 @@ impl CodeCache {
 
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
         let loaded = &mut self.entries().loaded;
-        let service = match loaded.get(digest)? {
-            Loaded::Ready(handler) => return Some(handler.clone()),
-            Loaded::Service(service) => service.clone(),
-            Loaded::Stem(_) | Loaded::Engine(_) => return None,
+        let service = match loaded.get(digest) {
+            Some(Loaded::Whole(handler)) => return Some(handler.clone()),
+            Some(Loaded::Service(service)) => Some(service.clone()),
+            _ => None,
+        };
+        let (expanded, needs) = match loaded.get(file_name(digest)) {
+            Some(Loaded::Expanded(handler, needs)) => (Some(handler.clone()), *needs),
+            _ => (None, service.as_ref()?.needs),
         };
         // What it shares stays in the cache, and so is counted, for as long as any service uses it.
-        loaded.get(service.needs.engine);
-        let Loaded::Stem(stem) = loaded.get(service.needs.base)?.clone() else { return None };
-        if let Some(name) = service.mapping_name(digest) {
-            match loaded.get(name) {
-                Some(Loaded::Ready(handler)) => return Some(handler.clone()),
-                _ if service.has_earned_mapping() => self.start_mapping(name, &service, &stem),
-                _ => {}
+        loaded.get(needs.engine);
+        match (loaded.get(needs.base), service) {
+            (Some(Loaded::Stem(stem)), Some(service)) if expanded.is_none() => {
+                written(service, stem)
             }
+            _ => expanded,
         }
-        Some(service.on(&stem))
-    }
-
-    /// Calls go on meanwhile. If another is being made, a later call tries again.
-    fn start_mapping(&self, name: Digest, service: &Arc<Service>, stem: &Arc<Stem>) {
-        let Ok(alone) = self.mapping.clone().try_acquire_owned() else { return };
-        let (service, stem, bytes_min) =
-            (service.clone(), stem.clone(), self.mapped_entry_bytes_min);
-        let entries = self.entries.clone();
-        let make = move || service.with_own_mapping(&stem);
-        tokio::spawn(async move {
-            match spawn_blocking(make).await.expect("a panic ends the host") {
-                Ok((handler, bytes)) => {
-                    let loaded = &mut entries.lock().expect("a panic ends the host").loaded;
-                    loaded.insert(name, Loaded::Ready(handler), bytes.max(bytes_min));
-                }
-                Err(error) => {
-                    let cause = format!("{error:#}");
-                    tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
-                }
-            }
-            drop(alone);
-        });
     }
 
     /// None if too many calls wait already. Safe to cancel.
@@ -202,17 +175,22 @@ impl CodeCache {
         let joins = self.entries().loading.contains_key(&digest);
         let _permit = permit.filter(|_| !joins);
         let service = match self.once(digest, self.read_and_link(digest)).await? {
-            Loaded::Ready(handler) => return Some(handler),
+            Loaded::Whole(handler) => return Some(handler),
             Loaded::Service(service) => service,
-            Loaded::Stem(_) | Loaded::Engine(_) => return None,
+            _ => return None,
         };
-        match self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await {
-            Some(Loaded::Stem(stem)) => Some(service.on(&stem)),
-            _ => {
-                // A repair may store the service on another base, so its record must be read again.
-                self.entries().loaded.remove(digest);
-                None
-            }
+        let stem = self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await;
+        let Some(Loaded::Stem(stem)) = stem else {
+            // A repair may store the service on another base, so its record must be read again.
+            self.entries().loaded.remove(digest);
+            return None;
+        };
+        if let Some(handler) = written(service.clone(), &stem) {
+            return Some(handler);
+        }
+        match self.once(file_name(digest), Box::pin(self.expand(&service, &stem))).await? {
+            Loaded::Expanded(handler, _) => Some(handler),
+            _ => None,
         }
     }
 
@@ -230,7 +208,6 @@ impl CodeCache {
 
     /// A failure is not remembered, so a repaired file is used at once.
     async fn admit(&self, name: Digest, read: impl Future<Output = Weighed>) -> Option<Loaded> {
-        self.entries().limit_growth();
         let read = read.await;
         let mut entries = self.entries();
         entries.loading.remove(&name);
@@ -240,7 +217,10 @@ impl CodeCache {
                 tracing::warn!(event = "CodeUnusable", digest = %name, cause, "cannot load code");
             })
             .ok()?;
-        entries.loaded.insert(name, loaded.clone(), bytes);
+        let is_shared = matches!(loaded, Loaded::Stem(_) | Loaded::Engine(_));
+        if is_shared || entries.growth.keeps(now(), name, bytes) {
+            entries.loaded.insert(name, loaded.clone(), bytes);
+        }
         Some(loaded)
     }
 
@@ -258,27 +238,32 @@ impl CodeCache {
             Profile::Copied | Profile::Plain => self.entry_bytes_min,
         });
         let linker = &self.linkers[profile as usize];
-        let loaded = match code {
-            Executable::Component(component) if is_engine => {
-                let linkers = self.linkers.clone();
-                Loaded::Engine(SharedEngine::Component { component, profile, linkers })
-            }
-            Executable::Module(module) if is_engine => {
-                Loaded::Engine(SharedEngine::Module(linker.link_module(&module)?))
-            }
-            Executable::Component(component) => Loaded::Ready(linker.link(&component)?),
-            Executable::Module(module) => Loaded::Ready(linker.link_module(&module)?),
-        };
-        Ok((loaded, bytes))
+        let handler = match code {
+            Executable::Component(component) if is_engine => linker.link_engine(&component),
+            Executable::Component(component) => linker.link(&component),
+            Executable::Module(module) => linker.link_module(&module),
+        }?;
+        Ok((if is_engine { Loaded::Engine(handler) } else { Loaded::Whole(handler) }, bytes))
+    }
+
+    async fn expand(&self, service: &Service, stem: &Stem) -> Weighed {
+        let expanded = service.expand(&stem.base).await?;
+        let bytes = self.mapped_entry_bytes_min.max(expanded.file_bytes() as u64);
+        Ok((Loaded::Expanded(stem.engine.with_start(Arc::new(expanded)), service.needs), bytes))
     }
 
     async fn read_stem(&self, needs: Needs) -> Weighed {
         let engine = self.once(needs.engine, self.read_and_link(needs.engine)).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
         let run = self.loader.read(needs.base).await?;
-        let link = move || Stem::new(engine, BaseMemory::decode(&run.expand()?)?);
-        let (stem, bytes) = spawn_blocking(link).await??;
-        Ok((Loaded::Stem(Arc::new(stem)), bytes.max(self.mapped_entry_bytes_min)))
+        let stem = spawn_blocking(move || {
+            let stored = BaseMemory::decode(&run.expand()?)?;
+            let engine = engine.with_tables(stored.table_elements);
+            anyhow::Ok(Stem { engine, base: Arc::new(Base::new(&stored)?) })
+        });
+        let stem = stem.await??;
+        let bytes = stem.base.bytes().max(self.mapped_entry_bytes_min);
+        Ok((Loaded::Stem(Arc::new(stem)), bytes))
     }
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
@@ -289,7 +274,7 @@ impl CodeCache {
 /// A host is not told when code is superseded or deleted. It only sees that the calls have stopped.
 async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Duration) {
     let rounds = |loaded: &Loaded| match loaded {
-        Loaded::Ready(_) | Loaded::Service(_) => ROUNDS_KEPT,
+        Loaded::Whole(_) | Loaded::Expanded(..) | Loaded::Service(_) => ROUNDS_KEPT,
         Loaded::Stem(_) | Loaded::Engine(_) => SHARED_ROUNDS_KEPT,
     };
     loop {
@@ -309,12 +294,12 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
     }
 }
 
-impl Entries {
-    fn limit_growth(&mut self) {
-        let now = now();
-        if self.grown_until < now + GROWTH_BURST || !self.loaded.shed() {
-            self.grown_until =
-                (self.grown_until.max(now) + GROWTH_INTERVAL).min(now + 2 * GROWTH_BURST);
-        }
-    }
+fn file_name(service: Digest) -> Digest {
+    Digest(service.0.map(|byte| !byte))
+}
+
+/// For one call, unless the service needs a file of its own.
+fn written(service: Arc<Service>, stem: &Stem) -> Option<Handler> {
+    let is_written = !service.needs_file(&stem.base);
+    is_written.then(|| stem.engine.with_start(Arc::new(Written(service, stem.base.clone()))))
 }

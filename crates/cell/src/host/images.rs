@@ -1,122 +1,220 @@
 //! Split services in a cell host: an image of their own, on a base and an engine that they share.
 //!
-//! Waking one reads its image and nothing more. Each call then writes the image over a memory
-//! that starts as the base. Once that has cost about as much as a mapping of its own would, the service gets one.
+//! An image is expanded once into a file, which the service's instances map. One that differs little
+//! from its base is written by each call instead, until that has cost about as much as a file would.
+//!
+//! Invariant: a file holds its base, but for the blocks that it lists as changed. So it can pass to
+//! another service, which writes its own blocks and puts the others back.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
-use rustix::fs::MemfdFlags;
-use torpor_model::Digest;
-use torpor_split::{BaseMemory, Image, glue};
-use wasmtime::Module;
-use wasmtime::component::Component;
+use torpor_split::{BLOCK_BYTES, BaseMemory, Damaged, Image, PAGE_BYTES};
 
-use crate::engine::Profile;
-use crate::guest::{Handler, Linker};
+use super::turns::Turns;
+use crate::engine::{ImageFile, Start};
+use crate::guest::Handler;
 use crate::parts::Needs;
 
-/// Writing this much takes about as long as making an interpreter's mapping.
-const WRITTEN_BYTES_MAX: usize = 32 << 20;
+/// Up to this, a base is copied faster than it is mapped.
+const COPIED_BYTES_MAX: usize = 512 << 10;
 /// Less is written faster than a cell changes its mapping.
 const MAPPED_BYTES_MIN: usize = 32 << 10;
-const FILE_PAGE_BYTES: usize = 4096;
+/// Writing this much takes about as long as filling a file. It also bounds one call's write.
+const WRITTEN_BYTES_MAX: usize = 1 << 20;
+const SPARE_FILES_MAX: usize = 2;
+/// A file's size is a multiple of this, or of a part of its image, so that it fits other images too.
+const FILE_STEP_BYTES: usize = 2 << 20;
+/// What one word of a list of blocks covers.
+const SPAN_BYTES: usize = u64::BITS as usize * BLOCK_BYTES;
 
 pub(super) struct Service {
     pub needs: Needs,
-    image: Arc<Image>,
+    image: Image,
     patch_bytes: usize,
     written_bytes: AtomicUsize,
 }
 
-#[derive(Clone)]
-pub(super) enum SharedEngine {
-    Component {
-        component: Component,
-        profile: Profile,
-        /// In the order of [`Profile::ALL`].
-        linkers: Arc<[Linker]>,
-    },
-    /// It runs directly.
-    Module(Handler),
+/// An engine with a base.
+pub(super) struct Stem {
+    pub engine: Handler,
+    pub base: Arc<Base>,
 }
 
-/// An engine that is linked with a base.
-pub(super) struct Stem {
-    engine: SharedEngine,
-    base: BaseMemory,
-    handler: Handler,
+pub(super) struct Base {
+    file: ImageFile,
+    /// The rest is zero.
+    stretches: Vec<Range<usize>>,
+    is_mapped: bool,
+    spares: Mutex<Vec<ChangedFile>>,
 }
+
+struct ChangedFile {
+    file: ImageFile,
+    /// A bit for each block.
+    changed: Vec<u64>,
+}
+
+/// A service with a file of its own.
+pub(super) struct Expanded {
+    own: Option<ChangedFile>,
+    base: Arc<Base>,
+    bytes: usize,
+    globals: Vec<u32>,
+}
+
+/// A service that each call writes over its base.
+pub(super) struct Written(pub Arc<Service>, pub Arc<Base>);
 
 impl Service {
     pub fn new(needs: Needs, image: Image) -> Service {
         let patch_bytes = image.patch.plain_bytes();
-        Service { needs, image: Arc::new(image), patch_bytes, written_bytes: AtomicUsize::new(0) }
+        Service { needs, image, patch_bytes, written_bytes: AtomicUsize::new(0) }
     }
 
-    pub fn on(&self, stem: &Stem) -> Handler {
-        stem.handler.with_image(self.image.clone())
-    }
-
-    /// The name under which its own mapping is cached, if it is large enough ever to get one.
-    pub fn mapping_name(&self, digest: Digest) -> Option<Digest> {
-        (self.patch_bytes >= MAPPED_BYTES_MIN).then(|| Digest(digest.0.map(|byte| !byte)))
-    }
-
-    /// Counts a call on the base.
-    pub fn has_earned_mapping(&self) -> bool {
-        self.written_bytes.fetch_add(self.patch_bytes, Ordering::Relaxed) >= WRITTEN_BYTES_MAX
-    }
-
-    /// Also gives the bytes that it holds. Blocks.
-    pub fn with_own_mapping(&self, stem: &Stem) -> Result<(Handler, u64)> {
-        // If the mapping is evicted, it must be earned again.
-        self.written_bytes.store(0, Ordering::Relaxed);
-        let (contents, pages) = (self.image.expand(&stem.base)?, self.image.pages);
-        let (handler, bytes) = link(&stem.engine, &stem.base, pages, contents)?;
-        let image = Image { pages, globals: self.image.globals.clone(), patch: Default::default() };
-        Ok((handler.with_image(Arc::new(image)), bytes))
-    }
-}
-
-impl Stem {
-    /// Also gives the bytes that it holds beside the engine. Blocks.
-    pub fn new(engine: SharedEngine, base: BaseMemory) -> Result<(Stem, u64)> {
-        let (handler, bytes) = link(&engine, &base, base.pages, base.blocks.expand(0))?;
-        let bytes = bytes + base.blocks.bytes() as u64;
-        Ok((Stem { engine, base, handler }, bytes))
-    }
-}
-
-/// Wasmtime maps an image straight from a module's file, and the file's holes take no memory.
-fn link(
-    engine: &SharedEngine,
-    base: &BaseMemory,
-    pages: u32,
-    contents: Vec<u8>,
-) -> Result<(Handler, u64)> {
-    let (component, linker, mapped) = match engine {
-        SharedEngine::Module(handler) => return Ok(handler.with_base(&contents)),
-        SharedEngine::Component { component, profile, linkers } => {
-            (component, &linkers[*profile as usize], *profile == Profile::Mapped)
+    /// Otherwise it counts a call that writes the image.
+    pub fn needs_file(&self, base: &Base) -> bool {
+        if !base.is_mapped || self.patch_bytes < MAPPED_BYTES_MIN {
+            return self.patch_bytes > COPIED_BYTES_MAX;
         }
-    };
-    let module = glue::memory_module(pages, base.pages_max, &contents, mapped);
-    drop(contents);
-    let native = linker.engine().precompile_module(&module)?;
-    let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
-    file.set_len(native.len() as u64)?;
-    let mut bytes = 0;
-    for (index, page) in native.chunks(FILE_PAGE_BYTES).enumerate() {
-        if page != &[0; FILE_PAGE_BYTES][..page.len()] {
-            file.write_all_at(page, (index * FILE_PAGE_BYTES) as u64)?;
-            bytes += FILE_PAGE_BYTES as u64;
+        let written_bytes = self.written_bytes.fetch_add(self.patch_bytes, Ordering::Relaxed);
+        written_bytes + self.patch_bytes > WRITTEN_BYTES_MAX
+    }
+
+    fn bytes(&self) -> usize {
+        self.image.pages as usize * PAGE_BYTES as usize
+    }
+
+    pub async fn expand(&self, base: &Arc<Base>) -> Result<Expanded> {
+        let (patch, turns) = (&self.image.patch, &mut Turns::start());
+        let ChangedFile { mut file, changed: stale } = base.file_for(patch.end(), turns).await?;
+        let (mut changed, scratch) = (vec![0_u64; stale.len()], &mut Vec::new());
+        let blocks = file.contents_mut().as_chunks_mut::<BLOCK_BYTES>().0;
+        for chunk in 0..patch.chunks() {
+            for (number, block) in patch.read(chunk, scratch)? {
+                *blocks.get_mut(number).ok_or(Damaged)? = *block;
+                changed[number / 64] |= 1 << (number % 64);
+            }
+            turns.give_way().await;
+        }
+        let originals = base.file.contents().as_chunks().0;
+        for (word, (stale, changed)) in stale.iter().zip(&changed).enumerate() {
+            let mut left = stale & !changed;
+            while left != 0 {
+                let number = word * 64 + left.trailing_zeros() as usize;
+                blocks[number] = *originals.get(number).unwrap_or(&[0; BLOCK_BYTES]);
+                left &= left - 1;
+            }
+            if word % 64 == 0 {
+                turns.give_way().await;
+            }
+        }
+        let (own, globals) = (Some(ChangedFile { file, changed }), self.image.globals.clone());
+        Ok(Expanded { own, base: base.clone(), bytes: self.bytes(), globals })
+    }
+}
+
+impl Base {
+    /// Blocks.
+    pub fn new(memory: &BaseMemory) -> Result<Base> {
+        let mut file = ImageFile::new(memory.blocks.end())?;
+        memory.blocks.copy_to(0, file.contents_mut());
+        let stretches = memory.blocks.stretches();
+        let is_mapped = stretches.iter().map(Range::len).sum::<usize>() > COPIED_BYTES_MAX;
+        Ok(Base { file, stretches, is_mapped, spares: Mutex::default() })
+    }
+
+    /// With its spare files.
+    pub fn bytes(&self) -> u64 {
+        let spares = if self.is_mapped { SPARE_FILES_MAX } else { 0 };
+        let own_bytes: usize = self.stretches.iter().map(Range::len).sum();
+        (own_bytes + spares * self.spare_bytes_max()) as u64
+    }
+
+    fn spare_bytes_max(&self) -> usize {
+        (self.file.contents().len() + 2 * FILE_STEP_BYTES).next_multiple_of(FILE_STEP_BYTES)
+    }
+
+    async fn file_for(&self, bytes: usize, turns: &mut Turns) -> Result<ChangedFile> {
+        let bytes = bytes.max(self.file.contents().len());
+        let fits = |spare: &mut ChangedFile| spare.file.contents().len() >= bytes;
+        if let Some(spare) = self.spares().extract_if(.., fits).next() {
+            return Ok(spare);
+        }
+        let mut file = ImageFile::new(bytes.next_multiple_of(FILE_STEP_BYTES))?;
+        for start in self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES)) {
+            let span = start..start + SPAN_BYTES;
+            file.contents_mut()[span.clone()].copy_from_slice(&self.file.contents()[span]);
+            turns.give_way().await;
+        }
+        Ok(ChangedFile { changed: vec![0; file.contents().len() / SPAN_BYTES], file })
+    }
+
+    /// The newest first.
+    fn spares(&self) -> MutexGuard<'_, Vec<ChangedFile>> {
+        self.spares.lock().expect("a panic ends the host")
+    }
+}
+
+impl Expanded {
+    pub fn file_bytes(&self) -> usize {
+        self.file().map_or(0, |file| file.contents().len())
+    }
+}
+
+impl Drop for Expanded {
+    fn drop(&mut self) {
+        if self.base.is_mapped && self.file_bytes() <= self.base.spare_bytes_max() {
+            let mut spares = self.base.spares();
+            spares.splice(..0, self.own.take());
+            let _oldest = (spares.len() > SPARE_FILES_MAX).then(|| spares.pop());
+            drop(spares);
         }
     }
-    // SAFETY: this engine has just compiled it. The file has no name, and is not written again.
-    let memory = unsafe { Module::deserialize_open_file(linker.engine(), file) }?;
-    Ok((linker.link_engine(component, &memory, pages, base.table_elements)?, bytes))
 }
+
+impl Start for Expanded {
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn file(&self) -> Option<&ImageFile> {
+        self.own.as_ref().map(|own| &own.file)
+    }
+
+    fn write(&self, _: &mut [u8]) -> wasmtime::Result<()> {
+        Ok(())
+    }
+
+    fn globals(&self) -> &[u32] {
+        &self.globals
+    }
+}
+
+impl Start for Written {
+    fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    fn file(&self) -> Option<&ImageFile> {
+        self.1.is_mapped.then_some(&self.1.file)
+    }
+
+    fn write(&self, memory: &mut [u8]) -> wasmtime::Result<()> {
+        let Written(service, base) = self;
+        for stretch in base.stretches.iter().filter(|_| !base.is_mapped) {
+            let place = memory.get_mut(stretch.clone()).ok_or(Damaged)?;
+            place.copy_from_slice(&base.file.contents()[stretch.clone()]);
+        }
+        Ok(service.image.patch.write(memory)?)
+    }
+
+    fn globals(&self) -> &[u32] {
+        &self.0.image.globals
+    }
+}
+
+#[cfg(test)]
+mod tests;

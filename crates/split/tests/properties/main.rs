@@ -77,6 +77,13 @@ fn seed_fuzzer(upload: &[u8]) {
 }
 
 #[test]
+fn empty_passive_segments_change_no_engine() {
+    let plain = around("(memory 1) (data (i32.const 0) \"x\")", "");
+    let snapshot = around("(memory 1) (data) (data) (data (i32.const 9) \"y\") (data)", "");
+    assert!(check(&snapshot, &plain).unwrap() == check(&plain, &snapshot).unwrap());
+}
+
+#[test]
 fn what_cannot_be_proved_safe_stays_whole() {
     let adapter = "(core module $a (global (mut i32) (i32.const 1)))";
     let cases = [

@@ -35,8 +35,12 @@ fn read_back(split: &Split, base: &Base) -> Vec<u8> {
     let notes = BaseNotes::decode(&base.notes.encode()).unwrap();
     let image = Image::decode(Image::new(split, &base.memory).encode().into()).unwrap();
     let recipe = Recipe::decode(&Recipe::new(split, &base.notes).encode()).unwrap();
-    let (expanded, layers) =
-        (image.expand(&memory).unwrap(), [&memory.blocks, &image.patch.blocks().unwrap()]);
+    let layers = [&memory.blocks, &image.patch.blocks().unwrap()];
+    let mut expanded = vec![0; memory.blocks.end().max(image.patch.end()).next_multiple_of(4096)];
+    for stretch in memory.blocks.stretches() {
+        memory.blocks.copy_to(stretch.start, &mut expanded[stretch]);
+    }
+    image.patch.write(&mut expanded).unwrap();
     let mut layered = vec![0; expanded.len()];
     layers.iter().for_each(|blocks| blocks.copy_to(0, &mut layered));
     assert!(layered == expanded, "a host would run other data");

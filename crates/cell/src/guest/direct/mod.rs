@@ -41,7 +41,6 @@ use super::State;
 use super::clocks::Clocks;
 use super::collector::Collector;
 use super::host_link::HostLink;
-use crate::engine;
 
 /// A module that is ready to be instantiated any number of times.
 pub(super) struct Linked {
@@ -79,9 +78,7 @@ impl Linked {
         request: Request,
         collector: Collector,
     ) -> Result<()> {
-        let filling = std::mem::take(&mut store.data_mut().filling);
-        let instance = self.instance.instantiate_async(&mut *store);
-        let instance = engine::expecting(filling.memory_bytes(), instance).await?;
+        let instance = self.instance.instantiate_async(&mut *store).await?;
         let exports = self.exports.each_ref().map(|it| instance.get_module_export(&mut *store, it));
         let [
             Some(Extern::Memory(memory)),
@@ -91,7 +88,6 @@ impl Linked {
         else {
             bail!("an export of the module is of the wrong kind")
         };
-        filling.fill(store, memory).await?;
         let wasi = &mut store.data_mut().direct;
         (wasi.exports, wasi.collector) = (Some(Exports { memory, allocate }), Some(collector));
         match self.is_p3 {

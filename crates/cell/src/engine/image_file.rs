@@ -1,0 +1,53 @@
+//! The contents of a memory, in a file without a name that instances map copy-on-write.
+//!
+//! Fresh pages and fresh mappings cost more than the bytes in them. So a file can be written again
+//! for another service while idle slots go on mapping it.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::MemfdFlags;
+
+use super::mapping::Mapping;
+
+pub(crate) struct ImageFile {
+    pub(super) file: File,
+    view: Mapping,
+    pub(super) version: Version,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Version {
+    pub file: u64,
+    writes: u64,
+}
+
+impl ImageFile {
+    /// At least so many zeros, which take no memory until they are touched.
+    pub fn new(bytes: usize) -> std::io::Result<ImageFile> {
+        static FILES: AtomicU64 = AtomicU64::new(0);
+        let bytes = bytes.max(1).next_multiple_of(rustix::param::page_size());
+        let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
+        file.set_len(bytes as u64)?;
+        let version = Version { file: FILES.fetch_add(1, Ordering::Relaxed), writes: 0 };
+        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, version })
+    }
+
+    pub fn contents(&self) -> &[u8] {
+        // SAFETY: only `contents_mut` changes the file.
+        unsafe { std::slice::from_raw_parts(self.view.at(0), self.view.bytes()) }
+    }
+
+    pub fn contents_mut(&mut self) -> &mut [u8] {
+        self.version.writes += 1;
+        // SAFETY: a memory that is in use borrows its file, so only idle slots map this one.
+        unsafe { std::slice::from_raw_parts_mut(self.view.at(0), self.view.bytes()) }
+    }
+}
+
+impl Drop for ImageFile {
+    /// Idle slots may map the file for much longer, and must not keep its pages.
+    fn drop(&mut self) {
+        self.file.set_len(0).expect("it is not sealed");
+    }
+}

@@ -1,0 +1,53 @@
+//! Whether code that has just been loaded is kept.
+//!
+//! Fresh memory doubles the cost of a wake. So the cache grows at a bounded rate, and the rest of a
+//! storm runs once and leaves its memory to the next wake. Code that wakes a second time is kept.
+
+use std::time::Duration;
+
+use torpor_model::{Digest, Instant};
+
+const TIME_PER_ENTRY: Duration = Duration::from_millis(2);
+const BYTES_PER_MICROSECOND: u64 = 1 << 10;
+const BURST: Duration = Duration::from_millis(256);
+const PASSED_MAX: usize = 1 << 13;
+
+pub(super) struct Growth {
+    /// When the cache's recent growth will have been paid for.
+    paid_at: Instant,
+    /// What was not kept. A later name may take the place of an earlier one.
+    passed: Box<[u64]>,
+}
+
+impl Growth {
+    pub fn new() -> Growth {
+        Growth { paid_at: Instant(0), passed: vec![0; PASSED_MAX].into() }
+    }
+
+    pub fn keeps(&mut self, now: Instant, name: Digest, bytes: u64) -> bool {
+        let key = u64::from_le_bytes(*name.0.first_chunk().expect("a digest is longer"));
+        let passed = &mut self.passed[key as usize % PASSED_MAX];
+        if self.paid_at >= now + BURST {
+            return std::mem::replace(passed, key) == key;
+        }
+        let cost = TIME_PER_ENTRY + Duration::from_micros(bytes / BYTES_PER_MICROSECOND);
+        self.paid_at = self.paid_at.max(now) + cost;
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_storm_is_kept_only_at_its_start_and_where_it_wakes_again() {
+        let mut growth = Growth::new();
+        let mut kept = |millis, keys: std::ops::Range<u32>| {
+            let now = Instant(0) + Duration::from_millis(millis);
+            keys.filter(|key| growth.keeps(now, Digest::of(&key.to_le_bytes()), 0)).count()
+        };
+        assert_eq!([kept(0, 0..1000), kept(0, 990..1000), kept(20, 1000..2000)], [128, 10, 10]);
+        assert_eq!(kept(1000, 2000..2100), 100);
+    }
+}

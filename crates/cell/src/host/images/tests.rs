@@ -1,0 +1,64 @@
+#[path = "../../../../split/tests/properties/generate.rs"]
+mod generate;
+
+use std::pin::pin;
+
+use torpor_model::Digest;
+use torpor_split::Split;
+use wasmtime::component::{Component, Linker};
+use wasmtime::{Engine, Store};
+
+use super::*;
+use crate::engine::{self, Memories};
+
+type Wanted = Option<Arc<dyn Start>>;
+
+/// It grows its memory and writes to it.
+async fn state(component: &Component, start: Wanted) -> u32 {
+    let mut linker = Linker::<Wanted>::new(component.engine());
+    crate::guest::link_globals(&mut linker, |it| it.as_deref()).unwrap();
+    let store = &mut Store::new(component.engine(), start.clone());
+    let instance = async { linker.instantiate(&mut *store, component) };
+    let instance = engine::starting(start, pin!(instance)).await.unwrap();
+    let state = instance.get_typed_func::<(), (u32,)>(&mut *store, "state").unwrap();
+    state.call(store, ()).unwrap().0
+}
+
+#[tokio::test]
+async fn a_generated_component_has_the_same_state_split_as_whole() {
+    let mut config = engine::native_config();
+    config.cranelift_opt_level(wasmtime::OptLevel::None).epoch_interruption(false);
+    config.memory_init_cow(false).with_host_memory(Arc::new(Memories::new(3, 64 << 20)));
+    let wasmtime = Engine::new(&config).unwrap();
+    for seed in 0..24 {
+        compare(&wasmtime, seed).await;
+    }
+}
+
+/// Three uploads take turns in one slot and one file, on each base that one of them could have left.
+async fn compare(wasmtime: &Engine, seed: u64) {
+    let (uploads, mut whole) = ([1, 2, 3].map(|data| generate::component(seed, data)), Vec::new());
+    for upload in &uploads {
+        whole.push(state(&Component::from_binary(wasmtime, upload).unwrap(), None).await);
+    }
+    assert!(whole[0] != whole[1] && whole[1] != whole[2]);
+    let splits = uploads.each_ref().map(|upload| Split::of(upload).unwrap());
+    let engine = torpor_split::engine(&splits[0].skeleton, wasmtime.get_wasm_features()).unwrap();
+    let engine = Component::from_binary(wasmtime, &engine).unwrap();
+    let (mut best, name) = (None, Digest([0; 32]));
+    for (split, tenant) in splits.iter().zip(["a", "b", "c"]) {
+        let stored = torpor_split::Base::new(best.as_ref(), split, name, &tenant.parse().unwrap());
+        let stored = &best.insert(stored).memory;
+        let base = Arc::new(Base { is_mapped: seed % 3 < 2, ..Base::new(stored).unwrap() });
+        let fitting = splits.iter().zip(&whole).filter(|it| it.0.pages >= stored.pages);
+        for (split, whole) in fitting.clone().chain(fitting) {
+            let image = Image::new(split, stored);
+            let service = Arc::new(Service::new(Needs { engine: name, base: name }, image));
+            let expanded: Arc<dyn Start> = Arc::new(service.expand(&base).await.unwrap());
+            for start in [expanded.clone(), expanded, Arc::new(Written(service, base.clone()))] {
+                assert_eq!(state(&engine, Some(start)).await, *whole, "seed {seed}");
+            }
+            assert_eq!(base.spares().len(), usize::from(base.is_mapped));
+        }
+    }
+}
