@@ -18,10 +18,12 @@ use seccompiler::{
     SeccompRule,
 };
 
-/// Wasmtime asks it which pages a guest has dirtied.
+/// A host asks it which pages a guest has dirtied.
 const PAGE_MAP: &str = "/proc/self/pagemap";
 /// `_IOWR('f', 16, struct pm_scan_arg)`.
 const PAGEMAP_SCAN: u64 = 0xc060_6610;
+/// Says how much of a file is in the page cache. It has this number on all architectures.
+pub(crate) const CACHESTAT: c_long = 451;
 
 #[rustfmt::skip]
 const ALLOWED: &[c_long] = {
@@ -33,7 +35,7 @@ const ALLOWED: &[c_long] = {
         // The descriptors that it has.
         SYS_read, SYS_readv, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_write, SYS_writev,
         SYS_pwrite64, SYS_lseek, SYS_close, SYS_recvfrom, SYS_recvmsg, SYS_sendto,
-        SYS_fstat, SYS_statx, SYS_newfstatat, SYS_fadvise64, SYS_readahead,
+        SYS_fstat, SYS_statx, SYS_newfstatat, SYS_fadvise64, SYS_readahead, CACHESTAT,
         // Only on the ring that it made beforehand, which is restricted to reading.
         SYS_io_uring_enter,
         // Waiting, and time.

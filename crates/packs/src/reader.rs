@@ -5,12 +5,12 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use rustix::fs::Advice;
+use rustix::fs::{Advice, OFlags};
 use rustix::io::ReadWriteFlags;
 use torpor_model::Digest;
 
@@ -51,7 +51,13 @@ pub struct Reader {
 struct Open {
     index: Option<(Arc<File>, Table)>,
     /// The oldest first.
-    packs: VecDeque<(u32, Arc<File>)>,
+    packs: VecDeque<(u32, Pack)>,
+}
+
+#[derive(Clone, Debug)]
+struct Pack {
+    file: Arc<File>,
+    direct: Option<Arc<File>>,
 }
 
 /// Where a record's header and `run` lie.
@@ -60,6 +66,8 @@ pub struct Found {
     pub name: Digest,
     pub pack: u32,
     pub file: Arc<File>,
+    /// The same file for reads past the page cache, if its file system allows those.
+    pub direct: Option<Arc<File>>,
     pub offset: u64,
     pub bytes: usize,
 }
@@ -72,7 +80,7 @@ pub struct Run {
 }
 
 impl Reader {
-    pub const DESCRIPTORS_MAX: usize = OPEN_PACKS_MAX + 1;
+    pub const DESCRIPTORS_MAX: usize = 2 * OPEN_PACKS_MAX + 1;
 
     pub fn new(dir: impl Into<PathBuf>) -> Reader {
         Reader { dir: dir.into(), open: Arc::default() }
@@ -80,7 +88,7 @@ impl Reader {
 
     /// Call it every few seconds: a deleted pack keeps its room for as long as it is open.
     pub fn close_deleted(&self) {
-        lock(&self.open).packs.retain(|(_, file)| !layout::is_deleted(file));
+        lock(&self.open).packs.retain(|(_, pack)| !layout::is_deleted(&pack.file));
     }
 
     pub fn pack_path(&self, pack: u32) -> PathBuf {
@@ -91,7 +99,8 @@ impl Reader {
         let attempt = || {
             let slot = self.slot(name, wait)?;
             let (pack, offset, bytes) = (slot.pack, slot.offset.into(), slot.head_bytes as usize);
-            Ok(Found { name, pack, file: self.pack(pack, wait)?, offset, bytes })
+            let Pack { file, direct } = self.pack(pack, wait)?;
+            Ok(Found { name, pack, file, direct, offset, bytes })
         };
         // Compaction may have moved the record just then.
         attempt().or_else(|error| match error {
@@ -104,8 +113,22 @@ impl Reader {
     pub fn record(&self, name: Digest) -> Result<Record, ReadError> {
         let slot = self.slot(name, Wait::Yes)?;
         let pack = self.pack(slot.pack, Wait::Yes)?;
-        let record = layout::read_record(&*pack, slot.offset.into(), slot.record_bytes as usize);
+        let record =
+            layout::read_record(&*pack.file, slot.offset.into(), slot.record_bytes as usize);
         Ok(record.filter(|it| it.name() == name && it.verify().is_ok()).ok_or(Damaged)?)
+    }
+
+    /// The names of a few shared records that have this shape and may run. Blocks.
+    pub fn of_shape(&self, shape: Digest) -> Result<Vec<Digest>, ReadError> {
+        let ((file, table), mut bucket) = (self.index(Wait::Yes)?, [0; PAGE_BYTES]);
+        let high = table.shape_high(shape);
+        read(&file, table.bucket_offset(high), &mut bucket, Wait::Yes)?;
+        let header = |slot: Slot| {
+            layout::read_header(&*self.pack(slot.pack, Wait::Yes).ok()?.file, slot.offset.into())
+        };
+        let headers = index::matching(&bucket, high).filter_map(|(_, slot)| header(slot));
+        let names = headers.filter(|it| it.shape == Some(shape)).map(|header| header.name);
+        Ok(names.filter(|name| self.slot(*name, Wait::Yes).is_ok()).collect())
     }
 
     fn slot(&self, name: Digest, wait: Wait) -> Result<Slot, ReadError> {
@@ -128,15 +151,19 @@ impl Reader {
         Ok(index)
     }
 
-    fn pack(&self, pack: u32, wait: Wait) -> Result<Arc<File>, ReadError> {
-        if let Some((_, file)) = lock(&self.open).packs.iter().find(|(open, _)| *open == pack) {
-            return Ok(file.clone());
+    fn pack(&self, number: u32, wait: Wait) -> Result<Pack, ReadError> {
+        if let Some((_, pack)) = lock(&self.open).packs.iter().find(|(open, _)| *open == number) {
+            return Ok(pack.clone());
         }
-        let file = Arc::new(open(&self.pack_path(pack), wait)?);
+        let path = self.pack_path(number);
+        let file = Arc::new(open(&path, wait)?);
+        let direct =
+            File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
+        let pack = Pack { file, direct: direct.ok().map(Arc::new) };
         let packs = &mut lock(&self.open).packs;
         packs.drain(..packs.len().saturating_sub(OPEN_PACKS_MAX - 1));
-        packs.push_back((pack, file.clone()));
-        Ok(file)
+        packs.push_back((number, pack.clone()));
+        Ok(pack)
     }
 }
 

@@ -79,6 +79,11 @@ impl<T> Cache<T> {
         if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
     }
 
+    /// What could be inserted with no eviction.
+    pub fn room(&self) -> u64 {
+        self.weight_max.saturating_sub(self.probation.weight + self.proven.weight)
+    }
+
     /// It looks through the whole cache, so it is for rare occasions.
     pub fn remove(&mut self, digest: Digest) {
         self.entries.remove(&digest);

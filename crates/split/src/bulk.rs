@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use wasm_encoder::{BlockType, Encode, Function, InstructionSink};
 use wasmparser::{CodeSectionReader, Operator, Parser, Validator, WasmFeatures};
 
+use crate::append::with_functions;
 use crate::peel::rebuild;
 use crate::sections::{Section, component, module, sections};
 
@@ -61,35 +62,12 @@ fn rewrite_module(binary: &[u8], features: WasmFeatures) -> Option<Vec<u8>> {
     let Some(code) = sections(binary).map_while(Result::ok).find(|it| it.id == module::CODE) else {
         return Some(binary.to_vec());
     };
-    let (mut bodies, loops) = replace_by_calls(code, functions)?;
+    let (bodies, loops) = replace_by_calls(code, functions)?;
     let mut loops = Vec::from_iter(loops);
     loops.sort_by_key(|(_, function)| *function);
-    let mut declarations = Vec::new();
-    for ((kind, instruction), _) in &loops {
-        types.encode(&mut declarations);
-        looping(*kind, instruction).encode(&mut bodies);
-    }
-    let added = loops.len() as u32;
-    rebuild(binary, |section, out| {
-        let mut reader = section.reader();
-        let count = reader.read_var_u32();
-        let old = &section.content[reader.current_position()..];
-        let (added, items) = match section.id {
-            module::TYPES if added > 0 => (1, [old, LOOP_TYPE]),
-            module::FUNCTIONS => (added, [old, &declarations]),
-            module::CODE => (added, [&bodies[..], &[]]),
-            _ => {
-                out.extend(section.bytes);
-                return Some(());
-            }
-        };
-        let mut head = Vec::new();
-        (count.ok()? + added).encode(&mut head);
-        out.push(section.id);
-        (head.len() + items[0].len() + items[1].len()).encode(out);
-        [&head, items[0], items[1]].into_iter().for_each(|part| out.extend(part));
-        Some(())
-    })
+    let added =
+        loops.iter().map(|((kind, instruction), _)| (LOOP_TYPE, looping(*kind, instruction)));
+    with_functions(binary, types, bodies, &Vec::from_iter(added))
 }
 
 /// Returns the section's bodies, and the functions that they now call beyond the module's own.

@@ -76,6 +76,11 @@ impl Patch {
         Patch { chunks: chunks.collect(), end, compressed: compressed.into() }
     }
 
+    /// A copy that does not hold on to the bytes from which it was decoded.
+    pub fn copied(&self) -> Patch {
+        Patch { compressed: Bytes::copy_from_slice(&self.compressed), ..self.clone() }
+    }
+
     pub fn chunks(&self) -> usize {
         self.chunks.len()
     }

@@ -13,12 +13,14 @@
 
 #![forbid(unsafe_code)]
 
+mod append;
 mod base;
 mod blocks;
 pub mod bulk;
 mod dispatch;
 pub mod glue;
 mod image;
+pub mod lazy;
 pub mod peel;
 mod recipe;
 pub mod rewire;

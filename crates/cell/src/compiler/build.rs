@@ -20,6 +20,7 @@ use wasmtime_environ::{
     Module, ModuleTranslation, PrimaryMap, ScopeVec, StaticModuleIndex, Tunables,
 };
 
+use super::tables;
 use crate::detail::plain;
 use crate::engine::{
     COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, TABLE_ELEMENTS_MAX,
@@ -58,6 +59,7 @@ pub(super) fn build_engine(linker: &Linker, skeleton: &[u8]) -> Result<Built, Pr
         let engine = torpor_split::engine(skeleton, linker.engine().get_wasm_features())?;
         let needs = Needs::of(linker.engine(), &engine)?;
         needs.check_fit()?;
+        let engine = tables::made_lazy(linker.engine(), &engine)?.unwrap_or(engine);
         let component = compile(linker.engine(), &engine)?;
         let facts = ComponentFacts {
             size_bytes: engine.len() as u64,

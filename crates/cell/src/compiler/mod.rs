@@ -7,6 +7,7 @@
 pub(crate) mod build;
 mod direct;
 mod process;
+mod tables;
 
 use std::io;
 use std::os::unix::process::ExitStatusExt;

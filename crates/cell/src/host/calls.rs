@@ -105,10 +105,12 @@ impl Calls {
         let woken = Arc::new(Woken { ids: Mutex::default(), bell: router.bell() });
         let machine = RealMachine::start(code.engines(), settings.cells, router)?;
         let budget = Budget::new(settings.memory_bytes_max);
-        let host = Host { code, machine, budget, response: Mutex::default() };
+        let host = Arc::new(Host { code, machine, budget, response: Mutex::default() });
+        let preloading = host.clone();
+        tokio::spawn(async move { preloading.code.preload().await });
         Ok(Calls {
             cells: settings.cells as usize,
-            host: Arc::new(host),
+            host,
             scheduler: Scheduler::default(),
             waiting: HashMap::new(),
             started: HashMap::new(),

@@ -5,24 +5,27 @@
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
 //! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
 
+mod growth;
+
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
+use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use torpor_model::{Digest, Name};
-use torpor_packs::Reader;
+use torpor_packs::{Reader, Run};
 use torpor_sched::Cache;
-use torpor_split::{BaseMemory, Image, Stored};
+use torpor_split::{BaseMemory, Image, Patch, Stored};
 use wasmtime::Engine;
 
+use self::growth::Growth;
 use super::code_file::{Loader, Native};
 use super::code_pages::CodePages;
-use super::growth::Growth;
-use super::images::{Base, Service, Stem, Written};
+use super::images::{Base, Expanded, Service, Stem};
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
 use crate::guest::{Handler, Linker};
@@ -48,6 +51,9 @@ const ROUNDS_KEPT: u8 = 4;
 const SHARED_ROUNDS_KEPT: u8 = 60;
 /// A whole storm expires at once, and freeing it in one go would stall calls for a second.
 const EXPIRY_PAUSE: Duration = Duration::from_millis(1);
+const PRELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// An interpreter with a base takes up to this. Nothing is evicted for one that no call has asked for.
+const PRELOAD_ROOM_BYTES: u64 = 96 << 20;
 
 /// Every call that wants the code waits on the same cell, so it is loaded once.
 type Loading = Arc<OnceCell<Option<Loaded>>>;
@@ -60,9 +66,13 @@ pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
 #[derive(Clone)]
 enum Loaded {
     Whole(Handler),
-    /// A split service with a file of its own, under the [`file_name`] of its digest.
-    Expanded(Handler, Needs),
     Service(Arc<Service>),
+    /// A service as a load gives it to those who wait. The cache keeps only the service.
+    Woken(Arc<Service>, Handler),
+    /// Keeps a service's own file in use, under the [`file_name`] of its digest.
+    File {
+        _own: Arc<Expanded>,
+    },
     Stem(Arc<Stem>),
     Engine(Handler),
 }
@@ -79,6 +89,8 @@ pub(super) struct CodeCache {
     /// Places in the queue for `loads`.
     waiters: Semaphore,
     entries: Arc<Mutex<Entries>>,
+    /// The right to make a service its own file.
+    making_file: Arc<Semaphore>,
 }
 
 struct Entries {
@@ -107,7 +119,8 @@ impl CodeCache {
         let entries_max = MAPPED_ENTRIES_MAX.min(descriptors - reserved);
         // Once there are other threads, each doubling of the descriptor table stalls for milliseconds.
         rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), (reserved + entries_max - 1) as i32)?;
-        let loaded = Cache::new(settings.cache_bytes_max);
+        let buffer_bytes = Loader::buffer_bytes(settings.cache_bytes_max);
+        let loaded = Cache::new(settings.cache_bytes_max - buffer_bytes);
         let entries = Arc::new(Mutex::new(Entries {
             loading: HashMap::new(),
             permits: HashMap::new(),
@@ -117,14 +130,39 @@ impl CodeCache {
         tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));
         Ok(CodeCache {
             linkers: engines.iter().map(Linker::new).collect::<Result<_, _>>()?,
-            loader: Loader::new(settings.code_dir.clone().into(), engines.into(), pages),
+            loader: Loader::new(
+                settings.code_dir.clone().into(),
+                engines.into(),
+                pages,
+                buffer_bytes,
+            ),
             entry_bytes_min: settings.cache_bytes_max.div_ceil(ENTRIES_MAX),
             mapped_entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
             cells: settings.cells as usize,
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
             waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
             entries,
+            making_file: Arc::new(Semaphore::new(1)),
         })
+    }
+
+    /// Loads each large engine and base once as it appears on the disk, so that no call waits for it.
+    pub async fn preload(&self) {
+        let mut seen = Vec::new();
+        loop {
+            let has_room = || self.entries().loaded.room() >= PRELOAD_ROOM_BYTES;
+            if has_room()
+                && let Ok(found) = self.loader.large_engines().await
+            {
+                for needs in found.iter().rev().filter(|it| !seen.contains(*it) && has_room()) {
+                    if self.once(needs.base, Box::pin(self.read_stem(*needs))).await.is_some() {
+                        tracing::info!(event = "EngineReady", name = %needs.engine, "loaded an engine");
+                    }
+                }
+                seen = found;
+            }
+            tokio::time::sleep(PRELOAD_INTERVAL).await;
+        }
     }
 
     pub fn engines(&self) -> Vec<Engine> {
@@ -133,23 +171,46 @@ impl CodeCache {
 
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
         let loaded = &mut self.entries().loaded;
-        let service = match loaded.get(digest) {
-            Some(Loaded::Whole(handler)) => return Some(handler.clone()),
-            Some(Loaded::Service(service)) => Some(service.clone()),
-            _ => None,
+        let service = match loaded.get(digest)? {
+            Loaded::Whole(handler) => return Some(handler.clone()),
+            Loaded::Service(service) => service.clone(),
+            _ => return None,
         };
-        let (expanded, needs) = match loaded.get(file_name(digest)) {
-            Some(Loaded::Expanded(handler, needs)) => (Some(handler.clone()), *needs),
-            _ => (None, service.as_ref()?.needs),
-        };
-        // What it shares stays in the cache, and so is counted, for as long as any service uses it.
-        loaded.get(needs.engine);
-        match (loaded.get(needs.base), service) {
-            (Some(Loaded::Stem(stem)), Some(service)) if expanded.is_none() => {
-                written(service, stem)
-            }
-            _ => expanded,
+        // What it uses stays in the cache, and so is counted, for as long as it is called.
+        loaded.get(file_name(digest));
+        loaded.get(service.needs.engine);
+        let Loaded::Stem(stem) = loaded.get(service.needs.base)? else { return None };
+        if let Some(patch) = &service.small_patch {
+            self.offer_file(digest, &service, patch, &stem.base);
         }
+        Some(stem.engine.with_start(service.start(&stem.base)?))
+    }
+
+    /// Calls go on meanwhile. If another is being made, a later call tries again.
+    fn offer_file(&self, digest: Digest, service: &Arc<Service>, patch: &Patch, base: &Arc<Base>) {
+        if !service.has_earned_file() {
+            return;
+        }
+        let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
+        let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
+        let (entries, bytes_min) = (self.entries.clone(), self.mapped_entry_bytes_min);
+        let make = move || Handle::current().block_on(service.expand_afresh(&patch, &base));
+        tokio::spawn(async move {
+            match spawn_blocking(make).await.expect("a panic ends the host") {
+                Ok(own) => {
+                    let bytes = bytes_min.max(own.file_bytes() as u64);
+                    let loaded = &mut entries.lock().expect("a panic ends the host").loaded;
+                    // One may have outlived its service.
+                    loaded.remove(file_name(digest));
+                    loaded.insert(file_name(digest), Loaded::File { _own: own }, bytes);
+                }
+                Err(error) => {
+                    let cause = format!("{error:#}");
+                    tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
+                }
+            }
+            drop(alone);
+        });
     }
 
     /// None if too many calls wait already. Safe to cancel.
@@ -174,35 +235,25 @@ impl CodeCache {
     pub async fn load(&self, digest: Digest, permit: Permit) -> Option<Handler> {
         let joins = self.entries().loading.contains_key(&digest);
         let _permit = permit.filter(|_| !joins);
-        let service = match self.once(digest, self.read_and_link(digest)).await? {
-            Loaded::Whole(handler) => return Some(handler),
-            Loaded::Service(service) => service,
-            _ => return None,
-        };
-        let stem = self.once(service.needs.base, Box::pin(self.read_stem(service.needs))).await;
-        let Some(Loaded::Stem(stem)) = stem else {
-            // A repair may store the service on another base, so its record must be read again.
-            self.entries().loaded.remove(digest);
-            return None;
-        };
-        if let Some(handler) = written(service.clone(), &stem) {
+        if let Some(handler) = self.loaded(digest) {
             return Some(handler);
         }
-        match self.once(file_name(digest), Box::pin(self.expand(&service, &stem))).await? {
-            Loaded::Expanded(handler, _) => Some(handler),
+        match self.together(digest, self.wake(digest)).await? {
+            Loaded::Whole(handler) | Loaded::Woken(_, handler) => Some(handler),
             _ => None,
         }
     }
 
     /// What is loaded under this name, or else what `read` gives, with its weight.
     async fn once(&self, name: Digest, read: impl Future<Output = Weighed>) -> Option<Loaded> {
-        let loading = {
-            let mut entries = self.entries();
-            if let Some(loaded) = entries.loaded.get(name) {
-                return Some(loaded.clone());
-            }
-            entries.loading.entry(name).or_default().clone()
-        };
+        if let Some(loaded) = self.entries().loaded.get(name) {
+            return Some(loaded.clone());
+        }
+        self.together(name, read).await
+    }
+
+    async fn together(&self, name: Digest, read: impl Future<Output = Weighed>) -> Option<Loaded> {
+        let loading = self.entries().loading.entry(name).or_default().clone();
         loading.get_or_init(|| self.admit(name, read)).await.clone()
     }
 
@@ -218,19 +269,48 @@ impl CodeCache {
             })
             .ok()?;
         let is_shared = matches!(loaded, Loaded::Stem(_) | Loaded::Engine(_));
-        if is_shared || entries.growth.keeps(now(), name, bytes) {
-            entries.loaded.insert(name, loaded.clone(), bytes);
+        let kept = match &loaded {
+            Loaded::Woken(service, _) => Loaded::Service(service.clone()),
+            other => other.clone(),
+        };
+        if entries.loaded.get(name).is_none()
+            && (is_shared || entries.growth.keeps(now(), name, bytes))
+        {
+            entries.loaded.insert(name, kept, bytes);
         }
         Some(loaded)
     }
 
-    async fn read_and_link(&self, name: Digest) -> Weighed {
-        let run = self.loader.read(name).await?;
-        if let Some(needs) = Needs::of(run.header()) {
-            let bytes = self.entry_bytes_min.max(run.plain_bytes() as u64);
-            let service = Service::new(needs, Image::decode(run.expand()?)?);
-            return Ok((Loaded::Service(Arc::new(service)), bytes));
+    async fn wake(&self, name: Digest) -> Weighed {
+        let again = self.entries().growth.has_woken(name);
+        let run = self.loader.read(name, again).await?;
+        let Some(needs) = Needs::of(run.header()) else { return self.link(run).await };
+        let (stored_bytes, image) = (run.plain_bytes() as u64, Image::decode(run.expand()?)?);
+        let service =
+            self.known(name, needs).unwrap_or_else(|| Service::new(name, needs, &image).into());
+        let stem = self.once(needs.base, Box::pin(self.read_stem(needs))).await;
+        let Some(Loaded::Stem(stem)) = stem else { bail!("it has no base") };
+        let start = match service.start(&stem.base) {
+            Some(start) => start,
+            None => Box::pin(service.expand(&image.patch, &stem.base)).await?,
+        };
+        self.offer_file(name, &service, &image.patch, &stem.base);
+        let bytes = if service.small_patch.is_some() { stored_bytes } else { 0 };
+        Ok((Loaded::Woken(service, stem.engine.with_start(start)), bytes.max(self.entry_bytes_min)))
+    }
+
+    /// A repair may have stored the service on another base.
+    fn known(&self, name: Digest, needs: Needs) -> Option<Arc<Service>> {
+        let loaded = &mut self.entries().loaded;
+        loaded.get(needs.engine);
+        match loaded.get(name)? {
+            Loaded::Service(service) if service.needs == needs => return Some(service.clone()),
+            _ => loaded.remove(name),
         }
+        None
+    }
+
+    async fn link(&self, run: Run) -> Weighed {
         let is_engine = run.header().shared;
         let Native { code, profile, bytes } = self.loader.native(run).await?;
         let bytes = bytes.max(match profile {
@@ -246,16 +326,11 @@ impl CodeCache {
         Ok((if is_engine { Loaded::Engine(handler) } else { Loaded::Whole(handler) }, bytes))
     }
 
-    async fn expand(&self, service: &Service, stem: &Stem) -> Weighed {
-        let expanded = service.expand(&stem.base).await?;
-        let bytes = self.mapped_entry_bytes_min.max(expanded.file_bytes() as u64);
-        Ok((Loaded::Expanded(stem.engine.with_start(Arc::new(expanded)), service.needs), bytes))
-    }
-
     async fn read_stem(&self, needs: Needs) -> Weighed {
-        let engine = self.once(needs.engine, self.read_and_link(needs.engine)).await;
+        let read = async { self.link(self.loader.read(needs.engine, true).await?).await };
+        let engine = self.once(needs.engine, read).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
-        let run = self.loader.read(needs.base).await?;
+        let run = self.loader.read(needs.base, true).await?;
         let stem = spawn_blocking(move || {
             let stored = BaseMemory::decode(&run.expand()?)?;
             let engine = engine.with_tables(stored.table_elements);
@@ -274,8 +349,8 @@ impl CodeCache {
 /// A host is not told when code is superseded or deleted. It only sees that the calls have stopped.
 async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Duration) {
     let rounds = |loaded: &Loaded| match loaded {
-        Loaded::Whole(_) | Loaded::Expanded(..) | Loaded::Service(_) => ROUNDS_KEPT,
         Loaded::Stem(_) | Loaded::Engine(_) => SHARED_ROUNDS_KEPT,
+        _ => ROUNDS_KEPT,
     };
     loop {
         tokio::time::sleep(round).await;
@@ -296,10 +371,4 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
 
 fn file_name(service: Digest) -> Digest {
     Digest(service.0.map(|byte| !byte))
-}
-
-/// For one call, unless the service needs a file of its own.
-fn written(service: Arc<Service>, stem: &Stem) -> Option<Handler> {
-    let is_written = !service.needs_file(&stem.base);
-    is_written.then(|| stem.engine.with_start(Arc::new(Written(service, stem.base.clone()))))
 }

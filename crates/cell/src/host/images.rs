@@ -1,40 +1,52 @@
 //! Split services in a cell host: an image of their own, on a base and an engine that they share.
 //!
-//! An image is expanded once into a file, which the service's instances map. One that differs little
-//! from its base is written by each call instead, until that has cost about as much as a file would.
+//! A wake expands the image into one of its base's few spare files, which instances map. Later calls
+//! use that file until another service takes it. An image that differs little from its base is written
+//! by each call instead. Once either has cost about as much as a fresh file, the service gets its own.
 //!
 //! Invariant: a file holds its base, but for the blocks that it lists as changed. So it can pass to
 //! another service, which writes its own blocks and puts the others back.
 
+mod turns;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
-use torpor_split::{BLOCK_BYTES, BaseMemory, Damaged, Image, PAGE_BYTES};
+use torpor_model::Digest;
+use torpor_split::{BLOCK_BYTES, BaseMemory, Damaged, Image, PAGE_BYTES, Patch};
 
-use super::turns::Turns;
+use self::turns::Turns;
 use crate::engine::{ImageFile, Start};
 use crate::guest::Handler;
 use crate::parts::Needs;
 
-/// Up to this, a base is copied faster than it is mapped.
+/// Up to this, a base or a patch is copied faster than it is mapped.
 const COPIED_BYTES_MAX: usize = 512 << 10;
 /// Less is written faster than a cell changes its mapping.
 const MAPPED_BYTES_MIN: usize = 32 << 10;
-/// Writing this much takes about as long as filling a file. It also bounds one call's write.
-const WRITTEN_BYTES_MAX: usize = 1 << 20;
-const SPARE_FILES_MAX: usize = 2;
-/// A file's size is a multiple of this, or of a part of its image, so that it fits other images too.
+/// A fresh file costs about as much as this many expansions, or as this many calls that write a patch.
+const EXPANSIONS_MAX: usize = 3;
+const WRITES_MAX: usize = 64;
+const SPARE_FILES_MAX: usize = 3;
+/// A file's size is a multiple of this, so that it fits other images too.
 const FILE_STEP_BYTES: usize = 2 << 20;
+/// No larger file is kept as a spare.
+const SPARE_BYTES_MAX: usize = 32 << 20;
 /// What one word of a list of blocks covers.
 const SPAN_BYTES: usize = u64::BITS as usize * BLOCK_BYTES;
 
 pub(super) struct Service {
     pub needs: Needs,
-    image: Image,
-    patch_bytes: usize,
-    written_bytes: AtomicUsize,
+    name: Digest,
+    bytes: usize,
+    globals: Vec<u32>,
+    /// A large one is read again, which costs less than the fresh memory to keep it.
+    pub small_patch: Option<Patch>,
+    /// Expansions or writes, since it last earned a file.
+    costs: AtomicUsize,
+    in_use: Mutex<Weak<Expanded>>,
 }
 
 /// An engine with a base.
@@ -55,41 +67,81 @@ struct ChangedFile {
     file: ImageFile,
     /// A bit for each block.
     changed: Vec<u64>,
+    /// Whose image it holds.
+    service: Option<Digest>,
 }
 
-/// A service with a file of its own.
+/// A service in a file, which becomes a spare when this is dropped.
 pub(super) struct Expanded {
     own: Option<ChangedFile>,
+    service: Arc<Service>,
     base: Arc<Base>,
-    bytes: usize,
-    globals: Vec<u32>,
 }
 
 /// A service that each call writes over its base.
-pub(super) struct Written(pub Arc<Service>, pub Arc<Base>);
+struct Written(Arc<Service>, Arc<Base>);
 
 impl Service {
-    pub fn new(needs: Needs, image: Image) -> Service {
-        let patch_bytes = image.patch.plain_bytes();
-        Service { needs, image, patch_bytes, written_bytes: AtomicUsize::new(0) }
+    pub fn new(name: Digest, needs: Needs, image: &Image) -> Service {
+        let (bytes, globals) = (image.pages as usize * PAGE_BYTES as usize, image.globals.clone());
+        let small_patch =
+            (image.patch.plain_bytes() <= COPIED_BYTES_MAX).then(|| image.patch.copied());
+        let (costs, in_use) = Default::default();
+        Service { needs, name, bytes, globals, small_patch, costs, in_use }
     }
 
-    /// Otherwise it counts a call that writes the image.
-    pub fn needs_file(&self, base: &Base) -> bool {
-        if !base.is_mapped || self.patch_bytes < MAPPED_BYTES_MIN {
-            return self.patch_bytes > COPIED_BYTES_MAX;
+    /// For one call, unless the image must be expanded first.
+    pub fn start(self: &Arc<Self>, base: &Arc<Base>) -> Option<Arc<dyn Start>> {
+        if let Some(expanded) = lock(&self.in_use).upgrade() {
+            return Some(expanded);
         }
-        let written_bytes = self.written_bytes.fetch_add(self.patch_bytes, Ordering::Relaxed);
-        written_bytes + self.patch_bytes > WRITTEN_BYTES_MAX
+        if let Some(patch) = &self.small_patch {
+            let is_costly = base.is_mapped && patch.plain_bytes() >= MAPPED_BYTES_MIN;
+            self.costs.fetch_add(is_costly.into(), Ordering::Relaxed);
+            return Some(Arc::new(Written(self.clone(), base.clone())));
+        }
+        let left = base.take_spare(|it| it.service == Some(self.name))?;
+        Some(self.with_file(left, base))
     }
 
-    fn bytes(&self) -> usize {
-        self.image.pages as usize * PAGE_BYTES as usize
+    pub fn has_earned_file(&self) -> bool {
+        let costs_max = if self.small_patch.is_some() { WRITES_MAX } else { EXPANSIONS_MAX };
+        self.costs.load(Ordering::Relaxed) >= costs_max
     }
 
-    pub async fn expand(&self, base: &Arc<Base>) -> Result<Expanded> {
-        let (patch, turns) = (&self.image.patch, &mut Turns::start());
-        let ChangedFile { mut file, changed: stale } = base.file_for(patch.end(), turns).await?;
+    pub async fn expand(
+        self: &Arc<Self>,
+        patch: &Patch,
+        base: &Arc<Base>,
+    ) -> Result<Arc<Expanded>> {
+        self.costs.fetch_add(1, Ordering::Relaxed);
+        let file = match base.take_spare(|it| it.file.contents().len() >= patch.end()) {
+            Some(spare) => spare,
+            None => base.fresh_file(patch.end()).await?,
+        };
+        self.fill(file, patch, base).await
+    }
+
+    /// It leaves the spares to the wakes.
+    pub async fn expand_afresh(
+        self: &Arc<Self>,
+        patch: &Patch,
+        base: &Arc<Base>,
+    ) -> Result<Arc<Expanded>> {
+        let expanded =
+            async { self.fill(base.fresh_file(patch.end()).await?, patch, base).await }.await;
+        // If the file is evicted, it must be earned again.
+        self.costs.store(0, Ordering::Relaxed);
+        expanded
+    }
+
+    async fn fill(
+        self: &Arc<Self>,
+        file: ChangedFile,
+        patch: &Patch,
+        base: &Arc<Base>,
+    ) -> Result<Arc<Expanded>> {
+        let (ChangedFile { mut file, changed: stale, .. }, mut turns) = (file, Turns::start());
         let (mut changed, scratch) = (vec![0_u64; stale.len()], &mut Vec::new());
         let blocks = file.contents_mut().as_chunks_mut::<BLOCK_BYTES>().0;
         for chunk in 0..patch.chunks() {
@@ -111,8 +163,14 @@ impl Service {
                 turns.give_way().await;
             }
         }
-        let (own, globals) = (Some(ChangedFile { file, changed }), self.image.globals.clone());
-        Ok(Expanded { own, base: base.clone(), bytes: self.bytes(), globals })
+        Ok(self.with_file(ChangedFile { file, changed, service: Some(self.name) }, base))
+    }
+
+    fn with_file(self: &Arc<Self>, file: ChangedFile, base: &Arc<Base>) -> Arc<Expanded> {
+        let expanded =
+            Arc::new(Expanded { own: Some(file), service: self.clone(), base: base.clone() });
+        *lock(&self.in_use) = Arc::downgrade(&expanded);
+        expanded
     }
 }
 
@@ -126,36 +184,33 @@ impl Base {
         Ok(Base { file, stretches, is_mapped, spares: Mutex::default() })
     }
 
-    /// With its spare files.
+    /// With spare files of its own size.
     pub fn bytes(&self) -> u64 {
         let spares = if self.is_mapped { SPARE_FILES_MAX } else { 0 };
         let own_bytes: usize = self.stretches.iter().map(Range::len).sum();
-        (own_bytes + spares * self.spare_bytes_max()) as u64
+        (own_bytes + spares * self.file.contents().len().min(SPARE_BYTES_MAX)) as u64
     }
 
-    fn spare_bytes_max(&self) -> usize {
-        (self.file.contents().len() + 2 * FILE_STEP_BYTES).next_multiple_of(FILE_STEP_BYTES)
+    /// The one that has been idle for longest.
+    fn take_spare(&self, fits: impl Fn(&mut ChangedFile) -> bool) -> Option<ChangedFile> {
+        lock(&self.spares).extract_if(.., fits).next()
     }
 
-    async fn file_for(&self, bytes: usize, turns: &mut Turns) -> Result<ChangedFile> {
-        let bytes = bytes.max(self.file.contents().len());
-        let fits = |spare: &mut ChangedFile| spare.file.contents().len() >= bytes;
-        if let Some(spare) = self.spares().extract_if(.., fits).next() {
-            return Ok(spare);
-        }
+    async fn fresh_file(&self, bytes: usize) -> Result<ChangedFile> {
+        let (bytes, mut turns) = (bytes.max(self.file.contents().len()), Turns::start());
         let mut file = ImageFile::new(bytes.next_multiple_of(FILE_STEP_BYTES))?;
         for start in self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES)) {
             let span = start..start + SPAN_BYTES;
             file.contents_mut()[span.clone()].copy_from_slice(&self.file.contents()[span]);
             turns.give_way().await;
         }
-        Ok(ChangedFile { changed: vec![0; file.contents().len() / SPAN_BYTES], file })
+        let changed = vec![0; file.contents().len() / SPAN_BYTES];
+        Ok(ChangedFile { file, changed, service: None })
     }
+}
 
-    /// The newest first.
-    fn spares(&self) -> MutexGuard<'_, Vec<ChangedFile>> {
-        self.spares.lock().expect("a panic ends the host")
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the host")
 }
 
 impl Expanded {
@@ -166,10 +221,10 @@ impl Expanded {
 
 impl Drop for Expanded {
     fn drop(&mut self) {
-        if self.base.is_mapped && self.file_bytes() <= self.base.spare_bytes_max() {
-            let mut spares = self.base.spares();
-            spares.splice(..0, self.own.take());
-            let _oldest = (spares.len() > SPARE_FILES_MAX).then(|| spares.pop());
+        if self.base.is_mapped && self.file_bytes() <= SPARE_BYTES_MAX {
+            let mut spares = lock(&self.base.spares);
+            spares.extend(self.own.take());
+            let _oldest = (spares.len() > SPARE_FILES_MAX).then(|| spares.remove(0));
             drop(spares);
         }
     }
@@ -177,7 +232,7 @@ impl Drop for Expanded {
 
 impl Start for Expanded {
     fn bytes(&self) -> usize {
-        self.bytes
+        self.service.bytes
     }
 
     fn file(&self) -> Option<&ImageFile> {
@@ -189,13 +244,13 @@ impl Start for Expanded {
     }
 
     fn globals(&self) -> &[u32] {
-        &self.globals
+        &self.service.globals
     }
 }
 
 impl Start for Written {
     fn bytes(&self) -> usize {
-        self.0.bytes()
+        self.0.bytes
     }
 
     fn file(&self) -> Option<&ImageFile> {
@@ -208,11 +263,11 @@ impl Start for Written {
             let place = memory.get_mut(stretch.clone()).ok_or(Damaged)?;
             place.copy_from_slice(&base.file.contents()[stretch.clone()]);
         }
-        Ok(service.image.patch.write(memory)?)
+        Ok(service.small_patch.as_ref().ok_or(Damaged)?.write(memory)?)
     }
 
     fn globals(&self) -> &[u32] {
-        &self.0.image.globals
+        &self.0.globals
     }
 }
 

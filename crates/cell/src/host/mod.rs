@@ -11,14 +11,12 @@ mod channels;
 mod code_cache;
 mod code_file;
 mod code_pages;
-mod growth;
 mod images;
 mod machine;
 mod process;
 mod reporter;
 mod router;
 mod streams;
-mod turns;
 
 use std::io;
 use std::path::PathBuf;

@@ -21,6 +21,13 @@ pub use torpor_split::packing_bytes;
 pub use self::packer::{Packed, Packer, Plan};
 use crate::artifact::fingerprint;
 
+/// The shape of engines that are slow to compile and to load.
+pub(crate) const LARGE_ENGINES: Digest = Digest(*b"torpor: the engines that are big");
+
+pub fn is_large_engine(skeleton: &[u8]) -> bool {
+    skeleton.len() >= 1 << 20
+}
+
 /// What a split service runs on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Needs {
@@ -52,7 +59,7 @@ pub fn engine_record(skeleton: &[u8], artifact: &[u8]) -> Record {
         name: engine_name(skeleton),
         engine: Some(fingerprint()),
         shared: true,
-        shape: None,
+        shape: is_large_engine(skeleton).then_some(LARGE_ENGINES),
         needs: &[],
         run: artifact,
         run_codec: Codec::Lz4,

@@ -136,6 +136,46 @@ fn a_node_with_an_empty_folder_fetches_the_engine_from_its_peers() {
     assert_serves(&cluster, 2, &TENANTS);
 }
 
+/// With a module that is never instantiated, and has 4.4 MB of code.
+fn large_upload_of(tenant: &str) -> Vec<u8> {
+    let function = format!("(func {})", "f64.const 1 drop ".repeat(10_000));
+    let padding = wat::parse_str(format!("(component (core module {}))", function.repeat(44)));
+    [&upload_of(tenant), &padding.unwrap()[8..]].concat()
+}
+
+#[test]
+fn a_large_engine_that_all_nodes_want_at_once_is_compiled_once_and_loaded_with_no_call() {
+    let cluster = &Cluster::start(3);
+    let uploads = Vec::from_iter(
+        cluster.nodes().zip(TENANTS).map(|(node, it)| (node, it, large_upload_of(it))),
+    );
+    std::thread::scope(|scope| {
+        for (node, tenant, upload) in uploads {
+            scope.spawn(move || {
+                cluster
+                    .control(0, &format!("/v1/tenants/{tenant}"))
+                    .post("{}")
+                    .method("PUT")
+                    .send()
+                    .json(201);
+                let digest = Digest::of(&upload);
+                assert_eq!(put(cluster, node, tenant, upload).status, 201);
+                activate(cluster, tenant, digest).json(201);
+            });
+        }
+    });
+    let count = |node: usize, event| {
+        fs::read_to_string(cluster.data(node).with_extension("log")).unwrap().matches(event).count()
+    };
+    for node in cluster.nodes() {
+        wait_until("a host has the engine", || count(node, "EngineReady") > 0);
+    }
+    assert_eq!(cluster.nodes().map(|node| count(node, "EngineCompiled")).sum::<usize>(), 1);
+    for (node, tenant) in cluster.nodes().zip(TENANTS) {
+        assert_eq!(sleep(cluster, (node + 1) % 3, tenant).send().text(), tenant);
+    }
+}
+
 #[test]
 fn a_tenant_can_name_neither_shared_code_nor_the_image_of_another() {
     let cluster = deployed();

@@ -165,7 +165,9 @@ impl CodeService {
             None => {
                 let upload = component.clone();
                 self.pool.run(move || torpor_cell::check_warnings_show(&upload)).await?;
-                self.build(tenant, digest, component).await?
+                let shared = self.sharing.build(tenant.clone(), digest);
+                let built = shared.get_or_try_init(|| self.build(tenant, digest, component));
+                held(built.await?.clone(), shared)
             }
         };
         let memory_bytes_min = record.header().note - 1;

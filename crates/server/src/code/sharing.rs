@@ -2,17 +2,23 @@
 //!
 //! An engine is obtained once, however many uploads wait for it: from a peer if one has it, and
 //! otherwise from a compiler. If that fails, the upload is compiled whole.
+//!
+//! Nodes that want a large one at the same time ask one member, chosen by its name, who was first. They
+//! wait for that node. This only saves work: after any failure each compiles for itself.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::OnceCell;
 use torpor_cell::Source;
 use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
 use torpor_fair::Tenant;
 use torpor_model::{Code, Digest, Name, Problem};
 use torpor_packs::{PutError, Record};
+use torpor_state::map::NodeId;
 
 use super::{CodeService, attempt, lock};
 
@@ -20,12 +26,21 @@ use super::{CodeService, attempt, lock};
 const PEERS_ASKED_MAX: usize = 8;
 /// About as long as compiling an interpreter takes.
 const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
+const MAKER_TIMEOUT: Duration = Duration::from_secs(60);
+const MAKERS_MAX: usize = 1024;
 
 pub(super) struct Sharing {
     packer: Arc<Packer>,
     /// At most one for each upload or repair under way.
     obtaining: Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
+    /// Likewise. Tenants are apart, so that none waits in another's place in the queue.
+    building: Mutex<HashMap<(Tenant, Digest), Weak<Build>>>,
+    /// The oldest first.
+    makers: Mutex<VecDeque<(Digest, NodeId)>>,
 }
+
+/// What equal uploads share.
+type Build = OnceCell<Record>;
 
 impl CodeService {
     /// None if it is to be compiled whole.
@@ -77,8 +92,15 @@ impl CodeService {
         {
             return Ok(());
         }
+        if tenant.is_some()
+            && parts::is_large_engine(&skeleton)
+            && attempt("obtain", name, MAKER_TIMEOUT, self.engine_from_maker(name)).await
+        {
+            return Ok(());
+        }
         match self.compiles.compile(tenant, Source::Skeleton(skeleton.clone())).await {
             Ok(compiled) => {
+                tracing::info!(event = "EngineCompiled", %name, "compiled code that services share");
                 let seal = move || parts::engine_record(&skeleton, &compiled.artifact);
                 self.store(vec![self.pool.run(seal).await]).await.map_err(no_room)
             }
@@ -89,6 +111,18 @@ impl CodeService {
             }
             Err(problem) => Err(problem),
         }
+    }
+
+    async fn engine_from_maker(&self, name: Digest) -> anyhow::Result<bool> {
+        let rank = |node: &NodeId| Digest::of(format!("{name} {node:?}").as_bytes());
+        let asked = lock(&self.clients).keys().copied().chain([self.node]).max_by_key(rank);
+        let maker = match asked.and_then(|node| self.client(node)) {
+            Some(peer) => tokio::time::timeout(ASKING_TIMEOUT, peer.maker(name)).await??,
+            None => self.sharing.maker(name, self.node),
+        };
+        let Some(maker) = self.client(maker) else { return Ok(false) };
+        let engine = maker.awaited(name, &self.incoming).await?;
+        Ok(!engine.is_empty() && self.store(engine).await.is_ok())
     }
 
     async fn engine_from_peers(&self, name: Digest) -> anyhow::Result<bool> {
@@ -107,16 +141,38 @@ impl CodeService {
 
 impl Sharing {
     pub(super) fn new(bases_bytes: usize) -> Sharing {
-        Sharing { packer: Arc::new(Packer::new(bases_bytes)), obtaining: Mutex::default() }
+        let (obtaining, building, makers) = Default::default();
+        Sharing { packer: Arc::new(Packer::new(bases_bytes)), obtaining, building, makers }
     }
 
     pub(super) fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
-        let mut obtaining = lock(&self.obtaining);
-        obtaining.retain(|_, turn| turn.strong_count() > 0);
-        let turn = obtaining.get(&engine).and_then(Weak::upgrade).unwrap_or_default();
-        obtaining.insert(engine, Arc::downgrade(&turn));
-        turn
+        join(&self.obtaining, engine)
     }
+
+    pub(super) fn build(&self, tenant: Tenant, upload: Digest) -> Arc<Build> {
+        join(&self.building, (tenant, upload))
+    }
+
+    pub(super) fn maker(&self, engine: Digest, asker: NodeId) -> NodeId {
+        let mut makers = lock(&self.makers);
+        if let Some((_, maker)) = makers.iter().find(|(name, _)| *name == engine) {
+            return *maker;
+        }
+        if makers.len() == MAKERS_MAX {
+            makers.pop_front();
+        }
+        makers.push_back((engine, asker));
+        asker
+    }
+}
+
+/// What others hold under this key, or else a new one.
+fn join<Key: Eq + Hash, T: Default>(held: &Mutex<HashMap<Key, Weak<T>>>, key: Key) -> Arc<T> {
+    let mut held = lock(held);
+    held.retain(|_, it| it.strong_count() > 0);
+    let joined = held.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+    held.insert(key, Arc::downgrade(&joined));
+    joined
 }
 
 fn no_room(error: PutError) -> Problem {

@@ -2,6 +2,7 @@
 //!
 //! `PUT` stores records, or answers 409 with the names of the shared records that they need. `POST`
 //! takes names, and gives the first few of those records that are here, at `/remains` also damaged ones.
+//! At `/awaited` it first waits for an engine that is being made, and `/maker` says who is to make one.
 //! Bodies are records or names end to end. Every task here ends with its session.
 
 use std::convert::Infallible;
@@ -33,6 +34,8 @@ use crate::links::Stream;
 
 const RECORDS: &str = "https://peer/";
 const REMAINS: &str = "https://peer/remains";
+const AWAITED: &str = "https://peer/awaited";
+const MAKER: &str = "https://peer/maker";
 const BODY_BYTES_MAX: u64 = u32::MAX as u64;
 const NAMES_BYTES_MAX: u64 = 1 << 20;
 const STREAMS_MAX: u32 = 32;
@@ -83,7 +86,10 @@ impl CodeService {
             .max_concurrent_streams(STREAMS_MAX)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .serve_connection(TokioIo::new(serving), service_fn(move |it| code.clone().answer(it)));
+            .serve_connection(
+                TokioIo::new(serving),
+                service_fn(move |it| code.clone().answer(peer, it)),
+            );
         let (running, ended) = oneshot::channel::<()>();
         tether.execute(async move {
             tokio::select! {
@@ -96,10 +102,16 @@ impl CodeService {
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
-    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> http::Result<Response<Body>> {
+    async fn answer(
+        self: Arc<Self>,
+        peer: NodeId,
+        request: Request<Incoming>,
+    ) -> http::Result<Response<Body>> {
         let answer = match *request.method() {
             Method::PUT => self.take(request.into_body()).await,
             _ if request.uri() == REMAINS => self.give(request.into_body(), Copies::Remains).await,
+            _ if request.uri() == AWAITED => self.give_awaited(request.into_body()).await,
+            _ if request.uri() == MAKER => self.give_maker(peer, request.into_body()).await,
             _ => self.give(request.into_body(), Copies::Whole).await,
         };
         let (status, body) = answer.unwrap_or_else(|error| {
@@ -117,6 +129,21 @@ impl CodeService {
             Err(PutError::Needs(needs)) => Ok((StatusCode::CONFLICT, join_names(&needs))),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn give_awaited(&self, body: Incoming) -> anyhow::Result<(StatusCode, Bytes)> {
+        let engine = receive_names(body).await?.pop().context("it names no engine")?;
+        drop(self.sharing.turn(engine).lock().await);
+        Ok((StatusCode::OK, join_records(self.load(vec![engine]).await)))
+    }
+
+    async fn give_maker(
+        &self,
+        peer: NodeId,
+        body: Incoming,
+    ) -> anyhow::Result<(StatusCode, Bytes)> {
+        let engine = receive_names(body).await?.pop().context("it names no engine")?;
+        Ok((StatusCode::OK, serde_json::to_vec(&self.sharing.maker(engine, peer))?.into()))
     }
 
     async fn give(
@@ -162,6 +189,18 @@ impl Client {
     /// The same for copies that can run, whether or not they are whole.
     pub async fn remains(&self, names: &[Digest], budget: &Budget) -> anyhow::Result<Vec<Record>> {
         self.get_at(REMAINS, names, budget).await
+    }
+
+    /// The same for an engine, once the peer is no longer making it.
+    pub async fn awaited(&self, engine: Digest, budget: &Budget) -> anyhow::Result<Vec<Record>> {
+        self.get_at(AWAITED, &[engine], budget).await
+    }
+
+    /// The first node that has asked the peer this.
+    pub async fn maker(&self, engine: Digest) -> anyhow::Result<NodeId> {
+        let body = self.send(Method::POST, MAKER, join_names(&[engine])).await?;
+        let length = length_of(&body, NAMES_BYTES_MAX)?;
+        Ok(serde_json::from_slice(&receive(body, length).await?)?)
     }
 
     async fn get_at(

@@ -4,6 +4,7 @@
 //! happens to a pack can reach a guest. A small wake stays on the host's thread from start to end.
 //! Work that could not be done in one turn goes to Tokio's blocking threads.
 
+mod buffers;
 mod ring;
 
 use std::os::unix::fs::MetadataExt;
@@ -24,12 +25,15 @@ use self::ring::Ring;
 use super::code_pages::CodePages;
 use crate::artifact::{self, HEADER_BYTES};
 use crate::engine::{Executable, Profile};
+use crate::parts::{LARGE_ENGINES, Needs};
 
 /// Reading or expanding this much takes about a slice.
 const STORED_BYTES_PER_TURN: usize = 1 << 20;
 const PLAIN_BYTES_PER_TURN: usize = 2 << 20;
 /// How much larger native code usually is once it is expanded, in tenths.
 const EXPANSION_TENTHS: usize = 25;
+/// Buffers for reading take at most one part in this many of a host's cache.
+const BUFFER_PARTS: u64 = 16;
 const CLOSE_DELETED_EVERY: Duration = Duration::from_secs(5);
 const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_secs(1);
 
@@ -49,19 +53,29 @@ pub(super) struct Native {
 }
 
 impl Loader {
+    pub fn buffer_bytes(cache_bytes: u64) -> u64 {
+        (cache_bytes / BUFFER_PARTS).min(buffers::BYTES_MAX as u64)
+    }
+
     /// `pages` must be the engines' code memory.
-    pub fn new(code_dir: PathBuf, engines: Arc<[Engine]>, pages: Arc<CodePages>) -> Loader {
+    pub fn new(
+        code_dir: PathBuf,
+        engines: Arc<[Engine]>,
+        pages: Arc<CodePages>,
+        buffer_bytes: u64,
+    ) -> Loader {
         tokio::spawn(end_when_replaced(code_dir.clone()));
         let reader = Reader::new(code_dir);
         tokio::spawn(close_deleted(reader.clone()));
-        let ring = Ring::start().inspect_err(|error| {
+        let ring = Ring::start(buffer_bytes as usize).inspect_err(|error| {
             tracing::info!(event = "NoIoUring", cause = %error, "threads read code instead");
         });
         Loader { reader, ring: ring.ok(), pages, engines }
     }
 
-    /// What is stored for cell hosts under this name, not yet verified.
-    pub async fn read(&self, name: Digest) -> Result<Run> {
+    /// What is stored for cell hosts under this name, not yet verified. Its buffer should be given back
+    /// soon. The page cache keeps what may be wanted `again`.
+    pub async fn read(&self, name: Digest, again: bool) -> Result<Run> {
         let found = match self.reader.find(name, Wait::No) {
             Err(ReadError::WouldBlock) => {
                 let reader = self.reader.clone();
@@ -69,23 +83,36 @@ impl Loader {
             }
             found => found,
         }?;
-        match self.read_small(&found).await {
+        let cached =
+            || (found.bytes <= STORED_BYTES_PER_TURN).then(|| found.read(Wait::No).ok())?;
+        match self.read_by_ring(&found, again).await.or_else(cached) {
             Some(run) => Ok(run),
             None => Ok(spawn_blocking(move || found.read(Wait::Yes)).await??),
         }
     }
 
-    async fn read_small(&self, found: &Found) -> Option<Run> {
-        if found.bytes > STORED_BYTES_PER_TURN {
-            return None;
-        }
-        let Some(ring) = &self.ring else { return found.read(Wait::No).ok() };
-        let read = ring.read(found);
-        if read.is_empty() {
+    async fn read_by_ring(&self, found: &Found, again: bool) -> Option<Run> {
+        let read = self.ring.as_ref()?.read(found, again);
+        if read.is_empty() && found.bytes <= STORED_BYTES_PER_TURN {
             // The page faults cost nothing while the disk is at work.
             self.pages.stock_up(found.bytes * EXPANSION_TENTHS / 10);
         }
-        Run::parse(found.name, read.await.ok()?.into()).ok()
+        Run::parse(found.name, read.await.ok()?).ok()
+    }
+
+    /// A few large engines, each with the bases that it has offered to uploads.
+    pub async fn large_engines(&self) -> Result<Vec<Needs>> {
+        let reader = self.reader.clone();
+        let list = move || {
+            let mut found = Vec::new();
+            for engine in reader.of_shape(LARGE_ENGINES)? {
+                found.extend(
+                    reader.of_shape(engine)?.into_iter().map(|base| Needs { engine, base }),
+                );
+            }
+            Ok(found)
+        };
+        spawn_blocking(list).await?
     }
 
     pub async fn native(&self, run: Run) -> Result<Native> {

@@ -53,12 +53,22 @@ async fn compare(wasmtime: &Engine, seed: u64) {
         let fitting = splits.iter().zip(&whole).filter(|it| it.0.pages >= stored.pages);
         for (split, whole) in fitting.clone().chain(fitting) {
             let image = Image::new(split, stored);
-            let service = Arc::new(Service::new(Needs { engine: name, base: name }, image));
-            let expanded: Arc<dyn Start> = Arc::new(service.expand(&base).await.unwrap());
+            let (own, needs) =
+                (Digest::of(&whole.to_le_bytes()), Needs { engine: name, base: name });
+            let service = Arc::new(Service::new(own, needs, &image));
+            let large = Arc::new(Service { small_patch: None, ..Service::new(own, needs, &image) });
+            drop(large.expand(&image.patch, &base).await.unwrap());
+            let expanded = match large.start(&base) {
+                Some(left) => left,
+                None => {
+                    assert!(!base.is_mapped);
+                    large.expand_afresh(&image.patch, &base).await.unwrap()
+                }
+            };
             for start in [expanded.clone(), expanded, Arc::new(Written(service, base.clone()))] {
                 assert_eq!(state(&engine, Some(start)).await, *whole, "seed {seed}");
             }
-            assert_eq!(base.spares().len(), usize::from(base.is_mapped));
+            assert_eq!(lock(&base.spares).len(), usize::from(base.is_mapped));
         }
     }
 }

@@ -10,30 +10,38 @@ use torpor_model::{Digest, Instant};
 const TIME_PER_ENTRY: Duration = Duration::from_millis(2);
 const BYTES_PER_MICROSECOND: u64 = 1 << 10;
 const BURST: Duration = Duration::from_millis(256);
-const PASSED_MAX: usize = 1 << 13;
+const WOKEN_MAX: usize = 1 << 13;
 
 pub(super) struct Growth {
     /// When the cache's recent growth will have been paid for.
     paid_at: Instant,
-    /// What was not kept. A later name may take the place of an earlier one.
-    passed: Box<[u64]>,
+    /// What has woken lately. A later name may take the place of an earlier one.
+    woken: Box<[u64]>,
 }
 
 impl Growth {
     pub fn new() -> Growth {
-        Growth { paid_at: Instant(0), passed: vec![0; PASSED_MAX].into() }
+        Growth { paid_at: Instant(0), woken: vec![0; WOKEN_MAX].into() }
+    }
+
+    pub fn has_woken(&self, name: Digest) -> bool {
+        self.woken[key(name) as usize % WOKEN_MAX] == key(name)
     }
 
     pub fn keeps(&mut self, now: Instant, name: Digest, bytes: u64) -> bool {
-        let key = u64::from_le_bytes(*name.0.first_chunk().expect("a digest is longer"));
-        let passed = &mut self.passed[key as usize % PASSED_MAX];
+        let has_woken = self.has_woken(name);
+        self.woken[key(name) as usize % WOKEN_MAX] = key(name);
         if self.paid_at >= now + BURST {
-            return std::mem::replace(passed, key) == key;
+            return has_woken;
         }
         let cost = TIME_PER_ENTRY + Duration::from_micros(bytes / BYTES_PER_MICROSECOND);
         self.paid_at = self.paid_at.max(now) + cost;
         true
     }
+}
+
+fn key(name: Digest) -> u64 {
+    u64::from_le_bytes(*name.0.first_chunk().expect("a digest is longer"))
 }
 
 #[cfg(test)]
