@@ -49,7 +49,8 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
     cluster.cli(&["deploy", "--build", "app"]).ok();
     let call = |path: &str| cluster.call(0, "app", path);
     let long = "0123456789".repeat(300_000);
-    let named = call("/%C3%A9").header("x-name", "a").header("x_name", "b").header("x-name", "c");
+    let named =
+        call("/%C3%A9").header("x-name", "a").header("x_name", "b").another_header("x-name", "c");
     assert!(
         named.post(long.clone()).method("PURGE").send().text() == format!("PURGE /é a,c{long}")
     );
