@@ -226,6 +226,7 @@ fn core_config(
 ) -> Config {
     let mut bounds = sizing.bounds();
     bounds.replace_after = config.replace_after.map_or(bounds.replace_after, |span| span.0);
+    bounds.stream_time = config.stream_time.map_or(bounds.stream_time, |span| span.0);
     bounds.collection = config.collection.resolve().expect("the file was validated");
     Config {
         node: credentials.node,

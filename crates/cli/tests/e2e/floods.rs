@@ -169,23 +169,22 @@ fn slow_readers_cost_a_prompt_client_no_response() {
 }
 
 #[test]
-fn a_lost_response_is_no_failure_while_its_guest_goes_on() {
+fn responses_wait_for_room_while_their_guests_go_on() {
     let cluster = small_node();
     cluster.deploy("tour", "guests/tour.wasm", "");
     let mut bodies = Bodies::of(&cluster);
-    wait_until("a response to be lost", || {
+    let is_served = || {
+        let answer = cluster.call(0, "tour", "/outlive/15").once().unwrap();
+        let has_run = answer.status != 503;
+        assert!(!has_run || (answer.status, answer.body.len()) == (200, 15 << 20));
+        has_run
+    };
+    wait_until("two calls to run while there is room for one response", || {
         bodies.hold();
-        // Both start while there is room for one.
-        let mut readers = [(); 2].map(|()| raw::connect(&cluster.file.nodes[0].calls));
-        for reader in &mut readers {
-            raw::send(reader, b"GET /outlive/15 HTTP/1.1\r\nhost: tour.default.localhost\r\n\r\n");
-        }
-        readers.iter().any(|reader| {
-            let mut start = [0; 12];
-            let is_broken = reader.peek(&mut start).unwrap() == 0;
-            assert_ne!(&start, b"HTTP/1.1 502");
-            is_broken
-        })
+        let served = std::thread::scope(|scope| {
+            [(); 2].map(|()| scope.spawn(is_served)).map(|it| it.join().unwrap())
+        });
+        served == [true; 2] && bodies.are_held()
     });
 }
 

@@ -63,6 +63,8 @@ pub struct NodeConfig {
     pub stop_notice: Option<Span>,
     /// How long it then waits for work in flight.
     pub stop_timeout: Option<Span>,
+    /// How long a call may last whose streams keep moving, if that is longer than its service's `timeout`.
+    pub stream_time: Option<Span>,
     pub cpu_baseline: Option<CpuBaseline>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
@@ -135,6 +137,8 @@ impl NodeConfig {
 
     pub fn validate(&self) -> anyhow::Result<()> {
         self.collection.resolve()?;
+        let longest = torpor_model::limits::TIMEOUT_MAX;
+        ensure!(self.stream_time <= Some(longest), "stream_time may be at most {longest}");
         check_address("peer_listen", &self.peer_listen)?;
         check_address("calls_listen", &self.calls_listen)?;
         check_address("control_listen", &self.control_listen)?;

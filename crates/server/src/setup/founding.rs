@@ -174,6 +174,7 @@ impl Founder {
             replace_after: None,
             stop_notice: None,
             stop_timeout: None,
+            stream_time: None,
             cpu_baseline: None,
             outbound: Default::default(),
             peers: BTreeMap::new(),

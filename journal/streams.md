@@ -1,0 +1,50 @@
+# Bodies as streams
+
+## The problem
+
+Every body was one message of up to 16 MiB. That ruled out server-sent events, gRPC and large files. It also meant that a response's size became known
+only when it arrived, after its guest had run. The node guessed it from the service's largest so far, and lost the response when the guess was wrong.
+
+## One transport
+
+A body can pass a client's connection, a peer link and a cell host's socket. It may end at another guest, or at an outbound connection.
+
+| Option | Verdict |
+|---|---|
+| Credit for each hop | Every node needs a queue for each stream, and so does the core |
+| **Credit from the reader to the writer** | Chosen. The core passes frames on and keeps nothing. The reader reserves memory before it gives credit, so bytes under way always have room. |
+
+So one `Reader` and one `Writer` (`model/stream/`) serve the edge, the cell host, outbound connections and the simulator.
+Frames carry their offset, so a frame that a broken link lost breaks the stream. Nothing is sent twice.
+
+The first 16 KiB need no credit, and travel with the head. So a small call is still one message each way, also in a service that streams.
+To tell a small response from the start of a stream, the host holds the head for eight more turns of its guest. A timer would delay every first event.
+Holding it for one turn failed: a 0.3 guest yields between its head and its body, so some small responses left as streams.
+
+## Fences
+
+A whole response is checked once against its fence. A stream outlives any fence, so the holder sends later ones along with the pieces, and the reader checks before each.
+A stream whose lease had a gap cannot go on, as its successor may have served meanwhile.
+
+The end of a body is the call's result, and never the guest's last frame. Otherwise a guest that traps after it has closed its body would look successful.
+A client takes the last byte of a declared length for the end, so that byte waits too.
+
+## Whole bodies
+
+A whole response of over 128 KiB is now announced by its length, and stays in its cell until the entry has room. That removed the guess and the lost responses.
+
+We did not do the same for whole requests. A call's message would have to follow its body, which costs two more round trips, and a retry on another holder
+would send both again. So whole requests, and the bodies of calls with keys, are still single messages. Links still queue and shed those by tenant.
+
+## Measurements
+
+`torpor-bench streams` ran beside one node, on four cores of a busy machine.
+
+| | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| Download of 1 GiB | 1.10 GB/s | 0.78 GB/s |
+| Upload | 0.94 GB/s | 0.83 GB/s |
+| Echo | 0.55 GB/s | 0.29 GB/s |
+
+The node's memory grew by 6 MB in the first transfer, and by 21 MB in all six. With 3,500 streams of one event a second, each took 69 KB,
+and another tenant's calls took 1.0 ms at the median and 4.4 ms at p99.
