@@ -297,24 +297,37 @@ impl Io {
 
     /// Sends the RPCs whose leader changed, and inquires about those whose answer is late.
     pub fn resend_rpcs(&mut self) {
-        self.send_large_rpcs();
-        for id in self.rpcs.ids() {
-            self.send_rpc(id);
+        for (group, attempt) in self.rpcs.abandoned() {
+            match self.leader(group).filter(|(_, term)| *term == attempt.term) {
+                Some((leader, _)) => {
+                    self.send_to_leader(leader, group, LeaderMessage::Inquire(attempt))
+                }
+                None => self.rpcs.left_link(attempt.id, attempt.term, self.now),
+            }
         }
+        self.rpcs.ids().into_iter().for_each(|id| self.attempt_rpc(id));
+        self.send_large_rpcs();
     }
 
-    /// Sends the RPCs for large outcomes that this node has room for by now.
+    /// Sends the large RPCs whose turn has come.
     pub fn send_large_rpcs(&mut self) {
-        while let Some(id) = self.rpcs.admit_large_outcome(self.now) {
-            self.send_rpc(id);
+        while let Some(id) = self.rpcs.admit(self.now) {
+            self.attempt_rpc(id);
         }
     }
 
     pub fn send_rpc(&mut self, id: RpcId) {
+        self.attempt_rpc(id);
+        self.send_large_rpcs();
+    }
+
+    fn attempt_rpc(&mut self, id: RpcId) {
         let group = self.rpcs.group(id);
         // The first attempt rouses a leader that is merely quiet.
         let known = self.leader(group).filter(|_| self.rpcs.is_unsent(id));
-        let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else { return };
+        let Some((leader, term)) = known.or_else(|| self.seek_leader(group)) else {
+            return self.rpcs.leave_window(id);
+        };
         let relied_on_until = self.rpcs.relies_on_clock_until(id, self.now);
         if !self.peers.freshen(leader, self.rpcs.time_left(id, self.now), self.now) {
             return;

@@ -7,16 +7,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_fair::may_take;
+use torpor_fair::Tally;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::{Code, Instant, Name, Problem};
-use torpor_state::map::NodeId;
 use torpor_state::planted::Bug;
 use torpor_state::{Access, Command, KeyValueCommand, Query, ShardResponse, WriteClaim};
 
-use super::large_reads::{LargeReads, Way};
 use super::{Purpose, Silence, meter, quota_grant};
 use crate::io::{Io, Signal};
+use crate::shard::rpc::SMALL_BYTES_MAX;
 use crate::wire::{Guard, Op, RpcId};
 
 /// Outlasts an election, and leaves most guests time to answer for themselves.
@@ -26,17 +25,15 @@ const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 /// What an operation weighs apart from its keys and values.
 const OPERATION_BYTES_MIN: usize = 1 << 10;
 /// A read first takes room for this much. One whose answer is larger takes room for that, and asks again.
-const ANSWER_BYTES_USUAL: usize = 8 << 10;
+const ANSWER_BYTES_USUAL: usize = SMALL_BYTES_MAX;
 /// A large read that waits for its turn leaves this part of its time for the answer.
 const ANSWER_TIME_PARTS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct InFlight {
-    bytes_by_tenant: BTreeMap<Name, usize>,
-    bytes: usize,
+    bytes: Tally,
     /// Each write's latest fence, and its RPC once its quota is known.
     writes: BTreeMap<HostCallId, (Instant, Option<RpcId>)>,
-    large_reads: LargeReads<Operation>,
 }
 
 pub(super) struct Operation {
@@ -44,7 +41,7 @@ pub(super) struct Operation {
     tenant: Name,
     bytes: usize,
     began: Instant,
-    expires: Instant,
+    pub expires: Instant,
     kind: Kind,
 }
 
@@ -58,8 +55,6 @@ enum Kind {
 struct Read {
     access: Access,
     bytes_max: usize,
-    /// The other node that has said how large the answer is. The read takes its turn there.
-    leader: Option<NodeId>,
 }
 
 /// What the node knew of the quota under which it sent a write.
@@ -74,7 +69,7 @@ pub(super) enum Basis {
 pub(super) struct Write(Operation);
 
 pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut Io) {
-    let read = Read { access, bytes_max: ANSWER_BYTES_USUAL, leader: None };
+    let read = Read { access, bytes_max: ANSWER_BYTES_USUAL };
     query(id, read, deadline.min(io.now + ASK_FOR), io);
 }
 
@@ -108,30 +103,11 @@ pub(crate) fn refence(id: HostCallId, later: Instant, io: &mut Io) {
 }
 
 fn query(id: HostCallId, read: Read, expires: Instant, io: &mut Io) {
-    let (access, bytes_max, leader) = (read.access.clone(), read.bytes_max, read.leader);
+    let (access, bytes_max) = (read.access.clone(), read.bytes_max);
     let kind = Kind::Read(Box::new(read));
-    let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) else {
-        return;
-    };
-    let Some(leader) = leader else { return operation.ask_read(io) };
-    let way = (access.service.tenant, leader);
-    io.accounts.in_flight.large_reads.push(way.clone(), bytes_max, operation);
-    ask_large_reads(&way, io);
-}
-
-fn ask_large_reads(way: &Way, io: &mut Io) {
-    while let Some(operation) = io.accounts.in_flight.large_reads.next(way) {
-        operation.ask_read(io);
-    }
-}
-
-/// Ends the large reads whose turn comes too late. Each would free its turn with its answer on the way.
-pub(super) fn expire_waiting(io: &mut Io) {
-    let now = io.now;
-    let is_late = |it: &Operation| now >= it.expires - (it.expires - it.began) / ANSWER_TIME_PARTS;
-    for operation in io.accounts.in_flight.large_reads.take_waiting(is_late) {
-        operation.give_room_back(io);
-        refuse(operation.id, io);
+    if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
+        let (hash, query) = (access.hash(), Query::KeyValue { access, bytes_max });
+        super::ask(hash, Op::Query(query), Purpose::Operation(operation), expires, io);
     }
 }
 
@@ -170,32 +146,22 @@ impl Operation {
         io: &mut Io,
     ) -> Option<Operation> {
         let (tenant, in_flight) = (access.service.tenant.clone(), &mut io.accounts.in_flight);
-        let held = in_flight.bytes_by_tenant.get(&tenant).copied().unwrap_or(0);
         let bytes = OPERATION_BYTES_MIN + torpor_state::size_of(access) + answer_bytes;
-        if !may_take(held, IN_FLIGHT_BYTES_MAX.saturating_sub(in_flight.bytes + bytes)) {
+        if !in_flight.bytes.has_room_for(&tenant, bytes, IN_FLIGHT_BYTES_MAX) {
             refuse(id, io);
             return None;
         }
-        in_flight.bytes_by_tenant.insert(tenant.clone(), held + bytes);
-        in_flight.bytes += bytes;
+        in_flight.bytes.hold(&tenant, bytes);
         Some(Operation { id, tenant, bytes, began: io.now, expires, kind })
     }
 
-    fn ask_read(self, io: &mut Io) {
-        let Kind::Read(read) = &self.kind else { unreachable!("it is one") };
-        let (hash, expires) = (read.access.hash(), self.expires);
-        let query = Query::KeyValue { access: read.access.clone(), bytes_max: read.bytes_max };
-        super::ask(hash, Op::Query(query), Purpose::Operation(self), expires, io);
-    }
-
-    fn give_room_back(&self, io: &mut Io) {
-        let in_flight = &mut io.accounts.in_flight;
-        in_flight.writes.remove(&self.id);
-        in_flight.bytes -= self.bytes;
-        let held = in_flight.bytes_by_tenant.get_mut(&self.tenant).expect("it was added");
-        *held -= self.bytes;
-        if *held == 0 {
-            in_flight.bytes_by_tenant.remove(&self.tenant);
+    /// Until when it may wait for its turn.
+    pub fn turn_by(&self) -> Instant {
+        match &self.kind {
+            Kind::Read(read) if read.bytes_max > SMALL_BYTES_MAX => {
+                self.expires - (self.expires - self.began) / ANSWER_TIME_PARTS
+            }
+            _ => self.expires,
         }
     }
 
@@ -208,14 +174,8 @@ impl Operation {
             io.accounts.in_flight.writes.entry(self.id).and_modify(|(_, rpc)| *rpc = None);
             return quota_grant::send_under_quota(Write(self), true, io);
         }
-        self.give_room_back(io);
-        if let Kind::Read(read) = &self.kind
-            && let Some(leader) = read.leader
-        {
-            let way = (self.tenant.clone(), leader);
-            io.accounts.in_flight.large_reads.ended(&way, read.bytes_max);
-            ask_large_reads(&way, io);
-        }
+        io.accounts.in_flight.writes.remove(&self.id);
+        io.accounts.in_flight.bytes.release(&self.tenant, self.bytes);
         let result = match answer {
             Ok(ShardResponse::KeyValue(accessed)) => {
                 meter::record_growth(&self.tenant, accessed.grown_bytes, self.began, io);
@@ -223,9 +183,7 @@ impl Operation {
             }
             Ok(ShardResponse::Larger { bytes }) => {
                 let Kind::Read(read) = self.kind else { unreachable!("only a read is bounded") };
-                let leader = io.leader(io.shard_of(&read.access.service)).map(|(node, _)| node);
-                let leader = leader.filter(|node| *node != io.config.node);
-                let read = Read { bytes_max: bytes + ANSWER_BYTES_USUAL, leader, ..*read };
+                let read = Read { bytes_max: bytes + ANSWER_BYTES_USUAL, ..*read };
                 return query(self.id, read, self.expires, io);
             }
             _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Unknown)) => {
@@ -235,6 +193,7 @@ impl Operation {
             }
             Ok(ShardResponse::Rejected(problem)) => Err(problem.into()),
             Ok(other) => unreachable!("{other:?} answers no key-value operation"),
+            Err(Silence::Crowded) => return refuse(self.id, io),
             Err(silence) => Err(self.unanswered(silence).into()),
         };
         io.signal(Signal::Answer(self.id, result));

@@ -5,7 +5,6 @@
 //! tenant that has had no call for a minute.
 
 pub(crate) mod key_value;
-mod large_reads;
 pub(crate) mod limited;
 pub(crate) mod meter;
 pub(crate) mod quota_grant;
@@ -59,13 +58,16 @@ enum Purpose {
 /// Why an RPC has no answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Silence {
+    /// It has waited too long for its turn.
+    Crowded,
     Unsent,
     Unanswered,
 }
 
 fn ask(hash: Hash, op: Op, purpose: Purpose, expires: Instant, io: &mut Io) -> RpcId {
     let id = io.ask(io.config.map.shard_of(hash), op, RpcCaller::Account, expires);
-    io.accounts.rpcs.insert(id, expires, purpose);
+    let due = if let Purpose::Operation(it) = &purpose { it.turn_by() } else { expires };
+    io.accounts.rpcs.insert(id, due, purpose);
     id
 }
 
@@ -83,11 +85,21 @@ fn end(purpose: Purpose, answer: Result<ShardResponse, Silence>, io: &mut Io) {
 }
 
 pub(crate) fn tick(io: &mut Io) {
-    key_value::expire_waiting(io);
     while let Some((id, purpose)) = io.accounts.rpcs.pop_due(io.now) {
         if matches!(&purpose, Purpose::QuotaGrant(tenant) if quota_grant::may_be_answered(tenant, io))
         {
             io.accounts.rpcs.insert(id, io.now + TICK / 2, purpose);
+            continue;
+        }
+        if let Purpose::Operation(operation) = &purpose
+            && io.now < operation.expires
+        {
+            if io.rpcs.awaits_turn(id) {
+                io.rpcs.cancel(id);
+                end(purpose, Err(Silence::Crowded), io);
+            } else {
+                io.accounts.rpcs.insert(id, operation.expires, purpose);
+            }
             continue;
         }
         let sent = io.rpcs.cancel(id);

@@ -57,7 +57,7 @@ impl Node {
                 }
             }
             Message::Membership(message) => self.receive_membership(from, message),
-            Message::Rpc(message) => self.receive_rpc(from, message),
+            Message::Rpc(message) => self.receive_rpc(message),
             Message::Call(message) => self.receive_call(from, message),
             Message::Lease(message) => self.receive_lease(from, message),
             Message::Recovery(message) => self.receive_recovery(from, message),

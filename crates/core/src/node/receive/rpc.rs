@@ -1,7 +1,6 @@
 //! Leaders' answers, each for the protocol that asked.
 
 use torpor_model::{Instant, Name};
-use torpor_state::map::NodeId;
 use torpor_state::{Point, ShardResponse};
 
 use crate::node::Node;
@@ -18,15 +17,17 @@ impl Node {
         }
     }
 
-    pub(super) fn receive_rpc(&mut self, from: NodeId, message: RpcMessage) {
+    pub(super) fn receive_rpc(&mut self, message: RpcMessage) {
         let io = &mut self.io;
         match message {
             RpcMessage::Answer { rpc, term, found: ShardResponse::Larger { bytes }, .. }
-                if io.rpcs.ask_for_large_outcome(rpc, (from, term), bytes) =>
+                if io.rpcs.ask_for_large_outcome(rpc, term, bytes) =>
             {
-                io.send_large_rpcs();
+                io.send_rpc(rpc);
             }
             RpcMessage::Answer { rpc, term, found, at } => {
+                io.rpcs.left_link(rpc, term, io.now);
+                io.send_large_rpcs();
                 let checked = io.rpcs.check_after_recovery(
                     (rpc, term),
                     (found, at),
@@ -40,22 +41,25 @@ impl Node {
                     return;
                 };
                 let was_sent_twice = io.rpcs.was_sent_twice(rpc);
-                if let Some((caller, asked)) = io.rpcs.answer(rpc, term, io.now) {
+                if let Some((caller, asked)) = io.rpcs.answer(rpc, term) {
                     if let (RpcCaller::Keyed(id), true) = (caller, was_sent_twice) {
                         self.keyed.doubt(id, &found, asked, io.now);
                     }
-                    io.send_large_rpcs();
                     self.answered_at(caller, rpc, &found, at);
                     self.answered(caller, rpc, found, asked);
                 }
             }
             RpcMessage::Recorded { rpc, term, record, at } => {
                 if let Some(found) = io.rpcs.with_own_success(rpc, record) {
-                    self.receive_rpc(from, RpcMessage::Answer { rpc, term, found, at });
+                    self.receive_rpc(RpcMessage::Answer { rpc, term, found, at });
                 }
             }
             RpcMessage::ClaimEnded(claim) => self.keyed.claim_ended(claim, io),
             RpcMessage::Missing(attempt) if io.rpcs.missing(attempt) => io.send_rpc(attempt.id),
+            RpcMessage::Missing(attempt) if !io.rpcs.is_pending(attempt.id) => {
+                io.rpcs.left_link(attempt.id, attempt.term, io.now);
+                io.send_large_rpcs();
+            }
             RpcMessage::Missing(_) => {}
         }
     }

@@ -6,9 +6,10 @@
 //! Within a term, an RPC is sent again only once its leader says that it does not have it. The question
 //! follows the RPC on its lane, and the leader's word follows any answer. So a slow link carries neither twice.
 
-mod large_outcomes;
+mod large;
 mod own_outcomes;
 mod recovery_check;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,8 +20,9 @@ use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::schedules::ScheduleCommand;
 use torpor_state::{Begin, CodeCommand, Command, Finish, Query, Token};
 
-use self::large_outcomes::LargeOutcomes;
+pub(crate) use self::large::SMALL_BYTES_MAX;
 use self::recovery_check::{Settled, Unchecked};
+use self::windows::Windows;
 use crate::call::CallId;
 use crate::config::CHECK_LASTS;
 use crate::control::TokenLeases;
@@ -83,7 +85,9 @@ pub(crate) enum RpcCaller {
 #[derive(Default)]
 pub(crate) struct Rpcs {
     pending: BTreeMap<RpcId, Pending>,
-    large_outcomes: LargeOutcomes,
+    windows: Windows,
+    /// Each holds room in a window, which bounds them.
+    abandoned: BTreeMap<RpcId, (GroupId, Attempt)>,
     settled: Settled,
     pub token_leases: TokenLeases,
 }
@@ -211,7 +215,7 @@ impl Rpcs {
     pub fn take_stranded(&mut self, map: &ClusterMap) -> Option<(RpcId, RpcCaller)> {
         let mut stranded = self.pending.extract_if(.., |_, it| map.group(it.group).is_none());
         let (id, pending) = stranded.next()?;
-        self.large_outcomes.end(id);
+        self.windows.end(id);
         Some((id, pending.caller))
     }
 
@@ -233,10 +237,10 @@ impl Rpcs {
             }
             _ => Instant::NEVER,
         });
-        if now >= expires || !pending.attempts.is_none_or(due) || self.large_outcomes.is_waiting(id)
-        {
+        if now >= expires || !pending.attempts.is_none_or(due) || !self.has_turn(id, leader, now) {
             return None;
         }
+        let pending = self.pending.get_mut(&id)?;
         let fresh = Attempts { term, first: now, count: 0, inquire_at: None };
         let attempts =
             pending.attempts.insert(pending.attempts.filter(|it| it.term == term).unwrap_or(fresh));
@@ -308,51 +312,22 @@ impl Rpcs {
 
     /// Ends an RPC whose answer came from `term`, if that answer counts. Also returns when that
     /// term's leader was first asked.
-    pub fn answer(&mut self, id: RpcId, term: u64, now: Instant) -> Option<(RpcCaller, Instant)> {
+    pub fn answer(&mut self, id: RpcId, term: u64) -> Option<(RpcCaller, Instant)> {
         let attempts = self.pending.get(&id)?.attempts.filter(|it| it.term == term)?;
-        self.large_outcomes.arrived(id, now);
-        let pending = self.remove(id)?;
+        let pending = self.pending.remove(&id)?;
         Some((pending.caller, pending.unchecked.map_or(attempts.first, |it| it.asked)))
-    }
-
-    /// Takes a leader's word that the record of a key has `bytes`. Returns false if that is the RPC's answer.
-    pub fn ask_for_large_outcome(
-        &mut self,
-        id: RpcId,
-        (leader, term): (NodeId, u64),
-        bytes: usize,
-    ) -> bool {
-        let Some(pending) = self.pending.get_mut(&id) else { return false };
-        let call = pending.op.call().filter(|_| !pending.forgoes_outcome);
-        let Some((service, key)) = call else { return false };
-        if let Some(attempts) = pending.attempts.as_mut().filter(|it| it.term == term)
-            && self.large_outcomes.want((pending.expires, id), &service.tenant, leader, bytes)
-        {
-            let (service, key) = (service.clone(), key.clone());
-            pending.op = Op::Query(Query::LargeCall { service, key, bytes_max: bytes });
-            attempts.inquire_at = None;
-        }
-        true
-    }
-
-    /// Nobody would read the outcome of the RPC's key, so a large one is not fetched.
-    pub fn forgo_outcome(&mut self, id: RpcId) {
-        self.pending.get_mut(&id).expect("it is pending").forgoes_outcome = true;
-    }
-
-    /// The next RPC that has found room for its answer, and can be sent.
-    pub fn admit_large_outcome(&mut self, now: Instant) -> Option<RpcId> {
-        self.large_outcomes.admit(now)
-    }
-
-    fn remove(&mut self, id: RpcId) -> Option<Pending> {
-        self.large_outcomes.end(id);
-        self.pending.remove(&id)
     }
 
     /// Returns whether the RPC was ever sent, and so may still take effect.
     pub fn cancel(&mut self, id: RpcId) -> bool {
-        self.remove(id)
-            .is_some_and(|pending| pending.attempts.is_some() || pending.unchecked.is_some())
+        let Some(pending) = self.pending.remove(&id) else { return false };
+        let has_room = self.windows.leader_of(id).is_some() && !self.windows.is_waiting(id);
+        match pending.attempts.filter(|_| has_room) {
+            Some(Attempts { term, count: number, .. }) => {
+                self.abandoned.insert(id, (pending.group, Attempt { id, term, number }));
+            }
+            None => self.windows.end(id),
+        }
+        pending.attempts.is_some() || pending.unchecked.is_some()
     }
 }

@@ -1,6 +1,5 @@
 //! Bodies and values that take seconds on a link between healthy nodes.
 
-use torpor_check::expect_failure;
 use torpor_check::history::{Answer, Record};
 use torpor_core::control::ControlRequest;
 use torpor_core::wire::Lane;
@@ -275,5 +274,5 @@ fn calls_with_keys_succeed_beside_another_tenants_large_reads() {
 #[test]
 fn calls_with_keys_succeed_beside_many_tenants_large_reads() {
     let failed = run_once(0, 3, |world| failures_beside_large_reads(world, 10));
-    expect_failure("each tenant adds its share to the wait", || assert_eq!(failed, 0));
+    assert_eq!(failed, 0);
 }
