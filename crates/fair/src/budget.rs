@@ -6,6 +6,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::borrow::BorrowMut;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
@@ -57,7 +58,7 @@ impl Budget {
         Budget(Arc::new(Mutex::new(State { bound, is_shared: true, queue: FairQueue::default() })))
     }
 
-    /// For the node's own work, which may fill it.
+    /// Anybody may fill it, and nobody passes a waiter whose turn it is. So it suits units that are held briefly.
     pub fn unshared(bound: usize) -> Budget {
         Budget(Arc::new(Mutex::new(State { bound, is_shared: false, queue: FairQueue::default() })))
     }
@@ -77,6 +78,11 @@ impl Budget {
         let mut permit = self.open(tenant);
         permit.grow(units.min(self.bound().div_ceil(2)), now).await;
         permit
+    }
+
+    /// Joins the queue for up to all the units, for an owner that looks by itself whether its turn has come.
+    pub fn enqueue(&self, tenant: Tenant, units: usize, now: Instant) -> Turn {
+        Turn::new(self.open(tenant), units.min(self.bound()), units, now)
     }
 
     /// The most that one permit can ever have within its tenant's share.
@@ -131,7 +137,7 @@ impl State {
     }
 
     fn next_served(&self) -> Option<Ticket> {
-        let mut heads = self.queue.heads();
+        let mut heads = self.queue.heads().take(if self.is_shared { usize::MAX } else { 1 });
         let head = heads.find(|it| it.item.more <= self.room(it.tenant, it.item.has, Limit::Share));
         head.map(|it| it.ticket)
     }
@@ -164,17 +170,10 @@ impl Permit {
 
     /// Waits its turn for `more` units. That is for ever if it passes [`Budget::permit_max`], or if all who hold units wait.
     pub async fn grow(&mut self, more: usize, now: Instant) {
-        let ticket = {
-            let mut state = self.budget.lock();
-            let waiter = Waiter { has: self.units, more, waker: Waker::noop().clone() };
-            let ticket = state.queue.push(&self.tenant, waiter, 1, now);
-            state.serve();
-            ticket
-        };
-        let wait = Wait { permit: self, ticket, more };
+        let turn = Turn::new(self, more, 1, now);
         poll_fn(|context| {
-            let mut state = wait.permit.budget.lock();
-            let waiter = state.queue.get_mut(&wait.permit.tenant, ticket);
+            let mut state = turn.permit.budget.lock();
+            let waiter = state.queue.get_mut(&turn.permit.tenant, turn.ticket);
             let Some(waiter) = waiter else { return Poll::Ready(()) };
             waiter.waker.clone_from(context.waker());
             Poll::Pending
@@ -226,19 +225,37 @@ impl Drop for Permit {
     }
 }
 
-/// However it ends, the permit has the units if they were granted, and waits no longer if they were not.
-struct Wait<'a> {
-    permit: &'a mut Permit,
+/// A place in a budget's queue. When it is dropped, its permit has the units if they were granted, and waits no longer if they were not.
+pub struct Turn<P: BorrowMut<Permit> = Permit> {
+    permit: P,
     ticket: Ticket,
     more: usize,
 }
 
-impl Drop for Wait<'_> {
+impl<P: BorrowMut<Permit>> Turn<P> {
+    fn new(permit: P, more: usize, cost: usize, now: Instant) -> Turn<P> {
+        let Permit { budget, tenant, units } = permit.borrow();
+        let mut state = budget.lock();
+        let waiter = Waiter { has: *units, more, waker: Waker::noop().clone() };
+        let ticket = state.queue.push(tenant, waiter, cost, now);
+        state.serve();
+        drop(state);
+        Turn { permit, ticket, more }
+    }
+
+    pub fn has_come(&self) -> bool {
+        let Permit { budget, tenant, .. } = self.permit.borrow();
+        budget.lock().queue.get_mut(tenant, self.ticket).is_none()
+    }
+}
+
+impl<P: BorrowMut<Permit>> Drop for Turn<P> {
     fn drop(&mut self) {
-        let mut state = self.permit.budget.lock();
-        match state.queue.remove(&self.permit.tenant, self.ticket) {
+        let permit = self.permit.borrow_mut();
+        let mut state = permit.budget.lock();
+        match state.queue.remove(&permit.tenant, self.ticket) {
             Some(_) => state.serve(),
-            None => self.permit.units += self.more,
+            None => permit.units += self.more,
         }
     }
 }

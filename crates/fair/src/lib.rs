@@ -14,7 +14,7 @@ mod queue;
 mod share;
 mod stalls;
 
-pub use budget::{Budget, Limit, Permit};
+pub use budget::{Budget, Limit, Permit, Turn};
 pub use queue::{FairQueue, Head, Ticket};
 pub use share::{Tally, may_take};
 pub use stalls::Stalls;

@@ -102,3 +102,17 @@ fn what_is_in_use_counts_even_beyond_the_bound() {
     permit.resize(90);
     assert!(!permit.try_grow(1) && permit.try_grow_to(100, Limit::Bound));
 }
+
+#[test]
+fn a_stream_of_small_turns_does_not_starve_a_large_one() {
+    let budget = Budget::unshared(100);
+    let first = budget.enqueue(tenant("stream"), 10, NOW);
+    let large = budget.enqueue(tenant("large"), 500, NOW);
+    let second = budget.enqueue(tenant("stream"), 10, NOW);
+    assert!(first.has_come() && !large.has_come() && !second.has_come());
+    drop(first);
+    drop(second);
+    assert!(large.has_come());
+    drop(large);
+    assert!(is_blank(&budget));
+}

@@ -241,9 +241,6 @@ mod tests {
 
     #[test]
     fn calls_with_keys_succeed_beside_another_tenants_large_outcomes() {
-        let failed = modest_keys_failed().unwrap();
-        torpor_check::expect_failure("they wait behind those on the way to the log", || {
-            assert_eq!(failed, 0);
-        });
+        assert_eq!(modest_keys_failed().unwrap(), 0);
     }
 }

@@ -1,6 +1,6 @@
 //! Which RPCs a leader takes, at once or in their turn, and what it reads or proposes for each.
 
-use torpor_fair::may_take;
+use torpor_fair::{Turn, may_take};
 use torpor_model::{Code, Instant};
 use torpor_state::planted::Bug;
 use torpor_state::{CodeCommand, Command, Query, ShardResponse};
@@ -16,22 +16,37 @@ use crate::wire::{Op, Rpc};
 impl Leader {
     /// Takes the RPCs whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
-        while let Some((requester, rpc)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
+        while let Some((requester, rpc, _)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
             self.storage.holds_back(rpc, &self.requests.growth_bytes, io).is_none()
         }) {
             self.take(requester, rpc, io);
         }
         let now = io.now;
         while !self.turns.are_all_taken()
-            && let Some((requester, rpc)) = self.awaiting_turn.pop(now, |rpc| {
+            && let Some((requester, rpc, _)) = self.awaiting_turn.pop(now, |rpc| {
                 turns::weigh(&rpc.op).is_some_and(|(tenant, _)| self.turns.is_open_to(tenant, now))
             })
         {
             self.take(requester, rpc, io);
         }
+        while let Some((requester, mut rpc, turn)) = self.awaiting_log.pop(now, |_| true) {
+            self.claims.update_fence(&mut rpc.op);
+            self.take_in_turn(requester, rpc, turn, io);
+        }
     }
 
-    pub(super) fn take(&mut self, requester: Requester, mut rpc: Rpc, io: &mut Io) {
+    pub(super) fn take(&mut self, requester: Requester, rpc: Rpc, io: &mut Io) {
+        self.take_in_turn(requester, rpc, None, io);
+    }
+
+    /// A large command needs a `turn` in the window that all of this node's leaders share.
+    fn take_in_turn(
+        &mut self,
+        requester: Requester,
+        mut rpc: Rpc,
+        mut turn: Option<Turn>,
+        io: &mut Io,
+    ) {
         let repeat = self.requests.is_open(requester);
         let is_stranded =
             rpc.recovery_epoch < io.recovery_epoch && !io.planted(Bug::NoRecoveryEpochFence);
@@ -47,12 +62,20 @@ impl Leader {
             return self.send_answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
         }
         if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
-            return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc);
+            return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some((tenant, _)) = turns::weigh(&rpc.op)
             && !self.turns.is_open_to(tenant, io.now)
         {
-            return self.awaiting_turn.join(tenant.clone(), requester, rpc);
+            return self.awaiting_turn.join(tenant.clone(), requester, rpc, None, io.now);
+        }
+        if let (Op::Command(..), None) = (&rpc.op, &turn)
+            && let Some((tenant, bytes)) = rpc.op.bulk()
+            && !turn
+                .insert(io.rpcs.log_window.0.enqueue(Some(tenant.clone()), bytes, io.now))
+                .has_come()
+        {
+            return self.awaiting_log.join(tenant.clone(), requester, rpc, turn, io.now);
         }
         if !self.has_room(&rpc.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
@@ -75,6 +98,7 @@ impl Leader {
             return;
         }
         self.requests.remember(requester, &rpc);
+        self.requests.turns.extend(turn.map(|turn| (requester, turn)));
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut rpc.op {
             *age = age.saturating_sub(rpc.expires - io.now);
         }

@@ -3,9 +3,9 @@
 //! To its sender such an RPC is only late: it is judged, also by its expiry, when it leaves its line.
 //! One that finds no room here is dropped, and its sender repeats it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use torpor_fair::may_take;
+use torpor_fair::{FairQueue, Turn};
 use torpor_model::{Instant, Name};
 use torpor_state::{Command, Token};
 
@@ -23,18 +23,9 @@ pub(super) fn bytes_of(rpc: &impl serde::Serialize) -> usize {
 
 #[derive(Default)]
 pub(super) struct Lines {
-    /// Each with the bytes that it counts as.
-    rpcs: BTreeMap<Requester, (Rpc, usize)>,
-    /// No line is empty, and each has one place in `turns`.
-    lines: BTreeMap<Name, Line>,
-    turns: VecDeque<Name>,
-    bytes: usize,
-}
-
-#[derive(Default)]
-struct Line {
-    requesters: VecDeque<Requester>,
-    bytes: usize,
+    /// Each with its place in the queue for the log, if it waits for that.
+    rpcs: BTreeMap<Requester, (Rpc, Option<Turn>)>,
+    queue: FairQueue<Name, Requester>,
 }
 
 impl Lines {
@@ -47,23 +38,22 @@ impl Lines {
     }
 
     /// A repeat takes the place of the attempt before it, as it may expire later.
-    pub fn join(&mut self, tenant: Name, requester: Requester, rpc: Rpc) {
+    pub fn join(
+        &mut self,
+        tenant: Name,
+        requester: Requester,
+        rpc: Rpc,
+        turn: Option<Turn>,
+        now: Instant,
+    ) {
         if let Some((earlier, _)) = self.rpcs.get_mut(&requester) {
             return *earlier = rpc;
         }
         let bytes = bytes_of(&rpc);
-        let held = self.lines.get(&tenant).map_or(0, |line| line.bytes);
-        if !may_take(held, BYTES_MAX.saturating_sub(self.bytes + bytes)) {
-            return;
+        if self.queue.has_room_for(&tenant, bytes, BYTES_MAX) {
+            self.queue.push(&tenant, requester, bytes, now);
+            self.rpcs.insert(requester, (rpc, turn));
         }
-        let line = self.lines.entry(tenant).or_insert_with_key(|tenant| {
-            self.turns.push_back(tenant.clone());
-            Line::default()
-        });
-        line.requesters.push_back(requester);
-        line.bytes += bytes;
-        self.bytes += bytes;
-        self.rpcs.insert(requester, (rpc, bytes));
     }
 
     /// A claim that still waits must not enter the log after its withdrawal, which would miss it.
@@ -75,26 +65,17 @@ impl Lines {
         }
     }
 
-    /// The first RPC of the next line whose first has expired or `may_go`. That line then comes last.
+    /// The first RPC of the next line whose first has expired or `may_go`.
     pub fn pop(
         &mut self,
         now: Instant,
         mut may_go: impl FnMut(&Rpc) -> bool,
-    ) -> Option<(Requester, Rpc)> {
-        let place = self.turns.iter().position(|tenant| {
-            let (first, _) = &self.rpcs[&self.lines[tenant].requesters[0]];
-            now >= first.expires || may_go(first)
+    ) -> Option<(Requester, Rpc, Option<Turn>)> {
+        let (_, requester) = self.queue.pop_if(|head| {
+            let (rpc, turn) = &self.rpcs[head.item];
+            now >= rpc.expires || (turn.as_ref().is_none_or(Turn::has_come) && may_go(rpc))
         })?;
-        let tenant = self.turns.remove(place).expect("just found");
-        let line = self.lines.get_mut(&tenant).expect("a turn has a line");
-        let requester = line.requesters.pop_front().expect("no line is empty");
-        let (rpc, bytes) = self.rpcs.remove(&requester).expect("it waits");
-        line.bytes -= bytes;
-        self.bytes -= bytes;
-        match line.requesters.is_empty() {
-            true => _ = self.lines.remove(&tenant),
-            false => self.turns.push_back(tenant),
-        }
-        Some((requester, rpc))
+        let (rpc, turn) = self.rpcs.remove(&requester).expect("it waits");
+        Some((requester, rpc, turn))
     }
 }

@@ -70,9 +70,10 @@ pub(crate) struct Leader {
     requests: Requests,
     reads: Reads,
     turns: Turns,
-    /// Asks that wait for their tenant's turn, and for word of its quota.
+    /// Asks that wait for their tenant's turn, for word of its quota, and for room in the logs.
     awaiting_turn: Lines,
     awaiting_quota_grant: Lines,
+    awaiting_log: Lines,
     patient: PatientRpcs,
     storage: Storage,
     pub scheduler: Scheduler,
@@ -156,6 +157,7 @@ impl Leader {
             turns: Turns::default(),
             awaiting_turn: Lines::default(),
             awaiting_quota_grant: Lines::default(),
+            awaiting_log: Lines::default(),
             patient: PatientRpcs::default(),
             storage: Storage::new(group),
             scheduler: Scheduler::new(group),
@@ -185,14 +187,14 @@ impl Leader {
                 self.claims.update_fence(&mut rpc.op);
                 if let Some(token) = crate::shard::rpc::withdrawn(&rpc.op) {
                     self.awaiting_quota_grant.withdraw(token);
+                    self.awaiting_log.withdraw(token);
                     self.withdraw_lookup(token);
                 }
                 self.take(Requester::new(from, incarnation, rpc.id), *rpc, io);
             }
             LeaderMessage::Inquire(attempt) => {
                 let requester = Requester::new(from, incarnation, attempt.id);
-                let waits =
-                    self.awaiting_turn.has(requester) || self.awaiting_quota_grant.has(requester);
+                let waits = self.lines().iter().any(|lines| lines.has(requester));
                 if attempt.term == self.term && !waits && !self.requests.is_open(requester) {
                     io.send(from, RpcMessage::Missing(attempt));
                 }
@@ -508,6 +510,7 @@ impl Leader {
         }
         match purpose {
             Purpose::Request(requester) => {
+                self.requests.turns.remove(&requester);
                 self.turns.end(requester, applied.work_bytes, io.now);
                 self.found_at(position.index, requester, applied.found, io);
             }
@@ -528,7 +531,11 @@ impl Leader {
         self.start_reads(io);
     }
 
+    fn lines(&self) -> [&Lines; 3] {
+        [&self.awaiting_turn, &self.awaiting_quota_grant, &self.awaiting_log]
+    }
+
     pub fn requests(&self) -> usize {
-        self.requests.len() + self.awaiting_turn.len() + self.awaiting_quota_grant.len()
+        self.requests.len() + self.lines().map(Lines::len).iter().sum::<usize>()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use torpor_fair::Tally;
+use torpor_fair::{Tally, Turn};
 use torpor_model::{CallKey, Instant, Name, OutcomeKind, Problem, ServiceId};
 use torpor_state::map::NodeId;
 use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
@@ -35,6 +35,8 @@ pub(super) struct Requests {
     pub accesses: Tally,
     /// The claims among them whose keys are being read.
     pub lookups: BTreeMap<Requester, Lookup>,
+    /// The room of the large commands among them, until those are applied.
+    pub turns: BTreeMap<Requester, Turn>,
     /// The fences of the writes among those.
     pub fences: BTreeSet<(Instant, Requester)>,
     /// What those writes may add, for each tenant with any that may add something.
@@ -114,6 +116,7 @@ impl Requests {
     }
 
     pub fn forget(&mut self, requester: Requester) {
+        self.turns.remove(&requester);
         match self.open.remove(&requester).map(|(subject, ..)| subject) {
             Some(Subject::Call { service, .. }) => self.calls.remove(&service.tenant),
             Some(Subject::Access { tenant, fence, growth_bytes }) => {

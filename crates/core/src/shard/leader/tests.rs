@@ -135,6 +135,8 @@ impl Lone {
     /// Its tenant's quota has room for so many values. Other shards hold the rest.
     fn with_room_for(values: u64) -> Lone {
         let mut lone = Lone::new();
+        // Otherwise the window would hide a quota that holds nothing back.
+        lone.io.rpcs.log_window.0 = torpor_fair::Budget::unshared(1 << 30);
         quota_grant::grew(&service_of("hoarder").tenant, &mut lone.io);
         let (storage_bytes, storage_left_bytes) = (Some(1000 * VALUE_BYTES), values * VALUE_BYTES);
         tell(QuotaGrant { storage_bytes, storage_left_bytes, ..QuotaGrant::USUAL }, &mut lone.io);
@@ -155,6 +157,15 @@ impl Lone {
             self.write(KeyValueOp::Set(vec![(key.to_string(), value)]));
         }
     }
+}
+
+#[test]
+fn large_writes_enter_the_log_a_window_at_a_time_and_a_small_one_passes_them() {
+    let mut lone = Lone::with_room_for(1000);
+    lone.io.rpcs.log_window = Default::default();
+    lone.set_values(12);
+    lone.write(KeyValueOp::Delete(vec!["other".into()]));
+    assert_eq!([(); 4].map(|()| lone.commit(Duration::ZERO, 0)), [6, 5, 2, 0]);
 }
 
 #[test]

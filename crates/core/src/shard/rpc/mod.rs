@@ -22,7 +22,7 @@ use torpor_state::{Begin, CodeCommand, Command, Finish, Query, Token};
 
 pub(crate) use self::large::SMALL_BYTES_MAX;
 use self::recovery_check::{Settled, Unchecked};
-use self::windows::Windows;
+use self::windows::{LogWindow, Windows};
 use crate::call::CallId;
 use crate::config::CHECK_LASTS;
 use crate::control::TokenLeases;
@@ -86,6 +86,7 @@ pub(crate) enum RpcCaller {
 pub(crate) struct Rpcs {
     pending: BTreeMap<RpcId, Pending>,
     windows: Windows,
+    pub log_window: LogWindow,
     /// Each holds room in a window, which bounds them.
     abandoned: BTreeMap<RpcId, (GroupId, Attempt)>,
     settled: Settled,
