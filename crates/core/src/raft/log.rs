@@ -51,6 +51,14 @@ impl Log {
         self.bytes
     }
 
+    /// Of the entries that it has after the first index, up to the second.
+    pub fn bytes_between(&self, after: u64, last: u64) -> usize {
+        let count = |index: u64| {
+            (index.clamp(self.compacted.index, self.last()) - self.compacted.index) as usize
+        };
+        self.entries.range(count(after.min(last))..count(last)).map(|entry| entry.data.len()).sum()
+    }
+
     fn last(&self) -> u64 {
         self.compacted.index + self.entries.len() as u64
     }

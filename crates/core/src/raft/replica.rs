@@ -13,8 +13,9 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod vacancy;
+mod windows;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, Entry, MessageType};
@@ -28,6 +29,7 @@ use self::deadlock::Deadlock;
 pub(crate) use self::ready::Progress;
 use self::rejoining::CodeWait;
 use self::vacancy::Vacancy;
+use self::windows::Intake;
 use super::lag::Lag;
 use super::lazy_followers::LazyFollowers;
 use super::log::Log;
@@ -37,6 +39,7 @@ use super::writer::Writer;
 use super::{Raft, node_of};
 use crate::config::TICK;
 use crate::io::Io;
+use crate::shard::rpc::SMALL_BYTES_MAX;
 use crate::telemetry::note::Note;
 use crate::wire::GroupMessage;
 use crate::wire::raft::position_of;
@@ -78,6 +81,8 @@ pub(crate) struct Replica {
     may_stretch: bool,
     /// The followers that have had an empty probe in this tick.
     probed: BTreeSet<u64>,
+    intakes: BTreeMap<u64, Intake>,
+    intake_bytes_max: usize,
     lazy_followers: LazyFollowers,
     /// The disk has stopped answering, so this replica neither leads nor takes in more.
     stalled: bool,
@@ -149,6 +154,8 @@ impl Replica {
             offers: Offers::default(),
             held_by_live: 0,
             may_stretch: true,
+            intakes: BTreeMap::new(),
+            intake_bytes_max: 0,
             probed: BTreeSet::new(),
             lazy_followers: LazyFollowers::new(group, io.config.node, voters),
             stalled: false,
@@ -224,9 +231,7 @@ impl Replica {
         }
         self.lazy_followers.flush(io);
         self.probed.clear();
-        if self.leads() {
-            self.size_windows(io);
-        }
+        self.age_intakes(io);
         self.track_learners(io);
         self.yield_to_first(io);
         self.yield_root(io);
@@ -397,6 +402,9 @@ impl Replica {
     /// Returns the index of the first entry, or none if too much is uncommitted.
     pub fn propose(&mut self, entries: Vec<Bytes>) -> Option<u64> {
         assert!(self.leads(), "a follower would forward the proposal");
+        if entries.iter().any(|entry| entry.len() > SMALL_BYTES_MAX) {
+            self.size_windows();
+        }
         let first = self.last().index + 1;
         let proposal = eraftpb::Message {
             msg_type: MessageType::MsgPropose,

@@ -233,10 +233,7 @@ mod tests {
 
     #[test]
     fn calls_succeed_at_a_follower_that_gets_a_burst_of_entries() {
-        let failed = keys_failed_behind_a_burst().unwrap();
-        torpor_check::expect_failure("its leader's answers wait behind those", || {
-            assert_eq!(failed, 0);
-        });
+        assert_eq!(keys_failed_behind_a_burst().unwrap(), 0);
     }
 
     #[test]

@@ -7,27 +7,9 @@
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
-use super::retention::usual_bounds;
-use super::{APPEND_BYTES_MAX, APPENDS_IN_FLIGHT_MAX, Replica};
-use crate::io::Io;
-
-const APPENDS_IN_FLIGHT_MIN: usize = 4;
+use super::Replica;
 
 impl Replica {
-    /// Raft's window counts appends, and so many full ones would take nearly all that a small node may
-    /// queue for its peers. A follower that lacks more than a usual log gets only about that much at once.
-    pub(super) fn size_windows(&mut self, io: &Io) {
-        let usual = usual_bounds(io);
-        let narrow = (usual.bytes / APPEND_BYTES_MAX as usize).max(APPENDS_IN_FLIGHT_MIN);
-        let narrow = narrow.min(APPENDS_IN_FLIGHT_MAX);
-        let raft = &mut self.raft.raft;
-        let is_near =
-            |matched| narrow == APPENDS_IN_FLIGHT_MAX || raft.store().leads_on(matched, usual);
-        let window = |matched| if is_near(matched) { APPENDS_IN_FLIGHT_MAX } else { narrow };
-        let windows: Vec<_> = raft.prs().iter().map(|(id, it)| (*id, window(it.matched))).collect();
-        windows.into_iter().for_each(|(id, window)| raft.adjust_max_inflight_msgs(id, window));
-    }
-
     pub(super) fn step_heartbeat_response(&mut self, response: Message) {
         let (follower, raft) = (response.from, &self.raft.raft);
         let waiting = raft.prs().get(follower).filter(|it| {
@@ -64,6 +46,7 @@ impl Replica {
         let (follower, index) = (response.from, response.index);
         let is_accepted = !response.reject && response.term == self.term();
         self.step_raft(response);
+        self.count_intake(follower);
         let was_probed = |it: &raft::Progress| {
             it.state == ProgressState::Probe && (it.matched, it.next_idx) == (index, index + 1)
         };
