@@ -405,6 +405,7 @@ impl Replica {
         if entries.iter().any(|entry| entry.len() > SMALL_BYTES_MAX) {
             self.size_windows();
         }
+        self.offers.count_proposal(&entries);
         let first = self.last().index + 1;
         let proposal = eraftpb::Message {
             msg_type: MessageType::MsgPropose,

@@ -178,7 +178,7 @@ mod tests {
         };
         let calm = snapshots(0, Duration::ZERO);
         let is_repeated = (0..30).any(|step| snapshots(24, ms(50) * step) > calm);
-        torpor_check::expect_failure("the log no longer leads on", || assert!(!is_repeated));
+        assert!(!is_repeated);
     }
 
     #[test]
@@ -188,7 +188,7 @@ mod tests {
         write_fast(&mut world, leader, &service, 1500);
         let is_ready = world.is_ready(victim);
         world.wait_for("the rebuild", secs(300), |it| it.is_ready(victim).then_some(())).unwrap();
-        torpor_check::expect_failure("it ends only after they do", || assert!(is_ready));
+        assert!(is_ready);
     }
 
     /// Beside a tenant that records twice as many bytes a second as the links carry.

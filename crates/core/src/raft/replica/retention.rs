@@ -2,6 +2,7 @@
 //!
 //! Any replica may be the next leader, so a leader's heartbeats say what its live followers need.
 
+use raft::ProgressState;
 use raft::eraftpb::Message;
 use torpor_state::disk::{Changes, GroupWrite};
 use torpor_state::map::NodeId;
@@ -86,6 +87,22 @@ impl Replica {
         {
             self.offers.prolong(follower, matched);
         }
+    }
+
+    /// How many bytes of large entries a leader may propose now. A rebuild that they outran would never end,
+    /// and leave the shard a copy short. So they slow down for a follower that is heard and is being rebuilt.
+    pub fn allowance(&self, io: &Io) -> usize {
+        let (raft, stretched) = (&self.raft.raft, bounds(SNAPSHOT_STRETCH, io).bytes);
+        let allowances = self.offers.allowances(stretched / 8).filter_map(|(follower, in_pass)| {
+            let progress = raft.prs().get(follower.0.into());
+            let progress = progress.filter(|_| io.peers.is_linked(follower, io.now))?;
+            let lacking = || raft.store().bytes_between(progress.matched, u64::MAX);
+            Some(match progress.state {
+                ProgressState::Replicate => (stretched / 2).saturating_sub(lacking()),
+                ProgressState::Snapshot | ProgressState::Probe => in_pass,
+            })
+        });
+        allowances.min().unwrap_or(usize::MAX)
     }
 
     /// Whether these end a pass, and the log after them is gone or may be before the follower has it.

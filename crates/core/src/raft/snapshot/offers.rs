@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use torpor_state::disk::{Changes, Read};
 use torpor_state::map::{GroupId, NodeId};
+use torpor_state::size_of;
 
 use super::{PieceRequest, SILENT_TICKS_MAX, SnapshotMessage};
 use crate::event::Effect;
@@ -20,6 +21,9 @@ struct Offer {
     /// Of the latest request, and whether its piece is on its way.
     number: u64,
     is_sent: bool,
+    /// Since this pass began: what was proposed, and what the follower was sent. The latter is zero after its last piece.
+    proposed_bytes: usize,
+    sent_bytes: usize,
 }
 
 impl Offers {
@@ -36,8 +40,28 @@ impl Offers {
         self.0.values().map(|offer| offer.covered)
     }
 
+    pub fn count_proposal(&mut self, entries: &[bytes::Bytes]) {
+        for offer in self.0.values_mut() {
+            offer.proposed_bytes += entries.iter().map(|entry| entry.len()).sum::<usize>();
+        }
+    }
+
+    /// For each follower, how much more may be proposed if its next pass is to be at most 3/8 of this one, and `slack`.
+    pub fn allowances(&self, slack: usize) -> impl Iterator<Item = (NodeId, usize)> {
+        let left =
+            move |it: &Offer| (slack + it.sent_bytes / 8 * 3).saturating_sub(it.proposed_bytes);
+        self.0.iter().map(move |(follower, offer)| (*follower, left(offer)))
+    }
+
     fn hear(&mut self, follower: NodeId, applied: u64) -> &mut Offer {
-        let new = Offer { silent_ticks: 0, covered: applied, number: 0, is_sent: false };
+        let new = Offer {
+            silent_ticks: 0,
+            covered: applied,
+            number: 0,
+            is_sent: false,
+            proposed_bytes: 0,
+            sent_bytes: 0,
+        };
         let offer = self.0.entry(follower).or_insert(new);
         offer.silent_ticks = 0;
         offer
@@ -71,7 +95,7 @@ impl Offers {
         if number > offer.number {
             (offer.number, offer.is_sent) = (number, false);
             if after.is_none() {
-                offer.covered = applied;
+                (offer.covered, offer.proposed_bytes, offer.sent_bytes) = (applied, 0, 0);
             }
             let bytes_max = io.config.bounds.chunk_bytes;
             let read = Read::Changes { group, reader, since, after, bytes_max };
@@ -91,7 +115,12 @@ impl Offers {
         io: &mut Io,
     ) {
         let number = request.number;
-        self.0.entry(reader).and_modify(|offer| offer.is_sent |= offer.number == number);
+        if let Some(offer) = self.0.get_mut(&reader) {
+            offer.is_sent |= offer.number == number;
+            let goes_on =
+                read.as_ref().filter(|(changes, outrun)| changes.next.is_some() || *outrun);
+            offer.sent_bytes = goes_on.map_or(0, |(it, _)| offer.sent_bytes + size_of(&it.rows));
+        }
         let message = match read {
             Some((changes, outrun)) => SnapshotMessage::Piece { request, changes, outrun },
             None => SnapshotMessage::Refused { number },

@@ -24,7 +24,8 @@ impl Leader {
         let now = io.now;
         while !self.turns.are_all_taken()
             && let Some((requester, rpc, _)) = self.awaiting_turn.pop(now, |rpc| {
-                turns::weigh(&rpc.op).is_some_and(|(tenant, _)| self.turns.is_open_to(tenant, now))
+                turns::weigh(&rpc.op).is_none_or(|(tenant, _)| self.turns.is_open_to(tenant, now))
+                    && (self.allowance > 0 || rpc.op.bulk().is_none())
             })
         {
             self.take(requester, rpc, io);
@@ -69,13 +70,15 @@ impl Leader {
         {
             return self.awaiting_turn.join(tenant.clone(), requester, rpc, None, io.now);
         }
-        if let (Op::Command(..), None) = (&rpc.op, &turn)
-            && let Some((tenant, bytes)) = rpc.op.bulk()
-            && !turn
-                .insert(io.rpcs.log_window.0.enqueue(Some(tenant.clone()), bytes, io.now))
-                .has_come()
-        {
-            return self.awaiting_log.join(tenant.clone(), requester, rpc, turn, io.now);
+        if let (Op::Command(..), Some((tenant, bytes))) = (&rpc.op, rpc.op.bulk()) {
+            if self.allowance == 0 {
+                return self.awaiting_turn.join(tenant.clone(), requester, rpc, None, io.now);
+            }
+            let enqueue = || io.rpcs.log_window.0.enqueue(Some(tenant.clone()), bytes, io.now);
+            if !turn.get_or_insert_with(enqueue).has_come() {
+                return self.awaiting_log.join(tenant.clone(), requester, rpc, turn, io.now);
+            }
+            self.allowance = self.allowance.saturating_sub(bytes);
         }
         if !self.has_room(&rpc.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.

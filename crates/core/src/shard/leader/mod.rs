@@ -74,6 +74,8 @@ pub(crate) struct Leader {
     awaiting_turn: Lines,
     awaiting_quota_grant: Lines,
     awaiting_log: Lines,
+    /// What is left of [`Replica::allowance`]. Without any, large commands wait in `awaiting_turn`.
+    allowance: usize,
     patient: PatientRpcs,
     storage: Storage,
     pub scheduler: Scheduler,
@@ -158,6 +160,7 @@ impl Leader {
             awaiting_turn: Lines::default(),
             awaiting_quota_grant: Lines::default(),
             awaiting_log: Lines::default(),
+            allowance: usize::MAX,
             patient: PatientRpcs::default(),
             storage: Storage::new(group),
             scheduler: Scheduler::new(group),
@@ -351,6 +354,7 @@ impl Leader {
 
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
+        self.allowance = replica.allowance(io);
         self.take_waiting(io);
         for (requester, rpc) in self.patient.take_due(io.now) {
             self.take(requester, rpc, io);
