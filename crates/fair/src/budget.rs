@@ -199,9 +199,11 @@ impl Permit {
         }
     }
 
-    /// Puts its tenant's waiters back, for a cost that is known only afterwards. Waiting for a unit costs one.
-    pub fn charge(&self, cost: usize) {
-        self.budget.lock().queue.charge(&self.tenant, cost);
+    /// Holds the permit while `work` runs. Its tenant's waiters go back by a turn for each microsecond of that.
+    pub fn spend<T>(self, clock: impl Fn() -> Instant, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (clock(), work());
+        self.budget.lock().queue.charge(&self.tenant, (clock() - began).as_micros() as usize);
+        result
     }
 
     /// Moves some units to a permit of their own. This takes no lock.

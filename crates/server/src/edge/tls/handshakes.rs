@@ -79,12 +79,7 @@ impl Handshakes {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let turn = self.turns.acquire(tenant.clone(), 1, now()).await;
-        let charged = move || {
-            let (began, result) = (now(), work());
-            turn.charge((now() - began).as_micros() as usize);
-            result
-        };
-        self.threads.run(charged).await
+        self.threads.run(move || turn.spend(now, work)).await
     }
 }
 
