@@ -2,11 +2,12 @@
 //!
 //! A lane is first come, first served, so a small RPC is only as quick as the large ones ahead of it. Those therefore
 //! wait here, where tenants take turns, until they fit in their leader's window. One that is larger than that goes alone.
+//! Commands also share one window for all leaders, as they leave by the same wire.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_fair::{Budget, FairQueue, Tally, Ticket};
+use torpor_fair::{Budget, FairQueue, Head, Tally, Ticket};
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
@@ -18,6 +19,9 @@ const WINDOW_BYTES: usize = 512 << 10;
 const BYTES_MAX: usize = 16 << 20;
 /// A read needs this many times the time that the last answer from its leader took.
 const TIME_MARGIN: u32 = 2;
+
+/// A command that takes longer counts only in its own leader's window, so that a silent one holds up no other for long.
+const SHARED_FOR: Duration = Duration::from_secs(1);
 
 /// The other end: the large entries that this node's leaders have proposed and not applied. They share its links and its disk.
 pub(crate) struct LogWindow(pub Budget);
@@ -35,6 +39,8 @@ pub(super) struct Windows {
     /// None is idle.
     links: BTreeMap<NodeId, Link>,
     under_way: Tally,
+    /// The commands among those, each with its start and its bytes.
+    commands: BTreeMap<RpcId, (Instant, usize)>,
     /// Tenants whose reads get no turn just now.
     pub paused: Vec<Name>,
 }
@@ -59,6 +65,7 @@ struct Link {
     queue: FairQueue<Name, RpcId>,
     /// What its last transfer took.
     took: Duration,
+    served_at: Instant,
 }
 
 impl Windows {
@@ -93,10 +100,11 @@ impl Windows {
         }
         let mut passed = 0;
         loop {
-            let (_, since, id) = self.links.values().filter_map(|link| self.next_of(link)).min()?;
+            let (since, id) = self.next(now)?;
             let (transfer, stage) = self.rpcs.get_mut(&id).expect("it waits");
             let Transfer { ref tenant, leader, bytes, is_read, expires } = *transfer;
-            let Link { queue, took } = self.links.get_mut(&leader).expect("it waits there");
+            let Link { queue, took, served_at } =
+                self.links.get_mut(&leader).expect("it waits there");
             // An answer cannot be called back. So a read that would get it too late lets its tenant's others pass.
             let is_late = is_read && expires - now < *took * TIME_MARGIN;
             passed += 1;
@@ -110,19 +118,34 @@ impl Windows {
             queue.pop_if(|head| *head.item == id);
             queue.hold(tenant, bytes);
             self.under_way.hold(tenant, bytes);
-            *stage = Stage::UnderWay { since: now };
+            self.commands.extend((!is_read).then_some((id, (now, bytes))));
+            (*stage, *served_at) = (Stage::UnderWay { since: now }, now);
             return Some(id);
         }
     }
 
-    /// The RPC whose turn it is there, if it fits, behind what its tenant holds and when it came.
-    fn next_of(&self, Link { queue, .. }: &Link) -> Option<(usize, Instant, RpcId)> {
+    /// The RPC whose turn it is, and since when it has waited. Leaders take turns, and no command passes another.
+    fn next(&self, now: Instant) -> Option<(Instant, RpcId)> {
+        let first = |is_read: bool| {
+            let heads =
+                self.links.values().filter_map(|it| Some((self.next_of(it)?, it.served_at)));
+            let heads = heads.filter(|(head, _)| self.rpcs[head.item].0.is_read == is_read);
+            heads.min_by_key(|(head, served_at)| (self.under_way.held(head.tenant), *served_at))
+        };
+        let command = first(false).filter(|(head, _)| {
+            let recent = self.commands.values().filter(|(since, _)| now - *since < SHARED_FOR);
+            fits(recent.map(|(_, bytes)| bytes).sum(), head.cost)
+        });
+        command.or_else(|| first(true)).map(|(head, _)| (head.since, *head.item))
+    }
+
+    /// The RPC whose turn it is at one leader, if it fits there.
+    fn next_of<'a>(&self, Link { queue, .. }: &'a Link) -> Option<Head<'a, Name, RpcId>> {
         let head = queue.heads().find(|head| {
             self.under_way.has_room_for(head.tenant, head.cost, BYTES_MAX)
                 && !(self.paused.contains(head.tenant) && self.rpcs[head.item].0.is_read)
         })?;
-        let fits = queue.held() == 0 || queue.held() + head.cost <= WINDOW_BYTES;
-        fits.then(|| (self.under_way.held(head.tenant), head.since, *head.item))
+        fits(queue.held(), head.cost).then_some(head)
     }
 
     /// Its bytes have left the link.
@@ -142,6 +165,7 @@ impl Windows {
             Stage::Waiting(ticket) => _ = queue.remove(&tenant, ticket),
             Stage::UnderWay { .. } => {
                 queue.release(&tenant, bytes);
+                self.commands.remove(&id);
                 self.under_way.release(&tenant, bytes);
             }
         }
@@ -149,6 +173,10 @@ impl Windows {
             self.links.remove(&leader);
         }
     }
+}
+
+fn fits(under_way: usize, bytes: usize) -> bool {
+    under_way == 0 || under_way + bytes <= WINDOW_BYTES
 }
 
 #[cfg(test)]
@@ -191,6 +219,20 @@ mod tests {
     }
 
     #[test]
+    fn commands_share_a_window_unless_a_leader_is_silent() {
+        let mut windows = Windows::default();
+        for (id, leader) in (0..).zip([1, 1, 2, 2].map(NodeId)) {
+            let (tenant, bytes, expires) = ("a".parse().unwrap(), 1 << 20, Instant::NEVER);
+            windows.join(
+                RpcId(id),
+                Transfer { tenant, leader, bytes, is_read: false, expires },
+                NOW,
+            );
+        }
+        assert_eq!([NOW, NOW + SHARED_FOR].map(|now| admitted(&mut windows, now)), [[0], [2]]);
+    }
+
+    #[test]
     fn a_paused_tenant_waits_and_no_other() {
         let mut windows = Windows { paused: vec!["paused".parse().unwrap()], ..<_>::default() };
         read(&mut windows, 0, "paused", 1, Instant::NEVER);
@@ -214,6 +256,6 @@ mod tests {
             windows.arrived(id, now + 10 * SECOND);
             id.0
         });
-        assert_eq!(order, [0, 3, 2]);
+        assert_eq!(order, [0, 3, 5]);
     }
 }
