@@ -28,6 +28,8 @@ use crate::wire::{Guard, Op};
 const TENTATIVE_FOR: Duration = Duration::from_millis(100);
 /// A call that had less than this to start in has run out of time, whatever the load.
 const START_TIME_MIN: Duration = Duration::from_millis(10);
+/// Once a tenant's large outcomes wait this long for their turn, it may make no more of them.
+const OUTCOME_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A run counts only on a claim with enough left for a renewal.
 const CLAIM_LEFT_MIN: Duration = Duration::from_millis(500);
 
@@ -112,8 +114,11 @@ impl Keyed {
     /// Refuses a call that would only wait too long for its ledger.
     fn is_refused(&self, call: &mut KeyedCall, io: &mut Io) -> bool {
         let ledger = io.config.map.shard_of(call.ledger);
-        let is_refused =
-            self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
+        let patience = (call.deadline.timeout / 2).min(OUTCOME_WAIT_MAX);
+        let is_backed_up = io.rpcs.is_backed_up(call.tenant(), patience, io.now)
+            && self.habits.of(Hash::of_service(&call.request.service)) == Some(Habit::Bulky);
+        let is_refused = is_backed_up
+            || self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
                 && self.calls.holds_much(call.tenant());
         if is_refused {
             io.note(Note::LedgerBusy, ledger);
