@@ -146,6 +146,11 @@ impl<K: Clone + Eq + Hash, T> FairQueue<K, T> {
         line.position(ticket).map(|position| &mut line.waiting[position].item)
     }
 
+    /// In no order of turns.
+    pub fn items_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.lines.values_mut().flat_map(|line| &mut line.waiting).map(|it| &mut it.item)
+    }
+
     pub fn next_due(&self) -> Instant {
         self.deadlines.first_key_value().map_or(Instant::NEVER, |((due, _), _)| *due)
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_fair::Tally;
+use torpor_fair::{FairQueue, Tally};
 use torpor_model::call::{Call, Reply, Request, Scheme, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceId};
@@ -47,8 +47,7 @@ pub(crate) fn is_firing(id: RequestId) -> bool {
 pub(crate) struct Firings {
     waiting: Timed<RequestId, Box<Claimed>>,
     /// Those that are due, in a line for each tenant. The tenants take turns at the window.
-    lines: BTreeMap<Name, VecDeque<(RequestId, Box<Claimed>)>>,
-    turns: VecDeque<Name>,
+    lines: FairQueue<Name, (RequestId, Box<Claimed>)>,
     /// The entry ends each of these by its deadline.
     calling: BTreeMap<RequestId, Box<Claimed>>,
     window: Timed<RequestId, ()>,
@@ -98,7 +97,7 @@ impl Firings {
 
     pub(super) fn next_due(&self) -> Instant {
         let full = self.window.len() >= WINDOW_CALLS;
-        let ready = if self.turns.is_empty() { self.waiting.next_due() } else { Instant(0) };
+        let ready = if self.lines.is_empty() { self.waiting.next_due() } else { Instant(0) };
         ready.max(if full { self.window.next_due() } else { Instant(0) })
     }
 
@@ -121,13 +120,10 @@ impl Firings {
         }
         while self.window.pop_due(io.now).is_some() {}
         while let Some((id, claimed)) = self.waiting.pop_due(io.now) {
-            let tenant = &claimed.due.service.tenant;
-            let line = self.lines.entry(tenant.clone()).or_default();
-            self.turns.extend(line.is_empty().then(|| tenant.clone()));
-            line.push_back((id, claimed));
+            self.lines.push(&claimed.due.service.tenant.clone(), (id, claimed), 1, io.now);
         }
         while self.window.len() < WINDOW_CALLS
-            && let Some((id, mut claimed)) = self.next_in_turn()
+            && let Some((_, (id, mut claimed))) = self.lines.pop()
         {
             let claimed_until = self.claim_ends(claimed.due.place, io);
             // The claim of a former term has ended for good.
@@ -168,17 +164,6 @@ impl Firings {
         }
     }
 
-    fn next_in_turn(&mut self) -> Option<(RequestId, Box<Claimed>)> {
-        let tenant = self.turns.pop_front()?;
-        let line = self.lines.get_mut(&tenant).expect("a turn has its line");
-        let next = line.pop_front();
-        match line.is_empty() {
-            true => _ = self.lines.remove(&tenant),
-            false => self.turns.push_back(tenant),
-        }
-        next
-    }
-
     /// The outcomes of the first `count` that ended are in the log. Tenants take turns for the rest,
     /// because a schedule's next tick waits for the record of its last.
     pub(super) fn recorded(&mut self, count: usize) {
@@ -198,7 +183,7 @@ impl Firings {
     /// Gives every firing to `successor`, each with a claim of its own.
     pub(super) fn hand_to(&mut self, successor: &mut Firings, io: &mut Io) {
         let ends = self.leads_until.expect("only a leader's firings are handed on");
-        let Firings { mut waiting, lines, calling, ended, .. } =
+        let Firings { mut waiting, mut lines, calling, ended, .. } =
             std::mem::replace(self, Firings { leads_until: Some(ends), ..Firings::default() });
         let mut hold = |service: &ServiceId, place| {
             successor.tally.add(&service.tenant);
@@ -209,7 +194,7 @@ impl Firings {
             hold(&claimed.due.service, claimed.due.place);
             successor.waiting.insert(id, due, claimed);
         }
-        for (id, claimed) in lines.into_values().flatten() {
+        while let Some((_, (id, claimed))) = lines.pop() {
             hold(&claimed.due.service, claimed.due.place);
             successor.waiting.insert(id, Instant(0), claimed);
         }
@@ -251,7 +236,7 @@ impl Firings {
     }
 
     fn past_waiting(&mut self, place: Place) -> impl Iterator<Item = &mut Claimed> {
-        let lined = self.lines.values_mut().flatten().map(|(_, claimed)| claimed);
+        let lined = self.lines.items_mut().map(|(_, claimed)| claimed);
         let all = lined.chain(self.calling.values_mut()).map(|claimed| &mut **claimed);
         all.filter(move |claimed| claimed.due.place == place)
     }
