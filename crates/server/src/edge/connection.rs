@@ -217,6 +217,11 @@ impl<E: Edge> Connection<E> {
         let mut body = Body::new(body, &self.slot.activity, bytes);
         async move {
             let Connection { edge, slot } = &*self;
+            let last =
+                (head.version != Version::HTTP_2).then(|| slot.activity.lock().tenant.clone());
+            if let Some(tenant) = last.flatten() {
+                super::turns::wait(tenant).await;
+            }
             let mut answer = match headers::check(&head) {
                 Ok(()) => edge.answer(&head, &mut body, slot).await,
                 Err(problem) => edge.refuse(&head, problem),

@@ -246,6 +246,7 @@ fn stepped(bytes: usize) -> usize {
 impl ConnectionSlot {
     /// Counts the connection for the tenant of this request.
     pub(super) fn serve(&self, tenant: Option<&Name>) -> Result<(), Problem> {
+        super::turns::note(tenant);
         let mut activity = self.activity.lock();
         activity.tenant = tenant.cloned();
         let places = self.table.places_for(activity.bytes());

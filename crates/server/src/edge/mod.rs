@@ -26,6 +26,7 @@ mod streamed;
 mod tests;
 mod tls;
 mod transfer;
+mod turns;
 mod upload;
 mod writer;
 

@@ -143,5 +143,5 @@ async fn tenants_take_turns_at_a_thread_however_many_connections_they_have() {
         assert_eq!(stream.try_write(request.as_bytes()).unwrap(), request.len());
     }
     let before = next_number(&mut clients[FLOOD].0).await - clients.len();
-    torpor_check::expect_failure("connections take turns", || assert!(before < FLOOD / 10));
+    assert!(before < FLOOD / 10, "{before}");
 }
