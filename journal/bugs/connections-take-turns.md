@@ -1,4 +1,4 @@
-# A tenant with many connections delays others on its thread (open)
+# A tenant with many connections delayed others on its thread
 
 **Found by** the measurements of [clients' memory](../client-memory.md), and tried again on a node with one core.
 
@@ -13,6 +13,9 @@ Each is one run of 3.5 s on a busy machine. In another, 30,000 calls a second ov
 
 **Cause.** A call thread serves its ready connections in turn, and learns a request's tenant only by reading it. Refusing takes time too. So a pass grows with the flood, and everybody waits for one pass, or for one with each part of a large body.
 
-**Not changed.** Turns by tenant would take a scheduler of our own in place of Tokio's. The promised waits [begin when a head is read](../../docs/promises.md#3-explicit-overload), and deadlines count from its arrival.
+**Fix.** While a thread serves several tenants, each begins only a few HTTP/1 requests in a pass, and its others wait in a fair queue for up to 40 ms (`server/src/edge/turns.rs`).
+Their connections send nothing meanwhile, so passes stay short. They wait after their head is read, so their arrival is dated as before.
 
-**Test.** `tenants_take_turns_at_a_thread_however_many_connections_they_have` is an expected failure.
+**Left.** An HTTP/2 connection still has its turn of 32 requests, however many its tenant has.
+
+**Test.** `tenants_take_turns_at_a_thread_however_many_connections_they_have`.

@@ -10,7 +10,7 @@ share a connection with the entries that it has missed, and waited behind them f
 **Fix.** While any of its logs is behind, a node offers no shard, if each of its groups has another replica that is ready. That covers
 forwarded calls, its own clients' calls and firings, and also a snapshot and a link that cannot keep up.
 
-[Answers still wait behind entries](answers-wait-behind-entries.md) in the 3 s before a node counts as behind.
+[Answers also waited behind entries](answers-wait-behind-entries.md) in the 3 s before a node counts as behind.
 
 **Cost.** The other replicas take its calls until it has caught up. The check is in each turn that polls the groups.
 

@@ -13,8 +13,8 @@ as it would run out of time with its answer on the link.
 
 **Cost.** One tenant reads at most 2 MiB of large values in each round trip from one node to one leader.
 
-**Left.** Each tenant that reads adds its 2 MiB to the wait. A read that runs out of time frees its turn though its answer is still on the link, so reads with short
-deadlines can still fill it. In the tester's case no call fails now, but the slowest took 2.6 and 4.0 s in two runs.
+**Second fix.** Each tenant that read added its 2 MiB to the wait, and a read that ran out of time freed its turn with its answer still on the link.
+[One window for each leader](../fair-shards.md) has replaced those lines, and mends both.
 
-**Tests.** `calls_with_keys_succeed_beside_another_tenants_large_reads` in `sim/src/scenarios/narrow/bodies.rs`, in which 20 calls of 20 failed without the fix, and the unit test of the lines.
-`calls_with_keys_succeed_beside_many_tenants_large_reads` is expected to fail.
+**Tests.** `calls_with_keys_succeed_beside_another_tenants_large_reads` in `sim/src/scenarios/narrow/bodies.rs`, in which 20 calls of 20 failed without the fix, and
+`calls_with_keys_succeed_beside_many_tenants_large_reads`.

@@ -14,8 +14,8 @@ way, and 5 of 30 seeds took a second snapshot. Counting that piece's bytes too l
 left beyond the piece, which may cost one more short pass. That left 1 of 250, where a burst made the log drop to half its bound. It now first
 drops only what is on its way to its followers, and none of 400 seeds failed.
 
-**Left.** The log is bounded, so a burst at that moment can still cost another snapshot. Writes that are faster than the link, or than the
-leader can compare its rows, never let a snapshot end. Only slowing the writes, or a log without a bound, would change that.
+**Slowing the writes after all.** A burst at that moment could still cost another snapshot, and writes that were faster than the link never let one end.
+That leaves a shard a copy short, so [large entries now slow down](../fair-shards.md#rebuilds). Small ones do not, and can still outrun a copy.
 
 **Tests.** The scenario `outrun-snapshot`, which allows one snapshot for each shard, and `changes.rs` among the store's tests.
-`a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other` and `a_rebuild_ends_beside_writes_that_are_faster_than_its_link` are expected failures.
+`a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other` and `a_rebuild_ends_beside_writes_that_are_faster_than_its_link` cover the slowing.
