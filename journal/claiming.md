@@ -36,7 +36,7 @@ With writes those cores were full, so the times say little. A guest that writes 
 - The first commit used to show a holder that it had been paused, before its guest started. Now the guest may have started on a
   stale route. So even a failure or a refusal needs the route lease's fence, and a claim confirms no run whose lease has ended.
 - Log lines and usage wait at the holder until the ledger has answered. If it never does, they are lost, although the run may count.
-- A run is claimed after 10 ms in any case. That bounds the CPU that a duplicate wastes, which counts toward its tenant's share
+- A run is claimed after 100 ms in any case. That bounds the CPU that a duplicate wastes, which counts toward its tenant's share
   but is not billed.
 
 ## What failed
@@ -48,6 +48,24 @@ With writes those cores were full, so the times say little. A guest that writes 
   left together, and the later answers waited behind the outcomes of the earlier. A service whose last outcome was too large to
   carry now claims first, which costs it nothing.
 - The checker dated a run by its start. But a run can now start first and get its key last, once a very short retention has passed.
+
+## When to claim
+
+A run was at first claimed 10 ms after its admission. A profile under load then showed as much time in applying outcomes as in applying claims, for a guest with no effect.
+Its wait for a cell counted, so nearly every call took two commits just when the nodes were busiest. The limit is now 100 ms.
+
+Five nodes shared four cores, which 6,000 calls a second with new keys filled. Three alternating runs of 18,000 calls. The later build also serves calls that waited through a stall, which may account for some of the successes.
+
+| Limit | Failed | p50, ms | CPU, µs |
+|---|---|---|---|
+| 10 ms | 658, 147, 539 | 96, 82, 117 | 448, 440, 443 |
+| 100 ms | 10, 0, 99 | 64, 61, 77 | 422, 429, 437 |
+
+With that alone, a duplicate could repeat ten times as much of a long run. So a holder goes by the service's last run (`call/keyed/habits.rs`). If that took over 10 ms or wrote,
+the next claim begins together with its guest. A wrong guess costs one commit.
+
+We expected writers to get quicker by that, as the claim now commits beside their reads. With one call at a time on a busy machine, two gets before an increment added 3.2, 1.6 and 1.6 ms
+to the median before, and 1.6, 0.9 and 1.4 ms after. The whole call took 9.2 to 13.5 ms before and 9.4 to 11.5 after, which shows no gain.
 
 ## The ledger beside its service: not built
 
@@ -64,5 +82,23 @@ its service's shard, with keys that hash to any shard, and then with keys that h
 Ten nodes were noisier, and showed no more. We had expected to save a round trip. But a holder that leads the ledger itself needs a peer's clock for
 its result's fence, which is a round trip too. So the move alone does not pay for two places to look, a way to spread a large service, and a migration.
 
-What it would allow is a first write that carries the claim, so two commits in place of three. We did not build or measure that. By the first table, a commit is
-about 6 of such a call's 32 segments.
+What it would allow is a first write that carries the claim, so two commits in place of three. We did not build that, and bounded its gain instead.
+Five nodes shared four cores of a very busy machine, at 375 calls a second, in three alternating runs. Segments count at both ends, and idle work is included.
+
+| For each call | The release: CPU, µs | Segments | `0c6c7110`: CPU, µs | Segments |
+|---|---|---|---|---|
+| A replay | 3,400 to 3,960 | 25 | 1,147 to 1,413 | 12 |
+| A key and no effect | 5,600 to 5,627 | 37 to 38 | 2,893 to 3,360 | 24 |
+| A write and no key | 5,240 to 5,413 | 46 to 49 | 3,213 to 3,853 | 24 |
+| A key and a write | 6,787 to 7,307 | 67 to 70 | 5,067 to 5,680 | 47 to 49 |
+
+So the two further commits of the last row cost about 1,150 µs and 12 segments each. Without one of them it would take three fifths of the release's CPU, and just over half its segments.
+That is a fifth less CPU than now, and it is the largest gain left for such calls. It would need all of this:
+
+- A row in the service's shard that says that its keys lie there. Only a new service could start so, as no shard can tell that the others have no key of an old one.
+- A way out for a large service: one entry closes that row, after which a key that is absent there goes by its hash. A recovery would close it too. There is no cheap way back,
+  so the services with the most keys would lose the gain first.
+- Two places to ask for each lookup, and for a key whose service is deleted.
+- One command that is both a claim and a write, for the leader's quotas, fences and withdrawals.
+
+A claim in the service's shard alone, with the outcome left in the ledger, fails for a second run that makes no write: it would never meet that claim.

@@ -52,28 +52,25 @@ torpor-bench tenancy --nodes 5 --rates 200,1500 --seconds 2
 Five nodes and the load tool shared four cores of a busy virtual machine, built without LTO. Segments are those with data that the nodes sent. CPU is all that their
 processes used, so at 200 calls a second much of it is what idle nodes use. At 1,500 the cores were full, and CPU shows little.
 
-### Gathering writes, which is not in the product
+### Gathering writes
 
-A write is announced to every follower at once, and again when it has committed. But no follower reads it. A trial proposed it as a claim is, so that a quorum
-gets it at once, the others in batches, and a busy leader gathers several. That is one line, in `Leader::propose_within` (`crates/core/src/shard/leader/mod.rs`):
+A write was announced to every follower at once, and again when it had committed. But no follower reads it. It is now proposed as a claim is: a quorum
+gets it at once, the others in batches, and a busy leader gathers several. The sweeps that forget receipts and outcomes go the same way.
 
-```rust
-self.concerns_followers |=
-    !matches!(command, Command::Begin(_) | Command::Finish(_) | Command::KeyValue(_));
-```
+Three alternating runs at 375 calls a second, with `--only get,keyed-increment,set`. Here a segment counts when it is sent and when it is received, bare acknowledgments included.
 
-The product's line lacks the last of the three. The trial held in 160 random seeds, and the planted bugs about writes were still caught. It came too late for a full run of the tests.
-Two runs each, taken in turns, for a `set` of 100 bytes:
-
-| Build | CPU µs at 200/s | Segments at 200/s | Segments at 1,500/s | p99 at 1,500/s, ms |
+| | Segments before | After | CPU before, µs | After |
 |---|---|---|---|---|
-| `14d1862` | 8,400, 6,700 | 19.0, 18.9 | 5.9, 7.0 | 7% and 3% failed |
-| Without it | 5,975, 6,100 | 20.2, 20.6 | 8.6, 10.2 | 120, 125 |
-| The trial | 4,925, 3,725 | 10.7, 11.5 | 5.3, 6.0 | 89, 73 |
+| `set` | 47.4, 47.7, 47.6 | 24.5, 24.8, 24.6 | 4,142, 3,422, 4,596 | 3,458, 3,164, 3,484 |
+| An increment with a key | 76.2, 76.4, 76.0 | 50.4, 50.1, 50.0 | 6,711, 5,236, 6,036 | 5,973, 5,476, 5,093 |
+| `get`, by the next section | 30.7, 31.2, 30.7 | 19.8, 20.0, 19.8 | 2,587, 2,320, 2,640 | 2,631, 2,604, 2,604 |
 
-So at the low rate a write takes 71 to 91% of the release's CPU, and would take 56 to 59%. Half was the aim. A write also stores a receipt and its expiry on five replicas, and deletes both.
+The later build also reports usage in rounds. The sweeps' own gain was not measured. The price is that a [recovery](../docs/backup.md#what-may-be-lost) from a lazy follower can lack the last 100 ms of writes.
 
-The trial proposed batches of usage in the same way, and missed the bound on a flood's p99 in `traffic`, with 229 ms against 196. Without those, `traffic` held.
+### A round asks only a quorum
+
+The heartbeats before a get went to all four followers, though two answers end the round. The lazy followers now get theirs only if it is 8 ms late, and whoever
+held it up becomes lazy. That saves a third of a get's segments. We had expected it to save CPU too, and the table shows none.
 
 ### Shared rounds, and the second clock
 
@@ -97,3 +94,6 @@ In an earlier run beside other tests, gets showed no gain: 13.8 against 14.2, an
 
 Sending a call to its shard's leader was not built. For one write it would save nothing: the hop to the leader goes, but a command to a node's own leader needs a check of
 the clock first. It would pay for calls with several operations, and needs entries to learn which services make them.
+
+The write's own quorum round cannot be that check. Once an entry is in the log, followers can only take it or depose its leader, and a pause of 300 ms deposes nobody.
+On five nodes a get would gain nothing either: four calls in five would trade the request to the leader for a forwarded call, which is larger.

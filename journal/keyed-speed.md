@@ -81,7 +81,7 @@ those between nodes were appends and their answers. At 150 entries a second for 
 | Send at once only to the two followers that make a quorum, and to the others with the next tick (chosen) | Below |
 
 A commit that is 8 ms late goes to all, and whoever held it up becomes a reserve. So a frozen follower costs one commit 8 ms, and slow machines drift to the
-back. The time is fixed because an average would learn to put up with a slow follower. Route changes and key-value writes go to all at once, as before.
+back. The time is fixed because an average would learn to put up with a slow follower. Route changes go to all at once, as before.
 
 | Three alternating runs each | Before (`e17e9ca`) | After |
 |---|---|---|
@@ -112,7 +112,36 @@ calls keyed. The reserves were chosen by freezing followers just before. Millise
 The slowest keyed call took 792 ms in the first row and 1,435 in the last, against 776 and 955. All fit within a lease, and no call without a key noticed.
 With nine replicas the medians suggest that the freezes often did not give the order that we wanted, so trust the worst.
 
+## One commit, on 32 cores
+
+`torpor-bench scenario keyed --nodes 5`, on a 32-core AMD EPYC machine that ran nothing else, built without LTO. Three alternating runs each.
+
+| Offered a second | The release: good, % | p50, ms | CPU, µs | `0c6c7110`: good, % | p50, ms | CPU, µs |
+|---|---|---|---|---|---|---|
+| 12,500 | 100 | 12 to 14 | 1,332 to 1,363 | 100 | 7.0 to 7.2 | 991 to 1,002 |
+| 25,000 | 99.97 to 100 | 37 to 42 | 854 to 857 | 100 | 11 to 13 | 717 to 744 |
+| 37,500 | 80 to 83 | 106 to 110 | 579 to 580 | 100 | 21 to 25 | 547 to 554 |
+| 50,000 | | | | 88 to 96 | 52 to 63 | 448 to 450 |
+
+The aim was 100,000. At 50,000 the nodes used 22 cores: 6.8 on call threads, 5.4 in cell hosts, 3.5 to apply, 3.1 on links, and 2.5 for checkpoints and merges.
+So the call threads and hosts alone would need 24 cores for 100,000. Each node's apply thread was up to 73% busy, and would be the next limit near 65,000.
+
+## Ten million keys
+
+`cargo run --release -p torpor-store --example ledger FOLDER` claims and records keys in one replica's store. One run on a busy machine, where equal runs differ by a third:
+
+| Keys stored | Append, µs | Apply | Checkpoints and merges |
+|---|---|---|---|
+| Up to 160,000 | 1.6 | 11.3 | 5.7 |
+| 640,000 to 1.3 million | 1.4 | 13.1 | 9.9 |
+| 5 to 10 million | 2.3 | 19.9 | 11.7 |
+
+They took 2.1 GB. Five replicas would add about 75 µs to a call of 450, which by arithmetic takes a seventh off the capacity. The aim was under a tenth. No whole cluster was measured at that size.
+
+We suspected the ordered maps of recent changes, which had 10% of that profile. `7f6cded5` finds changes by hash and sorts them only for a scan. Applying a key took 10.0 and 12.9 µs
+with it, against 7.8 and 13.6 without, so we removed it. The rest of the profile is flat.
+
 ## What is left
 
-- One thread applies for all of a node's groups, at about 15 µs per call. A lock for each group would let several.
-- A call writes its record and a row in the index of expiry times, twice. The stored format fixes that.
+- One thread applies for all of a node's groups, at about 15 µs per call, and holds a lock that appends need. A lock for each group would let several.
+- A call that writes stores its record and a row in the index of expiry times, twice. The stored format fixes that.

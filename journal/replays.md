@@ -25,6 +25,9 @@ The question is asked only after a hit, so a new key pays nothing for it. `stale
 A holder that is no replica of the ledger sends its claim as before, and the leader looks before it proposes. A follower
 learns of the ledger's commits up to a tick late, so a repeat within that time still costs an entry.
 
+An entry does not send a replay straight to the ledger, because it cannot tell one from a new key. Asking first would add a round trip to every new key,
+and save one only for a repeat.
+
 ## A duplicate that waits
 
 While the first request ran, a duplicate asked the leader again after a quarter of the time that it had waited, from 5 ms up to 100.

@@ -83,6 +83,42 @@ fn a_duplicate_gets_the_outcome_a_round_trip_after_the_first_request() {
     });
 }
 
+/// The entries that a ledger commits for so many calls with new keys, which are all sent at once.
+fn entries_for(world: &mut World, calls: u64, target: &str, earlier: &str) -> Script<u64> {
+    let (service, holder, ledger) = far_ledger(world)?;
+    let applied = |world: &World| {
+        let status = world.leader_of(ledger).and_then(|it| world.status(it)).expect("it is led");
+        status.replicas.iter().find(|it| it.group == ledger.number()).expect("it leads").applied
+    };
+    let first = CallDraft { target: earlier.into(), ..writer(world, &service, ledger) };
+    answer(world, holder, &first)?;
+    let (before, since) = (applied(world), world.now);
+    for _ in 0..calls {
+        let draft = CallDraft { target: target.into(), ..writer(world, &service, ledger) };
+        world.call(holder, draft, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers()?;
+    forbid(world, "a call failed", |call| call.start >= since && !succeeded(call))?;
+    Ok(applied(world) - before)
+}
+
+#[test]
+fn a_brief_run_takes_one_entry_although_it_waits_for_its_turn() {
+    run(10, |world| {
+        let entries = entries_for(world, 60, "/work/1500", "/echo")?;
+        assert!((60..66).contains(&entries), "{entries}");
+        Ok(())
+    });
+}
+
+#[test]
+fn after_a_long_run_the_next_key_is_claimed_as_its_guest_starts() {
+    run(10, |world| {
+        assert!(entries_for(world, 10, "/sleep/5", "/sleep/30")? >= 20);
+        Ok(())
+    });
+}
+
 fn answer(world: &mut World, entry: NodeId, draft: &CallDraft) -> Script<Answer> {
     let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft.clone(), then))?;
     Ok(answer.expect("its entry is up"))
