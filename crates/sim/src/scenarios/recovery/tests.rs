@@ -124,7 +124,7 @@ fn unread_damage_stays<const LEFT: usize>(world: &mut World) -> Script {
 }
 
 /// A recovery goes on from a survivor whose code is damaged, and another survivor has it whole.
-fn damaged_survivor(world: &mut World) -> Script {
+fn damaged_survivor<const FAULTS: u32>(world: &mut World) -> Script {
     prepare(world)?;
     // Of survivors with equal logs, the last is chosen.
     world.run_for(secs(1));
@@ -135,8 +135,12 @@ fn damaged_survivor(world: &mut World) -> Script {
     world.run_for(secs(3));
     world.setup.code_time = secs(30);
     damage(world, chosen);
-    recover(world, Refill::Empty, None)?;
+    recover_amid(FAULTS, world, Refill::Empty, None)?;
     world.history.clear();
+    // After a fault, the next attempt may go on from the other survivor, and need not wait for the code.
+    if FAULTS > 0 {
+        world.wait_for("the code", secs(200), |it| has_all_code(it, chosen).then_some(()))?;
+    }
     assert!(has_all_code(world, chosen), "the other survivor drops the last copy");
     Ok(())
 }
@@ -229,7 +233,9 @@ fn a_replica_that_starts_again_while_another_that_stays_is_down_reads_its_disk()
 
 #[test]
 fn a_recovery_does_not_count_on_code_that_was_found_damaged() {
-    run(0, 5, damaged_survivor);
+    for script in [damaged_survivor::<0>, damaged_survivor::<1>, damaged_survivor::<3>] {
+        (0..4).for_each(|seed| run(seed, 5, script));
+    }
 }
 
 #[test]
