@@ -16,22 +16,23 @@ const FRAMING_BYTES: usize = 2 * LENGTH_BYTES;
 const USUAL_BYTES: usize = 512;
 
 /// Lower-case names and raw values, in order.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, Eq)]
 pub struct Headers {
-    /// None if there are none.
-    fields: Option<Arc<[u8]>>,
-    count: usize,
+    /// None if there are no fields. They take its first `bytes`.
+    buffer: Option<Arc<[u8]>>,
+    bytes: u32,
+    count: u32,
 }
 
 #[derive(Default)]
 pub struct HeadersBuilder {
     fields: Vec<u8>,
-    count: usize,
+    count: u32,
 }
 
 impl Headers {
     pub fn len(&self) -> usize {
-        self.count
+        self.count as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,7 +41,7 @@ impl Headers {
 
     /// Of all names and values.
     pub fn text_bytes(&self) -> usize {
-        self.fields().len() - self.count * FRAMING_BYTES
+        self.fields().len() - self.len() * FRAMING_BYTES
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[u8])> + Clone {
@@ -56,9 +57,19 @@ impl Headers {
         self.raw().filter_map(move |(other, value)| (other == name.as_bytes()).then_some(value))
     }
 
-    /// Copies all, so several are better added through a builder.
+    /// A buffer that is full or shared gives way to one of at most twice the size that is needed.
     pub fn push(&mut self, name: &str, value: impl AsRef<[u8]>) {
-        *self = self.iter().chain([(name, value.as_ref())]).collect();
+        let (value, old) = (value.as_ref(), self.fields().len());
+        let new = old + FRAMING_BYTES + name.len() + value.len();
+        if self.buffer.as_mut().and_then(Arc::get_mut).is_none_or(|it| it.len() < new) {
+            let spare = std::iter::repeat_n(0, old.max(new - old));
+            self.buffer = Some(self.fields().iter().copied().chain(spare).collect());
+        }
+        let mut room = &mut self.buffer.as_mut().and_then(Arc::get_mut).expect("it is ours")[old..];
+        for part in [framing(name, value).as_flattened(), name.as_bytes(), value] {
+            room.split_off_mut(..part.len()).expect("it has room").copy_from_slice(part);
+        }
+        (self.bytes, self.count) = (length(new), self.count + 1);
     }
 
     pub fn retain(&mut self, keeps: impl Fn(&str) -> bool) {
@@ -68,7 +79,7 @@ impl Headers {
     }
 
     fn fields(&self) -> &[u8] {
-        self.fields.as_deref().unwrap_or_default()
+        &self.buffer.as_deref().unwrap_or_default()[..self.bytes as usize]
     }
 
     fn raw(&self) -> impl Iterator<Item = (&[u8], &[u8])> + Clone {
@@ -90,16 +101,29 @@ impl HeadersBuilder {
     }
 
     pub fn push(&mut self, name: &str, value: &[u8]) {
-        let length = |bytes: usize| u32::try_from(bytes).expect("no message has 4 GiB");
-        let lengths = [name.len(), value.len()].map(|bytes| length(bytes).to_le_bytes());
-        self.fields.extend_from_slice(lengths.as_flattened());
+        self.fields.extend_from_slice(framing(name, value).as_flattened());
         self.fields.extend_from_slice(name.as_bytes());
         self.fields.extend_from_slice(value);
         self.count += 1;
     }
 
     pub fn build(self) -> Headers {
-        Headers { fields: (self.count > 0).then(|| self.fields.into()), count: self.count }
+        let (bytes, count) = (length(self.fields.len()), self.count);
+        Headers { buffer: (count > 0).then(|| self.fields.into()), bytes, count }
+    }
+}
+
+fn length(bytes: usize) -> u32 {
+    bytes.try_into().expect("no message has 4 GiB")
+}
+
+fn framing(name: &str, value: &[u8]) -> [[u8; LENGTH_BYTES]; 2] {
+    [name.len(), value.len()].map(|bytes| length(bytes).to_le_bytes())
+}
+
+impl PartialEq for Headers {
+    fn eq(&self, other: &Headers) -> bool {
+        self.fields() == other.fields()
     }
 }
 
@@ -135,7 +159,7 @@ impl Serialize for Value<'_> {
 
 impl Serialize for Headers {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut pairs = to.serialize_seq(Some(self.count))?;
+        let mut pairs = to.serialize_seq(Some(self.len()))?;
         self.iter().try_for_each(|(name, value)| pairs.serialize_element(&(name, Value(value))))?;
         pairs.end()
     }
@@ -180,6 +204,22 @@ mod tests {
             assert_eq!(postcard::from_bytes(&stored).as_ref(), Ok(&headers));
             assert!(postcard::from_bytes::<Headers>(&stored[..stored.len() - 1]).is_err());
         }
+    }
+
+    #[test]
+    fn a_push_into_spare_room_changes_no_copy() {
+        let (mut headers, mut copies) = (Headers::default(), Vec::new());
+        let pairs = |count| (0..count).map(|it| ("a", "x".repeat(it)));
+        for (name, value) in pairs(100) {
+            headers.push(name, value);
+            copies.extend(headers.len().is_multiple_of(7).then(|| headers.clone()));
+        }
+        for mut copy in copies {
+            let expected = pairs(copy.len()).chain([("b", "y".into())]).collect();
+            copy.push("b", "y");
+            assert_eq!(copy, expected);
+        }
+        assert_eq!(headers, pairs(100).collect());
     }
 
     #[test]

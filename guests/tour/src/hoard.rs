@@ -29,6 +29,12 @@ fn keep_one(kind: &str, large: &str) -> Result<(), ErrorCode> {
     match kind {
         "handles" => forget(monotonic_clock::subscribe_duration(1)),
         "fields" => forget(Fields::from_list(&[("a".into(), large[..100_000].into())]).unwrap()),
+        "appended" => {
+            let fields = Fields::new();
+            loop {
+                fields.append("a", &large.as_bytes()[..60_000]).unwrap();
+            }
+        }
         "paths" => unsent(&|it| it.set_path_with_query(Some(&format!("/{large:.60000}")))),
         "authorities" => unsent(&|it| it.set_authority(Some(large))),
         "methods" => unsent(&|it| it.set_method(&Method::Other(large.into()))),

@@ -254,6 +254,11 @@ impl Holding {
         self.fit(0, 0).map(drop)
     }
 
+    /// Likewise before the host allocates `bytes`, which it may free again before the next check.
+    pub fn check_room(&self, bytes: u64) -> Result<(), Problem> {
+        self.fit(0, bytes).map(drop)
+    }
+
     /// Likewise for more linear memory, for which it may wait.
     async fn grow(&self, bytes: u64) -> Result<(), Problem> {
         let asked_bytes = self.fit(bytes, 0)?;

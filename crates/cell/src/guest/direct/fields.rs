@@ -1,7 +1,7 @@
 //! The `fields` of both versions of `wasi:http`, on the flat headers that calls travel with.
 //!
-//! Fields keep the order in which they were added. Each change copies them all, which the limits here
-//! keep to what one write of a body may take.
+//! Fields keep the order in which they were added. A change may copy them all, which the limits here
+//! keep to what one write of a body may take. The guest must first have room for the copies.
 
 use std::borrow::Cow;
 
@@ -10,10 +10,12 @@ use torpor_model::limits::BODY_BYTES_MAX;
 use wasmtime::Result;
 use wasmtime_wasi_http::DEFAULT_FORBIDDEN_HEADERS;
 
+use super::Wasi;
 use super::abi::{LIST, Lower, Place, Shape, Value, Writer, variant};
 use super::imports::{Import, imports};
 use super::table::{Handle, Own};
 use crate::guest::collector::headers_too_large;
+use crate::guest::host_link::HostLink;
 
 /// Both are far above what any message may have.
 const FIELDS_MAX: usize = 4096;
@@ -92,6 +94,45 @@ fn checked_name(name: &str) -> Changed<Cow<'_, str>> {
     Some(lower_case(name)).filter(|name| !is_forbidden(name)).ok_or(HeaderError::Forbidden)
 }
 
+/// For a name that is checked. `has_length` says whether the other fields declare a length.
+fn checked_value<'a>(
+    name: &str,
+    value: &'a [u8],
+    has_length: impl FnOnce() -> bool,
+) -> Changed<Cow<'a, [u8]>> {
+    let checked = if name == CONTENT_LENGTH {
+        let digits = str::from_utf8(value).ok().filter(|_| value.iter().all(u8::is_ascii_digit));
+        let length = digits.and_then(|it| it.parse::<u64>().ok()).filter(|_| !has_length());
+        length.map(|it| it.to_string().into_bytes().into())
+    } else {
+        value.iter().all(|byte| !byte.is_ascii_control() || *byte == b'\t').then_some(value.into())
+    };
+    checked.ok_or(HeaderError::InvalidSyntax)
+}
+
+fn check_size(count: usize, text_bytes: usize) -> Changed {
+    let fits = count <= FIELDS_MAX && text_bytes <= TEXT_BYTES_MAX;
+    if fits { Ok(()) } else { Err(HeaderError::SizeExceeded) }
+}
+
+/// For fields made of parts with these lengths. A draft and its result take twice their size, as does a
+/// buffer that grows.
+fn check_room(link: &HostLink, lengths: impl Iterator<Item = usize>) -> Result<()> {
+    Ok(link.holding.check_room(2 * lengths.sum::<usize>().min(TEXT_BYTES_MAX) as u64)?)
+}
+
+/// The fields, if the guest has room to give them these values too.
+fn to_change<'a>(
+    wasi: &'a mut Wasi,
+    this: This,
+    name: &str,
+    values: &[&[u8]],
+) -> Result<&'a mut Fields> {
+    let (fields, added) = (wasi.table.get(this)?, values.iter().map(|it| name.len() + it.len()));
+    check_room(&wasi.link, added.chain([fields.headers.text_bytes()]))?;
+    Ok(fields)
+}
+
 /// Builds the next state of some fields.
 struct Draft {
     builder: HeadersBuilder,
@@ -113,25 +154,13 @@ impl Draft {
 
     /// For a name that is checked, and a value from the guest.
     fn add(&mut self, name: &str, value: &[u8]) -> Changed {
-        if name == CONTENT_LENGTH {
-            let digits =
-                str::from_utf8(value).ok().filter(|_| value.iter().all(u8::is_ascii_digit));
-            let length = digits.and_then(|it| it.parse::<u64>().ok()).filter(|_| !self.has_length);
-            return self
-                .keep(name, length.ok_or(HeaderError::InvalidSyntax)?.to_string().as_bytes());
-        }
-        match value.iter().all(|byte| !byte.is_ascii_control() || *byte == b'\t') {
-            true => self.keep(name, value),
-            false => Err(HeaderError::InvalidSyntax),
-        }
+        self.keep(name, &checked_value(name, value, || self.has_length)?)
     }
 
     fn keep(&mut self, name: &str, value: &[u8]) -> Changed {
         self.count += 1;
         self.text_bytes += name.len() + value.len();
-        if self.count > FIELDS_MAX || self.text_bytes > TEXT_BYTES_MAX {
-            return Err(HeaderError::SizeExceeded);
-        }
+        check_size(self.count, self.text_bytes)?;
         self.has_length |= name == CONTENT_LENGTH;
         self.builder.push(name, value);
         Ok(())
@@ -163,11 +192,10 @@ impl Fields {
 
     fn append(&mut self, name: &str, value: &[u8]) -> Changed {
         let name = checked_name(name)?;
-        let mut draft = Draft::new(self.headers.iter().chain([(&*name, value)]));
-        self.headers.iter().try_for_each(|(name, value)| draft.keep(name, value))?;
-        draft.add(&name, value)?;
+        let value = checked_value(&name, value, || self.headers.get(CONTENT_LENGTH).is_some())?;
+        check_size(self.headers.len() + 1, self.headers.text_bytes() + name.len() + value.len())?;
         self.check_mutable()?;
-        self.headers = draft.builder.build();
+        self.headers.push(&name, value);
         Ok(())
     }
 
@@ -235,35 +263,37 @@ pub(super) const IMPORTS: &[Import] = imports! {
         fn drop(_, _this: Own<Fields>) -> () { Ok(()) }
     }
     "wasi:http/types@0.2.fields" => {
-        fn from_list(_, entries: Vec<(&str, &[u8])>) -> Result<Own<Fields>, u8> {
+        fn from_list(wasi, entries: Vec<(&str, &[u8])>) -> Result<Own<Fields>, u8> {
+            check_room(&wasi.link, entries.iter().map(|it| it.0.len() + it.1.len()))?;
             in_p2(Fields::from_list(&entries))
         }
         fn set(wasi, this: This, name: &str, values: Vec<&[u8]>) -> Result<(), u8> {
-            in_p2(wasi.table.get(this)?.set(name, &values).map(drop))
+            in_p2(to_change(wasi, this, name, &values)?.set(name, &values).map(drop))
         }
         fn delete(wasi, this: This, name: &str) -> Result<(), u8> {
-            in_p2(wasi.table.get(this)?.set(name, &[]).map(drop))
+            in_p2(to_change(wasi, this, name, &[])?.set(name, &[]).map(drop))
         }
         fn append(wasi, this: This, name: &str, value: &[u8]) -> Result<(), u8> {
-            in_p2(wasi.table.get(this)?.append(name, value))
+            in_p2(to_change(wasi, this, name, &[value])?.append(name, value))
         }
         fn entries(wasi, this: This) -> Headers { Ok(wasi.table.get(this)?.headers.clone()) }
     }
     "wasi:http/types@0.3.fields" => {
-        fn from_list(_, entries: Vec<(&str, &[u8])>) -> Changed<Own<Fields>> {
+        fn from_list(wasi, entries: Vec<(&str, &[u8])>) -> Changed<Own<Fields>> {
+            check_room(&wasi.link, entries.iter().map(|it| it.0.len() + it.1.len()))?;
             Ok(Fields::from_list(&entries))
         }
         fn set(wasi, this: This, name: &str, values: Vec<&[u8]>) -> Changed {
-            Ok(wasi.table.get(this)?.set(name, &values).map(drop))
+            Ok(to_change(wasi, this, name, &values)?.set(name, &values).map(drop))
         }
         fn delete(wasi, this: This, name: &str) -> Changed {
-            Ok(wasi.table.get(this)?.set(name, &[]).map(drop))
+            Ok(to_change(wasi, this, name, &[])?.set(name, &[]).map(drop))
         }
         fn get_and_delete(wasi, this: This, name: &str) -> Changed<Values> {
-            Ok(wasi.table.get(this)?.set(name, &[]))
+            Ok(to_change(wasi, this, name, &[])?.set(name, &[]))
         }
         fn append(wasi, this: This, name: &str, value: &[u8]) -> Changed {
-            Ok(wasi.table.get(this)?.append(name, value))
+            Ok(to_change(wasi, this, name, &[value])?.append(name, value))
         }
         fn copy_all(wasi, this: This) -> Headers { Ok(wasi.table.get(this)?.headers.clone()) }
     }
