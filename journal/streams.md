@@ -17,7 +17,7 @@ A body can pass a client's connection, a peer link and a cell host's socket. It 
 So one `Reader` and one `Writer` (`model/stream/`) serve the edge, the cell host, outbound connections and the simulator.
 Frames carry their offset, so a frame that a broken link lost breaks the stream. Nothing is sent twice.
 
-The first 16 KiB need no credit, and travel with the head. So a small call is still one message each way, also in a service that streams.
+The first 2 KiB need no credit, and a complete body of up to 16 KiB travels with its head. So a small call is still one message each way, also in a service that streams.
 To tell a small response from the start of a stream, the host holds the head for eight more turns of its guest. A timer would delay every first event.
 Holding it for one turn failed: a 0.3 guest yields between its head and its body, so some small responses left as streams.
 

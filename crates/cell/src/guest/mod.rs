@@ -147,7 +147,7 @@ async fn run_instance(
         if progress.is_pending() {
             link.0.send_lines();
             complete = answer.end_turn(holding.may_wait()).or(complete.take());
-            delivery.end_turn(|| answer.was_preempted());
+            delivery.end_turn(context);
             if let Some(response) = complete.take_if(|it| delivery.poll(it, context).is_ready()) {
                 has_responded = true;
                 (delivery.respond)(response, false);

@@ -30,8 +30,15 @@ impl<R: Fn(Response, bool)> Delivery<R> {
         Delivery { link: link.clone(), activation: lease.id, may_announce, outflow, respond }
     }
 
-    pub fn end_turn(&self, was_preempted: impl FnOnce() -> bool) {
-        if let Some(head) = self.outflow.as_ref().and_then(|it| it.release(was_preempted())) {
+    pub fn end_turn(&self, context: &Context) {
+        match self.outflow.as_ref().is_some_and(|it| it.holds_head()) {
+            true => context.waker().wake_by_ref(),
+            false => self.release_head(),
+        }
+    }
+
+    fn release_head(&self) {
+        if let Some(head) = self.outflow.as_ref().and_then(|it| it.release()) {
             (self.respond)(head, true);
         }
     }
@@ -43,7 +50,7 @@ impl<R: Fn(Response, bool)> Delivery<R> {
             self.outflow = Some(outflow);
             (self.respond)(head, true);
         }
-        self.end_turn(|| false);
+        self.release_head();
         match self.outflow.as_ref().is_none_or(|it| it.is_delivered(context.waker())) {
             true => Poll::Ready(()),
             false => Poll::Pending,

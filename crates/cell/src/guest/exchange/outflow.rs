@@ -13,8 +13,8 @@ use torpor_model::stream::{FREE_BYTES, Streams, WHOLE_BYTES_MAX, Writer};
 use crate::guest::host_link::HostLink;
 use crate::guest::stream::{Stream, Waiter};
 
-/// A guest that computes without a pause has its head sent after this many.
-const SLICES_HELD: u8 = 10;
+/// A turn ends alike whether its guest waits, yields or is preempted. So it is given this many more at once.
+const TURNS_HELD: u8 = 8;
 
 pub(in crate::guest) struct Outflow {
     pub stream: Arc<Stream>,
@@ -92,14 +92,17 @@ impl Outflow {
         Response { status, headers: Headers::default(), body: Default::default() }
     }
 
-    /// After each turn. Returns the head if it is to leave now.
-    pub fn release(&self, was_preempted: bool) -> Option<Response> {
+    /// After each turn. Says whether a head stays for another one.
+    pub fn holds_head(&self) -> bool {
+        let Head::Held(_, turns) = &mut *self.head() else { return false };
+        *turns += 1;
+        *turns <= TURNS_HELD
+    }
+
+    /// Returns the head, if it has yet to leave.
+    pub fn release(&self) -> Option<Response> {
         let head = &mut *self.head();
-        let Head::Held(response, slices) = head else { return None };
-        if was_preempted && *slices < SLICES_HELD {
-            *slices += 1;
-            return None;
-        }
+        let Head::Held(response, _) = head else { return None };
         let body = self.stream.writer(|it| it.take(FREE_BYTES));
         let response = Response { body, ..response.clone() };
         *head = Head::Sent;
