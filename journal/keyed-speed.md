@@ -126,6 +126,9 @@ With nine replicas the medians suggest that the freezes often did not give the o
 The aim was 100,000. At 50,000 the nodes used 22 cores: 6.8 on call threads, 5.4 in cell hosts, 3.5 to apply, 3.1 on links, and 2.5 for checkpoints and merges.
 So the call threads and hosts alone would need 24 cores for 100,000. Each node's apply thread was up to 73% busy, and would be the next limit near 65,000.
 
+We also let a leader gather from two entries on in place of eight, with one or two proposals for each commit in place of four. At 1,200 calls a second on four crowded cores,
+each setting gave 17 to 18 segments and 1,900 to 2,200 µs for a call in three runs, so nothing was changed. It was not tried on a quiet machine.
+
 ## Ten million keys
 
 `cargo run --release -p torpor-store --example ledger FOLDER` claims and records keys in one replica's store. One run on a busy machine, where equal runs differ by a third:
