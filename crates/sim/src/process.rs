@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use torpor_core::Node;
 use torpor_core::config::Bounds;
 use torpor_core::event::{Effect, Event};
+use torpor_core::{Door, Node};
 use torpor_model::Instant;
 use torpor_state::disk::Track;
 use torpor_state::map::NodeId;
@@ -36,6 +36,7 @@ pub struct Process {
     pub store: Store,
     pub hosts: Vec<Host>,
     pub heard: Rc<Heard>,
+    pub door: Door,
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
@@ -59,6 +60,7 @@ impl Process {
             store,
             hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
             heard: Rc::new(Heard::new(nodes)),
+            door: Door::default(),
             inbox: VecDeque::new(),
             thaw_at: None,
             is_asked_to_stop: false,
@@ -222,6 +224,7 @@ impl World {
                 self.send_outbound(node, id, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => _ = self.set_connecting(node, id, false),
+            Effect::Door(door) => self.process(node).door = door,
             Effect::Map(_) => {}
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),

@@ -2,13 +2,18 @@
 //!
 //! ```text
 //! transit  (is the network full?) ──► rate ──► shares ──► `judge`, for each forwarded call
+//!                                                            │ its refusals, and those of all queues
+//! refusals (whose calls are in vain?) ◄──────────────────────┘
+//!          └────────────────────────► rate ──► door ──► the edge, before it reads a body
 //! ```
 //!
 //! The gate is open until the transit shows more of a queue than a burst makes, or any after a *surge* of calls.
 //! It then holds a *trial*: for one tick it admits a call for each result, and the others wait. If the queue
 //! outlasts that, the gate closes. It admits about as many calls as holders serve, and a few fewer while a queue is left.
 
+mod door;
 mod rate;
+mod refusals;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -18,8 +23,12 @@ use std::time::Duration;
 
 use torpor_fair::Stalls;
 use torpor_model::{Instant, Name};
+use torpor_state::map::NodeId;
 
+pub use self::door::Door;
 use self::rate::Rate;
+pub(in crate::call) use self::refusals::Fate;
+use self::refusals::Refusals;
 use self::shares::Shares;
 pub(in crate::call) use self::transit::Transit;
 use self::transit::{QUEUE_TARGET, Reading, Sign, Transits};
@@ -45,6 +54,7 @@ pub(in crate::call) struct Gate {
     stalls: Stalls,
     /// On forwarded calls.
     limit: Option<Limit>,
+    pub refusals: Refusals,
 }
 
 struct Limit {
@@ -84,13 +94,13 @@ impl Gate {
     }
 
     /// Takes the result of a forwarded call, also one that was given up.
-    pub fn observe(&mut self, transit: Transit, was_served: bool, now: Instant) {
+    pub fn observe(&mut self, holder: NodeId, transit: Transit, was_served: bool, now: Instant) {
         self.stalls.beats(TICK, now);
         if let Some(trial) = self.limit.as_mut().and_then(|limit| limit.trial.as_mut()) {
             (trial.places, trial.results) = (trial.places + 1, trial.results + 1);
             trial.served += u32::from(was_served);
         }
-        if let Some(reading) = self.transits.observe(transit, was_served, now) {
+        if let Some(reading) = self.transits.observe(holder, transit, was_served, now) {
             self.steer(reading, now);
         }
     }

@@ -1,13 +1,15 @@
 //! Estimates the queue on the way to the holders, and the rate at which they serve.
 //!
 //! A call's *transit* is its round trip less its time at the holder, so it includes every send queue. That of a
-//! *round* is the lower quartile: the least hides a queue, and the median takes jitter for one.
+//! *round* is the lower quartile: the least hides a queue, and the median takes jitter for one. Each holder has one
+//! vote, so one that was stalled does not speak for the network with all that it then answers at once.
 //!
 //! A network that is far has a long transit. One that is full has a transit that goes on rising.
 
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_state::map::NodeId;
 
 use super::rate;
 
@@ -82,9 +84,9 @@ struct Round {
     admitted: u32,
     served: u32,
     /// A round ends with the first result after `ROUND_MIN`, so the calls of that time bound it.
-    transits: Vec<Duration>,
+    transits: Vec<(NodeId, Duration)>,
     /// Those that are not exact. They count only in a round that has no others.
-    floors: Vec<Duration>,
+    floors: Vec<(NodeId, Duration)>,
 }
 
 /// How the transit has moved since it was at its base.
@@ -96,9 +98,12 @@ struct Climb {
     largest: [Duration; 2],
 }
 
-fn lower_quartile(mut transits: Vec<Duration>) -> Option<Duration> {
+fn lower_quartile(mut transits: Vec<(NodeId, Duration)>) -> Option<Duration> {
     transits.sort_unstable();
-    transits.get(transits.len() / 4).copied()
+    let mut votes =
+        Vec::from_iter(transits.chunk_by(|a, b| a.0 == b.0).map(|it| it[it.len() / 4].1));
+    votes.sort_unstable();
+    votes.get(votes.len() / 4).copied()
 }
 
 impl Transits {
@@ -107,12 +112,18 @@ impl Transits {
     }
 
     /// Returns a reading if this result ends its round.
-    pub fn observe(&mut self, transit: Transit, was_served: bool, now: Instant) -> Option<Reading> {
+    pub fn observe(
+        &mut self,
+        holder: NodeId,
+        transit: Transit,
+        was_served: bool,
+        now: Instant,
+    ) -> Option<Reading> {
         let Round { opened, served, transits, floors, .. } = &mut self.round;
         *served += u32::from(was_served);
         match transit {
-            Transit::Exact(transit) => transits.push(transit),
-            Transit::AtLeast(transit) => floors.push(transit),
+            Transit::Exact(transit) => transits.push((holder, transit)),
+            Transit::AtLeast(transit) => floors.push((holder, transit)),
         }
         let is_over =
             now - *opened >= ROUND_MIN && transits.len() + floors.len() >= ROUND_RESULTS_MIN;

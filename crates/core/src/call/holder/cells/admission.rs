@@ -19,7 +19,8 @@ use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 
-/// A line stands once its first call has waited this part of the longest wait.
+/// A line stands once its first call has waited this part of the longest wait. The first time, which may be a
+/// burst or a first load of code, only that part must be left.
 const STANDING_PARTS: u32 = 4;
 /// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
 const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
@@ -36,8 +37,9 @@ impl Cells {
     pub fn refusal(&mut self, pinned: &PinnedCall, io: &mut Io) -> Option<Problem> {
         let (tenant, Bounds { queue_calls, queue_wait, .. }) =
             (pinned.accepted.tenant(), io.config.bounds);
-        let timeout =
-            (queue_wait / STANDING_PARTS).min(pinned.accepted.deadline.refuse_by() - io.now);
+        let part = queue_wait / STANDING_PARTS;
+        let patience = if self.progress.stood_lately(io.now) { part } else { queue_wait - part };
+        let timeout = patience.min(pinned.accepted.deadline.refuse_by() - io.now);
         if self.has_cell_for(tenant, 0) {
             return None;
         }

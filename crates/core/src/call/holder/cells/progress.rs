@@ -26,6 +26,10 @@ impl Progress {
         self.stalls.drained();
     }
 
+    pub fn stood_lately(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
     pub fn stood(&mut self, now: Instant) {
         self.overloaded_until = now + OVERLOAD_LASTS;
     }
@@ -33,7 +37,7 @@ impl Progress {
     /// The last time at which the line could have moved. None while it makes up for a stall.
     pub fn judged_at(&mut self, now: Instant) -> Option<Instant> {
         self.look(now);
-        match now < self.overloaded_until {
+        match self.stood_lately(now) {
             true => Some(now),
             false => (!self.stalls.is_catching_up(now)).then(|| self.stalls.ran_at()),
         }
