@@ -58,7 +58,8 @@ const PRELOAD_ROOM_BYTES: u64 = 96 << 20;
 /// Every call that wants the code waits on the same cell, so it is loaded once.
 type Loading = Arc<OnceCell<Option<Loaded>>>;
 
-type Weighed = anyhow::Result<(Loaded, u64)>;
+/// It has a weight if it is to be kept.
+type Weighed = anyhow::Result<(Loaded, Option<u64>)>;
 
 /// The right to start a load. Joining one needs none.
 pub(super) type Permit = Option<[OwnedSemaphorePermit; 2]>;
@@ -186,13 +187,21 @@ impl CodeCache {
         Some(stem.engine.with_start(service.start(&stem.base)?))
     }
 
+    /// Makes the service its own file, or its base a spare one, if either is due.
+    ///
     /// Calls go on meanwhile. If another is being made, a later call tries again.
     fn offer_file(&self, digest: Digest, service: &Arc<Service>, patch: &Patch, base: &Arc<Base>) {
-        if !service.has_earned_file() {
+        let is_earned = service.has_earned_file();
+        if !is_earned && (service.small_patch.is_some() || base.is_stocked()) {
             return;
         }
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
         let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
+        if !is_earned {
+            // A wake that finds no spare makes one, and reports any failure.
+            spawn_blocking(move || (Handle::current().block_on(base.add_spare(&patch)), alone));
+            return;
+        }
         let (entries, bytes_min) = (self.entries.clone(), self.mapped_entry_bytes_min);
         let make = move || Handle::current().block_on(service.expand_afresh(&patch, &base));
         tokio::spawn(async move {
@@ -268,23 +277,23 @@ impl CodeCache {
                 tracing::warn!(event = "CodeUnusable", digest = %name, cause, "cannot load code");
             })
             .ok()?;
-        let is_shared = matches!(loaded, Loaded::Stem(_) | Loaded::Engine(_));
         let kept = match &loaded {
             Loaded::Woken(service, _) => Loaded::Service(service.clone()),
             other => other.clone(),
         };
-        if entries.loaded.get(name).is_none()
-            && (is_shared || entries.growth.keeps(now(), name, bytes))
-        {
+        if let Some(bytes) = bytes.filter(|_| entries.loaded.get(name).is_none()) {
             entries.loaded.insert(name, kept, bytes);
         }
         Some(loaded)
     }
 
     async fn wake(&self, name: Digest) -> Weighed {
-        let again = self.entries().growth.has_woken(name);
+        let again = self.entries().wakes_often(name);
         let run = self.loader.read(name, again).await?;
-        let Some(needs) = Needs::of(run.header()) else { return self.link(run).await };
+        let keeps = |bytes| self.entries().growth.keeps(now(), name, bytes);
+        let Some(needs) = Needs::of(run.header()) else {
+            return self.link(keeps(run.plain_bytes() as u64), run).await;
+        };
         let (stored_bytes, image) = (run.plain_bytes() as u64, Image::decode(run.expand()?)?);
         let service =
             self.known(name, needs).unwrap_or_else(|| Service::new(name, needs, &image).into());
@@ -296,7 +305,10 @@ impl CodeCache {
         };
         self.offer_file(name, &service, &image.patch, &stem.base);
         let bytes = if service.small_patch.is_some() { stored_bytes } else { 0 };
-        Ok((Loaded::Woken(service, stem.engine.with_start(start)), bytes.max(self.entry_bytes_min)))
+        Ok((
+            Loaded::Woken(service, stem.engine.with_start(start)),
+            keeps(bytes).then_some(bytes.max(self.entry_bytes_min)),
+        ))
     }
 
     /// A repair may have stored the service on another base.
@@ -310,9 +322,9 @@ impl CodeCache {
         None
     }
 
-    async fn link(&self, run: Run) -> Weighed {
+    async fn link(&self, is_kept: bool, run: Run) -> Weighed {
         let is_engine = run.header().shared;
-        let Native { code, profile, bytes } = self.loader.native(run).await?;
+        let Native { code, profile, bytes } = self.loader.native(run, is_kept).await?;
         let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
             Profile::Copied | Profile::Plain => self.entry_bytes_min,
@@ -323,11 +335,14 @@ impl CodeCache {
             Executable::Component(component) => linker.link(&component),
             Executable::Module(module) => linker.link_module(&module),
         }?;
-        Ok((if is_engine { Loaded::Engine(handler) } else { Loaded::Whole(handler) }, bytes))
+        Ok((
+            if is_engine { Loaded::Engine(handler) } else { Loaded::Whole(handler) },
+            is_kept.then_some(bytes),
+        ))
     }
 
     async fn read_stem(&self, needs: Needs) -> Weighed {
-        let read = async { self.link(self.loader.read(needs.engine, true).await?).await };
+        let read = async { self.link(true, self.loader.read(needs.engine, true).await?).await };
         let engine = self.once(needs.engine, read).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
         let run = self.loader.read(needs.base, true).await?;
@@ -338,7 +353,7 @@ impl CodeCache {
         });
         let stem = stem.await??;
         let bytes = stem.base.bytes().max(self.mapped_entry_bytes_min);
-        Ok((Loaded::Stem(Arc::new(stem)), bytes))
+        Ok((Loaded::Stem(Arc::new(stem)), Some(bytes)))
     }
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
@@ -366,6 +381,16 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
         // This leaves little for the trim, which holds up the host's calls.
         spawn_blocking(Heap::purge).await.expect("a panic ends the host");
         Heap::trim();
+    }
+}
+
+impl Entries {
+    /// A service's first few expansions earn it a file, after which the page cache would be wasted on it.
+    fn wakes_often(&mut self, name: Digest) -> bool {
+        match self.loaded.get(name) {
+            Some(Loaded::Service(service)) => service.has_had_file(),
+            _ => self.growth.has_woken(name),
+        }
     }
 }
 

@@ -52,10 +52,12 @@ struct Stock {
 }
 
 impl CodePages {
-    /// What it holds at first is arbitrary.
-    pub fn take(&self, artifact_bytes: usize) -> Result<Pages> {
+    /// What it holds at first is arbitrary. Code that is not kept may get many pages to spare, which the next
+    /// wake will want.
+    pub fn take(&self, artifact_bytes: usize, is_kept: bool) -> Result<Pages> {
         let bytes = mapped_bytes(artifact_bytes);
-        let fits = |free: &Mapping| (bytes..=bytes + SLACK_BYTES_MAX).contains(&free.bytes());
+        let slack_bytes = if is_kept { SLACK_BYTES_MAX } else { FREE_BYTES_EACH_MAX };
+        let fits = |free: &Mapping| (bytes..=bytes + slack_bytes).contains(&free.bytes());
         let fit = |free: Mapping| if fits(&free) { Some(free) } else { free.resize(bytes).ok() };
         let mapping = self.nearest(bytes).and_then(fit);
         Ok(Pages { mapping: mapping.map_or_else(|| Mapping::populate(bytes), Ok)?, artifact_bytes })

@@ -10,7 +10,7 @@
 mod turns;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
@@ -29,6 +29,8 @@ const MAPPED_BYTES_MIN: usize = 32 << 10;
 /// A fresh file costs about as much as this many expansions, or as this many calls that write a patch.
 const EXPANSIONS_MAX: usize = 3;
 const WRITES_MAX: usize = 64;
+/// After an eviction it takes this many times as many, since the cache is full.
+const AGAIN_FACTOR: usize = 4;
 const SPARE_FILES_MAX: usize = 3;
 /// A file's size is a multiple of this, so that it fits other images too.
 const FILE_STEP_BYTES: usize = 2 << 20;
@@ -46,6 +48,7 @@ pub(super) struct Service {
     pub small_patch: Option<Patch>,
     /// Expansions or writes, since it last earned a file.
     costs: AtomicUsize,
+    has_had_file: AtomicBool,
     in_use: Mutex<Weak<Expanded>>,
 }
 
@@ -61,6 +64,7 @@ pub(super) struct Base {
     stretches: Vec<Range<usize>>,
     is_mapped: bool,
     spares: Mutex<Vec<ChangedFile>>,
+    files_made: AtomicUsize,
 }
 
 struct ChangedFile {
@@ -86,8 +90,8 @@ impl Service {
         let (bytes, globals) = (image.pages as usize * PAGE_BYTES as usize, image.globals.clone());
         let small_patch =
             (image.patch.plain_bytes() <= COPIED_BYTES_MAX).then(|| image.patch.copied());
-        let (costs, in_use) = Default::default();
-        Service { needs, name, bytes, globals, small_patch, costs, in_use }
+        let (costs, has_had_file, in_use) = Default::default();
+        Service { needs, name, bytes, globals, small_patch, costs, has_had_file, in_use }
     }
 
     /// For one call, unless the image must be expanded first.
@@ -106,7 +110,12 @@ impl Service {
 
     pub fn has_earned_file(&self) -> bool {
         let costs_max = if self.small_patch.is_some() { WRITES_MAX } else { EXPANSIONS_MAX };
-        self.costs.load(Ordering::Relaxed) >= costs_max
+        self.costs.load(Ordering::Relaxed)
+            >= costs_max * if self.has_had_file() { AGAIN_FACTOR } else { 1 }
+    }
+
+    pub fn has_had_file(&self) -> bool {
+        self.has_had_file.load(Ordering::Relaxed)
     }
 
     pub async fn expand(
@@ -119,7 +128,7 @@ impl Service {
             Some(spare) => spare,
             None => base.fresh_file(patch.end()).await?,
         };
-        self.fill(file, patch, base).await
+        Ok(self.with_file(base.fill(file, patch).await?, base))
     }
 
     /// It leaves the spares to the wakes.
@@ -128,47 +137,19 @@ impl Service {
         patch: &Patch,
         base: &Arc<Base>,
     ) -> Result<Arc<Expanded>> {
-        let expanded =
-            async { self.fill(base.fresh_file(patch.end()).await?, patch, base).await }.await;
+        let file = async { base.fill(base.fresh_file(patch.end()).await?, patch).await }.await;
         // If the file is evicted, it must be earned again.
         self.costs.store(0, Ordering::Relaxed);
-        expanded
-    }
-
-    async fn fill(
-        self: &Arc<Self>,
-        file: ChangedFile,
-        patch: &Patch,
-        base: &Arc<Base>,
-    ) -> Result<Arc<Expanded>> {
-        let (ChangedFile { mut file, changed: stale, .. }, mut turns) = (file, Turns::start());
-        let (mut changed, scratch) = (vec![0_u64; stale.len()], &mut Vec::new());
-        let blocks = file.contents_mut().as_chunks_mut::<BLOCK_BYTES>().0;
-        for chunk in 0..patch.chunks() {
-            for (number, block) in patch.read(chunk, scratch)? {
-                *blocks.get_mut(number).ok_or(Damaged)? = *block;
-                changed[number / 64] |= 1 << (number % 64);
-            }
-            turns.give_way().await;
-        }
-        let originals = base.file.contents().as_chunks().0;
-        for (word, (stale, changed)) in stale.iter().zip(&changed).enumerate() {
-            let mut left = stale & !changed;
-            while left != 0 {
-                let number = word * 64 + left.trailing_zeros() as usize;
-                blocks[number] = *originals.get(number).unwrap_or(&[0; BLOCK_BYTES]);
-                left &= left - 1;
-            }
-            if word % 64 == 0 {
-                turns.give_way().await;
-            }
-        }
-        Ok(self.with_file(ChangedFile { file, changed, service: Some(self.name) }, base))
+        self.has_had_file.store(true, Ordering::Relaxed);
+        Ok(self.with_file(file?, base))
     }
 
     fn with_file(self: &Arc<Self>, file: ChangedFile, base: &Arc<Base>) -> Arc<Expanded> {
-        let expanded =
-            Arc::new(Expanded { own: Some(file), service: self.clone(), base: base.clone() });
+        let expanded = Arc::new(Expanded {
+            own: Some(ChangedFile { service: Some(self.name), ..file }),
+            service: self.clone(),
+            base: base.clone(),
+        });
         *lock(&self.in_use) = Arc::downgrade(&expanded);
         expanded
     }
@@ -181,7 +162,7 @@ impl Base {
         memory.blocks.copy_to(0, file.contents_mut());
         let stretches = memory.blocks.stretches();
         let is_mapped = stretches.iter().map(Range::len).sum::<usize>() > COPIED_BYTES_MAX;
-        Ok(Base { file, stretches, is_mapped, spares: Mutex::default() })
+        Ok(Base { file, stretches, is_mapped, spares: Mutex::default(), files_made: 0.into() })
     }
 
     /// With spare files of its own size.
@@ -191,12 +172,54 @@ impl Base {
         (own_bytes + spares * self.file.contents().len().min(SPARE_BYTES_MAX)) as u64
     }
 
+    /// Whether it has been given all its spares. With those, a few wakes can pass between two calls.
+    pub fn is_stocked(&self) -> bool {
+        !self.is_mapped || self.files_made.load(Ordering::Relaxed) >= SPARE_FILES_MAX
+    }
+
+    /// It then has the pages that a patch like this one needs.
+    pub async fn add_spare(&self, patch: &Patch) -> Result<()> {
+        let spare = self.fill(self.fresh_file(patch.end()).await?, patch).await?;
+        let mut spares = lock(&self.spares);
+        if spares.len() < SPARE_FILES_MAX && spare.file.contents().len() <= SPARE_BYTES_MAX {
+            spares.insert(0, spare);
+        }
+        Ok(())
+    }
+
+    async fn fill(&self, file: ChangedFile, patch: &Patch) -> Result<ChangedFile> {
+        let (ChangedFile { mut file, changed: stale, .. }, mut turns) = (file, Turns::start());
+        let (mut changed, scratch) = (vec![0_u64; stale.len()], &mut Vec::new());
+        let blocks = file.contents_mut().as_chunks_mut::<BLOCK_BYTES>().0;
+        for chunk in 0..patch.chunks() {
+            for (number, block) in patch.read(chunk, scratch)? {
+                *blocks.get_mut(number).ok_or(Damaged)? = *block;
+                changed[number / 64] |= 1 << (number % 64);
+            }
+            turns.give_way().await;
+        }
+        let originals = self.file.contents().as_chunks().0;
+        for (word, (stale, changed)) in stale.iter().zip(&changed).enumerate() {
+            let mut left = stale & !changed;
+            while left != 0 {
+                let number = word * 64 + left.trailing_zeros() as usize;
+                blocks[number] = *originals.get(number).unwrap_or(&[0; BLOCK_BYTES]);
+                left &= left - 1;
+            }
+            if word % 64 == 0 {
+                turns.give_way().await;
+            }
+        }
+        Ok(ChangedFile { file, changed, service: None })
+    }
+
     /// The one that has been idle for longest.
     fn take_spare(&self, fits: impl Fn(&mut ChangedFile) -> bool) -> Option<ChangedFile> {
         lock(&self.spares).extract_if(.., fits).next()
     }
 
     async fn fresh_file(&self, bytes: usize) -> Result<ChangedFile> {
+        self.files_made.fetch_add(1, Ordering::Relaxed);
         let (bytes, mut turns) = (bytes.max(self.file.contents().len()), Turns::start());
         let mut file = ImageFile::new(bytes.next_multiple_of(FILE_STEP_BYTES))?;
         for start in self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES)) {

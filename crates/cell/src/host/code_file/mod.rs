@@ -115,13 +115,13 @@ impl Loader {
         spawn_blocking(list).await?
     }
 
-    pub async fn native(&self, run: Run) -> Result<Native> {
+    pub async fn native(&self, run: Run, is_kept: bool) -> Result<Native> {
         if run.plain_bytes() <= PLAIN_BYTES_PER_TURN {
-            return native(&self.engines, &self.pages, &run);
+            return native(&self.engines, &self.pages, &run, is_kept);
         }
         let (engines, pages) = (self.engines.clone(), self.pages.clone());
         let large = move || {
-            let native = native(&engines, &pages, &run)?;
+            let native = native(&engines, &pages, &run, is_kept)?;
             native.code.map_images()?;
             Ok(native)
         };
@@ -129,8 +129,8 @@ impl Loader {
     }
 }
 
-fn native(engines: &[Engine], stock: &CodePages, run: &Run) -> Result<Native> {
-    let mut pages = stock.take(run.plain_bytes())?;
+fn native(engines: &[Engine], stock: &CodePages, run: &Run, is_kept: bool) -> Result<Native> {
+    let mut pages = stock.take(run.plain_bytes(), is_kept)?;
     run.expand_into(pages.as_mut())?;
     artifact::verify(pages.as_mut(), run.header().name)?;
     let profile = Profile::of_code(&pages.as_mut()[HEADER_BYTES..]);
