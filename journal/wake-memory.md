@@ -1,0 +1,69 @@
+# The memory that a wake uses
+
+## The problem
+
+Each early call to an interpreter wrote its whole image, and a wake read it through the page cache into a fresh buffer. A storm kept
+every first wake, and so took fresh pages too. On a virtual machine, a fresh page costs several times as much as filling it.
+
+Unless marked *quiet*, figures are from four cores of a machine with a load average of 35 to 90, where all times were about twice their usual.
+"Python" is 15 copies of `guests/apps/receipts` with no warm-up, on one node with one host, from a cold page cache. Second calls follow all 15 first ones.
+
+## Where an image goes
+
+Interpreters left Wasmtime's pool for [our own memories](guest-memories.md). An engine now declares its memory, and the host gives it one that
+maps a file copy-on-write. That also ended our use of a hidden interface of Wasmtime, and lets an engine with large images run directly.
+
+| Python, ms | Cold call | Its CPU | Second call's CPU |
+|---|---|---|---|
+| Each call writes the image (before) | 29 | 25 | 14.2 |
+| A fresh file for each wake (`484030c6`, development build) | 52, 42, 37 | 45, 39, 36 | 8.2, 6.1, 7.6 |
+
+We had expected the fresh file to cost about one write. The kernel had two thirds of that wake: it allocates each page, and then faults it into two mappings.
+
+So a base has three spare files, which pass from wake to wake. A wake writes its blocks and puts back those of the last service. Idle slots keep mapping
+the file, so the call has few faults. A background thread makes a service its own file at its third expansion.
+
+| Python, ms, alternating | Cold call | Its CPU | Second call's CPU | Third call's CPU | Warm CPU | Disk, MB |
+|---|---|---|---|---|---|---|
+| Before | 19.1, 21.9, 19.7 | 17.8, 20.3, 17.3 | 11.8, 13.7, 12.6 | 11.9, 13.2, 13.5 | 7.3, 5.8, 6.7 | 4.71 |
+| One spare, direct reads and [lazy tables](engines-ready.md#pythons-table) (`838988bf`) | 11.9, 14.9, 17.2 | 11.0, 13.2, 15.5 | 13.8, 16.3, 16.5 | 33, 32, 37 | 4.5, 4.5, 3.5 | 4.71 |
+| Three spares, a direct second read, LZ4 at level 3 (`0da9d2d8`) | 17.5, 15.6, 15.5 | 13.4, 16.5, 16.0 | 10.8, 13.8, 13.0 | 33, 31, 31 | 5.0, 6.0, 4.6 | 3.98 |
+
+The last row's cold CPU includes making two more spares, once for 15 wakes. We expected harder compression to expand faster, and saw only the gain in disk.
+
+**A second call is as cheap as a warm one only if fewer than three other wakes on its base came between.** Otherwise it is another wake. We chose that
+over a cold call that takes three times as long. The third call pays for the service's own file, which the fifth did before.
+
+## Reading
+
+One read at a random place of a cold pack, median of 40:
+
+| µs, and of those CPU | Page cache | `O_DIRECT` | `O_DIRECT` into huge pages (chosen) |
+|---|---|---|---|
+| 88 KB | 187; 63 | 131; 34 | 135; 26 |
+| 400 KB | 511; 221 | 234; 59 | 157; 40 |
+| 2 MB | 1,936; 830 | 893; 166 | 403; 29 |
+| 4 MB | 3,047; 1,958 | 1,906; 350 | 619; 37 |
+
+A host takes its huge pages once, at its start. It asks `cachestat` first, so what a schedule has read ahead is still used. Code that keeps waking
+goes through the page cache, which a slow disk needs as a second level. A large image is no longer kept compressed: reading it again costs less than fresh memory for it.
+
+## Storms
+
+Beyond the cache's rate of growth, a first wake is not kept, and the next takes its pages. Those still change between writable and executable with `mprotect`.
+The `hop` example, from the page cache, in µs of the host's CPU for a wake:
+
+| | Before | After |
+|---|---|---|
+| `examples/hello`, 1,500 copies | 301, 218, 357 | 222, 237, 186 |
+| `guests/apps/rates`, 719 KB, 373 copies | 1,500, 1,200, 1,600 | 1,300, 1,600, 1,400 |
+
+The second row shows no gain. **A third of the CPU was not reached.**
+
+## Not built
+
+| Idea | Why |
+|---|---|
+| Expanding only the pages that a call touches | LZ4 and copying blocks are 40% of a Python wake, so this is the next gain. It needs a trap for each other page. `mprotect` takes a mapping for each run, guard regions need Linux 6.13, and containers forbid `userfaultfd`. We estimated 5 µs for each miss, or as much as expanding everything, unless the pages are recorded beforehand. |
+| Loading only the functions that run | It needs such a recording too, and a way to read from the disk in the middle of a guest's instruction. Components of 8 to 40 MB that are compiled whole still wake as slowly as before. |
+| Preempting with no epoch checks | Not tried |
