@@ -12,6 +12,8 @@ use crate::{ENGINE, snapshot};
 
 /// The most that a service may start with.
 const MEMORY_BYTES_MAX: usize = 1 << 30;
+/// Code that is not optimised needs more than a call may use.
+const STACK_BYTES: usize = 1 << 20;
 const LOG_BYTES_MAX: usize = 64 << 10;
 
 static LINKED: LazyLock<InstancePre<State>> = LazyLock::new(|| link().expect("it is valid"));
@@ -23,7 +25,8 @@ struct State {
 }
 
 fn link() -> anyhow::Result<InstancePre<State>> {
-    let engine = Engine::new(Config::new().cranelift_opt_level(OptLevel::None))?;
+    let engine =
+        Engine::new(Config::new().cranelift_opt_level(OptLevel::None).max_wasm_stack(STACK_BYTES))?;
     let module = Module::from_binary(&engine, snapshot::main_module(&ENGINE)?)?;
     let mut linker = Linker::new(&engine);
     for import in module.imports() {

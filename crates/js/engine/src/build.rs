@@ -7,8 +7,8 @@ use rquickjs::{Context, Ctx, Module, Object, Persistent, Runtime};
 use crate::values::Bytes;
 use crate::*;
 
-/// QuickJS sees only the stack in linear memory. Plain calls reach this just before the host's own limit.
-const STACK_BYTES: usize = 240 << 10;
+/// QuickJS sees only the stack in linear memory. Calls reach this shortly before the host's own limit.
+const STACK_BYTES: usize = 160 << 10;
 /// QuickJS asks whether to go on after every 10,000 jumps and calls.
 const QUESTIONS_MAX: u32 = 100_000;
 /// A collection of cycles writes to every object, so a call first gets this much room.

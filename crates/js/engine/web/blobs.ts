@@ -54,7 +54,7 @@ export class Blob {
   }
 
   slice(start?: number, end?: number, type?: string): Blob {
-    return new Blob([this[INNER].subarray(start, end)], { type });
+    return new Blob([this[INNER].subarray(start && Math.round(start), end && Math.round(end))], { type });
   }
 
   stream(): ReadableStream<Uint8Array> {

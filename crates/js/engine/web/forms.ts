@@ -3,7 +3,7 @@
 import { Blob, File } from "./blobs.js";
 import { native } from "./native.js";
 import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
-import { INNER, joined, textOf, utf8 } from "./values.js";
+import { exactText, INNER, joined, textOf, utf8 } from "./values.js";
 
 type Value = string | File;
 
@@ -98,5 +98,5 @@ function readPart(part: Uint8Array): [string, Value] {
     throw new TypeError("a part of the form has no name");
   }
   const type = /^content-type:(.*)/im.exec(head)?.[1].trim() ?? "text/plain";
-  return [name, fileName === undefined ? native.decode(content) : new File([content], fileName, { type })];
+  return [name, fileName === undefined ? exactText(content) : new File([content], fileName, { type })];
 }

@@ -104,7 +104,11 @@ async function answer(request: Request): Promise<void> {
     report(error);
     response = new Response(null, { status: 500 });
   }
-  await send(response, request.method === "HEAD");
+  try {
+    await send(response, request.method === "HEAD");
+  } catch (error) {
+    report(error);
+  }
   await context[INNER]();
 }
 

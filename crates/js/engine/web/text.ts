@@ -3,7 +3,7 @@
 import { TransformStream, type TransformStreamDefaultController } from "web-streams-polyfill";
 
 import { native } from "./native.js";
-import { bytesOf, textOf, utf8 } from "./values.js";
+import { bytesOf, exactText, textOf, utf8 } from "./values.js";
 
 type DecoderOptions = { fatal?: boolean; ignoreBOM?: boolean } | null;
 
@@ -24,7 +24,7 @@ export class TextEncoder {
     }
     const fitting = bytes.subarray(0, written);
     into.set(fitting);
-    return { read: written === bytes.length ? `${text}`.length : exact.decode(fitting).length, written };
+    return { read: written === bytes.length ? `${text}`.length : exactText(fitting).length, written };
   }
 }
 
@@ -49,8 +49,6 @@ export class TextDecoder {
     return this.#decode(bytesOf(bytes), !options?.stream);
   }
 }
-
-const exact = new TextDecoder("utf-8", { ignoreBOM: true });
 
 function pass<T extends { length: number }>(to: TransformStreamDefaultController<T>, chunk: T): void {
   if (chunk.length) {

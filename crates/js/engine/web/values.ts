@@ -13,6 +13,13 @@ export function utf8(value: unknown): Uint8Array {
   return native.encode(textOf(value));
 }
 
+const decodeExactly = native.decoder("utf-8", false, true)![1];
+
+/** It keeps a byte order mark. */
+export function exactText(bytes: Uint8Array): string {
+  return decodeExactly(bytes, true);
+}
+
 export function isBinary(value: unknown): value is ArrayBuffer | ArrayBufferView {
   return ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
 }
