@@ -1,6 +1,7 @@
 """Unusual uses of WSGI and of `urllib`. The path is a behaviour, and the query a URL for it."""
 
 import sys
+import time
 from collections.abc import Iterator
 from wsgiref.types import StartResponse, WSGIEnvironment
 from wsgiref.validate import validator
@@ -34,6 +35,9 @@ def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[byt
     elif path.startswith("/throws"):
         yield body
         raise KeyError("as asked")
+    elif path == "/stalls":
+        yield b"first\n"
+        time.sleep(900)
     elif path.startswith("/asks"):
         yield ask(url, body, 0.05 if path == "/asks-briefly" else 60)
     else:

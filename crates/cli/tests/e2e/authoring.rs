@@ -6,6 +6,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
+use crate::guests::{Streamed, assert_first_piece_arrives};
 use crate::harness::process::{self, Owned, Signal};
 use crate::harness::{Ask, Cluster, HELLO, HELLO_P3, repo, run, wait_for, wait_until};
 
@@ -231,13 +232,20 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     let install = ["install", "--no-audit", "--no-fund", "hono@4.13.28"];
     run(Command::new("npm").args(install).current_dir(cluster.path("2-fresh"))).ok();
     let source = "import { Hono } from 'hono';
+        import { streamText } from 'hono/streaming';
         const app = new Hono().get('/:sum', (it) => it.text(Number(it.req.param('sum')).toLocaleString()));
+        app.get('/', (it) => streamText(it, (out) => out.writeln('first').then(() => out.sleep(900_000))));
+        app.post('/', (it) => new Response(it.req.raw.body.pipeThrough(new TextDecoderStream()).pipeThrough(new TextEncoderStream())));
         export default app;";
     fs::write(cluster.path("2-fresh/app.js"), source).unwrap();
     let deployed = cluster.cli(&["deploy", "--build", "2-fresh"]);
     assert!(!deployed.stderr.contains("warning: "), "{deployed:?}");
     deployed.ok();
-    assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().text(), "1,234.5");
+    assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().whole(), "1,234.5");
+    assert_first_piece_arrives(&cluster, "2-fresh", "/");
+    let beyond_a_whole_body = "0123456789".repeat(2_000_000);
+    let echo = cluster.call(0, "2-fresh", "/").post(beyond_a_whole_body.clone()).send();
+    assert!(echo.whole() == beyond_a_whole_body);
 }
 
 #[test]
@@ -254,7 +262,7 @@ fn a_new_typescript_project_has_data_and_secrets_as_it_is() {
     let mut deploy = cluster.command(&["deploy", "--build", "2-fresh", "--secret", "WORD"]);
     run(deploy.env("WORD", "hush")).ok();
     for answer in ["hush 1", "hush 2"] {
-        assert_eq!(cluster.call(0, "2-fresh", "/").send().text(), answer);
+        assert_eq!(cluster.call(0, "2-fresh", "/").send().whole(), answer);
     }
 }
 
@@ -265,7 +273,7 @@ fn a_new_python_project_serves_and_imports_inside_a_call() {
     fs::copy(repo("guests/probe-py/late.py"), cluster.path("2-fresh/app.py")).unwrap();
     cluster.cli(&["deploy", "--build", "2-fresh"]).ok();
     let call =
-        |path: &str| cluster.call(0, "2-fresh", &format!("/{path}")).send().text().to_owned();
+        |path: &str| cluster.call(0, "2-fresh", &format!("/{path}")).send().whole().to_owned();
     let answers = (0..).map(|it: u32| call(&it.to_string())).take_while(|it| it != "end");
     assert_eq!(answers.collect::<Vec<_>>(), ["right"; 14]);
     assert_ne!(call("random"), call("random"));

@@ -3,7 +3,36 @@
 mod python;
 mod typescript;
 
-use crate::harness::{Cluster, repo};
+use std::io::{BufRead, BufReader};
+
+use crate::harness::{Answer, Cluster, raw, repo, wait_until};
+
+/// The templates stream, so a head may leave before its call has succeeded. Then the body's clean end tells.
+pub trait Streamed {
+    fn whole(&self) -> &str;
+}
+
+impl Streamed for Answer {
+    #[track_caller]
+    fn whole(&self) -> &str {
+        assert!(
+            matches!((self.status, self.outcome()), (200, "success" | "streaming")),
+            "{self:?}"
+        );
+        str::from_utf8(&self.body).unwrap()
+    }
+}
+
+/// For a guest that gives the line `first`, and then sleeps beyond its timeout.
+pub fn assert_first_piece_arrives(cluster: &Cluster, service: &str, path: &str) {
+    let headers = format!("host: {service}.default.localhost\r\nconnection: close\r\n");
+    // A busy node may refuse a call for now.
+    wait_until("the first piece", || {
+        let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+        raw::send(&mut socket, format!("GET {path} HTTP/1.1\r\n{headers}\r\n").as_bytes());
+        BufReader::new(socket).lines().any(|line| line.unwrap() == "first")
+    });
+}
 
 fn answers(examples: [&str; 2]) {
     let cluster = Cluster::start(3);
@@ -11,7 +40,7 @@ fn answers(examples: [&str; 2]) {
         let folder = repo(&format!("examples/{example}"));
         assert_eq!(cluster.change(&["deploy", "--build", &folder]), 1);
         for node in cluster.nodes() {
-            assert_eq!(cluster.call(node, example, "/").send().text(), "Hello from Torpor!\n");
+            assert_eq!(cluster.call(node, example, "/").send().whole(), "Hello from Torpor!\n");
         }
     }
 }

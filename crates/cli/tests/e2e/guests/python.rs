@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
 
 /// A new project in the folder `app`, which may reach the origin.
@@ -35,10 +36,10 @@ fn the_weather_example_runs_flask_and_requests() {
     let call = || cluster.call(0, "app", "/");
     let form = call().header("content-type", "application/x-www-form-urlencoded");
     let page = form.post("city=Oslo").send();
-    assert!(page.text().contains("<p>city: Oslo</p>"), "{page:?}");
+    assert!(page.whole().contains("<p>city: Oslo</p>"), "{page:?}");
     assert_eq!(page.header("set-cookie"), Some("city=Oslo; Path=/"));
     assert!(origin.requests()[0].starts_with("POST /forecast "));
-    assert!(call().header("cookie", "city=Oslo").send().text().contains(r#"value="Oslo""#));
+    assert!(call().header("cookie", "city=Oslo").send().whole().contains(r#"value="Oslo""#));
     assert_eq!(cluster.call(0, "app", "/other").send().status, 404);
 }
 
@@ -52,8 +53,9 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
     let named =
         call("/%C3%A9").header("x-name", "a").header("x_name", "b").another_header("x-name", "c");
     assert!(
-        named.post(long.clone()).method("PURGE").send().text() == format!("PURGE /é a,c{long}")
+        named.post(long.clone()).method("PURGE").send().whole() == format!("PURGE /é a,c{long}")
     );
+    assert_first_piece_arrives(&cluster, "app", "/stalls");
     assert_eq!(call("/replaces").send().status, 409);
     assert_eq!(call("/throws").send().status, 500);
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("KeyError: 'as asked'"));
@@ -63,7 +65,7 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
         call(&path.replace('?', &format!("?{}", origin.url)))
             .post(body.to_owned())
             .send()
-            .text()
+            .whole()
             .to_owned()
     };
     assert!(ask("/asks?/echo", &long) == long);
@@ -72,7 +74,7 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
     assert!(ask("/asks-briefly?/silent", "a").starts_with("TimeoutError"));
     assert!(ask("/asks?/hang-up", "a").starts_with("ConnectionError"));
     let ungranted = call(&format!("/asks?{}", origin.url.replace("http", "https"))).send();
-    assert_eq!(ungranted.text(), "ConnectionError('HttpRequestDenied for 127.0.0.1')");
+    assert_eq!(ungranted.whole(), "ConnectionError('HttpRequestDenied for 127.0.0.1')");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
+use super::Streamed;
 use crate::harness::{Cluster, repo, run};
 
 #[test]
@@ -30,7 +31,7 @@ fn the_notes_example_checks_logins_renders_and_speaks_mcp() {
     }
 
     let page = note().send();
-    assert_eq!(page.text(), "<p><em>Grüße</em>, <del>all</del></p>\n");
+    assert_eq!(page.whole(), "<p><em>Grüße</em>, <del>all</del></p>\n");
     assert_eq!(note().header("if-none-match", page.header("etag").unwrap()).send().status, 304);
 
     let ask = |method: &str, params: Value| -> Value {
@@ -38,7 +39,7 @@ fn the_notes_example_checks_logins_renders_and_speaks_mcp() {
         let call = call.header("accept", "application/json, text/event-stream");
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
         let events = call.post(request.to_string()).send();
-        let data = events.text().lines().find_map(|it| it.strip_prefix("data: ")).unwrap();
+        let data = events.whole().lines().find_map(|it| it.strip_prefix("data: ")).unwrap();
         serde_json::from_str::<Value>(data).unwrap()["result"].take()
     };
     assert_eq!(ask("tools/list", json!({}))["tools"][0]["inputSchema"]["required"][0], "name");
