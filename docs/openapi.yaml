@@ -877,7 +877,7 @@ components:
       required: [component, warnings]
       properties:
         component: {$ref: "#/components/schemas/Digest"}
-        warnings: {type: array, items: {type: string}, description: "Why it may give wrong answers, such as JavaScript with no guard"}
+        warnings: {type: array, items: {type: string}, description: "Why it may give wrong answers, such as JavaScript from componentize-js"}
     Acknowledgment:
       type: object
       required: [generation]
