@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use torpor_http::headers;
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
-use torpor_model::stream::Streams;
+use torpor_model::stream::{PIECE_BYTES_MAX, Streams};
 use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
@@ -161,8 +161,15 @@ impl Collecting {
 
     /// Gives the answer, unless the body is broken.
     pub fn end(self, is_abandoned: bool) -> Result<()> {
-        let Collecting { collector, status, headers, declared, written_bytes, mut body, trailers } =
-            self;
+        let Collecting {
+            collector,
+            status,
+            mut headers,
+            declared,
+            written_bytes,
+            mut body,
+            trailers,
+        } = self;
         let is_sent = collector.sends_body(status);
         match declared.filter(|declared| *declared != written_bytes) {
             // The length is that of a body which some other request would get.
@@ -172,6 +179,13 @@ impl Collecting {
                 bail!("{}", wrong_length(declared).detail)
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
+        }
+        // So large a body would wait here for a reader, and this one has none.
+        if !is_sent && body.len() > PIECE_BYTES_MAX {
+            body = Vec::new();
+            if declared.is_none() {
+                headers.push(CONTENT_LENGTH.as_str(), written_bytes.to_string());
+            }
         }
         let response = match collector.outflow {
             Some(outflow) => outflow.end(status, trailers),

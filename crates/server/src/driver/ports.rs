@@ -148,8 +148,6 @@ impl End {
         context: &Context,
         work: impl FnOnce(&mut Duplex) -> Poll<T>,
     ) -> Poll<Option<T>> {
-        // What new credit lets leave does so first, as `work` may wait for just that.
-        self.with(|_| ());
         self.with(|it| {
             let progress =
                 if it.is_closed { Poll::Ready(None) } else { work(&mut it.duplex).map(Some) };
@@ -161,8 +159,10 @@ impl End {
     /// Gives the core the frames that `work` leads to.
     fn with<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let mut state = lock(&self.state);
+        // What new credit lets leave does so first and under this lock, as `work` may wait for just that.
+        let credited = Vec::from_iter(std::iter::from_fn(|| state.duplex.transmit()));
         let result = work(&mut state);
-        let frames = std::iter::from_fn(|| state.duplex.transmit());
+        let frames = credited.into_iter().chain(std::iter::from_fn(|| state.duplex.transmit()));
         let mut inputs = frames.map(|frame| Input::Frame(self.port, frame)).peekable();
         if inputs.peek().is_some() {
             self.inputs.executor.post(inputs);

@@ -1,14 +1,16 @@
 //! A request's body that follows its call, for as long as its guest gives credit.
 //!
-//! Nothing is taken from hyper before the first credit. So if the service turns out not to stream, the
-//! body can still be read whole.
+//! Nothing is taken from hyper before the first credit or the head. So if the service turns out not to stream,
+//! the body can still be read whole.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
+use tokio::sync::watch;
 use torpor_fair::Budget;
 use torpor_model::stream::Writer;
 use torpor_model::{Name, Problem};
@@ -28,19 +30,53 @@ pub(super) struct Unread {
     pub rest: Incoming,
 }
 
+impl Unread {
+    async fn ask(&mut self) {
+        if matches!(&self.start, (bytes, None) if bytes.is_empty())
+            && let Poll::Ready(start) =
+                poll_fn(|it| Poll::Ready(poll_gather(&mut self.rest, it))).await
+        {
+            self.start = start;
+        }
+    }
+}
+
 pub(super) struct Upload {
     pub end: Arc<End>,
     pub tenant: Name,
     pub budget: Budget,
     pub is_http2: bool,
+    /// For a client that waits for `100 Continue`.
+    pub invited: Option<watch::Receiver<()>>,
+}
+
+/// Hyper sends `100 Continue` when a body is first polled, but no longer once it has the answer's head.
+pub(super) struct Invitation(pub watch::Sender<()>);
+
+impl Invitation {
+    /// Returns once the upload has asked for its body.
+    pub async fn give(self) {
+        self.0.send_replace(());
+        self.0.closed().await;
+    }
 }
 
 impl Upload {
     /// Returns what is left once the end is closed, or None if it has all been read.
-    pub async fn run(self, mut unread: Unread) -> Result<Option<Unread>, Problem> {
+    pub async fn run(mut self, mut unread: Unread) -> Result<Option<Unread>, Problem> {
+        if let Some(mut invited) = self.invited.take() {
+            tokio::select! {
+                _ = self.end.writer_is(Writer::has_credit) => {}
+                Ok(()) = invited.changed() => unread.ask().await,
+            }
+        }
         let sent = self.send(&mut unread).await;
-        sent.map(|it| it.is_none().then_some(unread))
-            .inspect_err(|it| self.end.finish(Err(it.clone())))
+        let left = sent
+            .map(|it| it.is_none().then_some(unread))
+            .inspect_err(|it| self.end.finish(Err(it.clone())));
+        // The last piece may still lack credit, and nobody else would send it when that comes.
+        self.end.writer_is(|it| it.unsent_end().is_none()).await;
+        left
     }
 
     async fn send(&self, Unread { start, rest }: &mut Unread) -> Result<Option<()>, Problem> {

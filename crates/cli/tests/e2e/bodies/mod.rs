@@ -2,6 +2,7 @@
 
 mod after_response;
 mod javascript;
+mod streamed;
 mod web;
 
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};

@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use http::Version;
+use http::header::EXPECT;
 use http::request::Parts;
+use tokio::sync::watch;
 use torpor_cell::now;
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_fair::{Limit, Permit};
@@ -17,7 +19,7 @@ use super::addressing::request;
 use super::{CallEdge, SEAT_BYTES};
 use crate::budget::tie;
 use crate::driver::{End, Inputs, OpenEnd, Seat};
-use crate::edge::upload::Upload;
+use crate::edge::upload::{Invitation, Upload};
 use crate::edge::{Answer, Body, Client, ConnectionSlot, reply};
 use crate::metrics::Metrics;
 use crate::responses::Place;
@@ -58,13 +60,18 @@ impl CallEdge {
         let (tenant, budget) = (call.service.tenant.clone(), self.room.bodies.clone());
         let (mut opened, is_http2) = (None, head.version == Version::HTTP_2);
         let arrived = body.arrival.earliest;
+        let is_expecting = !is_http2 && head.headers.contains_key(EXPECT);
+        let (invitation, invited) = is_expecting.then(|| watch::channel(())).unzip();
         let open = |id| {
             let end = opened.insert((id, self.inputs.open_end(Port::Client(id)))).1.0.clone();
-            body.lend(Upload { end, tenant, budget, is_http2 });
+            body.lend(Upload { end, tenant, budget, is_http2, invited });
         };
         let (reply, place) = seat.call(call, arrived, open).await?;
         let (id, end) = opened.expect("the core has had it");
         if reply.stream_fence().is_some() {
+            if let Some(invitation) = invitation.map(Invitation) {
+                invitation.give().await;
+            }
             return Ok(Some((id, reply, place, Some(end))));
         }
         drop(end);
