@@ -48,6 +48,7 @@ mod sharing;
 mod simulator;
 mod stickiness;
 mod storage;
+mod streams;
 mod tenants;
 mod tls;
 mod unread;

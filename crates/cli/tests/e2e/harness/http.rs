@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::{HeaderMap, Request, Version};
 use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
@@ -82,10 +83,19 @@ impl Ask {
         runtime.block_on(async { tokio::time::timeout(PATIENCE, self.exchange()).await? })
     }
 
-    async fn exchange(&self) -> anyhow::Result<Answer> {
+    pub(super) async fn begin<B>(
+        &self,
+        body: impl FnOnce(Bytes) -> B,
+    ) -> anyhow::Result<http::Response<Incoming>>
+    where
+        B: Body<Data = Bytes, Error: Into<Box<dyn std::error::Error + Send + Sync>>>
+            + Send
+            + Unpin
+            + 'static,
+    {
         let stream = TokioIo::new(tokio::net::TcpStream::connect(&self.address).await?);
-        let mut request = self.request.clone().map(Full::new);
-        let response = if request.version() == Version::HTTP_2 {
+        let mut request = self.request.clone().map(body);
+        Ok(if request.version() == Version::HTTP_2 {
             *request.uri_mut() = format!("http://{}{}", self.host, request.uri()).parse()?;
             let (mut sender, connection) = http2::handshake(TokioExecutor::new(), stream).await?;
             tokio::spawn(connection);
@@ -95,8 +105,11 @@ impl Ask {
             let (mut sender, connection) = http1::handshake(stream).await?;
             tokio::spawn(connection);
             sender.send_request(request).await?
-        };
-        let (head, body) = response.into_parts();
+        })
+    }
+
+    async fn exchange(&self) -> anyhow::Result<Answer> {
+        let (head, body) = self.begin(Full::new).await?.into_parts();
         let body = body.collect().await?.to_bytes();
         Ok(Answer {
             version: head.version,

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod flow;
 mod haproxy;
 mod http;
 mod network;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 pub use self::cluster::Cluster;
 pub use self::command::{Ran, admitted, run, torpor};
+pub use self::flow::Flow;
 pub use self::haproxy::Haproxy;
 pub use self::http::{Answer, Ask};
 pub use self::network::{Link, Network};

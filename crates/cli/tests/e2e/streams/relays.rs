@@ -1,0 +1,180 @@
+//! Streams between a guest and the services and servers that it calls.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use super::{FLOW, GUESTS, LARGE_BYTES, ONE_EVENT, STREAMING, has_logged, large, serving};
+use crate::harness::{Ask, Cluster, Flow, PATIENCE, raw, wait_for, wait_until};
+
+const CALLEES: &str = "capabilities.allowed_services = ['p2', 'p3', 'plain']";
+
+fn upload(cluster: &Cluster, guest: &str, path: &str, body: &[u8]) -> (Vec<u8>, bool) {
+    let write = |flow: &mut Flow| {
+        flow.write(body.to_vec());
+        flow.finish();
+    };
+    Flow::admitted(&cluster.call(0, guest, path).method("POST"), write).read_to_end()
+}
+
+#[test]
+fn a_callees_stream_passes_as_it_comes_and_breaks_its_callers() {
+    let cluster = serving(CALLEES);
+    for guest in GUESTS {
+        let relay = |path| {
+            Flow::admitted(
+                &cluster.call(0, guest, &format!("/relay/p3.torpor.internal{path}")),
+                Flow::finish,
+            )
+        };
+        relay(ONE_EVENT).expect("data: 0\n\n");
+        cluster.wait_busy(0, 0);
+        assert_eq!(relay("/events/2/10").read_to_end(), (b"data: 0\n\ndata: 1\n\n".into(), true));
+        wait_until("a stream that breaks after its head", || {
+            let mut broken = relay("/broken/2/100");
+            let (body, is_complete) = broken.read_to_end();
+            assert!(!(is_complete && body.starts_with(b"data")), "{guest}");
+            !is_complete
+        });
+    }
+}
+
+#[test]
+fn an_upload_reaches_a_callee_whether_that_streams_or_not() {
+    let (cluster, large) = (serving(CALLEES), large());
+    cluster.deploy("plain", FLOW, "");
+    for guest in GUESTS {
+        for (callee, bytes) in [("p2", LARGE_BYTES), ("plain", 1 << 20)] {
+            let counted = upload(
+                &cluster,
+                guest,
+                &format!("/relay/{callee}.torpor.internal/count"),
+                &large[..bytes],
+            );
+            assert_eq!(String::from_utf8_lossy(&counted.0), format!("{bytes} bytes"), "{guest}");
+        }
+    }
+}
+
+/// A node whose guests may reach a server that the test plays itself, and the path that relays to that.
+fn with_server() -> (Cluster, TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap();
+    let cluster =
+        serving(&format!("{CALLEES}\ncapabilities.allowed_outbound_hosts = ['http://{address}']"));
+    GUESTS.iter().for_each(|guest| _ = cluster.call(0, guest, "/bytes/1").send());
+    (cluster, listener, format!("/relay/{address}/"))
+}
+
+fn accept(listener: &TcpListener) -> Option<TcpStream> {
+    let socket = listener.accept().ok()?.0;
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    Some(socket)
+}
+
+fn read_through(socket: &mut TcpStream, text: &str) {
+    let (mut read, mut byte) = (Vec::new(), [0]);
+    while !read.ends_with(text.as_bytes()) {
+        socket.read_exact(&mut byte).unwrap();
+        read.push(byte[0]);
+    }
+}
+
+/// Makes a call, reads its guest's request through `end`, and answers that with a head.
+fn begin_answer(ask: &Ask, listener: &TcpListener, end: &str) -> (TcpStream, Flow) {
+    std::thread::scope(|scope| {
+        let flow = scope.spawn(|| Flow::admitted(ask, Flow::finish));
+        let mut server = wait_for("the guest", || accept(listener));
+        read_through(&mut server, end);
+        raw::send(
+            &mut server,
+            b"HTTP/1.1 200 OK\r\nconnection: close\r\ntransfer-encoding: chunked\r\n\r\n",
+        );
+        (server, flow.join().unwrap())
+    })
+}
+
+#[test]
+fn a_servers_stream_passes_as_it_comes_and_ends_only_as_that_does() {
+    let (cluster, listener, path) = with_server();
+    for (guest, end) in GUESTS.into_iter().flat_map(|it| [(it, "0\r\n\r\n"), (it, "")]) {
+        let (mut server, mut flow) =
+            begin_answer(&cluster.call(0, guest, &path), &listener, "0\r\n\r\n");
+        for word in ["one", "two"] {
+            write!(server, "3\r\n{word}\r\n").unwrap();
+            flow.expect(word);
+        }
+        raw::send(&mut { server }, end.as_bytes());
+        assert_eq!(flow.read_to_end(), (Vec::new(), !end.is_empty()), "{guest}");
+    }
+}
+
+#[test]
+#[ignore = "needs the components that `guests/build.sh large` builds"]
+fn the_openai_package_passes_each_word_on_as_it_comes_and_a_cut_answer_stays_cut() {
+    let (cluster, listener, _) = with_server();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let rest = format!("{STREAMING}capabilities.allowed_outbound_hosts = ['{url}']");
+    cluster.deploy("chat", "guests/probe-js/bundled/chat.js", &rest);
+    for end in ["0\r\n\r\n", ""] {
+        let (mut server, mut flow) =
+            begin_answer(&cluster.call(0, "chat", &format!("/?{url}")), &listener, "true}");
+        for word in ["one", "two"] {
+            let event = format!(
+                "data: {}\n\n",
+                serde_json::json!({"choices": [{"delta": {"content": word}}]})
+            );
+            write!(server, "{:x}\r\n{event}\r\n", event.len()).unwrap();
+            flow.expect(word);
+        }
+        raw::send(&mut server, end.as_bytes());
+        server.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(flow.read_to_end(), (Vec::new(), !end.is_empty()));
+    }
+}
+
+/// An upload that has begun with one chunk.
+fn begin_upload(cluster: &Cluster, guest: &str, path: &str) -> TcpStream {
+    let mut client = raw::connect(&cluster.file.nodes[0].calls);
+    let host = format!("host: {guest}.default.localhost");
+    let start = format!(
+        "POST {path} HTTP/1.1\r\n{host}\r\ntransfer-encoding: chunked\r\n\r\n5\r\nfirst\r\n"
+    );
+    raw::send(&mut client, start.as_bytes());
+    client
+}
+
+#[test]
+fn an_upload_reaches_its_server_as_it_comes_and_a_cut_one_gets_no_end() {
+    let (cluster, listener, path) = with_server();
+    for guest in GUESTS {
+        let (mut client, mut server) = wait_for("a call that is not refused", || {
+            let client = begin_upload(&cluster, guest, &path);
+            client.set_nonblocking(true).unwrap();
+            let is_refused = || client.peek(&mut [0]).is_ok().then_some(None);
+            let server = wait_for("the guest", || accept(&listener).map(Some).or_else(is_refused));
+            Some((client, server?))
+        });
+        read_through(&mut server, "first");
+        raw::send(&mut client, b"no chunk\r\n");
+        let mut rest = Vec::new();
+        let _may_be_reset = server.read_to_end(&mut rest);
+        assert!(!rest.contains(&b'0'), "{guest}: {rest:?}");
+    }
+}
+
+#[test]
+fn a_callee_never_takes_a_cut_upload_for_a_whole_one() {
+    let cluster = serving(CALLEES);
+    for guest in GUESTS {
+        let mut client = wait_for("a call that is not refused", || {
+            let client = begin_upload(&cluster, guest, "/relay/p2.torpor.internal/count");
+            (0..50).any(|_| cluster.busy_cells(0) == 2).then_some(client)
+        });
+        raw::send(&mut client, b"no chunk\r\n");
+        cluster.wait_busy(0, 0);
+    }
+    upload(&cluster, "p2", "/count", b"all");
+    wait_until("its line", || has_logged(&cluster, "p2", "3 bytes\n"));
+    assert!(!has_logged(&cluster, "p2", "5 bytes\n"));
+}
