@@ -8,6 +8,7 @@ use torpor_core::config::TICK;
 use torpor_core::event::Event;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId};
+use torpor_model::stream::Streams;
 use torpor_model::{Digest, Instant};
 use torpor_state::map::NodeId;
 
@@ -17,7 +18,7 @@ use crate::trace::trace;
 use crate::world::{Happening, World};
 
 /// From the node to a host, or back.
-const PIPE_DELAY: Duration = us(30);
+pub const PIPE_DELAY: Duration = us(30);
 
 pub struct Host {
     cells: u32,
@@ -66,7 +67,6 @@ impl World {
     }
 
     /// One that runs a guest, while all are up.
-    #[cfg(test)]
     pub fn busy_node(&mut self) -> Option<NodeId> {
         self.nodes().find(|node| self.hosts(*node).any(|host| self.host(*node, host).is_busy()))
     }
@@ -162,12 +162,18 @@ impl World {
         if !host.busy.insert(activation.lease.id) || host.busy.len() > host.cells as usize {
             self.fail("CellOverbooked", format_args!("n{} gave {id:?} {activation:?}", node.0));
         }
-        self.on_host(node, id, PIPE_DELAY, move |world| world.arrive_on_cpu(node, id, activation));
+        self.on_host(node, id, PIPE_DELAY, move |world| match activation.request.streams {
+            Streams::Neither => world.arrive_on_cpu(node, id, activation),
+            _ => world.start_streaming_guest(node, id, activation),
+        });
     }
 
     pub fn cancel_on_host(&mut self, node: NodeId, host: HostId, id: ActivationId) {
         if self.host(node, host).takes_orders() {
-            self.on_host(node, host, PIPE_DELAY, move |it| it.cancel_on_cpu((node, host, id)));
+            self.on_host(node, host, PIPE_DELAY, move |it| {
+                it.cancel_on_cpu((node, host, id));
+                it.cancel_streaming_guest((node, host, id));
+            });
         }
     }
 

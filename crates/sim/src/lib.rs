@@ -31,6 +31,7 @@ mod scenarios;
 mod schedules;
 mod setup;
 mod storage;
+mod streams;
 mod sweep;
 mod trace;
 mod upkeep;

@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::faults::{Fault, PAUSES_APART};
-use crate::process::Process;
+use crate::process::{Input, Process};
 use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::World;
@@ -328,13 +328,18 @@ impl World {
         };
         if self.dice.percent(70) {
             process.inbox.make_contiguous().sort_by_key(|input| {
-                xxhash_rust::xxh3::xxh3_64_with_seed(&source(&input.event).to_le_bytes(), salt)
+                let source = match input {
+                    Input::Event(event, _) => source(event),
+                    Input::Frame(..) => 0,
+                    Input::GuestFrame(..) => 2,
+                };
+                xxhash_rust::xxh3::xxh3_64_with_seed(&source.to_le_bytes(), salt)
             });
         }
         // If the edge was frozen as well, it reads the requests only now.
         if self.dice.percent(70) {
             for input in &mut process.inbox {
-                if let Event::Call { arrived, .. } = &mut input.event {
+                if let Input::Event(Event::Call { arrived, .. }, _) = input {
                     *arrived = now;
                 }
             }

@@ -169,7 +169,7 @@ impl World {
         let Packet { from, to, bytes, heard, .. } = packet;
         let envelope = wire::decode(bytes).expect("a node's envelope decodes");
         envelope.messages.iter().for_each(|message| self.observer.arrived(from, message));
-        self.give(to, Input { event: Event::Envelope { from, envelope }, heard: Some(heard) });
+        self.give(to, Input::Event(Event::Envelope { from, envelope }, Some(heard)));
     }
 
     fn lose(&mut self, Packet { from, to, lane, .. }: &Packet) {

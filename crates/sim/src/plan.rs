@@ -43,6 +43,7 @@ scenarios! {
     Random          "random"            1 "The seed picks the cluster, its bounds, the workload and the faults",
     PausedHolder    "paused-holder"     3 "A node or a cell host is frozen for 15 s while a rollout moves on",
     HiddenPause     "hidden-pause"      3 "A machine in each role is paused together with its clock, for 50 ms to 15 s",
+    Streams         "streams"           3 "Streams outlast a rollout, and then their holders and entries freeze, pause and are cut off",
     WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",
     CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",
     Overload        "overload"          1 "Three times capacity is offered, with and without keys, and the excess is refused in time",

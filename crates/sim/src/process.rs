@@ -7,9 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use torpor_core::config::Bounds;
-use torpor_core::event::{Effect, Event};
+use torpor_core::event::{Effect, Event, Port};
 use torpor_core::{Door, Node};
 use torpor_model::Instant;
+use torpor_model::activation::HostId;
+use torpor_model::stream::{Frame, GuestEnd};
 use torpor_state::disk::Track;
 use torpor_state::map::NodeId;
 use torpor_store::Store;
@@ -25,10 +27,12 @@ use crate::world::World;
 /// The most that passes from an event or a timer to its step. Events in between form a batch.
 pub const STEP_DELAY_MAX: Duration = us(200);
 
-pub struct Input {
-    pub event: Event,
-    /// For an envelope: what its sender had heard.
-    pub heard: Option<Rc<Heard>>,
+#[expect(clippy::large_enum_variant, reason = "nearly all are events")]
+pub enum Input {
+    /// For an envelope, with what its sender had heard.
+    Event(Event, Option<Rc<Heard>>),
+    Frame(Port, Frame),
+    GuestFrame(HostId, GuestEnd, Frame),
 }
 
 pub struct Process {
@@ -76,7 +80,12 @@ impl Process {
     /// What it would do next.
     fn moment(&self) -> Option<Moment> {
         let effect = self.outbox.front().map(Moment::of_effect);
-        let event = || self.inbox.front().map(|input| Moment::of_event(&input.event));
+        let event = || {
+            self.inbox.front().map(|input| match input {
+                Input::Event(event, _) => Moment::of_event(event),
+                _ => Moment::Other,
+            })
+        };
         effect.or_else(event).or(self.must_poll.then_some(Moment::Other))
     }
 }
@@ -84,7 +93,7 @@ impl Process {
 impl World {
     /// Gives the node an event, if it is up.
     pub fn tell(&mut self, node: NodeId, event: Event) {
-        self.give(node, Input { event, heard: None });
+        self.give(node, Input::Event(event, None));
     }
 
     /// The same after `delay`, unless the present process has ended by then.
@@ -141,7 +150,23 @@ impl World {
         }
     }
 
-    fn handle(&mut self, node: NodeId, Input { event, heard }: Input) {
+    fn handle(&mut self, node: NodeId, input: Input) {
+        let now = self.clock(node);
+        match input {
+            Input::Event(event, heard) => return self.handle_event(node, event, heard),
+            Input::Frame(from, frame) => {
+                trace!(self, "n{} < {from:?} {frame:?}", node.0);
+                self.process(node).node.handle_frame(now, from, frame);
+            }
+            Input::GuestFrame(host, from, frame) => {
+                trace!(self, "n{} < {from:?} {frame:?}", node.0);
+                self.process(node).node.handle_guests_frame(now, host, from, frame);
+            }
+        }
+        self.observe_hearing(node, None);
+    }
+
+    fn handle_event(&mut self, node: NodeId, event: Event, heard: Option<Rc<Heard>>) {
         match &event {
             Event::Envelope { from, envelope } => {
                 trace!(
@@ -205,6 +230,16 @@ impl World {
         }
         self.observe_effect(node, &effect);
         match effect {
+            Effect::Reply { id, reply } if self.is_stream(id) => self.answer_stream(id, reply),
+            Effect::Answer { host, id, result, .. }
+                if self.is_streaming_guest(node, id.activation) =>
+            {
+                self.answer_streaming_guest((node, host, id.activation), result)
+            }
+            Effect::Frame(to, frame) => self.pass_to_client(to, frame),
+            Effect::GuestFrame { host, end, frame, .. } => {
+                self.pass_to_guest(node, host, end, frame)
+            }
             Effect::Reply { id, reply } => self.answer_call(node, id, reply),
             Effect::ControlReply { id, reply } => self.answer_control(node, id, reply),
             Effect::Send { to, lane, envelope } => self.send(node, to, lane, &envelope),
@@ -214,7 +249,6 @@ impl World {
             Effect::PushCode { upload, to } => self.push_code(node, upload, to),
             Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
             Effect::ReadCodeAhead(_) => {}
-            Effect::Frame(..) | Effect::GuestFrame { .. } => unreachable!("no client here streams"),
             Effect::Code(effect) => self.code_effect(node, effect),
             Effect::Run { host, activation } => self.run_on_host(node, host, activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),

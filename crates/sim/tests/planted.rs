@@ -26,6 +26,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
             Scenario::HiddenPause
         }
         Bug::StaleRouteShows | Bug::TrustStranger | Bug::RenewUnwatched => Scenario::HiddenPause,
+        Bug::EndlessStreamFence | Bug::EndIsSuccess => Scenario::Streams,
         Bug::TrustQuietPeer => Scenario::QuietPairs,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,

@@ -180,6 +180,10 @@ bugs! {
     TrustQuietPeer,
     /// A lease is renewed although no peer can tell that it has had no gap.
     RenewUnwatched,
+    /// The first fence of a stream lasts for ever.
+    EndlessStreamFence,
+    /// A stream that has come to its end succeeds, whatever becomes of its call.
+    EndIsSuccess,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -80,7 +80,7 @@ fn counted(bytes: usize, is_whole: bool) -> Script {
 }
 
 fn echo_headers() -> Headers {
-    headers(&[("content-type", "application/grpc")])
+    headers(&[("content-type", "application/grpc"), ("trailer", "grpc-status")])
 }
 
 fn echo_trailers(of_request: Headers) -> Headers {

@@ -180,7 +180,8 @@ async fn ask(
             };
             match (call(request).await, head.zip(stream.as_ref())) {
                 (result, Some((head, stream))) if wants_whole(&result) => {
-                    call(flatten(link, &head, upload::await_whole(stream).await?)).await
+                    let whole = flatten(link, &head, upload::await_whole(stream).await?);
+                    call(Request { streams: Streams::Declined, ..whole }).await
                 }
                 (result, _) => result,
             }

@@ -42,6 +42,8 @@ pub enum Streams {
     /// Both are whole. But a response of more than one piece is only announced, and stays with its guest
     /// until its reader has room to collect it.
     Announced,
+    /// The same, for a call that left ahead of its body before, and drew a revision that does not stream.
+    Declined,
     Response,
     /// The request's body is empty, and follows in frames.
     Both,

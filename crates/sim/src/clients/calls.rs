@@ -194,6 +194,7 @@ impl World {
     }
 
     pub(super) fn disconnect_calls(&mut self, node: NodeId) {
+        self.disconnect_streams(node);
         let open = self.clients.calls.iter();
         let on_node = open.filter(|(_, open)| open.record.entry == node_index(node));
         for id in on_node.map(|(id, _)| *id).collect::<Vec<_>>() {

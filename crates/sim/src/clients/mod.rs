@@ -119,7 +119,7 @@ impl World {
         self.disconnect_guests(node);
     }
 
-    fn count_ending(&mut self, ending: String) {
+    pub fn count_ending(&mut self, ending: String) {
         *self.report.endings.entry(ending).or_default() += 1;
     }
 }

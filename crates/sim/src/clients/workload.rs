@@ -151,6 +151,7 @@ impl World {
         let mut revision = Revision::of(component);
         revision.limits.timeout = Span(workload.timeout);
         revision.limits.key_retention = Span(workload.key_retention);
+        revision.streaming = self.plan.scenario == Scenario::Streams;
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component);

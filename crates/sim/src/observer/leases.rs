@@ -22,6 +22,7 @@ use torpor_state::{Command, Incarnation, Query, ShardResponse};
 use super::node_index;
 use crate::clock::longest;
 use crate::guests;
+use crate::streams::STREAM_HEADER;
 use crate::world::World;
 
 /// For each node, the latest moment of its own that can have influenced this one.
@@ -94,6 +95,7 @@ impl World {
         }
         heard[node_index(node) as usize] = now;
 
+        self.prolong_streams(node);
         let mut offers = self.observer.offers.remove(&node).unwrap_or_default();
         offers.retain(|Offer { nonce, service, boot }| {
             let (bound, is_same_boot) =
@@ -107,7 +109,7 @@ impl World {
     }
 
     /// The latest end of any lease on the service's shard that `holder` can know of.
-    fn lease_bound(&self, holder: NodeId, service: &ServiceId) -> Instant {
+    pub(super) fn lease_bound(&self, holder: NodeId, service: &ServiceId) -> Instant {
         let heard = &self.machines[holder].process.as_ref().expect("the holder is up").heard;
         let confirmed = |replicas: &[NodeId]| {
             let mut times: Vec<_> = replicas.iter().map(|node| heard.of(*node)).collect();
@@ -162,7 +164,9 @@ impl World {
     pub fn observe_event(&mut self, node: NodeId, event: &Event) {
         match event {
             Event::Finished(_, Finished { ending: Ending::Answered(response), .. })
-            | Event::Responded(_, Responded { response, .. }) => {
+            | Event::Responded(_, Responded { response, .. })
+                if response.headers.get(STREAM_HEADER).is_none() =>
+            {
                 let guest = guests::reply_of(response).expect("every response names its run");
                 let (now, bound) = (self.now, self.lease_bound(node, &guest.service));
                 let checked = self.last_check(node, self.observer.runs[&guest.nonce].called, now);
@@ -172,7 +176,9 @@ impl World {
                     self.offer(node, guest.nonce, guest.service);
                 }
             }
-            Event::Guest(_, FromGuest::Call(id, _)) => {
+            Event::Guest(_, FromGuest::Call(id, _))
+                if !self.is_streaming_guest(node, id.activation) =>
+            {
                 self.observe_host_call(node, *id, |world, it| world.lease_bound(node, it));
             }
             Event::Envelope { envelope, .. } => {

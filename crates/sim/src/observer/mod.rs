@@ -9,6 +9,7 @@ mod lineage;
 mod members;
 mod pauses;
 mod recovery_epochs;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -60,6 +61,8 @@ pub struct Dispatch {
 
 #[derive(Default)]
 pub struct Observer {
+    /// By the number of their call.
+    streams: BTreeMap<u64, streams::WatchedStream>,
     pub work: Work,
     /// Those of `work.fetches` that brought a hot service's code to a sublease holder.
     pub sublease_holder_fetches: u64,

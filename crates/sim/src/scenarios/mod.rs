@@ -38,6 +38,7 @@ mod revoked;
 mod rolling;
 mod schedules;
 mod slowness;
+mod streams;
 mod traffic;
 mod unaware;
 
@@ -84,6 +85,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::TornOnFullDisk => calm(&[1, 3]),
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
+        Scenario::Streams => streams::setup(calm(&[3, 5, 10, 10])),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::HiddenPause => hidden_pause::setup(calm(&[3, 3, 5, 10, 10, 10, 25]), dice),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
@@ -165,6 +167,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,
         Scenario::Activity => activity::play(world)?,
+        Scenario::Streams => streams::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
         Scenario::FarLeader => far_faults::ledger_leader(world)?,
         Scenario::FarFromSubleaseHolders => far_faults::sublease_holders(world)?,

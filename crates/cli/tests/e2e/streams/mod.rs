@@ -65,6 +65,18 @@ fn an_event_arrives_before_the_next_is_made_and_a_client_that_leaves_frees_its_c
 }
 
 #[test]
+fn a_streaming_canary_gets_only_its_share_of_uploads() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, "");
+    cluster.manifest("flow", FLOW, STREAMING);
+    cluster.change(&["deploy", "--canary", "50"]);
+    let echo = cluster.call(0, "flow", "/echo").post("x".repeat(20_000));
+    let streamed = (0..800).filter(|_| echo.send().outcome() == "streaming").count();
+    // Seven standard deviations. Two draws would give 600.
+    assert!((300..500).contains(&streamed), "{streamed}");
+}
+
+#[test]
 fn trailers_pass_both_ways_and_each_piece_is_echoed_at_once() {
     let cluster = serving("");
     for (guest, version) in every_way() {

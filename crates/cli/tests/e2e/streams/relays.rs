@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use super::{FLOW, GUESTS, LARGE_BYTES, ONE_EVENT, STREAMING, has_logged, large, serving};
-use crate::harness::{Ask, Cluster, Flow, PATIENCE, raw, wait_for, wait_until};
+use crate::harness::{Ask, Cluster, Flow, PATIENCE, raw, repo, wait_for, wait_until};
 
 const CALLEES: &str = "capabilities.allowed_services = ['p2', 'p3', 'plain']";
 
@@ -115,7 +115,10 @@ fn the_openai_package_passes_each_word_on_as_it_comes_and_a_cut_answer_stays_cut
     let (cluster, listener, _) = with_server();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let rest = format!("{STREAMING}capabilities.allowed_outbound_hosts = ['{url}']");
-    cluster.deploy("chat", "guests/probe-js/bundled/chat.js", &rest);
+    let script = repo("guests/probe-js/bundled/chat.js");
+    let manifest = format!("name = 'chat'\nsource = 'app.wasm'\nbuild.script = {script:?}\n{rest}");
+    std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    cluster.change(&["deploy", "--build"]);
     for end in ["0\r\n\r\n", ""] {
         let (mut server, mut flow) =
             begin_answer(&cluster.call(0, "chat", &format!("/?{url}")), &listener, "true}");

@@ -5,6 +5,7 @@ use torpor_model::call::{Reply, Standing};
 use torpor_model::stream::Frame;
 use torpor_model::{Code, Instant};
 use torpor_state::map::{Hash, NodeId};
+use torpor_state::planted::Bug;
 
 use super::Entry;
 use crate::call::StreamMessage;
@@ -18,7 +19,8 @@ impl Entry {
         if head.0.standing == Standing::Streaming {
             dispatched.lift_timeout();
         }
-        dispatched.client.reply(head.0, head.1, io);
+        let fence = if io.planted(Bug::EndlessStreamFence) { Instant::NEVER } else { head.1 };
+        dispatched.client.reply(head.0, fence, io);
         dispatched.client.has_head = true;
     }
 
@@ -38,10 +40,11 @@ impl Entry {
                 Code::LeaseLost.because("the call failed as its stream began"),
             ));
         };
+        let is_hasty = io.planted(Bug::EndIsSuccess) && frame == Frame::Taken;
         let message = StreamMessage::ToHolder(dispatched.stream().number(&frame), frame);
         let tenant = Some(Hash::of_tenant(&dispatched.service.tenant));
         io.send(dispatched.holder, CallMessage::Stream { id, message, tenant });
-        None
+        is_hasty.then_some(Frame::Success(Instant::NEVER))
     }
 
     /// Whoever has the request's body takes this refusal as the sign to collect it, and to call again.

@@ -289,7 +289,11 @@ fn pin(
         // The route lease thus ends a schedule at the acknowledgment, even if a tick was claimed.
         Some(_) => return accepted.reject(Code::NotFound.because("the schedule is gone"), io),
     };
-    let revision = release.revision(draw);
+    let mut revision = release.revision(draw);
+    // A second draw would give a streaming canary more than its share.
+    if request.streams == Streams::Declined && revision.streaming {
+        revision = release.revisions().find(|it| !it.streaming).unwrap_or(revision);
+    }
     let allowed = match accepted.call.key {
         Some(_) => Streams::Neither,
         None if revision.streaming => Streams::Both,

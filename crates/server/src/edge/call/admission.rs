@@ -9,6 +9,7 @@ use torpor_core::event::Port;
 use torpor_fair::Permit;
 use torpor_model::call::Call;
 use torpor_model::limits::BODY_BYTES_MAX;
+use torpor_model::stream::Streams;
 use torpor_model::{Limits, Name, Problem};
 
 use super::CallEdge;
@@ -51,7 +52,8 @@ impl CallEdge {
         let dated = call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout));
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let may_stream = call.key.is_none() && head.version >= Version::HTTP_11 && dated.is_ok();
-        if may_stream && !body.travels_whole().await {
+        let leaves_ahead = may_stream && !body.travels_whole().await;
+        if leaves_ahead {
             body.await_reset(head.version, answer_by).await?;
             let ahead = self.call_ahead(&seat, call.clone(), (head, &slot.client), body);
             if let Some(replied) = Box::pin(ahead).await? {
@@ -68,6 +70,9 @@ impl CallEdge {
         }
         call.request = request(head, bytes.len(), &slot.client)?;
         call.request.body = bytes;
+        if leaves_ahead {
+            call.request.streams = Streams::Declined;
+        }
         let tenant = call.service.tenant.clone();
         let mut id = None;
         let (fenced, place) = seat.call(call, arrived, |it| id = Some(it)).await?;

@@ -1,0 +1,114 @@
+//! The promise for streams: no byte is written after its fence, and a failed stream never looks complete.
+//!
+//! A fence is judged as [leases](super::leases) are, by what its holder can have heard. Once that has had a
+//! gap, no later lease counts.
+
+use torpor_core::config::CHECK_LASTS;
+use torpor_model::stream::Piece;
+use torpor_model::{Instant, ServiceId};
+use torpor_state::Incarnation;
+use torpor_state::map::NodeId;
+
+use crate::clock::longest;
+use crate::streams::content;
+use crate::world::World;
+
+pub(super) struct WatchedStream {
+    holder: NodeId,
+    boot: Incarnation,
+    service: ServiceId,
+    /// The latest that its lease can end.
+    good_until: Instant,
+    read_bytes: u64,
+    declared_bytes: Option<u64>,
+    /// Once its guest has ended well: all that it wrote.
+    complete_bytes: Option<u64>,
+}
+
+impl World {
+    pub fn observe_stream_start(&mut self, call: u64, holder: NodeId, service: &ServiceId) {
+        let (boot, good_until) =
+            (self.process(holder).node.incarnation(), self.lease_bound(holder, service));
+        let (service, (read_bytes, declared_bytes, complete_bytes)) =
+            (service.clone(), Default::default());
+        let watched = WatchedStream {
+            holder,
+            boot,
+            service,
+            good_until,
+            read_bytes,
+            declared_bytes,
+            complete_bytes,
+        };
+        if self.observer.streams.insert(call, watched).is_some() {
+            self.fail("RanTwice", format_args!("stream {call} has a second guest"));
+        }
+    }
+
+    pub fn observe_declared_length(&mut self, call: u64, bytes: u64) {
+        self.watched(call).declared_bytes = Some(bytes);
+    }
+
+    pub fn observe_stream_success(&mut self, call: u64, bytes: u64) {
+        self.watched(call).complete_bytes = Some(bytes);
+    }
+
+    pub fn holder_of_stream(&self, call: u64) -> Option<NodeId> {
+        Some(self.observer.streams.get(&call)?.holder)
+    }
+
+    /// For when no stream is open.
+    pub fn forget_streams(&mut self) {
+        self.observer.streams.clear();
+    }
+
+    /// The node takes a step.
+    pub(super) fn prolong_streams(&mut self, node: NodeId) {
+        let (boot, mut streams) =
+            (self.process(node).node.incarnation(), std::mem::take(&mut self.observer.streams));
+        for it in streams
+            .values_mut()
+            .filter(|it| (it.holder, it.boot) == (node, boot) && self.now <= it.good_until)
+        {
+            it.good_until = self.lease_bound(node, &it.service);
+        }
+        self.observer.streams = streams;
+    }
+
+    /// A reader on `node` passes this on, to a client or a guest.
+    pub fn observe_piece(&mut self, call: u64, node: NodeId, piece: &Piece) {
+        let stream = self.watched(call);
+        let (is_intact, looks_complete) = match piece {
+            Piece::End(_) => (true, true),
+            Piece::Data(bytes) => {
+                let expected = content(stream.read_bytes, bytes.len() as u64);
+                stream.read_bytes += bytes.len() as u64;
+                (*bytes == expected, stream.declared_bytes == Some(stream.read_bytes))
+            }
+        };
+        let WatchedStream { holder, good_until, read_bytes, complete_bytes, .. } = *stream;
+        // A pause of the reader's own clock can come after its fence was given.
+        let is_in_time = match node == holder {
+            true => {
+                self.last_check(node, Instant(0), self.now - longest(CHECK_LASTS)) <= good_until
+            }
+            false => self.now <= good_until || self.may_be_unaware(node),
+        };
+        for (holds, rule) in [
+            (is_intact, "StreamGarbled"),
+            (is_in_time, "WrittenAfterFence"),
+            (!looks_complete || complete_bytes == Some(read_bytes), "FailedStreamLooksComplete"),
+        ] {
+            if !holds {
+                self.fail(
+                    rule,
+                    format_args!("stream {call} of n{}, at byte {read_bytes}", holder.0),
+                );
+            }
+        }
+    }
+
+    fn watched(&mut self, call: u64) -> &mut WatchedStream {
+        self.observer.streams.get_mut(&call).expect("its guest has started")
+    }
+}

@@ -1,0 +1,224 @@
+//! A guest that streams. It holds a cell, and needs no time on its host's CPU.
+
+use std::task::Poll;
+
+use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
+use torpor_model::call::Response;
+use torpor_model::host_call::{HostCall, HostCallId, HostReply, HostResult, ServiceCall};
+use torpor_model::stream::{Duplex, FREE_BYTES, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Streams};
+use torpor_model::{Code, Instant, Problem};
+use torpor_state::map::NodeId;
+
+use super::{Behaviour, STREAM_HEADER, Writing, clients, content, request};
+use crate::guests::call_of;
+use crate::hosts::{Cell, PIPE_DELAY};
+use crate::process::Input;
+use crate::world::World;
+
+pub(super) struct Guest {
+    cell: Cell,
+    call: u64,
+    own: Duplex,
+    source: Source,
+    written_bytes: u64,
+    has_sent_head: bool,
+    /// Set when it is to end before its time.
+    ending: Option<Ending>,
+}
+
+enum Source {
+    /// With when the next piece is due.
+    Script(Writing, Instant),
+    Request,
+    Callee {
+        call: u64,
+        duplex: Box<Duplex>,
+        has_head: bool,
+    },
+}
+
+fn trapped(problem: Problem) -> Ending {
+    Ending::Failed(Code::GuestTrapped.because(problem))
+}
+
+impl World {
+    pub fn start_streaming_guest(&mut self, node: NodeId, host: HostId, activation: Activation) {
+        let (call, id) = (call_of(&activation.request), activation.lease.id);
+        let cell = (node, host, id);
+        if !self.load(node, host, activation.component) {
+            return self.end_streaming_guest(cell, Ending::CodeUnusable);
+        }
+        if self.clock(node) >= activation.lease.start_by {
+            return self.end_streaming_guest(cell, Ending::TooLate);
+        }
+        self.observe_stream_start(call, node, &activation.service);
+        let source = match self.streaming.scripts[&call].clone() {
+            Behaviour::Writes(writing) => Source::Script(writing, Instant(0)),
+            Behaviour::Echoes => Source::Request,
+            Behaviour::Relays(service, writing) => {
+                let call = self.next_id();
+                self.streaming.scripts.insert(call, Behaviour::Writes(writing));
+                let request = request(call, Streams::Response);
+                let callee = HostCall::Service(ServiceCall { service, request, timeout: None });
+                self.tell_as_guest(node, HostCallId { activation: id, number: 0 }, callee);
+                Source::Callee { call, duplex: Box::default(), has_head: false }
+            }
+        };
+        let (own, written_bytes, has_sent_head, ending) = Default::default();
+        self.run_streaming_guest(Guest {
+            cell,
+            call,
+            own,
+            source,
+            written_bytes,
+            has_sent_head,
+            ending,
+        });
+    }
+
+    pub fn is_streaming_guest(&mut self, node: NodeId, id: ActivationId) -> bool {
+        let boot = self.process(node).node.incarnation();
+        self.streaming.guests.contains_key(&(boot, id))
+    }
+
+    pub fn pass_to_guest(&mut self, node: NodeId, host: HostId, end: GuestEnd, frame: Frame) {
+        self.order((node, host, end.activation), move |guest| {
+            match (&mut guest.source, end.host_call) {
+                (Source::Callee { duplex, .. }, Some(_)) => duplex.receive(frame),
+                _ => guest.own.receive(frame),
+            }
+        });
+    }
+
+    pub fn answer_streaming_guest(&mut self, cell: Cell, result: HostResult) {
+        self.order(cell, |guest| {
+            let Source::Callee { duplex, has_head, .. } = &mut guest.source else {
+                unreachable!("it has called")
+            };
+            let begun = match result {
+                Ok(HostReply::Service { reply, valid_until }) => {
+                    clients::begin(&mut duplex.reader, reply, valid_until)
+                }
+                other => Err(Code::Forbidden.because(format!("{other:?}"))),
+            };
+            (*has_head, guest.ending) = (true, begun.err().map(trapped));
+        });
+    }
+
+    pub fn cancel_streaming_guest(&mut self, cell: Cell) {
+        self.resume(cell, |guest| guest.ending = Some(Ending::Cancelled));
+    }
+
+    fn order(&mut self, cell @ (node, host, _): Cell, change: impl FnOnce(&mut Guest) + 'static) {
+        if self.host(node, host).takes_orders() {
+            self.on_host(node, host, PIPE_DELAY, move |world| world.resume(cell, change));
+        }
+    }
+
+    fn resume(&mut self, (node, _, id): Cell, change: impl FnOnce(&mut Guest)) {
+        let boot = self.process(node).node.incarnation();
+        if let Some(mut guest) = self.streaming.guests.remove(&(boot, id)) {
+            change(&mut guest);
+            self.run_streaming_guest(guest);
+        }
+    }
+
+    /// Until it has to wait.
+    fn run_streaming_guest(&mut self, mut guest: Guest) {
+        let cell @ (node, host, id) = guest.cell;
+        if let Some(ending) =
+            guest.ending.take().or_else(|| self.write_response(&mut guest).err().map(trapped))
+        {
+            return self.end_streaming_guest(cell, ending);
+        }
+        let mut response = Response {
+            status: 200,
+            headers: [(STREAM_HEADER, "")].into(),
+            body: Default::default(),
+        };
+        let script =
+            if let Source::Script(writing, _) = guest.source { Some(writing) } else { None };
+        if guest.own.writer.is_taken() && script.is_some_and(|it| it.disowns) {
+            return self.end_streaming_guest(
+                cell,
+                Ending::Failed(Code::GuestTrapped.because("it disowns its body")),
+            );
+        }
+        if guest.own.writer.is_taken() {
+            self.observe_stream_success(guest.call, guest.written_bytes);
+            return self.end_streaming_guest(cell, Ending::Answered(response));
+        }
+        if !std::mem::replace(&mut guest.has_sent_head, true) {
+            if let Some(bytes) =
+                script.filter(|it| it.declares_length).map(|it| it.pieces * it.piece_bytes)
+            {
+                response.headers.push("content-length", bytes.to_string());
+                self.observe_declared_length(guest.call, bytes);
+            }
+            response.body = guest.own.writer.take(FREE_BYTES);
+            let (waited, wake, run) = Default::default();
+            self.respond(node, host, Responded { id, response, is_head: true, waited, wake, run });
+        }
+        self.send_frames(cell, None, &mut guest.own);
+        if let Source::Callee { duplex, .. } = &mut guest.source {
+            self.send_frames(cell, Some(0), duplex);
+        }
+        let boot = self.process(node).node.incarnation();
+        self.streaming.guests.insert((boot, id), guest);
+    }
+
+    fn write_response(&mut self, guest: &mut Guest) -> Result<(), Problem> {
+        while !guest.own.writer.has_ended() && guest.own.writer.unsent_bytes() < PIECE_BYTES_MAX {
+            match self.next_piece(guest)? {
+                Poll::Ready(Piece::Data(bytes)) => {
+                    guest.written_bytes += bytes.len() as u64;
+                    guest.own.writer.push(bytes);
+                }
+                Poll::Ready(Piece::End(trailers)) => guest.own.writer.end(Ok(trailers)),
+                Poll::Pending => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn next_piece(&mut self, guest: &mut Guest) -> Poll<Result<Piece, Problem>> {
+        let cell @ (node, host, _) = guest.cell;
+        let now = self.clock(node);
+        match &mut guest.source {
+            Source::Script(_, due) if now < *due => Poll::Pending,
+            Source::Script(it, _) if guest.written_bytes == it.pieces * it.piece_bytes => {
+                Poll::Ready(Ok(Piece::End(Default::default())))
+            }
+            Source::Script(it, due) => {
+                *due = now + it.pause;
+                self.on_host(node, host, it.pause + PIPE_DELAY, move |world| {
+                    world.resume(cell, |_| {})
+                });
+                Poll::Ready(Ok(Piece::Data(content(guest.written_bytes, it.piece_bytes))))
+            }
+            Source::Request => guest.own.reader.read(now, |_| true),
+            Source::Callee { has_head: false, .. } => Poll::Pending,
+            Source::Callee { call, duplex, .. } => {
+                let read = duplex.reader.read(now, |_| true);
+                read.map(|it| it.inspect(|piece| self.observe_piece(*call, node, piece)))
+            }
+        }
+    }
+
+    fn send_frames(
+        &mut self,
+        (node, host, activation): Cell,
+        host_call: Option<u32>,
+        duplex: &mut Duplex,
+    ) {
+        while let Some(frame) = duplex.transmit() {
+            let frame = Input::GuestFrame(host, GuestEnd { activation, host_call }, frame);
+            self.after_in(node, PIPE_DELAY, move |world| world.give(node, frame));
+        }
+    }
+
+    fn end_streaming_guest(&mut self, (node, host, id): Cell, ending: Ending) {
+        let (waited, wake, run, cpu, memory_bytes) = Default::default();
+        self.finish(node, host, Finished { id, ending, waited, wake, run, cpu, memory_bytes });
+    }
+}

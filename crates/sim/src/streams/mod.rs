@@ -1,0 +1,65 @@
+//! Clients and guests that stream. They use the real reader and writer, and the observer judges each piece.
+
+mod clients;
+mod guests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use torpor_model::activation::ActivationId;
+use torpor_model::call::Request;
+use torpor_model::stream::Streams;
+use torpor_model::{Code, Name};
+use torpor_state::Incarnation;
+
+pub use self::clients::StreamDraft;
+use crate::guests::CALL_HEADER;
+
+/// Marks the responses of these guests.
+pub const STREAM_HEADER: &str = "x-stream";
+
+#[derive(Default)]
+pub struct Streaming {
+    /// By the number of their call, as the next two are.
+    scripts: BTreeMap<u64, Behaviour>,
+    clients: BTreeMap<u64, clients::Client>,
+    pub endings: BTreeMap<u64, StreamEnding>,
+    guests: BTreeMap<(Incarnation, ActivationId), guests::Guest>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Behaviour {
+    Writes(Writing),
+    Echoes,
+    /// Calls that service, and passes its response on.
+    Relays(Name, Writing),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Writing {
+    pub pieces: u64,
+    pub piece_bytes: u64,
+    pub pause: Duration,
+    pub declares_length: bool,
+    /// The guest fails once its reader has come to the end, as the JavaScript engine can.
+    pub disowns: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StreamEnding {
+    Complete,
+    Broken(Code),
+    /// Its client has hung up, or its entry has stopped.
+    Left,
+}
+
+/// The bytes of any body from this offset on.
+pub fn content(offset: u64, bytes: u64) -> Bytes {
+    (offset..offset + bytes).map(|at| (at % 251) as u8).collect()
+}
+
+fn request(call: u64, streams: Streams) -> Request {
+    let headers = [(CALL_HEADER, call.to_string())].into_iter().collect();
+    Request { method: "POST".into(), target: "/".into(), headers, streams, ..Request::default() }
+}
