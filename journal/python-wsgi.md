@@ -1,0 +1,11 @@
+# WSGI and HTTP clients in Python
+
+**The problem.** The template gave raw bindings of `wasi:http`. No framework ran on them, and no HTTP client worked, as a guest has no sockets and no `ssl`.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The server | Our own, for one call | `wsgiref`'s handler. It rejects `Connection`, which apps set for events, and swallows an error in mid-body, after which half a body would pass for whole. |
+| The client | Replacing the step that sends, in `urllib.request` and in `requests`. Both get a real `http.client.HTTPResponse`, so redirects, cookies and codings stay theirs. | An API of our own, which no package would use. A fake socket, which `urllib3` would not use for HTTPS. |
+| When are they adapted? | Once they have loaded, also inside a call | Importing them for every app, which would grow every image |
+
+**What is left.** Images are large: 6.9 MB of disk for an app on Jinja2, and 11.9 MB on Flask. Their cold calls took 15 to 23 and 75 to 97 ms.

@@ -1,0 +1,36 @@
+# Warming up before the snapshot
+
+**The problem.** Routers, validators and templates set themselves up at the first request. With a fresh instance for each call, every request is the first.
+
+## What it gave
+
+Warm CPU in ms, from the runs of [the engine's entry](javascript-engine.md#speed-and-size). No warm-up request is a measured one.
+
+| | Without | With |
+|---|---|---|
+| Hono and zod | 4.7, 4.8, 3.5 | 1.9, 1.8, 1.7 |
+| Flask | 13, 15, 13 | 4.6, 5.1, 5.2 |
+| Preact | 8.9, 11, 8.1 | 12, 10, 8.7 |
+| GraphQL | 3.2, 8.4, 5.0 | 5.9, 5.9, 9.1 |
+| Plain WSGI with Jinja2 | 2.7, 6.1, 4.9 | 3.7, 3.6, 7.4 |
+
+The last three gain nothing that shows through the noise. Disk grows by about 1% at most.
+
+## Keeping the host out
+
+The worst case is `client ??= new Client(env.KEY)`. A stand-in for the key would stay in the image, and so would `undefined`.
+
+| Option | Verdict |
+|---|---|
+| Give stand-ins, and search the image for them | A hash or a number that is made from one passes. |
+| Throw, and go on | A caught error leaves a fallback, or a rejected promise that is kept. |
+| Fail the build, even if the error is caught (chosen) | A route that reads `env` cannot be warmed up beyond that line. |
+
+The clock could not be refused, as Hono's check of a token reads it. JavaScript's build is deterministic, so it runs twice with two clocks, and compares the memories.
+That needs memory with no leftovers: the allocator zeroes each freed block, and the stack is cleared. It is a test and no proof: a value that is the same in 2001 and 2099 passes.
+Random numbers cannot be checked so, as two draws often agree on a rare event.
+
+Python's snapshot is taken by `componentize-py`, whose host gives real times and random numbers, and no two builds are alike. So `sys.monitoring` watches each call
+in the warm-up, and the clock is refused too. It does not see C that calls C, as in `map(os.urandom, sizes)`. Top-level code in Python still has the build's clock and random numbers.
+
+**A wrong guess.** Flask's first two calls take about 70 ms each, and we suspected the collector of touching the whole heap. With `gc.freeze()` they took 71 and 68 ms, against 74 and 67.
