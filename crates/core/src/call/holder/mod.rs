@@ -5,6 +5,5 @@ pub(super) mod cells;
 mod hosts;
 pub(super) mod lease;
 mod lookups;
-mod queue;
 pub(super) mod resolver;
 mod route_cache;

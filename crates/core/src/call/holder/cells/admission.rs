@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use torpor_fair::may_take;
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::limits::{Limits, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
@@ -11,7 +12,7 @@ use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
 
 use super::{Admitted, Cells, LAPSED, Stage, refuse, too_late};
-use crate::call::PinnedCall;
+use crate::call::{CallId, PinnedCall};
 use crate::config::Bounds;
 use crate::event::Effect;
 use crate::io::Io;
@@ -30,7 +31,19 @@ impl Cells {
     pub fn has_cell_for(&self, tenant: &Name, given: u32) -> bool {
         // Some of those may still be on their way here, through a read or a claim.
         let coming = (given as usize).saturating_sub(self.jobs.len());
-        self.queue.may_start(tenant, self.hosts.free_cells().saturating_sub(coming))
+        let free_cells = self.hosts.free_cells().saturating_sub(coming);
+        may_take(self.queue.held_by(tenant), free_cells) && self.next_in_line(free_cells).is_none()
+    }
+
+    /// The call whose turn it is, and since when it has waited, if its tenant may have one of the free cells.
+    pub(super) fn next_in_line(&self, free_cells: usize) -> Option<(CallId, Instant)> {
+        let head = self.queue.heads().next()?;
+        may_take(head.held, free_cells).then_some((*head.item, head.since))
+    }
+
+    /// The calls of a tenant that have a cell or wait for one.
+    pub(super) fn calls_of(&self, tenant: &Name) -> usize {
+        self.queue.held_by(tenant) + self.queue.len_of(tenant)
     }
 
     /// Why `pinned` is refused, if it can neither start nor wait.
@@ -44,7 +57,9 @@ impl Cells {
             return None;
         }
         let judged_at = self.progress.judged_at(io.now);
-        if self.queue.may_wait(tenant, queue_calls, timeout, judged_at.unwrap_or_default()) {
+        if self.queue.has_room(tenant, queue_calls)
+            && !self.queue.stands(tenant, timeout, judged_at.unwrap_or_default())
+        {
             return None;
         }
         self.progress.stood(io.now);
@@ -66,9 +81,9 @@ impl Cells {
         if let Some(problem) = self.refusal(&pinned, io) {
             return refuse(pinned, problem, io);
         }
-        let (id, ticket) = (pinned.accepted.id, (io.now, io.number()));
+        let id = pinned.accepted.id;
         let due = pinned.waits_until(io.now, io.config.bounds.queue_wait);
-        self.queue.join(pinned.accepted.tenant(), ticket, id);
+        let ticket = self.queue.push(pinned.accepted.tenant(), id, 0, io.now);
         self.jobs.insert(id, due, Admitted::new(pinned, Stage::Queued { ticket }, repairs));
     }
 
@@ -106,7 +121,7 @@ impl Cells {
             return refuse(pinned, problem, io);
         }
         let (generation, tenant) = (pinned.record.generation, pinned.accepted.tenant());
-        let host = self.hosts.choose(pinned.component, tenant, self.queue.cells_of(tenant), io.now);
+        let host = self.hosts.choose(pinned.component, tenant, self.queue.held_by(tenant), io.now);
         let passage = BODY_PASSAGE_PER_KIB * (pinned.accepted.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
         let respite = self.progress.respite(pinned.accepted.deadline.arrived, deadline, io.now);
@@ -135,7 +150,7 @@ impl Cells {
         };
         io.effects.push(Effect::Run { host, activation: run });
         self.hosts.occupy(host);
-        self.queue.occupy(pinned.accepted.tenant());
+        self.queue.hold(pinned.accepted.tenant(), 1);
         self.activations.insert(activation, (host, id, pinned.accepted.call.service.clone()));
         let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted::new(pinned, stage, repairs));

@@ -15,6 +15,7 @@ mod tentative;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torpor_fair::{FairQueue, Ticket};
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{Reply, Response, Timing};
@@ -28,7 +29,6 @@ use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
 use super::callers::Callers;
 use super::hosts::Hosts;
-use super::queue::{Queue, Ticket};
 use crate::call::entry::spill::Pressure;
 use crate::call::{CallId, EffectLease, PinnedCall};
 use crate::config::Bounds;
@@ -49,7 +49,8 @@ pub(crate) struct Cells {
     pub stands_aside: bool,
     hosts: Hosts,
     jobs: Timed<CallId, Admitted>,
-    queue: Queue,
+    /// Each tenant holds the cells that it has, so the one with the fewest goes first.
+    queue: FairQueue<torpor_model::Name, CallId>,
     awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its call may be gone already.
@@ -93,7 +94,7 @@ impl Cells {
             stands_aside: false,
             hosts: Hosts::new(bounds),
             jobs: Timed::default(),
-            queue: Queue::default(),
+            queue: FairQueue::default(),
             awaiting_share: AwaitingShare::default(),
             awaiting_code: BTreeSet::new(),
             activations: Table::default(),
@@ -184,7 +185,7 @@ impl Cells {
             Stage::AwaitingShare { place } => {
                 self.awaiting_share.leave(pinned.accepted.tenant(), place)
             }
-            Stage::Queued { ticket } => self.queue.leave(pinned.accepted.tenant(), ticket),
+            Stage::Queued { ticket } => _ = self.queue.remove(pinned.accepted.tenant(), ticket),
             Stage::AwaitingCode => {
                 _ = self.awaiting_code.remove(&(pinned.component, pinned.accepted.id))
             }
@@ -253,7 +254,7 @@ impl Cells {
         for (activation, (_, id, service)) in lost {
             self.callers.vacate(activation);
             self.tentative.vacate(id);
-            self.queue.vacate(&service.tenant);
+            self.queue.release(&service.tenant, 1);
             if let Some(admitted) = self.take(id, io) {
                 let problem = Code::LeaseLost.because("the call's cell host died");
                 self.cut(admitted, problem, leases, io);
@@ -313,7 +314,10 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
-        quota_grant::sample(self.queue.calls_by_tenant(), io);
+        quota_grant::sample(
+            self.queue.tenants().map(|(it, waiting, cells)| (it, waiting + cells)),
+            io,
+        );
         let free_cells = self.hosts.free_cells() as u32;
         let CellCounts { busy, total } = self.counts();
         self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };
@@ -360,11 +364,8 @@ impl Cells {
             };
             self.end(admitted, problem, io);
         }
-        while let Some(id) = self.queue.next(self.hosts.free_cells()) {
-            let Admitted { pinned, repairs, stage, .. } = self.take(id, io).expect("it is queued");
-            let Stage::Queued { ticket: (entered, _) } = stage else {
-                unreachable!("it is queued")
-            };
+        while let Some((id, entered)) = self.next_in_line(self.hosts.free_cells()) {
+            let Admitted { pinned, repairs, .. } = self.take(id, io).expect("it is queued");
             self.start(pinned, repairs, entered, leases, io);
         }
         self.admit_awaiting(leases, io);

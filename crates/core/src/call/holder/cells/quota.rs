@@ -48,7 +48,7 @@ impl Cells {
         self.tentative.begin(&pinned);
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
         let waiting = self.awaiting_share.len_of(tenant);
-        let verdict = quota_grant::judge(tenant, self.queue.calls_of(tenant), waiting + 1, io);
+        let verdict = quota_grant::judge(tenant, self.calls_of(tenant), waiting + 1, io);
         if !must_wait(&verdict, tenant, io)
             || !may_take(waiting, bounds.queue_calls - self.awaiting_share.len)
         {
@@ -66,8 +66,7 @@ impl Cells {
     pub(super) fn admit_awaiting(&mut self, leases: &RouteLeases, io: &mut Io) {
         for tenant in self.awaiting_share.lines.keys().cloned().collect::<Vec<_>>() {
             while let Some(line) = self.awaiting_share.lines.get(&tenant) {
-                let verdict =
-                    quota_grant::judge(&tenant, self.queue.calls_of(&tenant), line.len(), io);
+                let verdict = quota_grant::judge(&tenant, self.calls_of(&tenant), line.len(), io);
                 if must_wait(&verdict, &tenant, io) {
                     break;
                 }
@@ -81,7 +80,7 @@ impl Cells {
     /// The call has left its line, and can wait no longer.
     pub(super) fn admit_overdue(&mut self, pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
         let tenant = pinned.accepted.tenant();
-        let verdict = quota_grant::judge(tenant, self.queue.calls_of(tenant), 1, io);
+        let verdict = quota_grant::judge(tenant, self.calls_of(tenant), 1, io);
         self.follow(verdict, pinned, leases, io);
     }
 

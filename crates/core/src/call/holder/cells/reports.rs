@@ -117,8 +117,8 @@ impl Cells {
         let (_, id, service) = self.activations.swap_remove(&finished.id).expect("it is there");
         self.hosts.vacate(host, finished.cpu, io.now);
         self.callers.vacate(finished.id);
-        self.queue.vacate(&service.tenant);
-        quota_grant::ended(&service.tenant, || self.queue.calls_of(&service.tenant), io);
+        self.queue.release(&service.tenant, 1);
+        quota_grant::ended(&service.tenant, || self.calls_of(&service.tenant), io);
         self.tentative.bill(id, &service, &finished, io);
         if let Some(admitted) = self.take(id, io) {
             self.end_as_reported(host, admitted, finished, leases, io);
