@@ -21,6 +21,7 @@ use torpor_sched::{Decision, Scheduler};
 
 use super::bell::Bell;
 use super::code_cache::CodeCache;
+use super::code_file::PAYER;
 use super::machine::RealMachine;
 use super::process::Settings;
 use super::{HostCallRouter, Report};
@@ -311,5 +312,6 @@ async fn wake(host: &Host, activation: &Activation, signals: &Signals) -> Result
         return Err(Ending::TooLate);
     }
     // A load is never abandoned, or calls with short deadlines could keep large code cold for ever.
-    host.code.load(*component, permit).await.ok_or(Ending::CodeUnusable)
+    let load = host.code.load(*component, permit);
+    PAYER.scope(service.tenant.clone(), load).await.ok_or(Ending::CodeUnusable)
 }

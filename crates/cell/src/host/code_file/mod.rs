@@ -5,6 +5,7 @@
 //! Work that could not be done in one turn goes to Tokio's blocking threads.
 
 mod buffers;
+mod large;
 mod ring;
 
 use std::os::unix::fs::MetadataExt;
@@ -21,6 +22,8 @@ use wasmtime_environ::obj::ELF_WASM_DATA;
 use wasmtime_environ::object::read::elf::ElfFile64;
 use wasmtime_environ::object::{Endianness, Object, ObjectSection};
 
+use self::large::LargeSteps;
+pub(super) use self::large::PAYER;
 use self::ring::Ring;
 use super::code_pages::CodePages;
 use crate::artifact::{self, HEADER_BYTES};
@@ -40,6 +43,8 @@ const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct Loader {
     reader: Reader,
     ring: Option<Ring>,
+    large_reads: LargeSteps,
+    large_expansions: LargeSteps,
     pages: Arc<CodePages>,
     /// In the order of [`Profile::ALL`].
     engines: Arc<[Engine]>,
@@ -70,7 +75,8 @@ impl Loader {
         let ring = Ring::start(buffer_bytes as usize).inspect_err(|error| {
             tracing::info!(event = "NoIoUring", cause = %error, "threads read code instead");
         });
-        Loader { reader, ring: ring.ok(), pages, engines }
+        let (large_reads, large_expansions) = (LargeSteps::new(), LargeSteps::new());
+        Loader { reader, ring: ring.ok(), large_reads, large_expansions, pages, engines }
     }
 
     /// What is stored for cell hosts under this name, not yet verified. Its buffer should be given back
@@ -87,6 +93,9 @@ impl Loader {
             || (found.bytes <= STORED_BYTES_PER_TURN).then(|| found.read(Wait::No).ok())?;
         match self.read_by_ring(&found, again).await.or_else(cached) {
             Some(run) => Ok(run),
+            None if found.bytes > STORED_BYTES_PER_TURN => {
+                Ok(self.large_reads.run(move || found.read(Wait::Yes)).await??)
+            }
             None => Ok(spawn_blocking(move || found.read(Wait::Yes)).await??),
         }
     }
@@ -125,7 +134,7 @@ impl Loader {
             native.code.map_images()?;
             Ok(native)
         };
-        spawn_blocking(large).await?
+        self.large_expansions.run(large).await?
     }
 }
 
