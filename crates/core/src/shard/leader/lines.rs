@@ -56,6 +56,10 @@ impl Lines {
         }
     }
 
+    pub fn ops_mut(&mut self) -> impl Iterator<Item = &mut Op> {
+        self.rpcs.values_mut().map(|(rpc, _)| &mut rpc.op)
+    }
+
     /// A claim that still waits must not enter the log after its withdrawal, which would miss it.
     pub fn withdraw(&mut self, token: Token) {
         let is_claim =

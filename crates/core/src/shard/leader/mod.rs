@@ -181,7 +181,8 @@ impl Leader {
         let incarnation = io.peers.incarnation(from).expect("it was just heard");
         match message {
             LeaderMessage::Refence { token, valid_until } => {
-                self.claims.refence(token, valid_until)
+                self.claims.refence(token, valid_until);
+                self.awaiting_turn.ops_mut().for_each(|op| self.claims.update_fence(op));
             }
             LeaderMessage::Rpc(rpc) if rpc.op.is_patient() => {
                 self.patient.push(Requester::new(from, incarnation, rpc.id), *rpc, io.now)
