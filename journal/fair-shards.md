@@ -15,7 +15,10 @@ A small RPC waits for the bytes ahead of it, so the only cure is to have few the
 | One window for each leader, in place of both queues | Ten tenants' large reads on a link of 6 MiB/s | Calls failed | None fails |
 | One for all of a node's leaders, from proposal to application | 200 modest keys beside twice as many outcomes as the links carry | Calls failed | 1 failed |
 | A node's commands share one window for all leaders | The same | 1 failed | 1 failed |
-| A tenant whose outcomes wait 2 s may make no more | The same, on a later build | 1 failed | None fails. The slowest takes 833 of its 1,000 ms, so that may be chance. |
+| A tenant whose outcomes wait 2 s may make no more | The same, on a later build | 1 failed | None fails, perhaps by chance |
+
+That test has little margin: its slowest call took 833 of its 1,000 ms. Over 20 seeds, 3 calls of 4,000 failed, in two seeds. An outcome takes 125 ms on such a link and
+cannot be passed, so more would need entries that travel in pieces. [Real processes](one-fair-queue.md#the-bystander) show the gain too.
 
 - **The sender's window alone is too wide.** Every node has one, so a leader would have as many entries in its log as there are nodes.
 - **The leader's alone comes too late.** The requests have filled the lane by then.
@@ -41,3 +44,5 @@ At first that was counted once a tick, and a follower that had hung then caught 
 While a follower that is heard pulls a snapshot, large entries may add one usual log and 3/8 of the bytes that it was sent in that pass. So each pass is shorter than the last.
 With a half, the rebuild of 3 MiB had moved 7.6 MiB after 15 s and had not ended. So a slow rebuild now slows its shard's large writes, which we had rejected before.
 Small entries never wait for it.
+
+At first an outcome that waited for a rebuild missed the renewals of its fence, and 3 of 200 seeds of `outrun-snapshot` lost one.

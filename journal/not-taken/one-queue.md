@@ -1,6 +1,6 @@
 # One fair queue
 
-> [A path that was not taken](README.md). None of this is in the product.
+> [A path that was not taken](README.md). None of this is in the product. [A later design](../one-fair-queue.md) is.
 
 ## The problem
 
