@@ -10,6 +10,7 @@ import { CompressionStream, DecompressionStream } from "./compression.js";
 import { console } from "./console.js";
 import { CryptoKey } from "./crypto/key.js";
 import { Crypto, SubtleCrypto } from "./crypto/subtle.js";
+import "./dates.js";
 import * as events from "./events.js";
 import { fetch } from "./fetch.js";
 import { FormData } from "./forms.js";
