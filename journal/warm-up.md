@@ -31,6 +31,7 @@ That needs memory with no leftovers: the allocator zeroes each freed block, and 
 Random numbers cannot be checked so, as two draws often agree on a rare event.
 
 Python's snapshot is taken by `componentize-py`, whose host gives real times and random numbers, and no two builds are alike. So `sys.monitoring` watches each call
-in the warm-up, and the clock is refused too. It does not see C that calls C, as in `map(os.urandom, sizes)`. Top-level code in Python still has the build's clock and random numbers.
+in the warm-up, and the clock is refused too. It does not see C that calls C, unless the function is a first argument, as in `map(os.urandom, sizes)`.
+It first went by qualified names, and a tester passed it with a subclass of `datetime`. Top-level code in Python still has the build's clock and random numbers.
 
 **A wrong guess.** Flask's first two calls take about 70 ms each, and we suspected the collector of touching the whole heap. With `gc.freeze()` they took 71 and 68 ms, against 74 and 67.

@@ -14,6 +14,15 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 from torpor_runtime.warm_up import answer_without_host
 from wit_world.imports.environment import get_environment
 
+
+class Moment(datetime):
+    pass
+
+
+class Dice(random.Random):
+    pass
+
+
 Deed = Callable[[], object]
 REQUEST = {"method": "GET", "path": "/", "headers": {}, "body": "", "status": 200}
 REFUSED: list[Deed] = [
@@ -22,6 +31,9 @@ REFUSED: list[Deed] = [
     lambda: os.environ.get("API_KEY"),
     lambda: dict(os.environ),
     partial(os.urandom, 1),
+    lambda: list(map(os.urandom, [1])),
+    Moment.now,
+    Dice(1).random,
 ]
 ALLOWED: list[Deed] = [lambda: time.gmtime(0), lambda: date(2031, 4, 5).strftime("%Y")]
 

@@ -7,6 +7,7 @@ So every call that the app makes is watched, and one that needs the host fails t
 import json
 import os
 import sys
+import time
 from functools import partial
 from io import BytesIO
 from types import BuiltinFunctionType, CodeType, MethodDescriptorType
@@ -17,13 +18,13 @@ from .wsgi import Headers, Response, Write, environ_of
 
 REQUESTS = os.path.join(os.path.dirname(os.path.dirname(__file__)), ".warm_up.json")
 CLOCKS = ("time", "monotonic", "perf_counter", "process_time", "clock_gettime")
-# By qualified name: the functions in C that use the host.
+# By name: the functions in C that use the host.
 NEEDS = dict.fromkeys(
     [*CLOCKS, *(f"{it}_ns" for it in CLOCKS), "sleep", "strftime", "times"]
-    + ["date.today", "datetime.now", "datetime.today", "datetime.utcnow"],
+    + ["now", "today", "utcnow"],
     "read the clock",
 ) | dict.fromkeys(
-    ["urandom", "Random.getrandbits", "Random.random", "Random.seed"],
+    ["urandom", "getrandbits", "random", "seed"],
     "take random numbers",
 )
 # These read the clock only if they get no time.
@@ -39,7 +40,9 @@ def deed_of(caller: CodeType, callee: Any, has_argument: bool) -> str | None:
         return deed_of(caller, callee.func, has_argument or bool(callee.args))
     if type(callee) not in (BuiltinFunctionType, MethodDescriptorType):
         return None
-    name = callee.__qualname__
+    name = callee.__name__
+    if name == "strftime" and callee is not time.strftime:
+        return None
     return NEEDS.get("time" if name in CONVERSIONS and not has_argument else name)
 
 
@@ -63,7 +66,10 @@ def answer_without_host(app: WSGIApplication, request: dict[str, Any]) -> None:
 
     def check(caller: CodeType, _: int, callee: Any, first: object) -> None:
         has_argument = first is not None and first is not monitoring.MISSING
-        if deed := deed_of(caller, callee, has_argument):
+        # Calls from C cannot be watched, so to hand a function to `map` counts as one.
+        if deed := deed_of(caller, callee, has_argument) or deed_of(
+            caller, first, True
+        ):
             text = f"only a real call can {deed}, and this code runs at build time"
             refusals.append(RuntimeError(text))
             raise refusals[-1]
