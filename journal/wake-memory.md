@@ -5,7 +5,7 @@
 Each early call to an interpreter wrote its whole image, and a wake read it through the page cache into a fresh buffer. A storm kept
 every first wake, and so took fresh pages too. On a virtual machine, a fresh page costs several times as much as filling it.
 
-Unless marked *quiet*, figures are from four cores of a machine with a load average of 35 to 90, where all times were about twice their usual.
+Unless marked *quiet*, figures are from four cores of a machine with a load average of 35 to 90.
 "Python" is 15 copies of `guests/apps/receipts` with no warm-up, on one node with one host, from a cold page cache. Second calls follow all 15 first ones.
 
 ## Where an image goes
@@ -33,6 +33,26 @@ The last row's cold CPU includes making two more spares, once for 15 wakes. We e
 
 **A second call is as cheap as a warm one only if fewer than three other wakes on its base came between.** Otherwise it is another wake. We chose that
 over a cold call that takes three times as long. The third call pays for the service's own file, which the fifth did before.
+
+## All of it, on a quiet machine
+
+`torpor-bench apps --services 80 --only orders,receipts` with the templates' warmed builds, one core of an idle AMD EPYC virtual machine, and no LTO.
+`9ff457a7` and `0da9d2d8` alternate. A few unrelated commits lie between them.
+
+| ms | `orders` (QuickJS) before | After | `receipts` (Python) before | After |
+|---|---|---|---|---|
+| Cold call | 4.2, 4.3, 4.0 | 3.3, 3.3, 3.2 | 20.4, 18.4, 17.3 | 11.0, 10.9, 10.8 |
+| Second call's CPU | 3.3, 3.2, 3.0 | 3.1, 3.0, 3.6 | 15.1, 13.3, 12.4 | 10.1, 9.2, 9.2 |
+| The next calls, to other routes | 2.2, 2.2, 2.1 | **4.3, 3.9, 3.9** | 12.6, 12.0, 11.0 | **16.5, 15.2, 14.8** |
+| Warm CPU | 2.06, 1.97, 1.92 | 1.69, 1.72, 1.67 | 3.39, 3.21, 3.11 | 2.47, 2.32, 2.45 |
+| Deploy CPU | 39, 40, 39 | **53, 56, 54** | 150, 126, 111 | **222, 218, 240** |
+| Disk, MB | 0.82 | 0.69 | 6.91 | 6.06 |
+
+Of 32 mixed wakes just after a restart, the median went from 5.9, 6.0 and 5.6 ms to 6.8, 4.6 and 5.3. **The slowest went from 35, 29 and 29 ms to 105, 44 and 51.**
+We think that the slowest is the wake that makes a base's first spare file, and that the later calls share their core with the making of own files. We did not
+confirm either. Making the spares while an engine is preloaded is the first thing to try.
+
+On the busy machine, with 30 services of `orders` alone, a cold call was slower than before: 5.9, 5.5 and 6.2 ms against 5.3, 4.5 and 4.5.
 
 ## Reading
 
