@@ -26,6 +26,9 @@ Holding it for one turn failed: a 0.3 guest yields between its head and its body
 A whole response is checked once against its fence. A stream outlives any fence, so the holder sends later ones along with the pieces, and the reader checks before each.
 A stream whose lease had a gap cannot go on, as its successor may have served meanwhile.
 
+An outbound request had a fence only for its head at first. With their entry cut off, 1 of 120 guests completed its request after its client had `lease_lost`.
+The outbound connection's reader now asks for fences too, and gets those of any other effect.
+
 The end of a body is the call's result, and never the guest's last frame. Otherwise a guest that traps after it has closed its body would look successful.
 A client takes the last byte of a declared length for the end, so that byte waits too.
 

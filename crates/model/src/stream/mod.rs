@@ -67,6 +67,7 @@ pub enum Frame {
 
     // From the nodes, to the reader of a guest's response.
     /// The holder's route lease has had no gap since the call began, and lasts until then.
+    /// To the reader of an outbound request: its guest may act until then.
     Fence(Instant),
     /// The call has succeeded, if this is read before then.
     Success(Instant),

@@ -1,6 +1,6 @@
 //! The reading half of a [`Duplex`](super::Duplex). It gives credit, and makes the last checks:
 //!
-//! - It gives out nothing of a guest's response after the latest fence, and asks for a later one.
+//! - It gives out nothing of a guest's response or outbound request after the latest fence, and asks for a later one.
 //! - That response ends only with its call's success. Until then its trailers stay here, and so does the
 //!   last byte of a declared length. So a failed stream never looks complete.
 
@@ -34,6 +34,8 @@ pub struct Reader {
     window: Window,
     /// None for a body that no lease limits.
     fence: Option<Instant>,
+    /// It ends with its last frame, and that needs a fence too.
+    is_outbound: bool,
     /// What is still to come of a declared length.
     missing_bytes: Option<u64>,
     trailers: Option<Headers>,
@@ -67,24 +69,31 @@ impl Reader {
         self.add(first, 0);
     }
 
+    /// For the body of a guest's request to a server.
+    pub fn begin_outbound(&mut self, first: Bytes, declared: Option<u64>, fence: Instant) {
+        self.is_outbound = true;
+        self.begin(first, declared, Some(fence));
+    }
+
     pub(super) fn receive(&mut self, frame: Frame) {
         let cost = frame.cost();
         match frame {
+            Frame::Fence(until) if !matches!(self.outcome, Some(Err(_))) => {
+                self.fence = self.fence.map(|it| it.max(until));
+                self.asked_for_fence = Said::No;
+            }
             _ if self.outcome.is_some() => {}
             Frame::Data(bytes) => self.add(bytes, cost),
             Frame::End(_) if self.missing_bytes > Some(0) => self.fail(wrong_length()),
             Frame::End(trailers) => {
                 self.trailers = Some(trailers);
-                self.outcome = self.fence.is_none().then_some(Ok(Instant::NEVER));
+                let is_request = self.fence.is_none() || self.is_outbound;
+                self.outcome = is_request.then_some(Ok(Instant::NEVER));
             }
             Frame::Reset(problem) => self.fail(problem),
-            Frame::Fence(until) => {
-                self.fence = self.fence.map(|it| it.max(until));
-                self.asked_for_fence = Said::No;
-            }
             Frame::Success(until) if self.taken == Said::Yes => self.outcome = Some(Ok(until)),
             Frame::Success(_) => self.fail(wrong_length()),
-            Frame::Credit(_) | Frame::AskFence | Frame::Taken => {}
+            Frame::Credit(_) | Frame::AskFence | Frame::Taken | Frame::Fence(_) => {}
         }
     }
 
@@ -151,6 +160,9 @@ impl Reader {
                 Code::LeaseLost.because("the result came after its holder's lease had ended"),
             );
             return self.read(now, reserve);
+        }
+        if self.is_outbound && has_succeeded {
+            ready!(self.check_fence(now))?;
         }
         let is_last = self.pieces.len() == 1 && self.missing_bytes == Some(0);
         let kept_bytes = usize::from(is_last && !has_succeeded);

@@ -95,3 +95,17 @@ fn not_even_an_end_is_sent_before_the_reader_is_heard() {
     upload.receive(Frame::Credit(1));
     assert!(matches!(upload.transmit(), Some(Frame::Reset(_))));
 }
+
+#[test]
+fn each_piece_of_an_outbound_request_and_its_end_wait_for_a_fence() {
+    let mut reader = Reader::default();
+    reader.begin_outbound(Bytes::new(), None, Instant(10));
+    reader.receive(Frame::Data("one".into()));
+    reader.receive(Frame::End(Headers::default()));
+    for (now, piece) in [(10, Piece::Data("one".into())), (20, Piece::End(Headers::default()))] {
+        assert!(reader.read(Instant(now), |_| true).is_pending());
+        assert_eq!(std::iter::from_fn(|| reader.transmit()).last(), Some(Frame::AskFence));
+        reader.receive(Frame::Fence(Instant(now + 10)));
+        assert_eq!(reader.read(Instant(now), |_| true), Poll::Ready(Ok(piece)));
+    }
+}

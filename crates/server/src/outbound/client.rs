@@ -82,7 +82,7 @@ impl Client {
         let mut request = head.map(|()| match end.as_ref().filter(|_| streams == Streams::Both) {
             None => Either::Left(Full::new(tie(body, sent))),
             Some(end) => {
-                end.0.reader(|it| it.begin(body, declared, None));
+                end.0.reader(|it| it.begin_outbound(body, declared, valid_until));
                 Either::Right(Upload {
                     end: end.0.clone(),
                     permit: sent,

@@ -159,6 +159,10 @@ fn an_upload_reaches_its_server_as_it_comes_and_a_cut_one_gets_no_end() {
             Some((client, server?))
         });
         read_through(&mut server, "first");
+        // The request's first fence passes.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        raw::send(&mut client, b"6\r\nsecond\r\n");
+        read_through(&mut server, "second");
         raw::send(&mut client, b"no chunk\r\n");
         let mut rest = Vec::new();
         let _may_be_reset = server.read_to_end(&mut rest);

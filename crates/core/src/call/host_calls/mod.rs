@@ -58,6 +58,8 @@ struct Pending {
     tried: Option<Instant>,
     /// Its answer is a stream, and has begun.
     has_head: bool,
+    /// The head of its outbound request is written, so a later fence is for the body.
+    is_in_body: bool,
     credits: Credits,
 }
 
@@ -126,6 +128,7 @@ impl HostCalls {
                         waits: false,
                         tried: None,
                         has_head: false,
+                        is_in_body: false,
                         credits: Credits::default(),
                     },
                     cells,
@@ -497,6 +500,7 @@ impl Pending {
                 }
                 return fence;
             }
+            Work::Outbound { .. } if self.is_in_body => stream::fence_body(id, fence, io),
             Work::Outbound { outbound, requested } => {
                 // A slow connection is kept for a second try. That gets longer, in case it must connect too.
                 let valid_until = fence.min(io.now + CHECK_LASTS.max(2 * (io.now - *requested)));

@@ -7,8 +7,10 @@ use torpor_model::{Code, Instant};
 
 use super::{HostCalls, Pending, Work};
 use crate::call::{Cells, Entry, stream};
+use crate::config::CHECK_LASTS;
 use crate::event::{Effect, Port};
 use crate::io::Io;
+use crate::shard::lease::RouteLeases;
 
 impl HostCalls {
     pub fn pass_from_guest(
@@ -30,6 +32,22 @@ impl HostCalls {
         }
     }
 
+    /// The body of an outbound request waits for a later fence.
+    pub fn refence_body(
+        &mut self,
+        id: HostCallId,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        if let Some(Pending { work: Work::Outbound { .. }, is_in_body, .. }) =
+            self.pending.get_mut(id)
+        {
+            *is_in_body = true;
+            self.refence(id, cells, leases, io);
+        }
+    }
+
     pub fn pass_to_guest(&mut self, id: HostCallId, frame: Frame, effects: &mut Vec<Effect>) {
         if let Some(Pending { host, tenant, credits, .. }) = self.pending.get_mut(id) {
             credits.note_to_guest(&frame);
@@ -37,6 +55,11 @@ impl HostCalls {
             effects.push(Effect::GuestFrame { host, end, tenant, frame });
         }
     }
+}
+
+pub(super) fn fence_body(id: HostCallId, fence: Instant, io: &mut Io) {
+    let until = fence.min(io.now + CHECK_LASTS);
+    io.effects.push(Effect::Frame(Port::Server(id), Frame::Fence(until)));
 }
 
 pub(super) fn is_head(result: &HostResult) -> bool {

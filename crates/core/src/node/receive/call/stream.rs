@@ -20,6 +20,9 @@ impl Node {
                     self.pass_to_client(id, last);
                 }
             }
+            Port::Server(id) if frame == Frame::AskFence => {
+                self.host_calls.refence_body(id, &mut self.cells, &self.leases, &mut self.io);
+            }
             Port::Server(id) => self.host_calls.pass_to_guest(id, frame, &mut self.io.effects),
         }
         self.settle();
