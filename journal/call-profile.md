@@ -38,6 +38,14 @@ Apart from the allocator, none of our functions has 1% of the sparse profile. Th
 | No timer around a short guest | Not built. It is 0.4%. |
 | Keep the spare host asleep beside calls that sleep | Not built. A fifth of this trace's calls sleep, so both hosts work and both load the code. The core would need to hear from a host that it is idle. |
 
+### Polling only the groups that have work
+
+It [saves 11% of a keyed call](front-cpu.md#not-done), and is still left out, as it has not passed all of the simulator's tests. A second attempt found two things:
+
+- A leader's large commands wait for a window that all of a node's leaders share. Another group's commit frees it, so a leader with waiting RPCs must be polled in every turn.
+- `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` failed in one seed of 40, and in another one with all groups polled. In the trace that we read, a successor's candidate granted a pre-vote for the next term while its voters were syncing.
+  It then won, began the log, and was deposed. A log that has begun ends the interim, so a lease lapsed before there was another leader.
+
 ## Against `wasmtime serve`
 
 `torpor-bench versus examples/hello/hello.wasm --cores 2,8,16 --seconds 1 --wasmtime PATH`, with a release build of `d21bcdd2` and Wasmtime 48.0.8, three times in turn. Each server has its best setting with fresh instances.
