@@ -219,7 +219,7 @@ impl Cluster {
 
     /// Restarts every node with a cold page cache, and prepares what the plan's faults need.
     pub async fn restart_cold(&mut self, plan: &Plan, network: &Network) -> Result<()> {
-        if (0..self.nodes.len()).any(|node| plan.has_fault(node, FaultAction::Cut)) {
+        if plan.has_cut() {
             self.relay_links(network).await?;
         }
         self.nodes.iter_mut().try_for_each(Node::kill)?;

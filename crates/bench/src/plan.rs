@@ -64,6 +64,10 @@ impl Plan {
         self.faults[node].iter().any(|(_, action)| *action == wanted)
     }
 
+    pub fn has_cut(&self) -> bool {
+        (0..self.faults.len()).any(|node| self.has_fault(node, FaultAction::Cut))
+    }
+
     fn add(&mut self, line: Line) -> Result<()> {
         match line {
             Line::Service { tenant, service, kind, size_kb } => {

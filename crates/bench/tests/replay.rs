@@ -176,6 +176,9 @@ fn a_bad_trace_or_binary_is_named_and_leaves_nothing() {
     assert!(error(&[call(1, "s", 1), call(0, "s", 1)], "/bin/false").contains("line 2: "));
     assert!(error(&services(1), "/bin/false").contains("started no cluster"));
     assert!(error(&services(1), "/missing").contains("pass --torpor"));
+    let cut = json!({"op": "fault", "at_us": 0, "action": "cut", "nodes": [0]});
+    let (output, _) = replay(&[cut], &["--nodes=3", "--resize=4"]);
+    assert!(String::from_utf8(output.stderr).unwrap().contains("a trace with no `cut`"));
 }
 
 #[test]

@@ -48,6 +48,10 @@ pub fn run(options: &Options) -> Result<bool> {
     let context = || format!("the trace {:?}", options.trace);
     let trace = open_rewindable(&options.trace).with_context(context)?;
     let plan = Arc::new(Plan::read(&trace, nodes).with_context(context)?);
+    ensure!(
+        options.resize.is_empty() || !plan.has_cut(),
+        "--resize needs a trace with no `cut`, because links to new nodes cannot be cut"
+    );
     let create = |path: &Option<PathBuf>| path.as_ref().map(|it| create(it, &options.trace));
     let history = create(&options.history).transpose()?;
     let timeline = create(&options.timeline).transpose()?;
