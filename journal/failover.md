@@ -40,3 +40,6 @@ That build also has cheaper commits, as the last row shows.
 
 With syncs of 300 ms, a replica whose vote was still on its way to the disk granted a pre-vote for the next term. Its own candidate then won, and was deposed before its first commit.
 A replica now grants none until two ticks after its vote is written.
+
+A candidate could do the same to itself: it granted a rival's pre-vote 100 ms before its own votes came. It now grants none until its election times out, or for a second.
+Over moves and splits with such syncs, a call then lost its lease in 1 simulated seed of 640, against 5 before. We did not trace the one that is left.

@@ -273,9 +273,13 @@ impl Replica {
     /// next term would depose that one before its first commit.
     fn awaits_winner(&self, now: Instant) -> bool {
         let raft = &self.raft.raft;
-        ![INVALID_ID, raft.id].contains(&raft.vote)
-            && self.leader().is_none()
-            && (self.writer.is_voting() || now - self.voted_at < 2 * TICK)
+        let wait = match raft.state {
+            // Its voters have yet to sync. Its own timeout mostly ends this sooner.
+            StateRole::Candidate => 2 * ELECTION_TICKS as u32 * TICK,
+            _ if [INVALID_ID, raft.id].contains(&raft.vote) => return false,
+            _ => 2 * TICK,
+        };
+        self.leader().is_none() && (self.writer.is_voting() || now - self.voted_at < wait)
     }
 
     /// A new incarnation may have lost what the last one acknowledged.

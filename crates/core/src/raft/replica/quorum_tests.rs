@@ -288,6 +288,31 @@ fn a_late_pre_vote_does_not_count_toward_the_next_term() {
 }
 
 #[test]
+fn a_candidate_grants_no_pre_vote_while_its_voters_may_still_be_syncing() {
+    let mut five = Five::new();
+    let voters: [u64; 2] = [2, 3].map(|place| five.replicas[place].1.config.node.0.into());
+    let (candidate, io) = &mut five.replicas[1];
+    let (term, to, last) = (candidate.term() + 1, io.config.node.0.into(), candidate.last());
+    candidate.raft.campaign().unwrap();
+    for from in voters {
+        let msg_type = MessageType::MsgRequestPreVoteResponse;
+        candidate.step(eraftpb::Message { msg_type, from, to, term, ..Default::default() }, io);
+    }
+    candidate.poll(0, io);
+    candidate.start_write(Track::Log, io).unwrap();
+    candidate.written(&mut Written::default(), io);
+    let grants_after = |ticks: u32| {
+        io.now = io.now + ticks * TICK;
+        let (msg_type, from) = (MessageType::MsgRequestPreVote, voters[0]);
+        let ask = eraftpb::Message { msg_type, from, to, term: term + 1, ..Default::default() };
+        candidate.step(eraftpb::Message { log_term: last.term, index: last.index, ..ask }, io);
+        let mut answers = candidate.raft.raft.msgs.iter();
+        answers.any(|it| it.msg_type == MessageType::MsgRequestPreVoteResponse && !it.reject)
+    };
+    assert_eq!([6, 4].map(grants_after), [false, true]);
+}
+
+#[test]
 fn the_logs_that_a_node_follows_share_the_room_that_it_keeps_for_lagging_peers() {
     const USUAL: usize = 100 << 10;
     let mut five = Five::new();
