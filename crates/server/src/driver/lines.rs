@@ -2,7 +2,7 @@
 //! Those whose first call is warm have at least every other turn, or a storm's thousands of tenants would take all.
 //!
 //! The thread's sockets are the back of the same queue, so a call's wait counts from when it reached them. The queue
-//! stands once many calls have waited too long, for no stall. Such calls of the tenants that have most are then refused.
+//! stands once most calls have waited too long, for no stall. Such calls of the tenants that have most are then refused.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub(super) struct Lines {
     /// The calls that were late since the last calm, and when the last one was.
     late: Tally<Name>,
     late_at: Instant,
+    /// By how many they outnumber those that were in time.
+    late_excess: usize,
     stalls: Stalls,
 }
 
@@ -59,6 +61,7 @@ impl Lines {
             warm_turns: 0,
             late,
             late_at,
+            late_excess: 0,
             stalls: Stalls::default(),
         }
     }
@@ -75,13 +78,14 @@ impl Lines {
         let is_late = now - since > self.patience;
         if !is_late {
             self.stalls.drained();
+            self.late_excess = self.late_excess.saturating_sub(1);
         }
         !(is_late && self.count_late(tenant, now)) && self.has_room(tenant)
     }
 
     /// Returns whether the queue stands for that tenant.
     fn count_late(&mut self, tenant: &Name, now: Instant) -> bool {
-        let was_calm = now - self.late_at > CALM;
+        let was_calm = self.late_excess == 0 || now - self.late_at > CALM;
         if was_calm && self.stalls.is_catching_up(now) {
             return false;
         }
@@ -90,7 +94,8 @@ impl Lines {
         }
         self.late_at = now;
         self.late.add(tenant);
-        self.late.total() > STANDING_CALLS_MIN && self.late.holds_much(tenant)
+        self.late_excess = if was_calm { 1 } else { LATE_CALLS_MAX.min(self.late_excess + 1) };
+        self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant)
     }
 
     fn has_room(&self, tenant: &Name) -> bool {
@@ -259,6 +264,16 @@ mod tests {
         assert_eq!([0; 4].map(&mut step), [1000; 4]);
         let passed = [0, 1, 2, 3, 2, 1].map(step);
         assert_eq!(passed, [1000, 1000, STANDING_CALLS_MIN, 0, 0, 1000]);
+    }
+
+    #[test]
+    fn a_thread_that_often_falls_behind_and_catches_up_refuses_nothing() {
+        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+        for call in 0..5000 {
+            let now = Instant(1 << 40) + Duration::from_millis(call);
+            let unread = if call % 100 < 70 { Duration::ZERO } else { 2 * PATIENCE };
+            assert!(lines.may_join(&tenant, now - unread, now), "call {call}");
+        }
     }
 
     #[test]
