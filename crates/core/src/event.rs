@@ -264,7 +264,7 @@ impl FencedReply {
 
     /// The first fence, if this is the head of a stream.
     pub fn stream_fence(&self) -> Option<Instant> {
-        self.reply.standing.is_head().then_some(self.valid_until)
+        self.reply.ledger_status.is_head().then_some(self.valid_until)
     }
 
     /// The last check. Read the clock and call this directly before writing to the client.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, TRAILER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use torpor_model::call::{Headers, REPEAT_ADVICE, Reply, Response, Standing, Timing, header};
+use torpor_model::call::{Headers, LedgerStatus, REPEAT_ADVICE, Reply, Response, Timing, header};
 use torpor_model::limits::HEADERS_MAX;
 use torpor_model::stream::Reader;
 use torpor_model::{Instant, Outcome};
@@ -27,12 +27,12 @@ const RECORDED_NAMES_MAX: usize = 5 * HEADERS_MAX;
 /// It still lacks [`frame`].
 pub fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
-    let is_head = reply.standing == Standing::Streaming;
+    let is_head = reply.ledger_status == LedgerStatus::Streaming;
     let mut answer = match reply.outcome {
         Outcome::Success(response) if is_head => convert_head(response, method, is_guests_own),
         Outcome::Success(response) => convert(response, method, is_guests_own),
         Outcome::Problem(mut problem) => {
-            if invites_retry && reply.standing == Standing::Undecided {
+            if invites_retry && reply.ledger_status == LedgerStatus::Undecided {
                 problem.detail = format!("{}; {REPEAT_ADVICE}", problem.detail);
             }
             problem_answer(&problem, invites_retry)
@@ -46,7 +46,7 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
     if let Some(generation) = reply.generation {
         headers.insert(headers::GENERATION, generation.0.into());
     }
-    if reply.standing == Standing::Replayed {
+    if reply.ledger_status == LedgerStatus::Replayed {
         headers.insert(header::REPLAYED, HeaderValue::from_static("true"));
     }
     headers.insert(headers::SERVER_TIMING, server_timing(reply.timing));
@@ -178,7 +178,7 @@ mod tests {
         Reply {
             outcome: Outcome::Success(response),
             generation: Some(Generation(7)),
-            standing: Standing::Unkeyed,
+            ledger_status: LedgerStatus::Unkeyed,
             timing: Timing { queue, wake: None, run },
         }
     }
@@ -192,18 +192,18 @@ mod tests {
 
     #[test]
     fn only_an_undecided_key_is_told_to_come_again_and_for_how_long() {
-        let advises = |code: Code, standing| {
-            let reply = Reply { standing, ..Reply::unrecorded(code.because("why"), true) };
+        let advises = |code: Code, ledger_status| {
+            let reply = Reply { ledger_status, ..Reply::unrecorded(code.because("why"), true) };
             let problem: Problem =
                 serde_json::from_slice(render(reply, &Method::GET).body()).unwrap();
             problem.detail.contains("key_retention of its first sending")
         };
         for code in [Code::OutcomeUnavailable, Code::CallInProgress, Code::Overloaded] {
-            assert!(advises(code, Standing::Undecided), "{code}");
+            assert!(advises(code, LedgerStatus::Undecided), "{code}");
         }
-        assert!(!advises(Code::KeyReused, Standing::Undecided));
-        assert!(!advises(Code::Overloaded, Standing::Recorded));
-        assert!(!advises(Code::Overloaded, Standing::Unkeyed));
+        assert!(!advises(Code::KeyReused, LedgerStatus::Undecided));
+        assert!(!advises(Code::Overloaded, LedgerStatus::Recorded));
+        assert!(!advises(Code::Overloaded, LedgerStatus::Unkeyed));
     }
 
     #[test]
@@ -253,7 +253,8 @@ mod tests {
             let headers = (0..count).map(|number| (format!("x{number}"), Bytes::new())).collect();
             let response = Response { status: 200, headers, body: Bytes::new() };
             let reply = Reply { outcome: Outcome::Success(response), ..success(200, &[], "") };
-            let answer = render(Reply { standing: Standing::Replayed, ..reply }, &Method::GET);
+            let answer =
+                render(Reply { ledger_status: LedgerStatus::Replayed, ..reply }, &Method::GET);
             answer.headers().keys().filter(|name| name.as_str().starts_with('x')).count()
         };
         assert_eq!([4096, 7000, 40_000].map(names_of), [4096, 5120, 5120]);
@@ -265,7 +266,8 @@ mod tests {
         let undecided = render(overloaded.clone(), &Method::GET);
         assert_eq!(undecided.headers()[header::OUTCOME], "undecided");
         assert!(undecided.headers().contains_key("retry-after"));
-        let replayed = render(Reply { standing: Standing::Replayed, ..overloaded }, &Method::GET);
+        let replayed =
+            render(Reply { ledger_status: LedgerStatus::Replayed, ..overloaded }, &Method::GET);
         assert_eq!(replayed.headers()[header::OUTCOME], "refusal");
         assert_eq!(replayed.headers()[header::REPLAYED], "true");
         assert!(!replayed.headers().contains_key("retry-after"));

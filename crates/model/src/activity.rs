@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::api::CellCounts;
-use crate::call::{Reply, Standing};
+use crate::call::{LedgerStatus, Reply};
 use crate::{Code, Name, Outcome};
 
 /// Calls are tallied by slots of this length, which start at its multiples since the Unix epoch.
@@ -50,7 +50,7 @@ impl Tally {
             *self.marks.entry(Mark::Problem(problem.code)).or_default() += 1;
         }
         // A replay carries the times of the call that ran.
-        if reply.standing != Standing::Replayed && reply.timing.run > Duration::ZERO {
+        if reply.ledger_status != LedgerStatus::Replayed && reply.timing.run > Duration::ZERO {
             let mark = match reply.timing.wake {
                 Some(wake) => Mark::Wake(bucket_of(reply.timing.queue + wake)),
                 None => Mark::Warm(bucket_of(reply.timing.queue)),
@@ -205,7 +205,7 @@ mod tests {
         (0..98).for_each(|_| fast.count(&ran(us(72), None)));
         (0..2).for_each(|_| slow.count(&ran(us(1152), None)));
         slow.count(&ran(us(76), Some(us(500))));
-        slow.count(&Reply { standing: Standing::Replayed, ..ran(us(1), None) });
+        slow.count(&Reply { ledger_status: LedgerStatus::Replayed, ..ran(us(1), None) });
         slow.count(&Reply::unrecorded(Code::Overloaded.because(""), false));
         fast.add(&slow);
         let point = fast.point(0, false);

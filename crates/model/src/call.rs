@@ -43,7 +43,7 @@ pub struct Call {
     /// What the client asked for. The service's own timeout caps it.
     pub timeout: Option<Duration>,
     /// How much later than it is dated it may have arrived, because it lay unread among other bytes.
-    pub doubt: Duration,
+    pub uncertainty: Duration,
     pub request: Request,
 }
 
@@ -51,7 +51,7 @@ pub struct Call {
 pub const UNCOUNTED_WAIT_MAX: Duration = Duration::from_millis(40);
 
 /// How far a service's `timeout` may be overrun, less the time that it takes to say so.
-const TIMEOUT_DOUBT_MAX: Duration = Duration::from_millis(650);
+const TIMEOUT_UNCERTAINTY_MAX: Duration = Duration::from_millis(650);
 
 /// Small and shared machines stall for this long in ordinary use.
 const SHORT_STALL: Duration = Duration::from_millis(300);
@@ -59,10 +59,10 @@ const SHORT_STALL: Duration = Duration::from_millis(300);
 impl Call {
     /// Whether the call may run with `timeout`, when it is dated `age` ago. It does not run late, nor
     /// on a deadline that is in doubt by more than a short stall: a twentieth of its time at least, and a third at most.
-    pub fn check_date(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
+    pub fn check_arrival(&self, age: Duration, timeout: Duration) -> Result<(), Problem> {
         let is_unsure =
-            self.doubt > UNCOUNTED_WAIT_MAX.max(SHORT_STALL.clamp(timeout / 20, timeout / 3));
-        if is_unsure && age < timeout + self.doubt {
+            self.uncertainty > UNCOUNTED_WAIT_MAX.max(SHORT_STALL.clamp(timeout / 20, timeout / 3));
+        if is_unsure && age < timeout + self.uncertainty {
             return Err(in_doubt());
         }
         if age >= timeout { Err(never_started()) } else { Ok(()) }
@@ -71,10 +71,16 @@ impl Call {
     /// Its service's `timeout`, counted from the latest that the call can have come. A client that has
     /// named a shorter time has given up by then, so that counts from the earliest.
     pub fn time_allowed(&self, timeout: Duration) -> Result<Duration, Problem> {
-        if self.doubt <= UNCOUNTED_WAIT_MAX || self.timeout.is_some_and(|asked| asked <= timeout) {
+        if self.uncertainty <= UNCOUNTED_WAIT_MAX
+            || self.timeout.is_some_and(|asked| asked <= timeout)
+        {
             return Ok(timeout);
         }
-        if self.doubt > TIMEOUT_DOUBT_MAX { Err(in_doubt()) } else { Ok(timeout + self.doubt) }
+        if self.uncertainty > TIMEOUT_UNCERTAINTY_MAX {
+            Err(in_doubt())
+        } else {
+            Ok(timeout + self.uncertainty)
+        }
     }
 }
 
@@ -141,13 +147,13 @@ pub struct Response {
 pub struct Reply {
     pub outcome: Outcome,
     pub generation: Option<Generation>,
-    pub standing: Standing,
+    pub ledger_status: LedgerStatus,
     pub timing: Timing,
 }
 
 /// How a reply relates to the ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum LedgerStatus {
     /// The call had no key.
     Unkeyed,
     /// This request's outcome, now recorded under its key.
@@ -162,10 +168,10 @@ pub enum Standing {
     Announced,
 }
 
-impl Standing {
+impl LedgerStatus {
     /// Whether frames follow the reply.
     pub fn is_head(self) -> bool {
-        matches!(self, Standing::Streaming | Standing::Announced)
+        matches!(self, LedgerStatus::Streaming | LedgerStatus::Announced)
     }
 }
 
@@ -185,14 +191,19 @@ impl Reply {
             OutcomeKind::Failure if keyed => Code::OutcomeUnavailable.because(problem.detail),
             _ => problem,
         };
-        let standing = if keyed { Standing::Undecided } else { Standing::Unkeyed };
-        Reply { outcome: problem.into(), generation: None, standing, timing: Timing::default() }
+        let ledger_status = if keyed { LedgerStatus::Undecided } else { LedgerStatus::Unkeyed };
+        Reply {
+            outcome: problem.into(),
+            generation: None,
+            ledger_status,
+            timing: Timing::default(),
+        }
     }
 
     /// What may be shown at `now` of a result whose lease was good until `valid_until`. A head is no
     /// result: its [reader](crate::stream::Reader) waits for a later fence.
     pub fn fenced(self, valid_until: Instant, now: Instant) -> Reply {
-        if now < valid_until || self.standing.is_head() {
+        if now < valid_until || self.ledger_status.is_head() {
             return self;
         }
         let problem = Code::LeaseLost.because("the result came after its holder's lease had ended");
@@ -201,7 +212,8 @@ impl Reply {
 
     /// Of the body that it announces.
     pub fn announced_bytes(&self) -> Option<usize> {
-        let (Standing::Announced, Outcome::Success(head)) = (self.standing, &self.outcome) else {
+        let (LedgerStatus::Announced, Outcome::Success(head)) = (self.ledger_status, &self.outcome)
+        else {
             return None;
         };
         let length =
@@ -215,19 +227,19 @@ impl Reply {
             (Outcome::Success(head), Ok(body)) => Outcome::Success(Response { body, ..head }),
             (Outcome::Problem(problem), _) | (_, Err(problem)) => problem.into(),
         };
-        Reply { outcome, standing: Standing::Unkeyed, ..self }
+        Reply { outcome, ledger_status: LedgerStatus::Unkeyed, ..self }
     }
 
     pub fn kind(&self) -> OutcomeKind {
-        match self.standing {
-            Standing::Undecided => OutcomeKind::Undecided,
+        match self.ledger_status {
+            LedgerStatus::Undecided => OutcomeKind::Undecided,
             _ => self.outcome.kind(),
         }
     }
 
     /// Whether sending the very same request again can help.
     pub fn invites_retry(&self) -> bool {
-        matches!(self.standing, Standing::Unkeyed | Standing::Undecided)
+        matches!(self.ledger_status, LedgerStatus::Unkeyed | LedgerStatus::Undecided)
             && matches!(&self.outcome, Outcome::Problem(problem) if problem.code.is_transient())
     }
 }
@@ -238,25 +250,25 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(30);
 
-    fn unread(timeout: Option<Duration>, doubt_ms: u64) -> Call {
+    fn unread(timeout: Option<Duration>, uncertainty_ms: u64) -> Call {
         let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
-        let doubt = Duration::from_millis(doubt_ms);
-        Call { service, key: None, timeout, doubt, request: Request::default() }
+        let uncertainty = Duration::from_millis(uncertainty_ms);
+        Call { service, key: None, timeout, uncertainty, request: Request::default() }
     }
 
     #[test]
     fn a_services_timeout_ends_no_call_early_and_none_much_too_late() {
-        let allowed = |doubt_ms| unread(None, doubt_ms).time_allowed(TIMEOUT).ok();
+        let allowed = |uncertainty_ms| unread(None, uncertainty_ms).time_allowed(TIMEOUT).ok();
         let late = TIMEOUT + Duration::from_millis(600);
         assert_eq!([40, 600, 701].map(allowed), [Some(TIMEOUT), Some(late), None]);
     }
 
     #[test]
     fn a_short_stall_refuses_no_call_that_has_most_of_its_time_left() {
-        let starts = |(timeout_ms, doubt_ms)| {
+        let starts = |(timeout_ms, uncertainty_ms)| {
             let timeout = Duration::from_millis(timeout_ms);
-            let call = unread(Some(timeout), doubt_ms);
-            call.check_date(call.doubt, timeout).is_ok()
+            let call = unread(Some(timeout), uncertainty_ms);
+            call.check_arrival(call.uncertainty, timeout).is_ok()
         };
         assert_eq!(
             [(1000, 300), (1000, 301), (300, 100), (300, 101)].map(starts),
@@ -268,9 +280,9 @@ mod tests {
     fn a_clients_deadline_is_early_by_at_most_a_twentieth() {
         let call = unread(Some(TIMEOUT), 600);
         assert_eq!(call.time_allowed(2 * TIMEOUT), Ok(2 * TIMEOUT));
-        let starts = |doubt_ms| {
-            let call = unread(Some(TIMEOUT), doubt_ms);
-            call.check_date(call.doubt, TIMEOUT).is_ok()
+        let starts = |uncertainty_ms| {
+            let call = unread(Some(TIMEOUT), uncertainty_ms);
+            call.check_arrival(call.uncertainty, TIMEOUT).is_ok()
         };
         assert_eq!([600, 1500, 1501].map(starts), [true, true, false]);
     }

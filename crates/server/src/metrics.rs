@@ -10,7 +10,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 use torpor_core::telemetry::note::Note;
 use torpor_fair::Budget;
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Outcome, OutcomeKind, Problem};
 use torpor_state::map::GroupId;
@@ -148,7 +148,7 @@ impl Metrics {
             self.count_overload(problem);
         }
         // A replay carries the times of the call that ran.
-        if reply.standing == Standing::Replayed {
+        if reply.ledger_status == LedgerStatus::Replayed {
             return;
         }
         if reply.timing.run > Duration::ZERO {

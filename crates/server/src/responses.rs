@@ -294,7 +294,7 @@ fn subtract<K: Eq + Hash>(held: &mut HashMap<K, usize>, owner: &K, bytes: usize)
 #[cfg(test)]
 mod tests {
     use torpor_model::Instant;
-    use torpor_model::call::{Reply, Standing, Timing};
+    use torpor_model::call::{LedgerStatus, Reply, Timing};
     use torpor_model::host_call::HostFailure;
 
     use super::*;
@@ -307,8 +307,9 @@ mod tests {
     }
 
     fn admits(room: &Room, host: &str) -> bool {
-        let (key, timeout, doubt, request) = Default::default();
-        room.admit(&Call { service: service(host), key, timeout, doubt, request }, drop).is_ok()
+        let (key, timeout, uncertainty, request) = Default::default();
+        room.admit(&Call { service: service(host), key, timeout, uncertainty, request }, drop)
+            .is_ok()
     }
 
     fn lodge(room: &Room, host: &str, bytes: usize) -> Option<Lodging> {
@@ -321,8 +322,9 @@ mod tests {
     fn callees_answer(bytes: usize) -> HostResult {
         let response =
             Response { status: 200, headers: Default::default(), body: vec![0; bytes].into() };
-        let (generation, standing, timing) = (None, Standing::Replayed, Timing::default());
-        let reply = Reply { outcome: Outcome::Success(response), generation, standing, timing };
+        let (generation, ledger_status, timing) = (None, LedgerStatus::Replayed, Timing::default());
+        let reply =
+            Reply { outcome: Outcome::Success(response), generation, ledger_status, timing };
         Ok(HostReply::Service { reply, valid_until: Instant::NEVER })
     }
 

@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use torpor_model::call::{Reply, Standing, Timing};
+use torpor_model::call::{LedgerStatus, Reply, Timing};
 use torpor_model::fingerprint::Fingerprint;
 use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
 
@@ -66,9 +66,9 @@ impl CallRecord {
     }
 
     /// The recorded outcome, if the claim is closed.
-    pub fn into_reply(self, standing: Standing) -> Option<Reply> {
+    pub fn into_reply(self, ledger_status: LedgerStatus) -> Option<Reply> {
         let Recorded { outcome, timing } = self.recorded?;
-        Some(Reply { outcome, generation: Some(self.generation), standing, timing })
+        Some(Reply { outcome, generation: Some(self.generation), ledger_status, timing })
     }
 }
 

@@ -13,7 +13,7 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, Method};
 use tokio::sync::oneshot;
 use torpor_http::{Answer, headers, reply};
-use torpor_model::call::{Reply, Request, Scheme, Standing};
+use torpor_model::call::{LedgerStatus, Reply, Request, Scheme};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, NetworkFailure, Outbound, ServiceCall,
@@ -209,7 +209,9 @@ async fn ask(
     *is_early = matches!(result, Ok(HostReply::Early(_)));
     let (stream, fence) = match &result {
         Ok(HostReply::Head(_)) => (stream, None),
-        Ok(HostReply::Service { reply, valid_until }) if reply.standing == Standing::Streaming => {
+        Ok(HostReply::Service { reply, valid_until })
+            if reply.ledger_status == LedgerStatus::Streaming =>
+        {
             (stream, Some(*valid_until))
         }
         _ => (None, None),

@@ -4,7 +4,7 @@
 //! for a check of the clock, which was asked for when the call was pinned. A result that gets none, or whose
 //! route turns out to have been stale, is withheld: its client learns only that the call was lost.
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
 use torpor_state::Written;
 use torpor_state::planted::Bug;
@@ -75,7 +75,7 @@ impl LastWord {
         let is_turned_away = matches!(&reply.outcome, Outcome::Problem(problem)
             if problem.code.is_transient() && reply.kind() != OutcomeKind::Failure);
         self.arrival.route_ends.is_some()
-            && matches!(reply.standing, Standing::Unkeyed | Standing::Undecided)
+            && matches!(reply.ledger_status, LedgerStatus::Unkeyed | LedgerStatus::Undecided)
             && !is_turned_away
     }
 

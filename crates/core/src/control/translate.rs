@@ -7,7 +7,7 @@ use std::time::Duration;
 use torpor_model::api::{
     Acknowledgment, ClusterStatus, DiskTrouble, GroupStatus, MemberStatus, Membership,
 };
-use torpor_model::call::Standing;
+use torpor_model::call::LedgerStatus;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
@@ -149,9 +149,10 @@ pub(super) fn reply(
         (_, ShardResponse::Changed { generation, missing_secrets, .. }) => {
             Ok(ControlReply::Acknowledged(Acknowledgment { generation, missing_secrets }))
         }
-        (_, ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)) => {
-            record.into_reply(Standing::Replayed).map(ControlReply::Outcome).ok_or_else(in_progress)
-        }
+        (_, ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)) => record
+            .into_reply(LedgerStatus::Replayed)
+            .map(ControlReply::Outcome)
+            .ok_or_else(in_progress),
         (ControlRequest::Outcome { .. }, _) => {
             Err(Code::NotFound.because("no outcome is recorded under this key"))
         }

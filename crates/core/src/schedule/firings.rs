@@ -296,7 +296,7 @@ impl Claimed {
             key: None,
             // The holder knows that of the generation which runs.
             timeout: None,
-            doubt: Duration::ZERO,
+            uncertainty: Duration::ZERO,
             request,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::{Code, Instant, Outcome};
 use torpor_state::map::Hash;
 
@@ -88,7 +88,8 @@ impl Message {
             Message::Call(CallMessage::Result { reply, lease, .. }) => {
                 let problem = Code::ResponseTooLarge
                     .because("the way from the call's holder has no room for the response");
-                let failed = Reply::unrecorded(problem, reply.standing != Standing::Unkeyed);
+                let failed =
+                    Reply::unrecorded(problem, reply.ledger_status != LedgerStatus::Unkeyed);
                 *reply = Reply { generation: reply.generation, timing: reply.timing, ..failed };
                 *lease = None;
             }

@@ -142,7 +142,8 @@ mod tests {
     fn a_large_body_is_copied_at_neither_end() {
         let request = Request { body: vec![7; 1 << 20].into(), ..Request::default() };
         let service = ServiceId::from_host("s.t.d", "d").unwrap();
-        let call = Call { service, key: None, timeout: None, doubt: Default::default(), request };
+        let call =
+            Call { service, key: None, timeout: None, uncertainty: Default::default(), request };
         let place = call.request.body.as_ptr();
         let message = CallMessage::Return { id: RequestId(1), call }.into();
         let sent = Envelope { lane: Lane::Bodies, ..envelope(vec![message]) };

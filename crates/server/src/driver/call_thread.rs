@@ -106,7 +106,7 @@ impl CallThread {
     /// Why the call is refused unread, if it is.
     pub fn refusal(&self, call: &Call, now: Instant) -> Option<Overload> {
         let State { lines, door, .. } = &mut *self.state();
-        if !lines.may_join(&call.service.tenant, now - call.doubt, now) {
+        if !lines.may_join(&call.service.tenant, now - call.uncertainty, now) {
             return Some(Overload::CoreQueue);
         }
         (!door.admits(call, now)).then_some(Overload::Door)

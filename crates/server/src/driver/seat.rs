@@ -139,7 +139,7 @@ mod tests {
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
         let request = Request::default();
-        let call = Call { service, key: None, timeout, doubt: Duration::ZERO, request };
+        let call = Call { service, key: None, timeout, uncertainty: Duration::ZERO, request };
         inputs.seat(&call, now()).unwrap().call(call.into(), now(), drop).await.err()
     }
 
@@ -171,8 +171,8 @@ mod tests {
         let (inputs, _inbox) = crate::driver::inputs(&Bounds::new(1, 1), 1, &room, 1 << 20);
         let seat = |tenant: &str| {
             let service = ServiceId::from_host(&format!("a.{tenant}.c"), "c").unwrap();
-            let (key, timeout, doubt, request) = Default::default();
-            inputs.seat(&Call { service, key, timeout, doubt, request }, now()).ok()
+            let (key, timeout, uncertainty, request) = Default::default();
+            inputs.seat(&Call { service, key, timeout, uncertainty, request }, now()).ok()
         };
         let body = |tenant: &str| room.bodies.try_acquire(tenant.parse().ok(), 1 << 20);
         assert!(seat("acme").is_some() && body("acme").is_some());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
-use torpor_model::call::{Call, Reply, Request, Scheme, Standing};
+use torpor_model::call::{Call, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
@@ -69,7 +69,7 @@ pub fn answer_of(reply: &Reply) -> Answer {
         code: problem.map(|problem| problem.code),
         executed: problem.map(|problem| problem.executed),
         generation: reply.generation,
-        replayed: reply.standing == Standing::Replayed,
+        replayed: reply.ledger_status == LedgerStatus::Replayed,
         guest,
     }
 }
@@ -141,7 +141,7 @@ impl World {
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
-        (id, Call { service, key, timeout, doubt: Duration::ZERO, request })
+        (id, Call { service, key, timeout, uncertainty: Duration::ZERO, request })
     }
 
     /// An entry that forwards a call knows only its client's timeout. The service's own is then for

@@ -155,17 +155,17 @@ mod tests {
         (world, entry, service)
     }
 
-    /// A large request is dated `age` ago, but may have come up to `doubt` later.
+    /// A large request is dated `age` ago, but may have come up to `uncertainty` later.
     fn send_dated(
         (world, entry, service): &mut (World, NodeId, ServiceId),
         target: &str,
-        (age, doubt): (Duration, Duration),
+        (age, uncertainty): (Duration, Duration),
     ) -> Answer {
         let body = vec![0; 100_000].into();
         let draft = CallDraft { target: target.into(), body, ..CallDraft::plain(service) };
         let answer = world.wait_on(RECOVERY, |world, then| {
             let (id, mut call) = world.open_call(*entry, draft, then);
-            call.doubt = doubt;
+            call.uncertainty = uncertainty;
             world.tell(*entry, Event::Call { id, call, arrived: world.clock(*entry) - age });
         });
         answer.unwrap().unwrap()

@@ -54,8 +54,8 @@ impl World {
         duplex.writer.end(Ok(Default::default()));
         let request =
             request(number, if draft.upload_bytes > 0 { Streams::Both } else { Streams::Response });
-        let (key, timeout, doubt) = Default::default();
-        let call = Call { service: draft.service.clone(), key, timeout, doubt, request };
+        let (key, timeout, uncertainty) = Default::default();
+        let call = Call { service: draft.service.clone(), key, timeout, uncertainty, request };
         self.streaming.scripts.insert(number, draft.behaviour.clone());
         self.streaming
             .clients

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::{Call, Reply, Standing};
+use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
 use torpor_state::map::{Hash, NodeId, home};
 
@@ -278,10 +278,10 @@ impl Client {
         // A refusal promises that there was time to try elsewhere. A recorded one may not become
         // another outcome, so it is left for the next request with its key.
         if reply.kind() == OutcomeKind::Refusal && io.now >= self.deadline.at() {
-            let problem = match reply.standing {
-                Standing::Unkeyed => never_started(),
+            let problem = match reply.ledger_status {
+                LedgerStatus::Unkeyed => never_started(),
                 _ => {
-                    reply.standing = Standing::Undecided;
+                    reply.ledger_status = LedgerStatus::Undecided;
                     Code::OutcomeUnavailable.because("the key's outcome came after the deadline")
                 }
             };

@@ -1,7 +1,7 @@
 //! Streams at a call's entry. Once one has begun, only the holder keeps the service's `timeout`, as each
 //! frame moves it. The entry still keeps its client's, and still gives a silent holder up.
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::stream::Frame;
 use torpor_model::{Code, Instant};
 use torpor_state::map::{Hash, NodeId};
@@ -16,7 +16,7 @@ use crate::wire::CallMessage;
 impl Entry {
     pub fn pass_head(&mut self, from: NodeId, id: RequestId, head: (Reply, Instant), io: &mut Io) {
         let Some(dispatched) = self.awaited_from(from, id) else { return };
-        if head.0.standing == Standing::Streaming {
+        if head.0.ledger_status == LedgerStatus::Streaming {
             dispatched.lift_timeout();
         }
         let fence = if io.planted(Bug::EndlessStreamFence) { Instant::NEVER } else { head.1 };

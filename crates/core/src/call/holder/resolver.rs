@@ -321,7 +321,7 @@ fn pin(
     }
     accepted.arrival.timeout = Some(timeout);
     let is_short = timeout < accepted.deadline.longest.min(LEASE);
-    let dated = accepted.call.check_date(age, accepted.deadline.timeout.min(timeout));
+    let dated = accepted.call.check_arrival(age, accepted.deadline.timeout.min(timeout));
     let timeout = match dated.and_then(|()| accepted.call.time_allowed(timeout)) {
         Ok(allowed) => allowed,
         Err(problem) => return accepted.reject(problem, io),

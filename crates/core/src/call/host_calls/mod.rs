@@ -412,7 +412,7 @@ impl HostCalls {
     pub fn replied(&mut self, request: RequestId, reply: FencedReply, io: &mut Io) {
         if let Some(id) = self.caller_of(request) {
             let FencedReply { reply, valid_until, .. } = reply;
-            if !reply.standing.is_head() {
+            if !reply.ledger_status.is_head() {
                 self.nested.remove(&request);
             }
             io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));

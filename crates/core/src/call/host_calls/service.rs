@@ -47,7 +47,7 @@ pub(super) fn prepare(
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
     Ok((
         RequestId(NESTED_BIT | io.number()),
-        Call { service, key, timeout, doubt: Default::default(), request },
+        Call { service, key, timeout, uncertainty: Default::default(), request },
     ))
 }
 

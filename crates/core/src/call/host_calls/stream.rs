@@ -64,7 +64,7 @@ pub(super) fn fence_body(id: HostCallId, fence: Instant, io: &mut Io) {
 
 pub(super) fn is_head(result: &HostResult) -> bool {
     match result {
-        Ok(HostReply::Service { reply, .. }) => reply.standing.is_head(),
+        Ok(HostReply::Service { reply, .. }) => reply.ledger_status.is_head(),
         other => matches!(other, Ok(HostReply::Head(_))),
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem, Release, Revision};
 use torpor_state::map::Hash;
@@ -230,7 +230,7 @@ impl Keyed {
         }
         if io.planted(Bug::ReplyBeforeFinish) || (is_refusal && io.planted(Bug::LocalFinalRefusal))
         {
-            call.reply(Reply { standing: Standing::Recorded, ..fenced.reply.clone() }, io);
+            call.reply(Reply { ledger_status: LedgerStatus::Recorded, ..fenced.reply.clone() }, io);
         }
         match &mut call.stage {
             Stage::Tentative(claimant) | Stage::Claiming(claimant) => {

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
 use torpor_model::{
@@ -340,8 +340,10 @@ impl Keyed {
         if carried.is_some() {
             io.signal(Signal::Confirm(call.id, call.answered_at));
         }
-        match (record.into_reply(if own { Standing::Recorded } else { Standing::Replayed }), stage)
-        {
+        match (
+            record.into_reply(if own { LedgerStatus::Recorded } else { LedgerStatus::Replayed }),
+            stage,
+        ) {
             (Some(reply), stage) => {
                 let still_running = matches!(stage, Stage::Recording { still_running: true, .. })
                     || carried.is_some_and(|it| it.still_running);

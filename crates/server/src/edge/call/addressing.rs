@@ -39,7 +39,7 @@ pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
         service,
         key: headers::key(&head.headers)?,
         timeout: headers::timeout(&head.headers)?,
-        doubt: Duration::ZERO,
+        uncertainty: Duration::ZERO,
         request,
     })
 }

@@ -49,7 +49,8 @@ impl CallEdge {
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
-        let dated = call.timeout.map_or(Ok(()), |timeout| call.check_date(read - arrived, timeout));
+        let dated =
+            call.timeout.map_or(Ok(()), |timeout| call.check_arrival(read - arrived, timeout));
         let answer_by = torpor_core::refuse_by(&call, arrived);
         let may_stream = call.key.is_none() && head.version >= Version::HTTP_11 && dated.is_ok();
         let leaves_ahead = may_stream && !body.travels_whole().await;

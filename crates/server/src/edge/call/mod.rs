@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, Reply, Standing};
+use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::{Name, Problem};
 
 use self::addressing::{address, check_cluster};
@@ -47,7 +47,7 @@ impl Edge for CallEdge {
                 let timeout = call.timeout.map(|timeout| timeout + uncertainty);
                 let tenant = Some(call.service.tenant.clone());
                 (
-                    self.call(Call { doubt: uncertainty, ..call }.into(), head, body, slot).await,
+                    self.call(Call { uncertainty, ..call }.into(), head, body, slot).await,
                     timeout,
                     tenant,
                 )
@@ -56,7 +56,9 @@ impl Edge for CallEdge {
         };
         let unrun = |problem| Ended { reply: rejection(head, problem), redirects: 0, stream: None };
         let Ended { mut reply, redirects, mut stream } = reply.unwrap_or_else(unrun);
-        if let Some((id, end, _)) = stream.take_if(|_| reply.standing == Standing::Announced) {
+        if let Some((id, end, _)) =
+            stream.take_if(|_| reply.ledger_status == LedgerStatus::Announced)
+        {
             let service = address(head, &self.domain).expect("it was called").service;
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use torpor_core::event::RequestId;
-use torpor_model::call::{Reply, Standing, Timing, never_started};
+use torpor_model::call::{LedgerStatus, Reply, Timing, never_started};
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
 
 use crate::budget::tie;
@@ -36,7 +36,7 @@ pub(super) fn keep(mut reply: Reply, place: Place) -> Reply {
         Place::Nowhere => {}
     }
     let detail = "this node has no room for the response, beside others that are not yet taken";
-    let keyed = reply.standing != Standing::Unkeyed;
+    let keyed = reply.ledger_status != LedgerStatus::Unkeyed;
     let failed = Reply::unrecorded(Code::ResponseTooLarge.because(detail), keyed);
     Reply { generation: reply.generation, timing: reply.timing, ..failed }
 }
@@ -46,11 +46,12 @@ pub(super) fn account(mut reply: Reply, took: Duration, timeout: Option<Duration
     let Timing { queue, wake, run } = reply.timing;
     let never_ran = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
     // A replay has the times of another request, and a lost holder never said how long it ran.
-    if reply.standing != Standing::Replayed && (never_ran || run > Duration::ZERO) {
+    if reply.ledger_status != LedgerStatus::Replayed && (never_ran || run > Duration::ZERO) {
         reply.timing.queue = queue.max(took.saturating_sub(run + wake.unwrap_or_default()));
     }
     // A refusal promises that there was time to try elsewhere.
-    let refused = reply.standing == Standing::Unkeyed && reply.kind() == OutcomeKind::Refusal;
+    let refused =
+        reply.ledger_status == LedgerStatus::Unkeyed && reply.kind() == OutcomeKind::Refusal;
     if refused && reply.invites_retry() && timeout.is_some_and(|timeout| took >= timeout) {
         reply.outcome = never_started().into();
     }
@@ -72,7 +73,7 @@ mod tests {
         let timing = Timing { queue: ms(1), wake: Some(ms(2)), run: ms(3) };
         let ran = Reply { timing, ..Reply::unrecorded(Code::GuestTrapped.because(""), false) };
         assert_eq!(account(ran.clone(), ms(20), None).timing, Timing { queue: ms(15), ..timing });
-        let replayed = Reply { standing: Standing::Replayed, ..ran };
+        let replayed = Reply { ledger_status: LedgerStatus::Replayed, ..ran };
         assert_eq!(account(replayed, ms(20), None).timing, timing);
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use torpor_cell::now;
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_fair::{Limit, Permit};
-use torpor_model::call::{Call, Reply, Standing};
+use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::stream::{Piece, Reader, Streams};
 use torpor_model::{Instant, Name, Problem, ServiceId};
 
@@ -162,7 +162,7 @@ impl Download {
     /// The call's real reply, once there is one.
     fn ending(&self) -> Option<Reply> {
         let failure = self.line.failure()?;
-        let mut reply = Reply { standing: Standing::Unkeyed, ..self.head.clone() };
+        let mut reply = Reply { ledger_status: LedgerStatus::Unkeyed, ..self.head.clone() };
         reply.timing.run += now() - self.since;
         Some(Reply { outcome: failure.map_or(reply.outcome, Into::into), ..reply })
     }

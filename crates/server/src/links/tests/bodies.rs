@@ -2,7 +2,7 @@
 
 use torpor_core::event::RequestId;
 use torpor_core::wire::{CallMessage, CallTiming};
-use torpor_model::call::{Call, Reply, Request, Response, Scheme, Standing};
+use torpor_model::call::{Call, LedgerStatus, Reply, Request, Response, Scheme};
 use torpor_model::{Code, Outcome, ServiceId};
 use torpor_state::map::Hash;
 
@@ -22,11 +22,11 @@ fn dispatch(id: u64, tenant: &str, bytes: usize) -> Message {
         streams: Default::default(),
     };
     let service = ServiceId { tenant: tenant.parse().unwrap(), service: "s".parse().unwrap() };
-    let (timeout, doubt) = (Some(Duration::from_secs(1)), Duration::ZERO);
+    let (timeout, uncertainty) = (Some(Duration::from_secs(1)), Duration::ZERO);
     let (sent, never) = (Instant(0), Instant::NEVER);
     let timing = CallTiming {
         sent,
-        waited: doubt,
+        waited: uncertainty,
         arrived: sent,
         stamp_age: Duration::ZERO,
         accept_by: never,
@@ -35,7 +35,7 @@ fn dispatch(id: u64, tenant: &str, bytes: usize) -> Message {
     };
     Message::Call(CallMessage::Dispatch {
         id: RequestId(id),
-        call: Call { service, key: None, timeout, doubt, request },
+        call: Call { service, key: None, timeout, uncertainty, request },
         timing,
     })
 }
@@ -43,11 +43,11 @@ fn dispatch(id: u64, tenant: &str, bytes: usize) -> Message {
 fn result(id: u64, tenant: u64, bytes: usize) -> Message {
     let response =
         Response { status: 200, headers: Default::default(), body: vec![0; bytes].into() };
-    let (outcome, standing) = (Outcome::Success(response), Standing::Unkeyed);
+    let (outcome, ledger_status) = (Outcome::Success(response), LedgerStatus::Unkeyed);
     Message::Call(CallMessage::Result {
         written: Default::default(),
         id: RequestId(id),
-        reply: Reply { outcome, generation: None, standing, timing: Default::default() },
+        reply: Reply { outcome, generation: None, ledger_status, timing: Default::default() },
         valid_until: Instant::NEVER,
         lease: None,
         still_running: id % 2 == 1,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::{Code, Instant, Name, Outcome, ServiceId};
 
 use super::door::{Door, Pace};
@@ -47,12 +47,13 @@ impl Fate {
     pub fn of(reply: &Reply) -> Fate {
         let is_refused =
             matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::Overloaded);
-        match (is_refused, reply.standing) {
-            (false, _) | (true, Standing::Replayed | Standing::Streaming | Standing::Announced) => {
+        match (is_refused, reply.ledger_status) {
+            (false, _)
+            | (true, LedgerStatus::Replayed | LedgerStatus::Streaming | LedgerStatus::Announced) => {
                 Fate::Served
             }
-            (true, Standing::Unkeyed | Standing::Recorded) => Fate::Refused,
-            (true, Standing::Undecided) => Fate::Undecided,
+            (true, LedgerStatus::Unkeyed | LedgerStatus::Recorded) => Fate::Refused,
+            (true, LedgerStatus::Undecided) => Fate::Undecided,
         }
     }
 }

@@ -176,7 +176,7 @@ const START: Instant = Instant(1 << 40);
 fn call(host: &str, key: Option<&str>) -> Call {
     let request = Request::default();
     let (service, key) = (ServiceId::from_host(host, "c"), key.map(|it| it.parse().unwrap()));
-    Call { service: service.unwrap(), key, timeout: None, doubt: Duration::ZERO, request }
+    Call { service: service.unwrap(), key, timeout: None, uncertainty: Duration::ZERO, request }
 }
 
 /// The door after a tick in which a tenant had so many refusals, beside another's flood.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Response, Standing, Timing, header};
+use torpor_model::call::{LedgerStatus, Reply, Response, Timing, header};
 use torpor_model::logs::{Output, Stream, TraceId};
 use torpor_model::{Code, Instant, Outcome, Problem};
 use torpor_state::planted::Bug;
@@ -142,7 +142,7 @@ pub(super) fn reply(pinned: &PinnedCall, outcome: Outcome, timing: Timing) -> Re
     Reply {
         outcome,
         generation: Some(pinned.record.generation),
-        standing: Standing::Unkeyed,
+        ledger_status: LedgerStatus::Unkeyed,
         timing,
     }
 }

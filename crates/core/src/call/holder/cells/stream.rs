@@ -11,7 +11,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_model::Outcome;
 use torpor_model::activation::{ActivationId, HostId, Responded};
-use torpor_model::call::{Reply, Standing};
+use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::stream::{FREE_BYTES, Frame, Streams};
 
@@ -80,9 +80,10 @@ impl Cells {
             Fence::Unchecked => {}
             Fence::Lapsed => return self.stop(id, LAPSED, io),
         }
-        let standing = if pinned.streams() { Standing::Streaming } else { Standing::Announced };
+        let ledger_status =
+            if pinned.streams() { LedgerStatus::Streaming } else { LedgerStatus::Announced };
         let reply = reply(pinned, Outcome::Success(head.response), timing);
-        let reply = Box::new(Reply { standing, ..reply });
+        let reply = Box::new(Reply { ledger_status, ..reply });
         let fence = io.peers.translate_proven(id.entry, stream.fence, io.now);
         pinned.accepted.tell_stream(StreamMessage::Head { reply, fence }, io);
     }
