@@ -34,6 +34,7 @@ pub fn play(world: &mut World) -> Script {
     let to = |target: &str| CallDraft { target: target.into(), ..CallDraft::plain(&service) };
     // The second round finds every replica known, and so goes to the service's home.
     (0..2).try_for_each(|_| call_from_all(world, &|_| to("/echo")))?;
+    forbid(world, "an opening call failed", |call| !succeeded(call))?;
     let home = world.observer.dispatches.last().expect("they were forwarded").holder;
 
     let usual = std::mem::replace(&mut world.setup.workload.timeout, SHORT_TIMEOUT);
