@@ -45,7 +45,7 @@ or short deadlines would blind the gate just when it is needed.
 
 ## Real machines disagreed
 
-That gate (`d62fbff`) passed the simulator. On [39 real machines](../docs/performance.md#39-machines-beyond-their-means) it beat strain up to 2,400 calls a second for each node,
+That gate (`d62fbff`) passed the simulator. On [39 real machines](real-machines.md#39-machines-beyond-their-means) it beat strain up to 2,400 calls a second for each node,
 and on a slow network. At 4,500 it was far worse. Each row is one run at that rate, unless it has a range:
 
 | Gate | Successes a second | Ran out their deadline | On a way with 100 ms of jitter (a unit test) |

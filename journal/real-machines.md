@@ -101,3 +101,64 @@ real power cuts for the present store and packs. Nothing that was acknowledged w
 **The question.** On one machine, two cores carry 750 calls a second with most of their time to spare. Real two-core machines stall, run with cold caches,
 and pay for each packet. Which calls fail there at that rate, for which cause, and where does the CPU go? Fifteen nodes are the fewest on which most calls take the hop.
 Sixty then give the figures that the earlier release has.
+
+**Fifteen**, on `ff28737b`, in one run: every call succeeded at 750 a second, and all but 2 of 227,086 at 1,500. Wakes took 12 ms at the median and 83 at p99, against the floor's 4 and 21.
+A call took 765 µs, and 586 with no keys. So a key adds about 1,600 µs. By the map, 3% were refused at 2,400 a second.
+
+**Sixty** are in [performance](../docs/performance.md#60-machines). With no keys, a call took these segments:
+
+| | Torpor | The floor | Ratio, for a target of 1.25 |
+|---|---|---|---|
+| Random entries | 11.1 (the release: 13.3) | 8.6 | 1.29 |
+| By the map | 8.0 | 2.8 | 2.9 |
+| By the map, with `trust_clock` | 5.7 | 2.8 | 2.0 |
+
+- Nearly all refusals at 750 a second were of [one rule](stalls.md#a-line-that-drains-does-not-stand).
+- The tunnel and its kernel work take 55 to 70% of a core, and Torpor about 52. The call thread has half of that and the cell host a quarter. Each of the two waits for a core as long as it runs, or longer.
+- One machine in three that we sampled lost half a core or more to its host. We take such entries for the cause of the p99, since no choice of holder avoids an entry.
+- The check of the clock is what a call by the map waits for: the median falls from 7.1 to 4.0 ms without it.
+- In two runs, one load tool alone saw 1,839 and 16,972 late answers while the rate was raised, and the others 0 to 57. Those that it listed in the first were from five different nodes, so we suspect its own tunnel.
+
+## Earlier runs on fewer machines
+
+### 39 machines beyond their means
+
+Two-core machines in three zones get Poisson calls over HTTP/2 from 16 other machines. The calls have a deadline of 1 s, and go evenly to 1,760 echo services of
+112 tenants. `78c7112` and `326ffb4`, which has the [gate](../docs/overload.md#refusals), ran in turn, three times each. A late answer is a refusal after 1,010 ms, or any other after 1,060 ms.
+
+| Calls a second for each node | | `78c7112` | `326ffb4` |
+|---|---|---|---|
+| 1,500 for 6 s | Success, % | 86.4; 87.1; 88.5 | 97.3; 97.5; 94.6 |
+| 4,500 for 12 s | Successes a second for each node | 905; 926; 916 | 990; 1,035; 1,000 |
+| | Ran out their deadline, % | 0.04; 0.02; 0.06 | 0.20; 0.22; 0.37 |
+| | Late answers, % | 0.17; 0.10; 0.26 | 0.28; 0.34; 0.59 |
+| 250 for the 4 s after that | Success, % | 85.9; 84.8; 87.1 | 82.3; 83.2; 82.0 |
+| 250, for 20 s after round trips become 152 ms (two runs, and one) | Success, % | 94.6; 95.0 | 99.99 |
+| | TCP segments for each call, with the machines' tunnels | 141; 140 | 66 |
+
+The targets at three times capacity are missed: there are late answers, successes fall to two thirds of their best, most refusals take over 50 ms, and service is not
+normal a second later.
+
+### 20 machines
+
+A rehearsal had a twentieth of the services and calls of the [run at the target's rate](../docs/performance.md#400-machines-at-the-targets-rate), with own code for one service in 20. It ran on the build before [followers in reserve](keyed-speed.md#followers-in-reserve), with no faults. At 15,000
+calls a second, which is the target's rate for each machine, 99.97% succeeded. Wakes had a p50 of 5 ms and a p99 of 41 ms, and the storm raised that to 47.
+
+### 10 and 50 machines
+
+There are 500 services for each node, and each rate lasts 15 s, of which the first 3 are left out. Every promise held. The runs on 10
+machines predate [changes that save packets](peer-links.md#busy-pairs), so the comparison is if anything kind to 50.
+
+| Calls a second for each node | Success on 10 | Wake p99, ms | Success on 50 | Wake p99, ms |
+|---|---|---|---|---|
+| 300 | 100% | 27 | 99.95% | 43 |
+| 400 | 99.98% | 32 | 99.2% | 120 |
+| 500 | 99.91% | 61 | 96.3% | 270 |
+| 600 | 98.7% | 130 | | |
+
+At 99.9% success, a node of 50 carries 60% of what a node of 10 does. The target of 80% is **missed**: nine calls in ten take a hop
+instead of five, and [packets are what costs](#what-broke-first-packets) on these machines.
+
+At 300 calls a second for each, one zone of 17 machines was cut off, and then lost its disks. Nothing that was acknowledged was lost. Through
+the other machines, 4% of the calls failed in the first 2 s, and 0.3% after that, against 0.5% before the loss. The slowest change took 6.2 s, including
+attempts at lost machines. In another run all 50 lost power at once. Nothing was lost, and every call succeeded from 4 s after their start.

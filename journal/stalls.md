@@ -44,3 +44,16 @@ Each figure is one run of 12 s over HTTP/2, unless it says otherwise.
 At first the second for catching up ran on through stalls that had long been made up, and 4 simulated seeds in 60 refused calls. It now begins again once the queue has run empty, and none does.
 
 `a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline` used to demand refusals from a host that was idle before its stall. It now overloads the host first.
+
+## A line that drains does not stand
+
+On 60 real machines, a call thread's line still caused nine refusals in ten. It stood once 64 calls had been late with no 100 ms between any two. A machine that loses its core for
+30 ms several times a second gets there, though its line is empty most of the time. Each call that is in time now cancels one that was late.
+
+| Success, % | 750 calls a second for each node | 1,500 |
+|---|---|---|
+| `d3577051`, from cold | 99.92 | 94.2 |
+| `8dc2a071`, which has the [door](door.md) | 99.993 | 94.7 |
+| The same with this change | 99.998, and 99.98 in a longer run | 97.9 |
+
+Each is one run, so no gain is shown at 750. At 1,500 the machines are nearly full.
