@@ -1,5 +1,7 @@
 # The door: the gate's rates at the edge
 
+Built in `56359a04`, and [removed](#why-it-was-removed). The windows are back.
+
 ## The problem
 
 Each call thread had a [window](admission.md#refusing-at-the-edge) for each refused tenant, and a ration of calls for each round. Both had controllers of their own, and the simulator ran neither.
@@ -34,3 +36,19 @@ more than builds did. Each cell is one run: the worst second as a share of the b
 † Beside a build of our own. That may explain the late answers, but a regression is not ruled out.
 
 We take the p99 near 100 ms for the first burst, which may use its whole wait, and is over 1% of the refusals of a surge of 5 s.
+
+## Why it was removed
+
+On a quiet machine, one node on two cores, without LTO, in three alternating runs. Each figure is the worst second as a share of the best.
+
+| Guest | Times | With windows (`67a52c23`), % | With the door (`56359a04`), % |
+|---|---|---|---|
+| 1 ms | 3 | 96, 93, 91 | 81, 86, 82 |
+| | 10 | 92, 76, 77 | 66, 83, 71 |
+| Trivial | 3 | 61, 58, 41 | 38, 21, 22 |
+| Trivial, keyed | 3 | 70, 35, 46 | 32, 77, 40 |
+
+The median refusal of trivial calls took 1 to 4 ms with windows, and 39 to 73 ms with the door. We think that a window follows each result, where a rate is a tick old.
+That commit's vote for each holder, and its patience with a first burst, are kept. They were not measured apart from the door. The best runs on [60 machines](stalls.md#a-line-that-drains-does-not-stand) had the door.
+
+Neither stands ten times the capacity of trivial guests. In both, 758,000 to 882,000 of 1,075,000 answers came late, and the worst second served 3% or less.

@@ -28,9 +28,10 @@ With [usage going to each tenant's shard](usage.md) again, and the checks of clo
 |---|---|---|---|---|
 | 100 | 106 | 145 + 75 | 135 + 270 | 135 + 26 |
 | 400 | 107 | 145 + 18 | 139 + 228 | 137 + 26 |
+| 1,000 | 107 | 109 + 9 | 136 + 220 | 167 + 25 |
 
-A phase lasts 2 s, so it does not show a whole round of usage. The one run on 1,000 nodes took about half an hour and failed: 2,500 calls did not succeed, with no fault.
-It printed no figures, and the cause is not known.
+A phase lasts 2 s, so it does not show a whole round of usage. On 1,000 nodes it lasts 1 s, and the scenario fails: 2,708 of 3.75 million calls are refused.
+All go to the hot service in its first 150 ms, when it jumps from nothing to 112,500 calls a second.
 
 The kinds of envelopes tell the changes apart:
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::activity::Traffic;
-use torpor_model::call::{Call, Reply};
+use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
@@ -218,8 +218,6 @@ pub enum Effect {
     },
     AbortOutbound(HostCallId),
 
-    /// From now on, the edge refuses the calls that this does not admit.
-    Door(crate::Door),
     /// The map that is now in force. It comes at the start too, and before any envelope that needs it.
     Map(Arc<ClusterMap>),
     /// Has the driver keep this notice, and show it to every node that it can reach.
@@ -243,6 +241,13 @@ pub struct FencedReply {
     pub redirects: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overload {
+    Refusal,
+    /// The call had a key, and not even its refusal could be recorded.
+    Undecided,
+}
+
 impl FencedReply {
     /// The size of the guest's body, for which a driver must find room before the last check.
     pub fn body_bytes(&self) -> usize {
@@ -255,6 +260,18 @@ impl FencedReply {
     /// Whether a guest answered, and its code did not have to be loaded.
     pub fn ran_warm(&self) -> bool {
         matches!(self.reply.outcome, Outcome::Success(_)) && self.reply.timing.wake.is_none()
+    }
+
+    /// Whether this very request was turned away for lack of capacity.
+    pub fn overload(&self) -> Option<Overload> {
+        let Outcome::Problem(Problem { code: Code::Overloaded, .. }) = self.reply.outcome else {
+            return None;
+        };
+        match self.reply.ledger_status {
+            LedgerStatus::Unkeyed | LedgerStatus::Recorded => Some(Overload::Refusal),
+            LedgerStatus::Undecided => Some(Overload::Undecided),
+            LedgerStatus::Replayed | LedgerStatus::Streaming | LedgerStatus::Announced => None,
+        }
     }
 
     /// For a call whose body was to follow: whether to collect that, and call again.

@@ -22,6 +22,6 @@ mod tenancy;
 mod timed;
 pub mod wire;
 
-pub use call::{Door, refuse_by};
+pub use call::refuse_by;
 pub use node::Node;
 pub use tenancy::UsageSteps;

@@ -34,7 +34,6 @@ macro_rules! causes {
 causes! {
     Connections       "connections"        "this node has too many connections",
     TenantConnections "tenant_connections" "this node has no room for more connections of this tenant",
-    Door              "door"               "the tenant's calls come faster than they are served",
     Seats             "seats"              "this node has no room for more calls of this tenant",
     Headers           "headers"            "this node has no room for more headers of this tenant",
     Bodies            "bodies"             "this node has no room for more bodies of this tenant",

@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use torpor_core::Node;
 use torpor_core::config::Bounds;
 use torpor_core::event::{Effect, Event, Port};
-use torpor_core::{Door, Node};
 use torpor_model::Instant;
 use torpor_model::activation::HostId;
 use torpor_model::stream::{Frame, GuestEnd};
@@ -40,7 +40,6 @@ pub struct Process {
     pub store: Store,
     pub hosts: Vec<Host>,
     pub heard: Rc<Heard>,
-    pub door: Door,
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
@@ -64,7 +63,6 @@ impl Process {
             store,
             hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
             heard: Rc::new(Heard::new(nodes)),
-            door: Door::default(),
             inbox: VecDeque::new(),
             thaw_at: None,
             is_asked_to_stop: false,
@@ -258,7 +256,6 @@ impl World {
                 self.send_outbound(node, id, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => _ = self.set_connecting(node, id, false),
-            Effect::Door(door) => self.process(node).door = door,
             Effect::Map(_) => {}
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),

@@ -26,7 +26,6 @@ use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, WriteClaim, Written, Wrote};
 
 pub(crate) use self::entry::Client;
-pub use self::entry::Door;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::entry::TRANSIT_MAX;
 pub(crate) use self::holder::cells::Cells;

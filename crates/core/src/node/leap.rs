@@ -63,7 +63,6 @@ pub(super) fn put_on_machine_clock(effect: &mut Effect, clock: &Clock) {
     let convert = |time: &mut Instant| *time = clock.on_machine(*time);
     match effect {
         Effect::Reply { reply, .. } => convert(&mut reply.valid_until),
-        Effect::Door(door) => convert(&mut door.valid_until),
         Effect::Run { activation, .. } => {
             let lease = &mut activation.lease;
             [&mut lease.granted, &mut lease.turn_by, &mut lease.start_by, &mut lease.deadline]

@@ -12,18 +12,18 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tokio::sync::oneshot;
 use torpor_cell::{EVENT_FDS_MAX, EventFdListener, now};
-use torpor_core::Door;
 use torpor_core::config::Bounds;
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::Budget;
 use torpor_model::call::Call;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, Problem, ServiceId};
+use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use super::Input;
 use super::executor::Executor;
 use super::lines::{Lines, STANDING_PARTS};
 use super::warmth::Warmth;
+use super::windows::Windows;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
 
@@ -65,7 +65,7 @@ struct State {
     /// Each call whose client still waits.
     clients: HashMap<RequestId, Client>,
     lines: Lines,
-    door: Arc<Door>,
+    windows: Windows,
     hangups: Vec<RequestId>,
     task: Option<Waker>,
 }
@@ -87,29 +87,33 @@ impl CallThread {
         warmth: Warmth,
     ) -> CallThread {
         let lines = Lines::new(QUEUED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
-        let (clients, door, hangups, task) = Default::default();
+        let (clients, windows, hangups, task) = Default::default();
         CallThread {
             seats: Budget::new(
                 (bounds.calls / call_threads).max(SEATS_MIN).min(room.seats / call_threads),
             ),
             room,
             warmth,
-            state: Mutex::new(State { next_id: index as u64, clients, lines, door, hangups, task }),
+            state: Mutex::new(State {
+                next_id: index as u64,
+                clients,
+                lines,
+                windows,
+                hangups,
+                task,
+            }),
             mail: Mutex::default(),
         }
     }
 
-    pub fn set_door(&self, door: Arc<Door>) {
-        self.state().door = door;
+    pub fn may_join(&self, call: &Call, now: Instant) -> bool {
+        let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
+        windows.admits(call, || self.open_calls(tenant), now)
+            && lines.may_join(tenant, now - call.uncertainty, now)
     }
 
-    /// Why the call is refused unread, if it is.
-    pub fn refusal(&self, call: &Call, now: Instant) -> Option<Overload> {
-        let State { lines, door, .. } = &mut *self.state();
-        if !lines.may_join(&call.service.tenant, now - call.uncertainty, now) {
-            return Some(Overload::CoreQueue);
-        }
-        (!door.admits(call, now)).then_some(Overload::Door)
+    fn open_calls(&self, tenant: &Name) -> usize {
+        self.seats.held(&Some(tenant.clone()))
     }
 
     /// None if the call is refused.
@@ -145,9 +149,14 @@ impl CallThread {
         // The client may have hung up while its reply was made.
         let mut state = self.state();
         let Some(Client { service, answer, .. }) = state.clients.remove(&id) else { return };
+        let now = now();
+        match reply.overload() {
+            Some(it) => state.windows.refused(&service, it, self.open_calls(&service.tenant), now),
+            None => state.windows.answered(&service.tenant, now),
+        }
         drop(state);
         if reply.ran_warm() {
-            self.warmth.ran_warm(&service, now());
+            self.warmth.ran_warm(&service, now);
         }
         let place = self.room.place(service, reply.body_bytes());
         let _client_left = answer.send((reply, place));

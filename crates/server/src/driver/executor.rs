@@ -12,7 +12,6 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tokio::sync::{Notify, mpsc};
 use torpor_cell::{CombiningLock, HostChannels, HostEvent};
-use torpor_core::Door;
 use torpor_core::event::{FencedReply, RequestId};
 
 use super::alarm::AlarmListener;
@@ -47,7 +46,6 @@ pub(super) struct Executor {
 pub(super) struct DeferredWork {
     pub replies: Vec<(RequestId, FencedReply)>,
     pub wakes: Wakes,
-    pub door: Option<Door>,
     /// Of streams that have had frames.
     pub tasks: Vec<std::task::Waker>,
 }
@@ -131,10 +129,7 @@ impl Executor {
         batch[first_call.unwrap_or(posted)..].rotate_right(taken);
     }
 
-    fn run_deferred(&self, DeferredWork { replies, wakes, tasks, door }: &mut DeferredWork) {
-        if let Some(door) = door.take().map(Arc::new) {
-            self.call_threads.iter().for_each(|it| it.set_door(door.clone()));
-        }
+    fn run_deferred(&self, DeferredWork { replies, wakes, tasks }: &mut DeferredWork) {
         let (channels, here) = (self.channels(), workers::index());
         let mut to_signal = 0_u64;
         for (id, reply) in replies.drain(..) {

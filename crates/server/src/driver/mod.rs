@@ -14,6 +14,7 @@ mod reads;
 mod seat;
 mod usage;
 mod warmth;
+mod windows;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -229,7 +230,6 @@ impl Driver {
             Effect::GuestFrame { host, end, tenant, frame } => {
                 hosts.pass_frame(host, end, tenant, frame)
             }
-            Effect::Door(door) => deferred.door = Some(door),
             Effect::ControlReply { id, reply } => {
                 let client = self.controls.remove(&id).expect("a request gets one reply");
                 let _client_left = client.answer.send(reply);

@@ -32,9 +32,9 @@ pub(crate) struct ControlSeat<'a> {
 impl Inputs {
     pub fn seat(&self, call: &Call, now: Instant) -> Result<Seat<'_>, Problem> {
         let call_thread = &self.executor.call_threads[workers::index().unwrap_or(0)];
-        if let Some(cause) = call_thread.refusal(call, now) {
+        if !call_thread.may_join(call, now) {
             workers::note_refusal();
-            return Err(cause.into());
+            return Err(behind());
         }
         let claim = call_thread.seats.try_acquire(Some(call.service.tenant.clone()), 1);
         Ok(Seat { call_thread, _claim: claim.ok_or_else(|| no_room_for("calls"))? })

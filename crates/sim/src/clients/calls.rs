@@ -6,7 +6,6 @@ use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_model::call::{Call, LedgerStatus, Reply, Request, Scheme};
-use torpor_model::overload::Overload;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
 
@@ -16,9 +15,6 @@ use crate::observer::node_index;
 use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::{Then, World};
-
-/// A real thread that refuses calls reads its connections this often.
-const REFUSING_PASS: Duration = Duration::from_millis(1);
 
 /// All of a call but its entry.
 #[derive(Clone, Debug)]
@@ -83,22 +79,8 @@ impl World {
         then: Then<Option<Answer>>,
     ) -> RequestId {
         let (id, call) = self.open_call(entry, draft, then);
-        let arrived = self.clock(entry);
-        if self.machines[entry].is_awake() && !self.process(entry).door.admits(&call, arrived) {
-            self.refuse_at_door(entry, id, call.key.is_some());
-        } else {
-            self.tell(entry, Event::Call { id, call, arrived });
-        }
+        self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
         id
-    }
-
-    fn refuse_at_door(&mut self, entry: NodeId, id: RequestId, is_keyed: bool) {
-        self.pay_for_event(entry);
-        self.after_in(entry, REFUSING_PASS, move |world| {
-            if world.clients.calls.contains_key(&id) {
-                world.take_reply(id, Reply::unrecorded(Overload::Door.into(), is_keyed), None);
-            }
-        });
     }
 
     pub fn open_call(

@@ -13,20 +13,19 @@ use std::time::Duration;
 
 use torpor_model::call::{Call, Reply};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind, ServiceId};
+use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind};
 use torpor_state::map::{GroupId, Hash, NodeId};
 use torpor_state::planted::Bug;
 
 pub(crate) use self::dispatched::Client;
 use self::dispatched::{Dispatched, Questions};
-pub use self::gate::Door;
-use self::gate::{Fate, Gate, Transit, Verdict};
+use self::gate::{Gate, Transit, Verdict};
 use self::heat::Heat;
 use self::spill::{Given, SlowHolders, choose_holder};
 use super::timeouts::LastTimeouts;
 use super::{Cells, Deadline, FencedResult, ROUTE_WAIT, is_nested};
 use crate::config::max_elapsed;
-use crate::event::{Effect, RequestId};
+use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::schedule::is_firing;
 use crate::shard::lease::{LeaseRun, RouteLeases};
@@ -164,12 +163,6 @@ impl Entry {
                 self.place_later(Unplaced { at_gate_since, ..unplaced }, io);
             }
             Verdict::Wait | Verdict::Refuse => {
-                self.count_fate(
-                    unplaced.client.id,
-                    &unplaced.call.service,
-                    Fate::unrecorded(unplaced.client.keyed),
-                    io.now,
-                );
                 let problem = Overload::Network.into();
                 unplaced.client.reject(problem, io);
             }
@@ -341,20 +334,12 @@ impl Entry {
         if is_missing || reply.generation.is_some() {
             self.gate.learn(&dispatched.service.tenant, !is_missing);
         }
-        self.count_fate(id, &dispatched.service, Fate::of(&reply), io.now);
         self.count_heat(dispatched, &reply, io);
         if still_running {
             io.send(from, CallMessage::Succeeded { id });
             return client.reply_confirmed(reply, io);
         }
         client.reply(reply, valid_until, io);
-    }
-
-    /// Only clients' calls come through the door.
-    fn count_fate(&mut self, id: RequestId, service: &ServiceId, fate: Fate, now: Instant) {
-        if !is_nested(id) && !is_firing(id) {
-            self.gate.refusals.observe(service, fate, now);
-        }
     }
 
     /// Only a service that exists gets hot, and only where it has no replica.
@@ -458,7 +443,6 @@ impl Entry {
     /// A pair that falls silent would lose its calls, however long they may run.
     pub fn tick(&mut self, io: &mut Io) {
         self.gate.tick(io.now);
-        io.effects.extend(self.gate.refusals.tick(io.now).map(Effect::Door));
         self.heat.tick(io.now);
         self.slow_holders.tick(io.now);
         self.at_holders.retain(|_, given| given.calls > 0);

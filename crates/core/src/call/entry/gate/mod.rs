@@ -2,18 +2,13 @@
 //!
 //! ```text
 //! transit  (is the network full?) ──► rate ──► shares ──► `judge`, for each forwarded call
-//!                                                            │ its refusals, and those of all queues
-//! refusals (whose calls are in vain?) ◄──────────────────────┘
-//!          └────────────────────────► rate ──► door ──► the edge, before it reads a body
 //! ```
 //!
 //! The gate is open until the transit shows more of a queue than a burst makes, or any after a *surge* of calls.
 //! It then holds a *trial*: for one tick it admits a call for each result, and the others wait. If the queue
 //! outlasts that, the gate closes. It admits about as many calls as holders serve, and a few fewer while a queue is left.
 
-mod door;
 mod rate;
-mod refusals;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -25,10 +20,7 @@ use torpor_fair::Stalls;
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
-pub use self::door::Door;
 use self::rate::Rate;
-pub(in crate::call) use self::refusals::Fate;
-use self::refusals::Refusals;
 use self::shares::Shares;
 pub(in crate::call) use self::transit::Transit;
 use self::transit::{QUEUE_TARGET, Reading, Sign, Transits};
@@ -54,7 +46,6 @@ pub(in crate::call) struct Gate {
     stalls: Stalls,
     /// On forwarded calls.
     limit: Option<Limit>,
-    pub refusals: Refusals,
 }
 
 struct Limit {

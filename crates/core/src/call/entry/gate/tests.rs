@@ -2,11 +2,8 @@
 
 use std::collections::VecDeque;
 
-use torpor_model::ServiceId;
-use torpor_model::call::{Call, Request};
 use torpor_state::map::Hash;
 
-use super::refusals::{MEMORY, ONSET_REFUSALS, REFUSALS_MIN, SERVICES_MAX};
 use super::*;
 
 const HOLDER: NodeId = NodeId(1);
@@ -169,106 +166,6 @@ fn a_way_that_is_far_or_jittery_refuses_nothing() {
     let jittery = |at| further(at) + if at > 2000 { Hash(at).mix(0) % 100 } else { 0 };
     assert_eq!(admitted(&[3], further, 0).0, [100]);
     assert_eq!(admitted(&[3], jittery, 0).0, [100]);
-}
-
-const START: Instant = Instant(1 << 40);
-
-fn call(host: &str, key: Option<&str>) -> Call {
-    let request = Request::default();
-    let (service, key) = (ServiceId::from_host(host, "c"), key.map(|it| it.parse().unwrap()));
-    Call { service: service.unwrap(), key, timeout: None, uncertainty: Duration::ZERO, request }
-}
-
-/// The door after a tick in which a tenant had so many refusals, beside another's flood.
-fn door_after(refusals: &mut Refusals, count: u32, fate: Fate) -> Door {
-    for (host, count) in [("flood.v.c", ONSET_REFUSALS), ("flood.t.c", count)] {
-        (0..count).for_each(|_| refusals.observe(&call(host, None).service, fate, START));
-    }
-    refusals.tick(START + TICK).unwrap()
-}
-
-/// Of a hundred calls at once.
-fn passing(door: &Door, call: &Call, after: Duration) -> usize {
-    (0..100).filter(|_| door.admits(call, START + TICK + after)).count()
-}
-
-#[test]
-fn only_a_service_that_is_refused_again_and_again_is_held_back() {
-    let (mut refusals, flood) = (Refusals::default(), call("flood.t.c", None));
-    let door = door_after(&mut Refusals::default(), REFUSALS_MIN - 1, Fate::Refused);
-    assert_eq!(passing(&door, &flood, ms(0)), 100);
-
-    let door = door_after(&mut refusals, REFUSALS_MIN, Fate::Refused);
-    assert_eq!([0, 0, 50, 1000].map(|it| passing(&door, &flood, ms(it))), [5, 0, 1, 100]);
-    for other in ["quiet.t.c", "flood.u.c"] {
-        assert_eq!(passing(&door, &call(other, None), ms(0)), 100);
-    }
-    assert!(refusals.tick(START + MEMORY).unwrap().tenants.is_empty());
-    assert!(refusals.tick(START + MEMORY + TICK).is_none() && refusals.services == 0);
-}
-
-#[test]
-fn refusals_that_are_too_few_to_cost_much_leave_the_door_open() {
-    let (mut refusals, heavy) = (Refusals::default(), call("heavy.t.c", None));
-    for at in (0..10_000).step_by(2) {
-        refusals.observe(&heavy.service, Fate::Refused, START + ms(at));
-        assert!(at % 100 != 0 || refusals.tick(START + ms(at)).is_none());
-    }
-}
-
-#[test]
-fn a_key_is_held_back_only_once_its_tenants_refusals_go_unrecorded() {
-    let keyed = call("flood.t.c", Some("key"));
-    let passes = |fate| passing(&door_after(&mut Refusals::default(), 1000, fate), &keyed, ms(0));
-    assert_eq!([Fate::Refused, Fate::Undecided].map(passes), [100, 5]);
-}
-
-#[test]
-fn a_storm_of_names_takes_bounded_room() {
-    let mut refusals = Refusals::default();
-    for number in 0..SERVICES_MAX + 5 {
-        let service = call(&format!("s.t{number}.c"), None).service;
-        (0..REFUSALS_MIN).for_each(|_| refusals.observe(&service, Fate::Refused, START));
-    }
-    assert_eq!(refusals.tick(START + TICK).unwrap().tenants.len(), SERVICES_MAX);
-}
-
-/// In each millisecond 30 calls come, `capacity` are served, and those that have waited 10 ms are
-/// refused. Returns how many were served and so refused in each half of a second.
-fn flood(capacity: impl Fn(u64) -> usize) -> [(usize, usize); 6] {
-    let (mut refusals, mut door, call) =
-        (Refusals::default(), Door::default(), call("flood.t.c", None));
-    let (mut line, mut counts) = (VecDeque::new(), [(0, 0); 6]);
-    for at in 0..3000 {
-        let (now, (served, refused)) = (START + ms(at), &mut counts[at as usize / 500]);
-        if at % 100 == 0 {
-            door = refusals.tick(now).unwrap_or(door);
-        }
-        for _ in line.drain(..capacity(at).min(line.len())) {
-            refusals.observe(&call.service, Fate::Served, now);
-            *served += 1;
-        }
-        while line.front().is_some_and(|since| at - since >= 10) {
-            refusals.observe(&call.service, Fate::Refused, now);
-            line.pop_front();
-            *refused += 1;
-        }
-        line.extend((0..30).filter(|_| door.admits(&call, now)).map(|_| at));
-    }
-    counts
-}
-
-#[test]
-fn a_lasting_flood_is_refused_at_the_edge_and_leaves_no_capacity_unused() {
-    for (served, refused) in &flood(|_| 10)[1..] {
-        assert!(*served == 5000 && *refused < 100, "{served} served, {refused} refused");
-    }
-}
-
-#[test]
-fn a_door_that_a_stall_has_closed_opens_again() {
-    let counts = flood(|ms| if (1000..1500).contains(&ms) { 0 } else { 10 });
-    assert!(counts[3].0 > 4000 && counts[4].0 == 5000, "{counts:?}");
 }
 
 #[test]
