@@ -174,7 +174,10 @@ impl Nodes<'_> {
         ensure!(!servers.is_empty(), "{} does not list it", self.path.display());
         let client = |token: &str| Client::new(servers.clone(), Some(token.into()));
         let mut result = request(client(&self.file.token)?).await;
-        for token in self.next_token.into_iter().chain(self.old_token.as_deref()) {
+        // A peer may pass the next token on during any of these, so that one is also tried last.
+        for token in
+            [self.next_token, self.old_token.as_deref(), self.next_token].into_iter().flatten()
+        {
             if result.as_ref().is_err_and(|error| exit::is(error, Code::Unauthorized)) {
                 result = request(client(token)?).await;
                 self.is_taken.update(|it| it || result.is_ok() && Some(token) == self.next_token);
