@@ -44,7 +44,7 @@ build_small() {
 }
 
 build_javascript_and_go() (
-  prepare_componentize_js
+  prepare_javascript
   cd "$root/guests/probe-js"
   npm run --silent bundle
   for app in plain hono; do

@@ -51,7 +51,7 @@ prepare_npm() {
   npm install --prefix "$root/$1" --silent --no-audit --no-fund --no-package-lock
 }
 
-prepare_componentize_js() (
+prepare_javascript() (
   prepare_npm guests/probe-js
   cd "$root/guests/probe-js" || exit
   rm -rf wit && mkdir wit

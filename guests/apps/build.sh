@@ -68,7 +68,7 @@ start_pioneers() {
 apps=("${@:3}")
 ((${#apps[@]})) || mapfile -t apps < <(cd "$sources" && dirname -- */calls.toml)
 prepare_npm guests/apps
-[[ $way != stock ]] || prepare_componentize_js
+[[ $way != stock ]] || prepare_javascript
 rm -rf "$out" && mkdir -p "$out"
 builds=()
 for app in "${apps[@]}"; do
