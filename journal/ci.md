@@ -25,6 +25,8 @@ One run in a fresh clone, beside other work that kept the load average near 100:
 | The release build | 502 | 2,540 |
 | Clippy | 235 | 576 |
 
+On an idle machine with 32 cores, all of it takes 12 to 13 minutes in a fresh clone. `scripts/check` takes 69 s once it is built.
+
 ## What we got wrong
 
 A planted bug that only chance catches is a trap. Any change to the core gives the seeds new meanings, and three such bugs were then caught late or not at all, after minutes of searching.

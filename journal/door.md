@@ -52,3 +52,5 @@ The median refusal of trivial calls took 1 to 4 ms with windows, and 39 to 73 ms
 That commit's vote for each holder, and its patience with a first burst, are kept. They were not measured apart from the door. The best runs on [60 machines](stalls.md#a-line-that-drains-does-not-stand) had the door.
 
 Neither stands ten times the capacity of trivial guests. In both, 758,000 to 882,000 of 1,075,000 answers came late, and the worst second served 3% or less.
+Release `14d1862` is as late there. But it left 0 to 13,000 calls with no answer at all, and these builds leave 57,000 to 103,000. We have not found why.
+At three times, its refusals' p99 is 71 to 77 ms, against 79 to 121 with windows, in separate runs.
