@@ -119,6 +119,12 @@ A call took 765 µs, and 586 with no keys. So a key adds about 1,600 µs. By the
 - The check of the clock is what a call by the map waits for: the median falls from 7.1 to 4.0 ms without it.
 - In two runs, one load tool alone saw 1,839 and 16,972 late answers while the rate was raised, and the others 0 to 57. Those that it listed in the first were from five different nodes, so we suspect its own tunnel.
 
+## The target's rate on 400
+
+**The question.** Does a node of 400 carry the 750 calls a second that a node of 60 does? Two strangers there exchange two calls a second, so nothing shares a packet or an acknowledgment.
+One machine cannot run 400 nodes at that rate, the simulator has no sockets, and the last collapse did not show on 30 machines. The target names this size, so no smaller cluster answers it.
+Six machines first try the scripts, and the JavaScript and Python services that the run on 60 lacked.
+
 ## Earlier runs on fewer machines
 
 ### 39 machines beyond their means
