@@ -49,9 +49,16 @@ of a stream that it has reset is never read. So the 2,057th faulty request with 
 | Join small frames until they are large or last | A slow upload then shows no progress, and claims no memory. A test of stalled transfers failed. |
 | **Join them only until hyper has written its resets** | Chosen (`edge/small_frames.rs`). Those of a reset stream are then marked as last, which costs nothing. The others are one poll late. |
 
-## What is left
+## Padding
 
-- Padded `DATA` frames pass as they are, so they still count, and 100 that hold only padding end a connection. Padding is the proxy's own choice.
+Padded `DATA` frames passed as they were, so 100 that held only padding ended a connection. Padding counts toward the client's windows, so it cannot just be dropped.
+
+| Option | Verdict |
+|---|---|
+| Move the padding onto later frames | A frame takes 256 bytes of it at most, and a stream that sends only padding has no later frame. Not built. |
+| **Strip it, and write the refunds ourselves** | Chosen (`edge/padding.rs`). They go out between two of hyper's frames. |
+
+## What is left
 
 - A head of over 384 KiB as sent ends its connection, since a head is held until it is whole. The node announces 96 KiB.
 - Trailers that come over 5 s after their stream was reset end it too, as RFC 9113 allows.

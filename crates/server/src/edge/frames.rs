@@ -9,9 +9,11 @@ pub(super) const FRAME_BYTES_MAX: usize = 16 << 10;
 pub(super) const DATA: u8 = 0x0;
 pub(super) const HEADERS: u8 = 0x1;
 pub(super) const RESET: u8 = 0x3;
+pub(super) const WINDOW_UPDATE: u8 = 0x8;
 pub(super) const CONTINUATION: u8 = 0x9;
 pub(super) const END_STREAM: u8 = 0x1;
 pub(super) const END_HEADERS: u8 = 0x4;
+pub(super) const PADDED: u8 = 0x8;
 
 /// What every frame begins with.
 #[derive(Clone, Copy, Default)]

@@ -14,6 +14,7 @@ mod frames;
 mod hpack;
 mod linger;
 mod listener;
+mod padding;
 mod payload;
 mod proxy_protocol;
 mod reader;

@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -169,6 +169,11 @@ impl ConnectionReader {
     /// Whether the connection needs another poll, once hyper has written all that it has.
     pub fn waits_for_flush(&self, activity: &Activity) -> bool {
         self.poll == activity.polls && self.may_release_small_frames()
+    }
+
+    /// HTTP/2 frames that the client is owed for its padding.
+    pub fn refunds(&mut self) -> &mut BytesMut {
+        &mut self.screen.unpadder.refunds
     }
 
     /// Hyper has reset that HTTP/2 stream.

@@ -11,9 +11,10 @@ use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
 use super::frames::{
     Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_BYTES_MAX, HEADER_BYTES, HEADERS,
-    Header, Piece, RESET, put_frame,
+    Header, PADDED, Piece, RESET, put_frame,
 };
 use super::hpack::{Decoder, encode_plain};
+use super::padding::Unpadder;
 use super::small_frames::SmallFrames;
 
 /// What HTTP/2 adds for each field when it sizes a head.
@@ -26,7 +27,6 @@ pub(super) const HEADER_LIST_BYTES_MAX: usize =
 const COMPRESSED_BYTES_MAX: usize = 4 * HEADER_LIST_BYTES_MAX;
 /// A field in hyper's map, beside its text.
 const PARSED_FIELD_BYTES: usize = 80;
-const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
 /// A block with a field that HTTP/2 forbids. Hyper resets its stream, in whatever state that is.
@@ -36,6 +36,7 @@ const MALFORMED: &[u8] = b"\x00\x0aconnection\x00";
 pub(super) struct Screen {
     decoder: Decoder,
     head: Option<Head>,
+    pub unpadder: Unpadder,
     pub small_frames: SmallFrames,
     /// The stream of the present frame, if that goes to `small_frames`.
     joining: Option<u32>,
@@ -88,6 +89,11 @@ impl Screen {
     }
 
     fn try_take(&mut self, piece: Piece, allowance: &mut Allowance) -> Option<()> {
+        let pieces = self.unpadder.strip(piece)?;
+        pieces.into_iter().flatten().try_for_each(|piece| self.take_unpadded(piece, allowance))
+    }
+
+    fn take_unpadded(&mut self, piece: Piece, allowance: &mut Allowance) -> Option<()> {
         match (piece, &mut self.head) {
             (Piece::Start(frame), None) => self.begin(frame)?,
             (Piece::Start(frame), Some(head)) => {
@@ -118,14 +124,13 @@ impl Screen {
 
     fn begin(&mut self, frame: Header) -> Option<()> {
         self.small_frames.make_room(&mut self.output);
-        let is_plain = !frame.has(PADDED) && frame.length() <= FRAME_BYTES_MAX;
         match frame.kind() {
             HEADERS => {
                 let head = Head { first: frame, block: Vec::new(), sent_bytes: 0 };
                 return self.head.insert(head).expect_frame(frame);
             }
             CONTINUATION => return None,
-            DATA if is_plain && self.small_frames.wants(frame) => {
+            DATA if frame.length() <= FRAME_BYTES_MAX && self.small_frames.wants(frame) => {
                 self.joining = Some(frame.stream());
                 return Some(());
             }

@@ -1,9 +1,10 @@
-//! What hyper writes to a client, with two changes for which it has no setting.
+//! What hyper writes to a client, with three changes for which it has no setting.
 //!
 //! A proper answer takes the place of its bare one to a head that it cannot parse. On HTTP/1 that is
 //! all it writes while no request is being answered, so no byte of a guest's can be mistaken for it.
 //!
 //! On HTTP/2 it would write each refusal before it takes the next request. These wait for each other.
+//! And the [refunds for padding](super::padding) go between its frames.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -36,6 +37,7 @@ pub(super) struct ConnectionWriter<S, A> {
     frames: Frames,
     /// What is left to write of ours.
     replacement: Option<Bytes>,
+    refunds: Bytes,
 }
 
 impl<S, A> ConnectionWriter<S, A> {
@@ -46,6 +48,7 @@ impl<S, A> ConnectionWriter<S, A> {
             answering,
             frames: Frames::without_preface(),
             replacement: None,
+            refunds: Bytes::new(),
         }
     }
 }
@@ -77,6 +80,20 @@ fn encode(answer: &Answer, bare: &[u8]) -> Bytes {
 
 type Polled<T> = Poll<io::Result<T>>;
 
+fn poll_write_all(
+    stream: &mut (impl AsyncWrite + Unpin),
+    cx: &mut Context,
+    bytes: &mut Bytes,
+) -> Polled<()> {
+    while !bytes.is_empty() {
+        match ready!(Pin::new(&mut *stream).poll_write(cx, bytes))? {
+            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+            written => bytes.advance(written),
+        }
+    }
+    Poll::Ready(Ok(()))
+}
+
 impl<S: Socket, A: Answering> AsyncRead for ConnectionWriter<S, A> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
         let ConnectionWriter { stream, reader, answering, .. } = self.get_mut();
@@ -94,7 +111,8 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Polled<usize> {
-        let ConnectionWriter { stream, reader, answering, frames, replacement } = self.get_mut();
+        let ConnectionWriter { stream, reader, answering, frames, replacement, refunds } =
+            self.get_mut();
         let mut activity = answering.slot().activity.lock();
         let length = bufs.iter().map(|buf| buf.len()).sum();
         if length < CORKED_BYTES_MAX && activity.is_corked {
@@ -109,6 +127,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
             *replacement = problem.map(|problem| encode(&answering.refuse(problem), &bufs[0]));
         }
         let Some(ours) = replacement else {
+            ready!(poll_write_all(stream, cx, refunds))?;
             let written = ready!(Pin::new(stream).poll_write_vectored(cx, bufs))?;
             if activity.is_http2 {
                 let (mut left, mut resets) = (written, 0);
@@ -124,13 +143,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
             }
             return Poll::Ready(Ok(written));
         };
-        while !ours.is_empty() {
-            match ready!(Pin::new(&mut *stream).poll_write(cx, ours))? {
-                0 => return Poll::Ready(Ok(0)),
-                written => ours.advance(written),
-            }
-        }
-        Poll::Ready(Ok(length))
+        poll_write_all(stream, cx, ours).map_ok(|()| length)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -139,15 +152,22 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
 
     /// Hyper comes here in every poll, after it has begun a request and before the core gets that.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        let ConnectionWriter { stream, reader, answering, .. } = self.get_mut();
-        let flushed = Pin::new(&mut *stream).poll_flush(cx);
+        let ConnectionWriter { stream, reader, answering, frames, refunds, .. } = self.get_mut();
+        if !reader.refunds().is_empty() && refunds.is_empty() && frames.is_between_frames() {
+            *refunds = std::mem::take(reader.refunds()).freeze();
+        }
+        let flushed = match poll_write_all(stream, cx, refunds)? {
+            Poll::Ready(()) => Pin::new(&mut *stream).poll_flush(cx),
+            Poll::Pending => Poll::Pending,
+        };
         let mut activity = answering.slot().activity.lock();
         if !activity.is_http2 && activity.count(Stage::Running) > 0 {
             reader.watch_for_hang_up(stream.tcp(), cx)?;
         }
         activity.is_quiet = activity.is_idle() && !activity.is_http2;
         activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
-        if flushed.is_ready() && reader.waits_for_flush(&activity) {
+        let owes_more = !reader.refunds().is_empty() && frames.is_between_frames();
+        if flushed.is_ready() && (owes_more || reader.waits_for_flush(&activity)) {
             cx.waker().wake_by_ref();
         }
         flushed

@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::edge::frames::{
-    CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Header, PREFACE, RESET,
+    CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Header, PADDED, PREFACE, RESET,
+    WINDOW_UPDATE,
 };
 use crate::edge::hpack::encode_plain;
 
@@ -262,11 +263,47 @@ async fn a_head_may_have_padding_and_a_priority_and_come_byte_by_byte() {
     proxy.finish().await;
 }
 
+fn padded(flags: u8, stream: u32, data: &[u8]) -> Vec<u8> {
+    frame(DATA, flags | PADDED, stream, &[&[u8::MAX], data, &[0; u8::MAX as usize]].concat())
+}
+
+#[tokio::test]
+async fn padded_frames_end_no_connection_and_their_padding_is_refunded() {
+    const FRAMES: usize = 200;
+    let mut proxy = Proxy::start().await;
+    let malformed = [block(&POST), block(&[(b"connection", b"")])].concat();
+    for (fields, data) in [(block(&POST), ""), (block(&POST), "x"), (malformed, "x")] {
+        let stream = proxy.next_stream();
+        proxy.send(&frame(HEADERS, END_HEADERS, stream, &fields)).await;
+        // Each round nearly fills the protocol's default window.
+        for _ in 0..30 {
+            proxy.send(&padded(0, stream, data.as_bytes()).repeat(FRAMES)).await;
+            let mut refunds = [0, 0];
+            while refunds != [FRAMES * 256; 2] {
+                let (header, payload) = proxy.next_frame().await;
+                assert_ne!(header.kind(), GOAWAY);
+                if header.kind() == WINDOW_UPDATE && payload == 256_u32.to_be_bytes() {
+                    refunds[usize::from(header.stream() == stream)] += 256;
+                }
+            }
+        }
+        for byte in padded(END_STREAM, stream, b"abc") {
+            proxy.send(&[byte]).await;
+        }
+        if fields == block(&POST) {
+            assert_eq!(proxy.end_of(stream).await, got(30 * FRAMES * data.len() + 3));
+        }
+    }
+    proxy.finish().await;
+}
+
 #[tokio::test]
 async fn a_fault_of_the_framing_or_of_the_compression_ends_the_connection() {
     let open = frame(HEADERS, 0, 3, &block(&POST));
     for bytes in [
         frame(HEADERS, END_HEADERS, 3, b"\xbe"),
+        frame(DATA, PADDED, 1, b"\x02x"),
+        frame(DATA, PADDED, 1, b""),
         frame(HEADERS, END_HEADERS | 0x8, 3, b"\x02\x82"),
         frame(HEADERS, END_HEADERS | 0x20, 3, b"\x82"),
         frame(HEADERS, END_HEADERS, 3, &[0x82; (16 << 10) + 1]),
