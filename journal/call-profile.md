@@ -40,11 +40,11 @@ Apart from the allocator, none of our functions has 1% of the sparse profile. Th
 
 ### Polling only the groups that have work
 
-It [saves 11% of a keyed call](front-cpu.md#not-done), and is still left out, as it has not passed all of the simulator's tests. A second attempt found two things:
+It [saves 11% of a keyed call](front-cpu.md). It passed the simulator's tests only at the third attempt. The second found two things:
 
 - A leader's large commands wait for a window that all of a node's leaders share. Another group's commit frees it, so a leader with waiting RPCs must be polled in every turn.
 - `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` failed in one seed of 40, and in another one with all groups polled. In the trace that we read, a successor's candidate granted a pre-vote for the next term while its voters were syncing.
-  It then won, began the log, and was deposed. A log that has begun ends the interim, so a lease lapsed before there was another leader.
+  It then won, began the log, and was deposed. A log that has begun ends the interim, so a lease lapsed before there was another leader. That had [another cause](failover.md#a-split-vote-on-slow-disks).
 
 ## Against `wasmtime serve`
 

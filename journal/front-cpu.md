@@ -29,6 +29,7 @@ Differences under 2% are noise. With several nodes, a figure sums them all, and 
 | Hyper's buffers are reused | 750 a second | 287 (245–329) | 275 (239–317) | -4% |
 | Hash tables for routes and tenants | 750 a second | 275 (239–317) | 273 (250–322) | -1% |
 | | 2,500 a second | 135 (114–140) | 133 (128–137) | -2% |
+| Only groups with work are polled | Three nodes, 150 a second, all with keys | 2,604 (2,440–3,126) | 2,380 (2,261–2,663) | -11% |
 | A message is serialized once | Forwarded, 750 a second | 699 (686–922) | 716 (679–857) | 0% |
 | A large body is not copied on a link | Forwarded, 1 MB each way | 10,621 (8,975–14,583) | 9,660 (9,260–12,643) | -4% |
 | A call's envelope is sent at once | Forwarded, 400 a second, on starved cores | 1,110 (839–1,399) | 930 (875–1,088) | Unsure |
@@ -46,6 +47,10 @@ and the reader stops at a zero. We first relied on an empty name failing to deco
 It now keeps powers of two up to 32 KiB, and the threads of the links and of the core's timer have one too.
 
 **Hash tables.** Tenants choose these keys, so the hash has a secret seed. The tables keep the order of insertion, so a seed of the simulator still gives one trace.
+
+**Only groups with work are polled.** Anything but a plain call polled every group, offered each a write on every track, and rebuilt the node's status. A commit has many such steps on each replica.
+Now borrowing a group to change it marks it, so no path can forget to. The status is rebuilt at a tick, after a rare event, or when a group's leader, lease or readiness has changed.
+Whatever else it shows can be a tick late. The figure is from before a key's call took one commit, with the stores in memory.
 
 **A message is serialized once.** Its length went before it, and was found by serializing it, so sealing, queueing and encoding made five passes. The length now has four bytes and is filled in afterwards.
 Two passes that only count remain, for the bounds of an envelope and of its queue. A large body follows its message, so the sender writes it from where it is, and the receiver keeps a slice of the frame.
@@ -93,5 +98,4 @@ The core's turn is a quarter to a third of a saturated call, about 8 µs. So its
 | Poll a connection's timers only when they wake it; fewer readings of the clock; one pass over a request's headers | Each is about 1% of a profile |
 | A buffer under the links' TLS, which reads 4 KiB at a time | Reading is 11% of the links' threads with bodies of 1 MB, and costs each connection memory |
 | Reserve a request's whole body at once | It would save one copy, but a client could then hold memory that it never fills |
-| Poll only the groups that were touched, and rebuild the node's status only when one's leader, lease or readiness changes | Built, and 11% cheaper with every call keyed on three nodes: 2,604 µs (2,440–3,126) against 2,380 (2,261–2,663). It is left out until it has been tested on real processes. |
 | No timeout on `epoll_wait` | Setting the kernel's timer is under 1% |

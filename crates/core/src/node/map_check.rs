@@ -85,6 +85,7 @@ impl Node {
     }
 
     pub(super) fn root_answered(&mut self, found: ShardResponse) {
+        self.stirred = true;
         let root = self.groups.get(&self.io.config.map.root.group);
         let is_own_word = root.is_some_and(|it| it.replica.is_self_cleared());
         self.map_check.source = match found {

@@ -1,6 +1,7 @@
 //! A node: every protocol in one place, and the order in which they run. It decides nothing itself.
 
 mod awaited;
+mod groups;
 mod leap;
 mod leaving;
 mod map_check;
@@ -14,7 +15,6 @@ mod stop;
 mod sync_times;
 mod writes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use torpor_model::host_call::FromGuest;
@@ -25,6 +25,7 @@ use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
 
 use self::awaited::Overruling;
+use self::groups::{Groups, Standing};
 use self::map_check::MapCheck;
 use self::recovery::{Recovering, SHUT_OUT};
 use self::reshape::Reshape;
@@ -39,21 +40,19 @@ use crate::event::{Effect, Event};
 use crate::io::{Io, Signal};
 use crate::raft::Replica;
 use crate::schedule;
-use crate::shard::group::Group;
 use crate::shard::lease::{RouteLeases, renew_claims};
 use crate::telemetry::activity::Activities;
 use crate::telemetry::logs::Logs;
 use crate::tenancy;
-use crate::wire::Message;
 
 pub struct Node {
     name: Name,
     io: Io,
     next_tick: Instant,
-    /// Something but a plain call has happened since the groups were polled, as most often nothing has.
+    /// Something has happened that any group, or this node's status, may depend on. No step of a call does.
     stirred: bool,
     writes: Writes,
-    groups: BTreeMap<GroupId, Group>,
+    groups: Groups,
     leases: RouteLeases,
     entry: Entry,
     resolver: Resolver,
@@ -88,7 +87,7 @@ impl Node {
             next_tick: now,
             stirred: true,
             writes: Writes::default(),
-            groups: BTreeMap::new(),
+            groups: Groups::default(),
             leases: RouteLeases::new(now),
             entry: Entry::default(),
             resolver: Resolver::default(),
@@ -120,13 +119,18 @@ impl Node {
         if !self.io.planted(Bug::CachedNow) {
             self.set_time(now);
         }
-        self.stirred |= !match &event {
-            Event::Call { .. } | Event::Finished(..) => true,
-            Event::Envelope { envelope, .. } => {
-                envelope.messages.first().is_some_and(Message::is_of_plain_call)
-            }
-            _ => false,
-        };
+        // Messages and writes are judged where they are taken.
+        self.stirred |= !matches!(
+            event,
+            Event::Call { .. }
+                | Event::HungUp { .. }
+                | Event::Envelope { .. }
+                | Event::Written(_)
+                | Event::Responded(..)
+                | Event::Finished(..)
+                | Event::Guest(..)
+                | Event::Outbound { .. }
+        );
         let (io, leases) = (&mut self.io, &self.leases);
         match event {
             Event::Call { id, call, arrived } => {
@@ -219,7 +223,8 @@ impl Node {
             self.tick();
             self.stirred = true;
         }
-        self.stirred |= self.groups_due() <= now;
+        self.groups.touch_due(now);
+        let mut has_polled = false;
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
@@ -232,24 +237,18 @@ impl Node {
             self.control.poll(io);
             self.logs.poll(io);
             self.activities.poll(io);
-            if !self.stirred && io.signals.is_empty() {
+            if !self.stirred && !self.groups.is_any_touched() && io.signals.is_empty() {
                 break;
             }
-            self.stirred = true;
-            self.groups
-                .values_mut()
-                .for_each(|group| group.poll(&self.repair, &self.reshape.copied, io));
-            let closed_some = self.follow_map();
-            self.cells.stands_aside = self.should_stand_aside();
-            if self.io.peers.announce(self.peer_status(), now) {
-                self.io.resend_rpcs();
-            }
+            has_polled = true;
+            let closed_some = self.poll_groups();
             if self.io.signals.is_empty() && !closed_some {
                 break;
             }
             self.settle();
         }
-        if std::mem::take(&mut self.stirred) {
+        self.stirred = false;
+        if has_polled {
             self.start_writes();
         }
         let clock = &self.io.peers.clock;
@@ -276,12 +275,31 @@ impl Node {
             self.io.unchecked_results.next_due(),
             self.io.peers.clock.next_due(),
         ];
-        let soonest = self.next_tick.min(self.groups_due());
+        let soonest = self.next_tick.min(self.groups.next_due());
         self.io.peers.clock.on_machine(calls.into_iter().chain(others).fold(soonest, Instant::min))
     }
 
-    fn groups_due(&self) -> Instant {
-        self.groups.values().map(Group::next_due).fold(Instant::NEVER, Instant::min)
+    /// Returns whether a new map has closed some, which must be polled again.
+    fn poll_groups(&mut self) -> bool {
+        if self.stirred {
+            self.groups.touch_all();
+        }
+        let has_news = self.groups.poll(|id, group| {
+            group.poll(&self.repair, &self.reshape.copied, &mut self.io);
+            Standing {
+                leads: group.leader.as_ref().map(|leader| leader.term),
+                serves: self.leases.current(id, self.io.now).is_some(),
+                is_ready: group.replica.is_ready(),
+            }
+        });
+        let closed_some = self.follow_map();
+        if self.stirred || has_news || self.groups.is_any_touched() {
+            self.cells.stands_aside = self.should_stand_aside();
+            if self.io.peers.announce(self.peer_status(), self.io.now) {
+                self.io.resend_rpcs();
+            }
+        }
+        closed_some
     }
 
     fn set_time(&mut self, now: Instant) {

@@ -8,10 +8,22 @@ impl Node {
     /// Hands each signal to its protocol, until none is left.
     pub(super) fn settle(&mut self) {
         while let Some(signal) = self.io.signals.pop_front() {
-            self.stirred |= match &signal {
-                Signal::Loopback(message) => !message.is_of_plain_call(),
-                other => !matches!(other, Signal::Admit(_) | Signal::ShortTimeout(_)),
-            };
+            self.stirred |= !matches!(
+                signal,
+                Signal::Loopback(_)
+                    | Signal::Claim(_)
+                    | Signal::WantClaim(_)
+                    | Signal::Confirm(..)
+                    | Signal::Discard(_)
+                    | Signal::Admit(_)
+                    | Signal::Record(..)
+                    | Signal::Succeeded(_)
+                    | Signal::ShortTimeout(_)
+                    | Signal::Warm { .. }
+                    | Signal::Nest(..)
+                    | Signal::Nested(..)
+                    | Signal::Answer(..)
+            );
             let (io, leases) = (&mut self.io, &self.leases);
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),

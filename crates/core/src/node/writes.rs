@@ -64,10 +64,11 @@ impl Node {
             Track::Apply => self.repair.start_write(),
         };
         self.writes.ending.extend(write.handovers.iter().map(|handover| handover.parent));
-        let open = self.groups.iter_mut().filter(|(id, _)| !self.writes.ending.contains(id));
-        let started =
-            open.map(|(id, group)| Some((*id, group.replica.start_write(track, &self.io)?)));
-        write.groups = started.flatten().collect();
+        let started = self.groups.start_write(track, |id, group| {
+            let is_open = !self.writes.ending.contains(&id);
+            is_open.then(|| group.replica.start_write(track, &self.io))?
+        });
+        write.groups.extend(started);
         if write != Write::default() {
             assert_eq!(write.track(), track, "a write shows its track");
             self.writes.ticks[track as usize] = Some(0);
@@ -80,6 +81,7 @@ impl Node {
 
     pub(super) fn written(&mut self, mut written: Written) {
         self.writes.ticks[written.track as usize].take().expect("a write was in flight");
+        let awaited = self.repair.awaited();
         if written.track == Track::Log {
             self.writes.syncs.end(self.io.now);
         }
@@ -88,9 +90,11 @@ impl Node {
         }
         if written.order >= self.writes.latest {
             (self.writes.latest, self.repair.wanted_count) = (written.order, written.wanted_count);
+            self.stirred |= written.copied != self.reshape.copied;
             self.reshape.copied = std::mem::take(&mut written.copied);
         }
-        for group in self.groups.values_mut() {
+        self.stirred |= written.track == Track::Map || awaited != self.repair.awaited();
+        for group in self.groups.end_write(written.track) {
             group.written(&mut written, &mut self.resolver, &mut self.leases, &mut self.io);
         }
         if written.track == Track::Map {

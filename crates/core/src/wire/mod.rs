@@ -139,11 +139,14 @@ from_protocols! {
 }
 
 impl Message {
-    /// Whether it concerns no group. Nor do the other messages of its envelope, which share its lane.
-    pub(crate) fn is_of_plain_call(&self) -> bool {
-        matches!(
+    /// Whether the node's status, or a group that does not get it, may depend on it.
+    pub(crate) fn concerns_whole_node(&self) -> bool {
+        !matches!(
             self,
-            Message::Call(CallMessage::Dispatch { .. } | CallMessage::Result { .. })
+            Message::Call(_)
+                | Message::Rpc(_)
+                | Message::Group(..)
+                | Message::Leader(..)
                 | Message::Membership(
                     MembershipMessage::CheckClock | MembershipMessage::ClockChecked
                 )

@@ -42,6 +42,7 @@ impl Node {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message) {
+        self.stirred |= message.concerns_whole_node();
         match message {
             // Its leases run out, and its logs stand still.
             Message::Group(..) | Message::Leader(..) | Message::Lease(_)

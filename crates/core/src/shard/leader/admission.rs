@@ -36,6 +36,11 @@ impl Leader {
         }
     }
 
+    /// What they wait for can happen outside this group.
+    pub fn has_waiting_rpcs(&self) -> bool {
+        self.lines().iter().any(|lines| lines.len() > 0)
+    }
+
     pub(super) fn take(&mut self, requester: Requester, rpc: Rpc, io: &mut Io) {
         self.take_in_turn(requester, rpc, None, io);
     }
