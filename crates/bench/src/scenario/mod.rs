@@ -56,6 +56,9 @@ pub struct Options {
     /// Offer each of these multiples of the capacity in `overload`
     #[arg(long, value_delimiter = ',', default_value = "3", value_parser = clap::value_parser!(u32).range(2..=100))]
     times: Vec<u32>,
+    /// Go on in `keyed` until this many keys are stored, and find the capacity again
+    #[arg(long, value_name = "N")]
+    keys: Option<usize>,
     /// Confine all nodes to this many cores, and the senders to the others
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     node_cores: Option<u16>,
@@ -97,7 +100,7 @@ enum Scenario {
     Wake,
     /// The capacity for skewed calls to all services, against that for one
     Many,
-    /// Calls with keys, at rising rates
+    /// Calls with keys: at rising rates, with half for one service, and while a leader is killed
     Keyed,
     /// The CPU that a forwarded call takes, against a local one. It needs ten nodes or more
     Forwarded,

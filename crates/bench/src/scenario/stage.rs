@@ -21,9 +21,11 @@ use crate::cluster::{Cluster, Entries};
 use crate::control::{Ask, Control, PATIENCE, POLL_INTERVAL};
 use crate::figures::{self, Observed};
 use crate::load::{Calls, Load};
+use crate::node::Surroundings;
 use crate::plan::Plan;
 use crate::process::split_cores;
 use crate::relay::Network;
+use crate::trace::FaultAction;
 use crate::{clock, replay};
 
 /// Time for the senders to start and read ahead.
@@ -154,6 +156,17 @@ impl<'a> Stage<'a> {
         phase: &Phase<'_>,
         summary: &mut Summary,
     ) -> Result<Played> {
+        self.play_with_faults(name, phase, &[], summary).await
+    }
+
+    /// The same, while `faults` strike the first node. It is well again afterwards.
+    pub async fn play_with_faults(
+        &mut self,
+        name: &str,
+        phase: &Phase<'_>,
+        faults: &[(Duration, FaultAction)],
+        summary: &mut Summary,
+    ) -> Result<Played> {
         self.phases += 1;
         let (trace, streams) = phase.trace(self.phases, self.options.size_kb)?;
         let plan = Arc::new(Plan::read(&trace, 0)?);
@@ -173,9 +186,22 @@ impl<'a> Stage<'a> {
         let cores = self.sender_cores;
         let send = move || sched_setaffinity(None, &cores).map(|()| load.run());
         let upload = async { (self.changer.play(&plan, start).await, clock::now() - start) };
-        let (calls, (problems, uploading)) =
-            tokio::join!(tokio::task::spawn_blocking(send), upload);
+        let (victim, network) =
+            (&mut self.cluster.nodes[0], Network::new(self.entries.nodes.len()));
+        let around =
+            Surroundings { entries: &self.entries, control: &self.control, network: &network };
+        let strike = async {
+            if !faults.is_empty() {
+                victim.play(faults, (start, start + plan.duration), &around).await?;
+                around.control.settle().await?;
+            }
+            anyhow::Ok(())
+        };
+        let (calls, (problems, uploading), struck) =
+            tokio::join!(tokio::task::spawn_blocking(send), upload, strike);
+        struck.context("injecting a fault")?;
         let Calls { mut records, samples, delays } = calls???;
+        records.extend(victim.faults.drain(..).map(Record::Fault));
         let (elections, cpu) = (self.terms().await? - terms, self.cpu()?.saturating_sub(cpu));
 
         let concerns = |record: &&Record| matches!(record, Record::Change(it) if plan.services.contains_key(&it.service));
