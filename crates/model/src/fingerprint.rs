@@ -12,7 +12,7 @@ use std::fmt;
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::call::{Headers, Request, header};
+use crate::call::{Call, Headers, Request, header};
 use crate::removed_headers::{FORWARDED_FOR, FORWARDED_PROTO, reaches_guest, replacement};
 use crate::revision_format::next;
 use crate::secret::SecretKey;
@@ -75,6 +75,11 @@ const PER_ATTEMPT_ENDS: [&str; 7] = [
 /// headers whose names hold one of these.
 const CREDENTIAL_WORDS: [&str; 4] = ["auth", "token", "key", "session"];
 
+/// No client or guest can set it, and no guest sees it.
+const DIGEST_HEADER: &str = "torpor-digest";
+/// A smaller body takes a few microseconds.
+const HASHED_AHEAD_BYTES_MIN: usize = 4 << 10;
+
 /// For a node without a key, as in a cluster that version 0.1.0 founded.
 const NO_KEY: SecretKey = SecretKey([0; 32]);
 
@@ -107,13 +112,30 @@ impl Fingerprint {
     }
 }
 
+fn digest_of(request: &Request) -> Digest {
+    let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];
+    // Or a client who guessed the key could have the answer that was meant for a service.
+    parts.extend(request.header(header::CALLER));
+    Digest::of_parts(&parts)
+}
+
+impl Call {
+    /// Hashes a large request with a key on this thread. In its holder's core, that would hold up all other calls.
+    pub fn hash_ahead(&mut self) {
+        if self.key.is_some() && self.request.body.len() >= HASHED_AHEAD_BYTES_MIN {
+            let Digest(digest) = digest_of(&self.request);
+            self.request.headers.push(DIGEST_HEADER, digest);
+        }
+    }
+}
+
 impl KeyedRequest {
-    pub fn new(service: ServiceId, key: CallKey, request: &Request) -> KeyedRequest {
-        let mut parts = vec![request.method.as_bytes(), request.target.as_bytes(), &request.body];
-        // Or a client who guessed the key could have the answer that was meant for a service.
-        parts.extend(request.header(header::CALLER));
-        let (request, headers) = (Digest::of_parts(&parts), request.headers.clone());
-        KeyedRequest { service, key, request, headers }
+    /// Takes out of the `request` what [`Call::hash_ahead`] has put there.
+    pub fn new(service: ServiceId, key: CallKey, request: &mut Request) -> KeyedRequest {
+        let ahead = request.header(DIGEST_HEADER).and_then(|it| it.try_into().ok());
+        let digest = ahead.map_or_else(|| digest_of(request), Digest);
+        request.headers.retain(|name| name != DIGEST_HEADER);
+        KeyedRequest { service, key, request: digest, headers: request.headers.clone() }
     }
 
     pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
@@ -271,14 +293,31 @@ mod tests {
         let (method, authority, target, body) = Default::default();
         let (scheme, headers) = (Scheme::Http, headers(text));
         let service = ServiceId::from_host("s.t.d", "d").unwrap();
-        let request =
+        let mut request =
             Request { method, scheme, authority, target, headers, body, ..Request::default() };
-        KeyedRequest::new(service, "k".parse().unwrap(), &request)
+        KeyedRequest::new(service, "k".parse().unwrap(), &mut request)
     }
 
     fn is_same(first: &str, second: &str) -> bool {
         let first = request(first).fingerprint(None, Some(&KEY));
         request(second).check(&first, None, Some(&KEY)).is_ok()
+    }
+
+    #[test]
+    fn hashing_ahead_changes_neither_the_fingerprint_nor_what_the_guest_gets() {
+        let KeyedRequest { service, key, headers, .. } = request("x-user: ann");
+        let request = Request { headers, body: vec![7; 1 << 16].into(), ..Request::default() };
+        let (timeout, uncertainty) = Default::default();
+        let plain = Call { service, key: Some(key), timeout, uncertainty, request };
+        let mut hashed = plain.clone();
+        hashed.hash_ahead();
+        assert_ne!(plain.request.headers, hashed.request.headers);
+        let [plain, hashed] = [plain, hashed].map(|Call { service, key, mut request, .. }| {
+            let keyed = KeyedRequest::new(service, key.unwrap(), &mut request);
+            (keyed.fingerprint(None, Some(&KEY)), request.headers)
+        });
+        assert_eq!(plain, hashed);
+        assert!(!reaches_guest(DIGEST_HEADER, true));
     }
 
     #[test]

@@ -50,7 +50,7 @@ enum Run {
 
 impl Keyed {
     pub fn take(&mut self, mut pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
-        let Some(mut call) = self.open(&pinned.accepted, io) else { return };
+        let Some(mut call) = self.open(&mut pinned.accepted, io) else { return };
         let credentials = match io.planted(Bug::KeyIgnoresCredentials) {
             false => pinned.revision().credential_headers.as_deref(),
             true => Some(&[][..]),

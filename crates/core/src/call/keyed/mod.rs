@@ -143,7 +143,7 @@ impl Keyed {
         call.unstarted().into_iter().for_each(|pinned| pinned.extend(timeout));
     }
 
-    fn open(&self, accepted: &AcceptedCall, io: &mut Io) -> Option<KeyedCall> {
+    fn open(&self, accepted: &mut AcceptedCall, io: &mut Io) -> Option<KeyedCall> {
         if !self.calls.has_room(accepted.tenant(), io.config.bounds.calls) {
             accepted.reject(Overload::KeysInFlight.into(), io);
             return None;
@@ -152,7 +152,7 @@ impl Keyed {
             (&accepted.call.service, accepted.call.key.as_ref().expect("it is keyed"));
         Some(KeyedCall {
             id: accepted.id,
-            request: KeyedRequest::new(service.clone(), key.clone(), &accepted.call.request),
+            request: KeyedRequest::new(service.clone(), key.clone(), &mut accepted.call.request),
             token: Token { incarnation: io.config.incarnation, number: io.number() },
             ledger: Hash::of_call(service, key),
             deadline: accepted.deadline,
@@ -174,8 +174,8 @@ impl Keyed {
         })
     }
 
-    pub fn recall(&mut self, accepted: AcceptedCall, problem: Problem, io: &mut Io) {
-        let Some(mut call) = self.open(&accepted, io) else { return };
+    pub fn recall(&mut self, mut accepted: AcceptedCall, problem: Problem, io: &mut Io) {
+        let Some(mut call) = self.open(&mut accepted, io) else { return };
         call.stage = Stage::Recalling(problem);
         call.look(io);
         self.calls.insert(call.id, call.deadline.refuse_by().min(io.now + RECALL_WAIT), call);

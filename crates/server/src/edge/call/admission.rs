@@ -71,6 +71,7 @@ impl CallEdge {
         }
         call.request = request(head, bytes.len(), &slot.client)?;
         call.request.body = bytes;
+        call.hash_ahead();
         if leaves_ahead {
             call.request.streams = Streams::Declined;
         }
