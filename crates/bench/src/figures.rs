@@ -36,6 +36,24 @@ pub struct Observed {
     pub floors: Vec<Observed>,
 }
 
+impl Observed {
+    /// In the order in which they began.
+    pub fn faults(&self) -> Vec<&Fault> {
+        let mut faults = Vec::new();
+        for record in &self.records[self.samples.len()..] {
+            if let Record::Fault(fault) = record {
+                faults.push(fault);
+            }
+        }
+        faults.sort_by_key(|fault| fault.start);
+        faults
+    }
+}
+
+pub fn was_well(faults: &[&Fault], node: u32, start: Instant, end: Instant) -> bool {
+    !faults.iter().any(|it| it.node == node && it.start <= end && start <= it.end)
+}
+
 /// Milliseconds. JSON has no infinity, so there it is `"inf"`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Ms(pub f64);
@@ -149,16 +167,8 @@ pub struct FaultCost {
 }
 
 pub fn fault_costs(observed: &Observed, graded: &[Graded]) -> Vec<FaultCost> {
-    let mut faults: Vec<&Fault> = Vec::new();
-    for record in &observed.records[observed.samples.len()..] {
-        if let Record::Fault(fault) = record {
-            faults.push(fault);
-        }
-    }
-    faults.sort_by_key(|fault| fault.start);
-    let is_well = |node: u32, start, end| {
-        !faults.iter().any(|it| it.node == node && it.start <= end && start <= it.end)
-    };
+    let faults = observed.faults();
+    let is_well = |node, start, end| was_well(&faults, node, start, end);
     let failed = graded.iter().filter(|it| it.grade == Grade::Bad).map(|it| it.call);
     let failed: Vec<_> = failed.filter(|it| is_well(it.entry, it.start, it.end)).collect();
     let changes = observed.acknowledged.iter();

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::figures::{Graded, Ms, Observed};
+use crate::figures::{Grade, Graded, Ms, Observed, was_well};
 use crate::meter::cost::{Cost, Rates};
 
 const INFINITE_US: u64 = u64::MAX;
@@ -52,6 +52,8 @@ pub struct Timeline(BTreeMap<Subject, BTreeMap<u64, Period>>);
 #[derive(Default, Serialize, Deserialize)]
 struct Period {
     outcomes: BTreeMap<String, u64>,
+    failed_by_entry: BTreeMap<u32, u64>,
+    failed_at_well_entries: u64,
     wake: Overheads,
     warm: Overheads,
     /// Not in the two above.
@@ -71,9 +73,15 @@ impl Timeline {
         for (second, cost) in (0..).zip(&observed.costs) {
             seconds.entry(second).or_default().cost = Some(*cost);
         }
+        let faults = observed.faults();
         for it in graded {
             let period = seconds.entry((it.sample.scheduled - start).as_secs()).or_default();
             *period.outcomes.entry(it.outcome().into()).or_default() += 1;
+            if it.grade == Grade::Bad {
+                let is_well = was_well(&faults, it.call.entry, it.call.start, it.call.end);
+                *period.failed_by_entry.entry(it.call.entry).or_default() += 1;
+                period.failed_at_well_entries += u64::from(is_well);
+            }
             period.lateness.count(it.sample.lateness.into());
             let overheads = match (&it.call.key, it.sample.wake) {
                 (Some(_), _) => &mut period.keyed,
@@ -111,8 +119,16 @@ pub fn run(options: &Options) -> Result<()> {
         row.add(period);
     }
     let mut out = std::io::stdout().lock();
-    for ((from, subject), (Period { outcomes, wake, warm, keyed, lateness, .. }, costs)) in rows {
+    for ((from, subject), (period, costs)) in rows {
+        let Period { outcomes, failed_by_entry: failed, wake, warm, keyed, lateness, .. } = period;
         writeln!(out, "from second {from}, {}: {outcomes:?}", subject.name())?;
+        if let Some((node, most)) = failed.iter().max_by_key(|(_, count)| **count) {
+            let (all, well) = (failed.values().sum::<u64>(), period.failed_at_well_entries);
+            writeln!(
+                out,
+                "  {all} failed: {well} at entries that were well, and {most} at node {node}, the worst"
+            )?;
+        }
         writeln!(out, "  milliseconds     count    good %       p50       p99     p99.9")?;
         for (name, it) in [("wake", wake), ("warm", warm), ("keyed", keyed), ("lateness", lateness)]
         {
@@ -133,6 +149,8 @@ pub fn run(options: &Options) -> Result<()> {
 impl Period {
     fn add(&mut self, other: Period) {
         add(&mut self.outcomes, other.outcomes);
+        add(&mut self.failed_by_entry, other.failed_by_entry);
+        self.failed_at_well_entries += other.failed_at_well_entries;
         add(&mut self.wake.0, other.wake.0);
         add(&mut self.warm.0, other.warm.0);
         add(&mut self.keyed.0, other.keyed.0);
