@@ -53,8 +53,8 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let lopsided = Fleet { kind: fleet.kind, services: pairs.cloned().collect() };
     ledger.climb("with keys, half for one service", &lopsided, target).await?;
     if setting.options.nodes >= 3 {
-        ledger.kill_leader(&fleet, peak * 7 / 10).await?;
-        ledger.kill_leader(&fleet, peak).await?;
+        ledger.kill_leader(0, &fleet, peak * 7 / 10).await?;
+        ledger.kill_leader(2, &fleet, peak).await?;
     }
     Ok(())
 }
@@ -125,10 +125,11 @@ impl Ledger<'_, '_> {
         Ok(())
     }
 
-    /// Every node leads a part of the ledger.
-    async fn kill_leader(&mut self, fleet: &Fleet, rate: u32) -> Result<()> {
+    /// Every node leads a part of the ledger, unless it was killed a moment ago.
+    async fn kill_leader(&mut self, node: usize, fleet: &Fleet, rate: u32) -> Result<()> {
         let (phase, faults) = (phase(fleet, rate, true), [(KILL_AT, FaultAction::Kill)]);
-        let played = self.stage.play_with_faults("kill", &phase, &faults, self.summary).await?;
+        let played =
+            self.stage.play_with_faults("kill", &phase, (node, &faults), self.summary).await?;
         let second = Duration::from_secs(1);
         let sent = |during: Range<Duration>| played.tally(move |it| during.contains(&it.at));
         let (before, after) = (sent(Duration::ZERO..second), sent(KILL_AT..KILL_AT + second));

@@ -156,15 +156,15 @@ impl<'a> Stage<'a> {
         phase: &Phase<'_>,
         summary: &mut Summary,
     ) -> Result<Played> {
-        self.play_with_faults(name, phase, &[], summary).await
+        self.play_with_faults(name, phase, (0, &[]), summary).await
     }
 
-    /// The same, while `faults` strike the first node. It is well again afterwards.
+    /// The same, while `faults` strike one node. It is well again afterwards.
     pub async fn play_with_faults(
         &mut self,
         name: &str,
         phase: &Phase<'_>,
-        faults: &[(Duration, FaultAction)],
+        (victim, faults): (usize, &[(Duration, FaultAction)]),
         summary: &mut Summary,
     ) -> Result<Played> {
         self.phases += 1;
@@ -187,7 +187,7 @@ impl<'a> Stage<'a> {
         let send = move || sched_setaffinity(None, &cores).map(|()| load.run());
         let upload = async { (self.changer.play(&plan, start).await, clock::now() - start) };
         let (victim, network) =
-            (&mut self.cluster.nodes[0], Network::new(self.entries.nodes.len()));
+            (&mut self.cluster.nodes[victim], Network::new(self.entries.nodes.len()));
         let around =
             Surroundings { entries: &self.entries, control: &self.control, network: &network };
         let strike = async {
