@@ -71,8 +71,17 @@ class Store {
   }
 
   async increment(key: unknown, delta: number | bigint = 1): Promise<number | bigint> {
+    if (typeof delta === "bigint") {
+      return BigInt(native.kv_increment(this.#name, keyOf(key), textOf(delta)));
+    }
+    if (!Number.isSafeInteger(delta)) {
+      throw new TypeError("a counter changes by a safe integer or a bigint");
+    }
     const sum = native.kv_increment(this.#name, keyOf(key), textOf(delta));
-    return typeof delta === "bigint" ? BigInt(sum) : Number(sum);
+    if (!Number.isSafeInteger(Number(sum))) {
+      throw new RangeError(`the counter is now ${sum}, which a number would round: change it by a bigint`);
+    }
+    return Number(sum);
   }
 
   async update(key: unknown, change: (current: unknown) => unknown, form?: unknown): Promise<unknown> {

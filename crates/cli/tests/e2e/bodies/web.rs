@@ -26,7 +26,7 @@ fn javascript_answers_as_node_does_or_throws() {
 }
 
 /// Each runs after `key` was set to `old`, and is followed by what `key` then holds.
-const STORING: [(&str, &str, &str); 24] = [
+const STORING: [(&str, &str, &str); 26] = [
     ("await store.set('key', 'né')", "", "né"),
     ("await store.set('key', bytes('a view').subarray(2))", "", "view"),
     ("await store.set('key', [104, 105])", "TypeError: expected bytes or a string", "old"),
@@ -50,6 +50,12 @@ const STORING: [(&str, &str, &str); 24] = [
     ),
     ("await store.set('key', '5'); await store.increment('key', -7n)", "", "-2"),
     ("await store.increment('key', 2n ** 64n)", "TypeError: a counter changes by", "old"),
+    ("await store.increment('key', 2 ** 53)", "TypeError: a counter changes by", "old"),
+    (
+        "await store.set('key', `${2 ** 53}`); await store.increment('key')",
+        "RangeError: the counter is now 9007199254740993",
+        "9007199254740993",
+    ),
     ("await open('other').get('key')", "TypeError: the store \"other\" is not among", "old"),
     ("await store.get('key', 'json')", "SyntaxError", "old"),
     ("await store.set('key', `${await store.getMany(['none', 'key', 'key'])}`)", "", ",old,old"),
