@@ -30,8 +30,20 @@ The clock could not be refused, as Hono's check of a token reads it. JavaScript'
 That needs memory with no leftovers: the allocator zeroes each freed block, and the stack is cleared. It is a test and no proof: a value that is the same in 2001 and 2099 passes.
 Random numbers cannot be checked so, as two draws often agree on a rare event.
 
-Python's snapshot is taken by `componentize-py`, whose host gives real times and random numbers, and no two builds are alike. So `sys.monitoring` watches each call
-in the warm-up, and the clock is refused too. It does not see C that calls C, unless the function is a first argument, as in `map(os.urandom, sizes)`.
-It first went by qualified names, and a tester passed it with a subclass of `datetime`. Top-level code in Python still has the build's clock and random numbers.
+## Python
+
+`componentize-py` takes its snapshot on a host with real times and random numbers, and no two builds are alike.
+
+| Option | Verdict |
+|---|---|
+| Warm up inside that build, and watch each call with `sys.monitoring` | Built first. It went by functions' names, so a subclass of `datetime` passed, and then `defaultdict(time.time)`: it cannot see C that calls C. |
+| The same, and check a second, unwarmed build on a strict host | Not built. It doubles the build, and is still only a check. |
+| `torpor build` runs the finished component on a host with nothing to give, and takes a second snapshot (chosen) | No code can get a time or a random number. Compiling the component adds 12 CPU-seconds to a build of 14, and a warm-up has no files. |
+
+Two things need no host, and are checked by their state: `os.environ`, and generators that already have a seed.
+A trap has no Python traceback, so a refused warm-up runs once more under `sys.setprofile` to find the line.
+
+Top-level code still has the build's clock and random numbers. It cannot be refused them, as `logging` and `random` take them as they load.
+A `random.Random()` with no seed is seeded anew in each call. The seed of `hash` cannot be, since every dictionary in the image is laid out by it.
 
 **A wrong guess.** Flask's first two calls take about 70 ms each, and we suspected the collector of touching the whole heap. With `gc.freeze()` they took 71 and 68 ms, against 74 and 67.

@@ -1,22 +1,43 @@
 """What the build starts from. It runs once, and the component is a snapshot of what it leaves."""
 
-from torpor_runtime import client, imports, warm_up, wsgi
+import os
+
+from torpor_runtime import client, generators, imports, warm_up, wsgi
 from wit_world import exports
+from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
 
 import app
 
-
-class WsgiHandler(exports.IncomingHandler):
-    def handle(self, request: IncomingRequest, response_out: ResponseOutparam) -> None:
-        wsgi.serve(app.app, request, response_out)
-
-
 # An app.py may have a handler of its own, on the bindings of `wasi:http`.
-IncomingHandler = getattr(app, "IncomingHandler", WsgiHandler)
+own_handler = vars(app).get("IncomingHandler", lambda: None)()
+
+
+class IncomingHandler(exports.IncomingHandler):
+    def handle(self, request: IncomingRequest, response_out: ResponseOutparam) -> None:
+        if WitWorld.has_been_called:
+            os.environ.update(get_environment())
+        generators.seed_anew()
+        if own_handler is None:
+            wsgi.serve(app.app, request, response_out)
+        else:
+            own_handler.handle(request, response_out)
+
+
+class WitWorld:
+    """What `torpor build` calls, if the manifest has a warm-up."""
+
+    # componentize-py fills `os.environ` only in the first call of any export.
+    has_been_called = False
+
+    def prepare_warm_up(self) -> None:
+        WitWorld.has_been_called = True
+
+    def warm_up(self, requests: str, is_traced: bool) -> str:
+        log = warm_up.run(app.app, requests, is_traced)
+        imports.wipe_garbage()
+        return log
+
 
 imports.adapt(client.ADAPTERS)
-warm_up.run(lambda environ, start_response: app.app(environ, start_response))
-# The warm-up may have loaded more.
-imports.adapt({})
 imports.keep()

@@ -1,4 +1,4 @@
-//! A manifest's `[build]` tables. Torpor runs the commands, and then makes the component of a `script` itself.
+//! A manifest's `[build]` tables. Torpor runs the commands, and then takes any snapshot itself.
 //!
 //! They run only when the user asks for a build, never as a side effect of reading a manifest.
 
@@ -7,8 +7,9 @@ use std::process::Stdio;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer};
-use torpor_js::WarmUp;
+use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::text_file;
+use torpor_snapshot::{Rehearsal, WarmUp};
 
 use crate::oci::LOGIN_VARIABLE;
 use crate::output;
@@ -17,8 +18,6 @@ use crate::settings::TOKEN_VARIABLE;
 
 /// The shell's exit code for a program that it cannot find.
 const NOT_FOUND: i32 = 127;
-/// Names a file with the warm-up requests in JSON, for a command that takes its own snapshot.
-const WARM_UP_VARIABLE: &str = "TORPOR_WARM_UP";
 const SCRIPT_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -76,13 +75,15 @@ impl Build {
             ensure!(source.is_some(), "a script needs one `source`: move it to its [routes.build]");
             let is_component = source.and_then(Path::extension).is_some_and(|it| it == "wasm");
             ensure!(is_component, "the build writes `source`, so its name must end in .wasm");
-        } else {
-            ensure!(
-                self.warm_up.is_empty()
-                    || self.commands.iter().any(|it| it.contains(WARM_UP_VARIABLE)),
-                "no step of the build uses warm_up: it needs a `script`, or a command that reads ${WARM_UP_VARIABLE}"
-            );
         }
+        ensure!(
+            self.warm_up.is_empty() || source.is_some(),
+            "a warm-up needs one `source`: move it to its [routes.build]"
+        );
+        ensure!(
+            self.warm_up.is_empty() || self.script.is_some() || !self.commands.is_empty(),
+            "no step of the build uses warm_up: it needs a `script`, or a `command` that writes `source`"
+        );
         // A manifest in the working directory has an empty folder, which no process can enter.
         let workdir = Path::new(".").join(folder).join(self.workdir);
         Ok(Build { workdir, source: source.map(|it| folder.join(it)), ..self })
@@ -107,13 +108,10 @@ impl Build {
 
     async fn run(&self, secrets: &[String]) -> anyhow::Result<()> {
         ensure!(self.workdir.is_dir(), "the workdir {} is no folder", self.workdir.display());
-        let warm_up = tempfile::NamedTempFile::new()?;
-        std::fs::write(&warm_up, serde_json::to_vec(&self.warm_up)?)?;
         for command in &self.commands {
             output::progress(format_args!("Running {command}"));
             let mut shell = tokio::process::Command::new("sh");
             shell.args(["-c", command]).current_dir(&self.workdir).kill_on_drop(true);
-            shell.env(WARM_UP_VARIABLE, warm_up.path());
             // Stdout is for the result, and a dependency's build script has no use for tokens.
             shell.stdin(Stdio::null()).stdout(std::io::stderr());
             shell.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
@@ -125,20 +123,32 @@ impl Build {
             };
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
         }
-        self.componentize().await
+        let Some(source) = &self.source else { return Ok(()) };
+        let (component, log) = match &self.script {
+            Some(script) => self.componentize(script).await?,
+            None if self.warm_up.is_empty() => return Ok(()),
+            None => self.warm_up(source).await?,
+        };
+        log.lines().for_each(output::progress);
+        std::fs::write(source, component)
+            .with_context(|| format!("cannot write {}", source.display()))
     }
 
-    async fn componentize(&self) -> anyhow::Result<()> {
-        let (Some(script), Some(source)) = (&self.script, &self.source) else { return Ok(()) };
+    async fn componentize(&self, script: &Path) -> anyhow::Result<(Vec<u8>, String)> {
         output::progress(format_args!("Loading {}", script.display()));
         let bytes = read_at_most(&self.workdir.join(script), SCRIPT_BYTES_MAX, "a script")?;
         let warm_up = self.warm_up.clone();
         let build = move || torpor_js::componentize(text_file::decode(&bytes)?, &warm_up);
         let built = tokio::task::spawn_blocking(build).await?;
-        let built = built.with_context(|| script.display().to_string())?;
-        built.log.lines().for_each(output::progress);
-        std::fs::write(source, built.component)
-            .with_context(|| format!("cannot write {}", source.display()))
+        built.map(|it| (it.component, it.log)).with_context(|| script.display().to_string())
+    }
+
+    async fn warm_up(&self, source: &Path) -> anyhow::Result<(Vec<u8>, String)> {
+        output::progress(format_args!("Warming up {}", source.display()));
+        let bytes = read_at_most(source, COMPONENT_BYTES_MAX, "a component")?;
+        let requests = self.warm_up.clone();
+        let warm_up = move || Rehearsal::new(&bytes)?.warm_up(&requests);
+        tokio::task::spawn_blocking(warm_up).await?.context("the warm-up failed")
     }
 }
 

@@ -5,16 +5,14 @@
 //! can be in them. `engine/` has its source, from which `engine/build.sh` makes `engine.wasm.zst`.
 
 mod sandbox;
-mod snapshot;
-mod warm_up;
 
 use std::io::Read;
 use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
+use torpor_snapshot::{WarmUp, with_memory};
 
 use crate::sandbox::Sandbox;
-pub use crate::warm_up::WarmUp;
 
 /// In 2001 and in 2099. They differ in each field, but no text of them differs in length.
 const CLOCKS_MS: [u64; 2] = [1_005_560_716_123, 4_101_488_999_876];
@@ -51,5 +49,5 @@ pub fn componentize(source: &str, warm_ups: &[WarmUp]) -> anyhow::Result<Built> 
         !has_read_clock || run(CLOCKS_MS[1]).is_ok_and(|(other, _)| other.memory == sealed.memory),
         "the warm-up depends on the time: it must keep no time, and its tokens must hold none"
     );
-    Ok(Built { component: snapshot::with_memory(&ENGINE, &sealed.memory)?, log: sealed.log })
+    Ok(Built { component: with_memory(&ENGINE, &sealed.memory)?, log: sealed.log })
 }

@@ -8,7 +8,7 @@ use wasmtime::{
     StoreLimits, StoreLimitsBuilder, WasmParams, WasmResults,
 };
 
-use crate::{ENGINE, snapshot};
+use crate::ENGINE;
 
 /// The most that a service may start with.
 const MEMORY_BYTES_MAX: usize = 1 << 30;
@@ -27,7 +27,7 @@ struct State {
 fn link() -> anyhow::Result<InstancePre<State>> {
     let engine =
         Engine::new(Config::new().cranelift_opt_level(OptLevel::None).max_wasm_stack(STACK_BYTES))?;
-    let module = Module::from_binary(&engine, snapshot::main_module(&ENGINE)?)?;
+    let module = Module::from_binary(&engine, torpor_snapshot::main_module(&ENGINE)?)?;
     let mut linker = Linker::new(&engine);
     for import in module.imports() {
         let (interface, name) = (import.module(), import.name());

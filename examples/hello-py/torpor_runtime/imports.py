@@ -157,6 +157,8 @@ def keep_time_zones() -> None:
 def wipe_garbage() -> None:
     """The component is a snapshot of memory, in which zeros take no room."""
     gc.collect()
+    # A call's collections then leave the snapshot's pages alone.
+    gc.freeze()
     # There is more of it the more was compiled.
     rounds = 1 + sum(len(packed) for _, _, packed in modules.values()) // 700_000
     sizes = [65536] * 40 + [4096] * 200 + [600] * 500

@@ -1,49 +1,56 @@
-"""Answers the manifest's `[[build.warm_up]]` requests before the snapshot.
+"""Answers the manifest's `[[build.warm_up]]` requests, for `torpor build`.
 
-The build's own host gives real times and random numbers, which would stay in the image.
-So every call that the app makes is watched, and one that needs the host fails the build.
+That is a host with no clock and no random numbers, and fails the build if anything asks for them.
+This refuses the two things that need no host: `os.environ`, and generators that have a seed already.
 """
 
+import io
 import json
 import os
 import sys
-import time
-from functools import partial
-from io import BytesIO
-from types import BuiltinFunctionType, CodeType, MethodDescriptorType
+import traceback
+from collections.abc import Iterator
+from contextlib import ExitStack
+from types import FrameType
 from typing import Any
 from wsgiref.types import WSGIApplication
 
+from componentize_py_types import Err
+from wit_world.imports.environment import initial_cwd
+
+from . import generators
 from .wsgi import Headers, Response, Write, environ_of
 
-REQUESTS = os.path.join(os.path.dirname(os.path.dirname(__file__)), ".warm_up.json")
-CLOCKS = ("time", "monotonic", "perf_counter", "process_time", "clock_gettime")
-# By name: the functions in C that use the host.
-NEEDS = dict.fromkeys(
-    [*CLOCKS, *(f"{it}_ns" for it in CLOCKS), "sleep", "strftime", "times"]
-    + ["now", "today", "utcnow"],
-    "read the clock",
-) | dict.fromkeys(
-    ["urandom", "getrandbits", "random", "seed"],
-    "take random numbers",
-)
-# These read the clock only if they get no time.
-CONVERSIONS = {"asctime", "ctime", "gmtime", "localtime"}
 
+class Guard:
+    """It stands in for the contents of `os.environ` too."""
 
-def deed_of(caller: CodeType, callee: Any, has_argument: bool) -> str | None:
-    if caller.co_qualname.startswith("_Environ."):
-        return "read the environment"
-    if "/wit_world/imports/" in caller.co_filename:
-        return "call the host"
-    if type(callee) is partial:
-        return deed_of(caller, callee.func, has_argument or bool(callee.args))
-    if type(callee) not in (BuiltinFunctionType, MethodDescriptorType):
-        return None
-    name = callee.__name__
-    if name == "strftime" and callee is not time.strftime:
-        return None
-    return NEEDS.get("time" if name in CONVERSIONS and not has_argument else name)
+    def __init__(self) -> None:
+        self.states = generators.states()
+        self.refusal: RuntimeError | None = None
+
+    def refuse(self, deed: str) -> RuntimeError:
+        text = f"only a real call can {deed}, and this code runs at build time"
+        self.refusal = self.refusal or RuntimeError(text)
+        return self.refusal
+
+    def check(self) -> None:
+        # An app that caught a refusal may have kept a wrong fallback.
+        if self.refusal:
+            raise self.refusal from None
+        # This is how that host tells what it has been asked for.
+        if deed := initial_cwd():
+            raise self.refuse(deed)
+        if generators.states() != self.states:
+            raise self.refuse("take random numbers")
+
+    def trace(self, frame: FrameType, event: str, argument: object) -> None:
+        self.check()
+
+    def __iter__(self, *_: object) -> Iterator[bytes]:
+        raise self.refuse("read the environment")
+
+    __getitem__ = __setitem__ = __delitem__ = __len__ = items = __iter__
 
 
 def answer(app: WSGIApplication, request: dict[str, Any]) -> None:
@@ -57,44 +64,36 @@ def answer(app: WSGIApplication, request: dict[str, Any]) -> None:
     body = request["body"].encode()
     headers = {"content-length": str(len(body))} | request["headers"]
     target = request["method"], "http", "localhost", request["path"]
-    Response(begin).run(app, environ_of(*target, headers.items(), BytesIO(body)))
+    Response(begin).run(app, environ_of(*target, headers.items(), io.BytesIO(body)))
 
 
-def answer_without_host(app: WSGIApplication, request: dict[str, Any]) -> None:
-    monitoring = vars(sys)["monitoring"]
-    tool, refusals = monitoring.PROFILER_ID, []
-
-    def check(caller: CodeType, _: int, callee: Any, first: object) -> None:
-        has_argument = first is not None and first is not monitoring.MISSING
-        # Calls from C cannot be watched, so to hand a function to `map` counts as one.
-        if deed := deed_of(caller, callee, has_argument) or deed_of(
-            caller, first, True
-        ):
-            text = f"only a real call can {deed}, and this code runs at build time"
-            refusals.append(RuntimeError(text))
-            raise refusals[-1]
-
-    monitoring.use_tool_id(tool, "warm-up")
-    monitoring.register_callback(tool, monitoring.events.CALL, check)
-    monitoring.set_events(tool, monitoring.events.CALL)
-    try:
+def answer_without_host(
+    app: WSGIApplication, request: dict[str, Any], log: io.BytesIO, is_traced: bool
+) -> None:
+    guard = Guard()
+    with ExitStack() as stack:
+        stack.callback(guard.check)
+        for environ in map(vars, (os.environ, os.environb)):
+            stack.callback(environ.update, dict(environ))
+            environ["_data"] = guard
+        # The host's streams would stay open in the snapshot.
+        for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
+            stack.callback(delattr, stream.buffer, "write")
+            setattr(stream.buffer, "write", log.write)
+        if is_traced:
+            stack.callback(sys.setprofile, None)
+            sys.setprofile(guard.trace)
         answer(app, request)
-    finally:
-        monitoring.set_events(tool, monitoring.events.NO_EVENTS)
-        monitoring.free_tool_id(tool)
-        # An app that caught a refusal may have kept a wrong fallback.
-        if refusals:
-            raise refusals[0] from None
 
 
-def run(app: WSGIApplication) -> None:
-    if not os.path.exists(REQUESTS):
-        return
-    with open(REQUESTS, encoding="utf-8") as file:
-        requests = json.load(file)
-    for request in requests:
+def run(app: WSGIApplication, requests: str, is_traced: bool) -> str:
+    """Gives what the app has printed."""
+    log = io.BytesIO()
+    for request in json.loads(requests):
         try:
-            answer_without_host(app, request)
-        except Exception as error:
+            answer_without_host(app, request, log, is_traced)
+        except BaseException as error:
             error.add_note(f"The warm-up {request['method']} {request['path']} failed.")
-            raise
+            printed = log.getvalue().decode(errors="replace")
+            raise Err(printed + traceback.format_exc()) from None
+    return log.getvalue().decode(errors="replace")

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use serde_json::{Value, json};
+use torpor_snapshot::Rehearsal;
+
 use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
 
@@ -81,7 +84,30 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
 #[ignore = "needs Python and its registry"]
 fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
     let (cluster, _) = project("guests/probe-py/warm_up.py");
+    let deployed = cluster.cli(&["deploy", "--build", "app"]);
+    assert!(deployed.stderr.contains("printed\nlogged\n"), "{deployed:?}");
+    let [first, second] = [(); 2].map(|()| {
+        serde_json::from_str::<Value>(cluster.call(0, "app", "/state").send().whole()).unwrap()
+    });
+    assert_eq!(second["same"], json!([["1970 2031"], "Hello from app!", 17]));
+    assert!((0..3).all(|it| first["fresh"][it] != second["fresh"][it]), "{first} {second}");
+    wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("printed in a call"));
+
+    let component = fs::read(cluster.path("app/app.wasm")).unwrap();
+    let rehearsal = Rehearsal::new(&component).unwrap();
+    for deed in 0..first["refused"].as_u64().unwrap() {
+        let request = serde_json::from_value(json!({"path": format!("/refused/{deed}")})).unwrap();
+        let error = rehearsal.warm_up(&[request]).err().map(|it| it.to_string());
+        assert!(
+            error.as_ref().is_some_and(|it| it.contains("only a real call")),
+            "{deed} {error:?}"
+        );
+    }
+
+    append(&cluster, "torpor.toml", "[[build.warm_up]]\npath = '/refused/0'");
     let built = cluster.cli(&["build", "app"]);
-    assert!(built.stderr.contains("The warm-up GET / failed"), "{built:?}");
+    for part in ["The warm-up GET /refused/0 failed", r#"app.py", line"#] {
+        assert!(built.stderr.contains(part), "{built:?}");
+    }
     built.fails(1, "only a real call can read the clock");
 }

@@ -1,7 +1,4 @@
 //! Writes a component that starts with a given memory.
-//!
-//! That is a whole snapshot only for a module like the engine: its table never changes, and its
-//! globals are back at their first values between calls.
 
 use std::ops::Range;
 
@@ -9,8 +6,8 @@ use anyhow::Context;
 use wasm_encoder::{ConstExpr, DataSection, Encode, MemorySection, MemoryType, Section, SectionId};
 use wasmparser::BinaryReader;
 
-const PREAMBLE_BYTES: usize = 8;
-const PAGE_BYTES: usize = 64 << 10;
+pub(crate) const PREAMBLE_BYTES: usize = 8;
+pub(crate) const PAGE_BYTES: usize = 64 << 10;
 /// Blocks of zeros are left out.
 const BLOCK_BYTES: usize = 1 << 10;
 const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
@@ -33,6 +30,8 @@ pub fn main_module(component: &[u8]) -> anyhow::Result<&[u8]> {
     Ok(first.context("the component has no module")?.1)
 }
 
+/// That is a whole snapshot only for a component like the templates': its first module has its one memory,
+/// its tables never change, and its globals are back at their first values between calls.
 pub fn with_memory(component: &[u8], memory: &[u8]) -> anyhow::Result<Vec<u8>> {
     let main = main_module(component)?;
     let mut module = main[..PREAMBLE_BYTES].to_vec();
@@ -54,7 +53,7 @@ pub fn with_memory(component: &[u8], memory: &[u8]) -> anyhow::Result<Vec<u8>> {
     Ok(out)
 }
 
-fn type_of(memory: &[u8]) -> MemoryType {
+pub(crate) fn type_of(memory: &[u8]) -> MemoryType {
     let minimum = memory.len().div_ceil(PAGE_BYTES) as u64;
     MemoryType { minimum, maximum: None, memory64: false, shared: false, page_size_log2: None }
 }

@@ -1,0 +1,11 @@
+//! Snapshots at build time: a component answers its warm-up requests, and then starts with the memory
+//! that they have left.
+
+mod memory;
+mod probe;
+mod rehearsal;
+mod request;
+
+pub use crate::memory::{main_module, with_memory};
+pub use crate::rehearsal::Rehearsal;
+pub use crate::request::WarmUp;
