@@ -13,6 +13,7 @@ mod upkeep;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Waker;
 use std::thread::{self, Thread};
 
 use anyhow::Context;
@@ -152,21 +153,26 @@ impl DiskThreads {
         self.inputs.executor.post([Input::Event { event: event.into(), _claim: None }].into_iter());
     }
 
-    pub fn write(&self, write: Write) {
+    /// This and the next two return what must be woken after the turn.
+    #[must_use]
+    pub fn write(&self, write: Write) -> Option<Waker> {
         if let Some(written) = self.store.write_at_once(&write) {
-            return self.report(Event::Written(written));
+            self.report(Event::Written(written));
+            return None;
         }
         let queue = match write.track() {
             Track::Log => &self.writes,
             Track::Apply => &self.applies,
             Track::Map => &self.maps,
         };
-        queue.submit(None, Job::Write(write));
+        queue.submit(None, Job::Write(write))
     }
 
-    pub fn read(&self, id: ReadId, read: Read) {
+    #[must_use]
+    pub fn read(&self, id: ReadId, read: Read) -> Option<Waker> {
         if let Some(result) = self.store.read_at_once(&read) {
-            return self.report(Event::Read { id, result });
+            self.report(Event::Read { id, result });
+            return None;
         }
         match read {
             Read::Snapshot { .. } | Read::Changes { .. } => {
@@ -179,8 +185,9 @@ impl DiskThreads {
         }
     }
 
-    pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
-        self.snapshots.submit(None, Job::ReleaseSnapshot(group, reader));
+    #[must_use]
+    pub fn release_snapshot(&self, group: GroupId, reader: NodeId) -> Option<Waker> {
+        self.snapshots.submit(None, Job::ReleaseSnapshot(group, reader))
     }
 
     pub fn levels(&self, bounds: &Bounds) -> [Level; 3] {
@@ -236,12 +243,12 @@ impl Queue {
         Ok(queue)
     }
 
-    fn submit(&self, tenant: Option<Name>, job: Job) {
+    fn submit(&self, tenant: Option<Name>, job: Job) -> Option<Waker> {
         let now = now();
         if self.progress.unfinished.fetch_add(1, Ordering::Relaxed) == 0 {
             self.progress.submitted.store(now.0, Ordering::Relaxed);
         }
-        self.jobs.push(tenant, now, job);
+        self.jobs.push(tenant, now, job)
     }
 
     fn level(&self, queue: &'static str, bound: usize) -> Level {
@@ -278,7 +285,10 @@ impl Worker {
             Job::Read(id, read) => Event::Read { id, result: or_exit("read", store.read(&read)) },
             Job::BriefRead(id, read, long) => match or_exit("read", store.read_briefly(&read)) {
                 Some(result) => Event::Read { id, result },
-                None => return long.submit(tenant_of(&read).cloned(), Job::Read(id, read)),
+                None => {
+                    let idle = long.submit(tenant_of(&read).cloned(), Job::Read(id, read));
+                    return idle.into_iter().for_each(Waker::wake);
+                }
             },
             Job::ReleaseSnapshot(group, reader) => return store.release_snapshot(group, reader),
         });

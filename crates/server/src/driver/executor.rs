@@ -46,7 +46,7 @@ pub(super) struct Executor {
 pub(super) struct DeferredWork {
     pub replies: Vec<(RequestId, FencedReply)>,
     pub wakes: Wakes,
-    /// Of streams that have had frames.
+    /// Of streams that have had frames, and of the store's threads that have jobs.
     pub tasks: Vec<std::task::Waker>,
 }
 

@@ -239,9 +239,11 @@ impl Driver {
                     self.dropped.insert(to);
                 }
             }
-            Effect::Write(write) => disk.write(write),
-            Effect::Read { id, read } => disk.read(id, read),
-            Effect::ReleaseSnapshot { group, reader } => disk.release_snapshot(group, reader),
+            Effect::Write(write) => deferred.tasks.extend(disk.write(write)),
+            Effect::Read { id, read } => deferred.tasks.extend(disk.read(id, read)),
+            Effect::ReleaseSnapshot { group, reader } => {
+                deferred.tasks.extend(disk.release_snapshot(group, reader))
+            }
             Effect::PushCode { upload, to } => {
                 let bundle = self.controls.get(&upload).and_then(|client| client.bundle.clone());
                 let push = bundle.expect("an upload holds its code").push(code.clone(), to);

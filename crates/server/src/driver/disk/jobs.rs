@@ -1,6 +1,7 @@
 //! A queue of jobs for the store's threads, which tenants share by the time that their jobs take.
 
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use torpor_fair::{FairQueue, Tenant};
@@ -17,7 +18,13 @@ struct State<T> {
     idle_threads: usize,
 }
 
-impl<T> Jobs<T> {
+impl<T> Wake for Jobs<T> {
+    fn wake(self: Arc<Self>) {
+        self.arrived.notify_one();
+    }
+}
+
+impl<T: Send + 'static> Jobs<T> {
     pub fn new() -> Jobs<T> {
         let state = State { queue: FairQueue::default(), idle_threads: 0 };
         Jobs { state: Mutex::new(state), arrived: Condvar::new() }
@@ -27,13 +34,13 @@ impl<T> Jobs<T> {
         self.state.lock().expect("a panic ends the process")
     }
 
-    pub fn push(&self, tenant: Tenant, now: Instant, job: T) {
+    /// Returns what wakes a thread for it, if one is idle. That is a system call, and the woken thread
+    /// may take the caller's CPU, so a turn of the core leaves it for afterwards.
+    #[must_use]
+    pub fn push(self: &Arc<Self>, tenant: Tenant, now: Instant, job: T) -> Option<Waker> {
         let mut state = self.state();
         state.queue.push(&tenant, (now, job), 0, now);
-        if state.idle_threads > 0 {
-            drop(state);
-            self.arrived.notify_one();
-        }
+        (state.idle_threads > 0).then(|| self.clone().into())
     }
 
     /// Waits for the next job. `work` gets it with the time of its submission, and says how long it took.
@@ -59,8 +66,9 @@ mod tests {
 
     #[test]
     fn a_tenant_with_many_slow_jobs_delays_anothers_quick_ones_by_one() {
-        let (jobs, mut served) = (Jobs::new(), Vec::new());
-        let push = |tenant: &str, job| jobs.push(Some(tenant.parse().unwrap()), Instant(0), job);
+        let (jobs, mut served) = (Arc::new(Jobs::new()), Vec::new());
+        let push =
+            |tenant: &str, job| _ = jobs.push(Some(tenant.parse().unwrap()), Instant(0), job);
         (1000..1100).for_each(|micros| push("crawler", micros));
         (1..4).for_each(|micros| push("other", micros));
         for _ in 0..5 {
