@@ -126,8 +126,6 @@ pub struct GroupWrite {
     pub apply: Vec<LogEntry>,
     /// Once their [`Applied::work_bytes`] add up to this, the rest of `apply` is left undone.
     pub work_bytes_max: Option<usize>,
-    /// Only a leader reads [`Applied::found`], so the store may drop it for a follower.
-    pub is_follower: bool,
     /// Drops the log up to and including this applied entry.
     pub compact: Option<LogPosition>,
     /// The replica has caught up, and is trusted again.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use torpor_state::disk::{GroupWrite, LogEntry, LogPosition, Naming, Trust, Vote, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId};
 use torpor_state::planted::Planted;
-use torpor_state::{self as state, Applied, DiskError, Row, Rows, RowsMut, ShardResponse};
+use torpor_state::{self as state, Applied, DiskError, Row, Rows, RowsMut};
 
 use crate::disk::Disk;
 use crate::group::Group;
@@ -80,7 +80,6 @@ struct Outcome {
     applied: Option<Vec<Applied>>,
     /// Applying stops once this is used up.
     work_bytes_left: Option<usize>,
-    is_follower: bool,
     namings: Vec<Naming>,
 }
 
@@ -94,12 +93,7 @@ impl State {
         let mut written = Written { track, order, ..Written::default() };
         for (&group, write) in &write.groups {
             let (applied, work_bytes_left) = (Some(Vec::new()), write.work_bytes_max);
-            let mut outcome = Outcome {
-                applied,
-                work_bytes_left,
-                is_follower: write.is_follower,
-                namings: Vec::new(),
-            };
+            let mut outcome = Outcome { applied, work_bytes_left, namings: Vec::new() };
             for mut step in steps_of(write) {
                 self.carry_out_in(group, &step, &mut outcome)?;
                 if let GroupStep::ApplyUpTo(last) = &mut step {
@@ -145,7 +139,7 @@ impl State {
         &mut self,
         id: GroupId,
         step: &GroupStep,
-        Outcome { applied, work_bytes_left, is_follower, namings }: &mut Outcome,
+        Outcome { applied, work_bytes_left, namings }: &mut Outcome,
     ) -> Result<(), DiskError> {
         let (group, live) = (self.groups.entry(id).or_default(), &mut self.live);
         match step {
@@ -178,11 +172,7 @@ impl State {
                 while *work_bytes_left != Some(0)
                     && let Some(entry) = group.next_to_apply(*last)
                 {
-                    let mut result = state::apply(&mut rows, entry, self.planted)?;
-                    // Here it is in the cache, and its memory serves the next entry. The core would free it cold.
-                    if *is_follower {
-                        result.found = ShardResponse::Nothing;
-                    }
+                    let result = state::apply(&mut rows, entry, self.planted)?;
                     *work_bytes_left =
                         work_bytes_left.map(|it| it.saturating_sub(result.work_bytes));
                     if let Some(applied) = applied {
@@ -198,17 +188,8 @@ impl State {
 }
 
 fn steps_of(write: &GroupWrite) -> impl Iterator<Item = GroupStep> {
-    let GroupWrite {
-        stage,
-        install,
-        append,
-        vote,
-        apply,
-        work_bytes_max: _,
-        is_follower: _,
-        compact,
-        whole,
-    } = write;
+    let GroupWrite { stage, install, append, vote, apply, work_bytes_max: _, compact, whole } =
+        write;
     let removed = stage.as_ref().map(|it| &it.removed).filter(|keys| !keys.is_empty());
     let steps = [
         stage.as_ref().map(|it| GroupStep::Stage { first: it.first, rows: it.rows.clone() }),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::{Arc, RwLock, RwLockReadGuard};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use super::{Entries, Entry, Head, Keys, Sequence, head_of};
 
@@ -13,9 +13,8 @@ use super::{Entries, Entry, Head, Keys, Sequence, head_of};
 const CHANGE_OVERHEAD_BYTES: usize = 160;
 /// A scan takes this many keys at most each time that it has the lock, and starts with few.
 const BATCH_KEYS_MAX: usize = 256;
-/// Chunks grow up to this, as most trees have few changes.
-const CHUNK_BYTES_MAX: usize = 32 << 10;
-const SHARED_BYTES_MAX: usize = CHUNK_BYTES_MAX / 16;
+
+type Changes = BTreeMap<Key, History>;
 
 /// Ordered as its bytes are.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,55 +32,22 @@ impl From<&[u8]> for Key {
 #[derive(Default)]
 pub(crate) struct Memtable(RwLock<Changes>);
 
-#[derive(Default)]
-struct Changes {
-    /// Each key's latest place in `versions`.
-    keys: BTreeMap<Key, usize>,
-    versions: Vec<Version>,
-    /// Small values share chunks, so that they are neither allocated, copied out nor freed one by one.
-    chunk: BytesMut,
-    shared_bytes: usize,
-}
-
 struct Version {
     sequence: Sequence,
-    value: Option<Bytes>,
-    /// The place of the one that it replaced.
-    earlier: Option<usize>,
+    value: Option<Box<[u8]>>,
 }
 
-impl Changes {
-    fn value(&self, latest: usize, as_of: Sequence) -> Option<Option<Bytes>> {
-        let mut version = &self.versions[latest];
-        while version.sequence > as_of {
-            version = &self.versions[version.earlier?];
-        }
-        Some(version.value.clone())
-    }
+struct History {
+    latest: Version,
+    /// Oldest first.
+    earlier: Vec<Version>,
+}
 
-    fn keep(&mut self, value: &[u8]) -> Bytes {
-        if value.len() > SHARED_BYTES_MAX {
-            return Bytes::copy_from_slice(value);
-        }
-        self.shared_bytes += value.len();
-        if self.chunk.capacity() < value.len() {
-            self.chunk = BytesMut::with_capacity(self.shared_bytes.min(CHUNK_BYTES_MAX));
-        }
-        self.chunk.extend_from_slice(value);
-        self.chunk.split().freeze()
-    }
-
-    fn set(&mut self, key: &[u8], value: Option<&[u8]>, sequence: Sequence) -> usize {
-        let (bytes, value) = (value.map_or(0, <[u8]>::len), value.map(|it| self.keep(it)));
-        let next = self.versions.len();
-        let latest = self.keys.entry(key.into()).or_insert(next);
-        if let Some(own) = self.versions.get_mut(*latest).filter(|it| it.sequence == sequence) {
-            let replaced = std::mem::replace(&mut own.value, value).map(|it| it.len());
-            return bytes.saturating_sub(replaced.filter(|it| *it > SHARED_BYTES_MAX).unwrap_or(0));
-        }
-        let earlier = Some(std::mem::replace(latest, next)).filter(|it| *it != next);
-        self.versions.push(Version { sequence, value, earlier });
-        CHANGE_OVERHEAD_BYTES + bytes + if earlier.is_none() { key.len() } else { 0 }
+impl History {
+    fn value(&self, as_of: Sequence) -> Option<Option<Bytes>> {
+        let mut versions = std::iter::once(&self.latest).chain(self.earlier.iter().rev());
+        let version = versions.find(|version| version.sequence <= as_of)?;
+        Some(version.value.as_deref().map(Bytes::copy_from_slice))
     }
 }
 
@@ -91,18 +57,35 @@ impl Memtable {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.changes().keys.is_empty()
+        self.changes().is_empty()
     }
 
     /// None if the key was not changed here.
     pub fn get(&self, key: &[u8], as_of: Sequence) -> Option<Option<Bytes>> {
-        let changes = self.changes();
-        changes.value(*changes.keys.get(&key.into())?, as_of)
+        self.changes().get(&key.into())?.value(as_of)
     }
 
     /// Returns the memory that it took.
     pub fn set(&self, key: &[u8], value: Option<&[u8]>, sequence: Sequence) -> usize {
-        self.0.write().expect("nothing follows a panic in the store").set(key, value, sequence)
+        use std::collections::btree_map::Entry::{Occupied, Vacant};
+        let value_bytes = |value: Option<&[u8]>| value.map_or(0, <[u8]>::len);
+        let (bytes, version) =
+            (value_bytes(value), Version { sequence, value: value.map(Box::from) });
+        match self.0.write().expect("nothing follows a panic in the store").entry(key.into()) {
+            Vacant(place) => {
+                place.insert(History { latest: version, earlier: Vec::new() });
+                CHANGE_OVERHEAD_BYTES + key.len() + bytes
+            }
+            Occupied(history) => {
+                let history = history.into_mut();
+                let replaced = std::mem::replace(&mut history.latest, version);
+                if replaced.sequence == sequence {
+                    return bytes.saturating_sub(value_bytes(replaced.value.as_deref()));
+                }
+                history.earlier.push(replaced);
+                CHANGE_OVERHEAD_BYTES + bytes
+            }
+        }
     }
 
     pub fn entries(self: &Arc<Self>, keys: Keys, as_of: Sequence) -> Entries {
@@ -111,15 +94,13 @@ impl Memtable {
         let batches = std::iter::from_fn(move || {
             let (changes, start) = (memtable.changes(), next.take()?);
             batch_keys = (2 * batch_keys).min(BATCH_KEYS_MAX);
-            let found = changes
-                .keys
-                .range((start, Unbounded))
-                .take_while(|(key, _)| !keys.ends_by(&key.bytes));
+            let found =
+                changes.range((start, Unbounded)).take_while(|(key, _)| !keys.ends_by(&key.bytes));
             let found: Vec<_> = found.take(batch_keys).collect();
             next = found.get(batch_keys - 1).map(|(key, _)| Excluded((*key).clone()));
-            let entries = found.into_iter().filter_map(|(key, latest)| {
+            let entries = found.into_iter().filter_map(|(key, history)| {
                 Some(Ok(Entry {
-                    value: changes.value(*latest, as_of)?,
+                    value: history.value(as_of)?,
                     key: Bytes::copy_from_slice(&key.bytes),
                 }))
             });

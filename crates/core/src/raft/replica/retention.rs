@@ -53,13 +53,12 @@ impl Replica {
             self.raft.raft.prs().iter().map(|(_, it)| it.next_idx).filter(|it| *it >= first);
         let sent = unsent.filter(|_| self.leads()).fold(applied, |sent, next| sent.min(next - 1));
         let log = self.raft.mut_store();
-        let write = self.writer.start_applying(|| {
+        self.writer.start_applying(|| {
             let usual = log.compact(unneeded, usual_bounds(io));
             // What is on its way to a follower is missed least.
             let spared = log.compact(sent, bounds(stretch, io));
             log.compact(applied, bounds(stretch, io)).or(spared).or(usual)
-        })?;
-        Some(GroupWrite { is_follower: !self.leads(), ..write })
+        })
     }
 
     /// The last entry that all have, of the followers that count and that this log can still serve.
