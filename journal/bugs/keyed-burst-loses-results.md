@@ -19,12 +19,12 @@ A developer who had not written that check found it right, and planted five bugs
 Only the last was caught, in 8 seeds of `held-outcome`, and none of the others in 12 of `paused-holder` or 60 random ones. The fault was the scenario's: its repeat closed the claim before the late result came.
 It now also lets a result arrive just after its lease, and the checker catches all five in every seed tried.
 
-**What is left.** An outcome that takes over 30 s to reach its ledger is still lost. New claims wait in the same lane and are given up after 3.5 s, which limits such a queue to
-the calls that were running. A longer offer would only move the bound: the claim's row, its promised room and what its writes leave in their shard
-get their lifetimes before the guest runs, and a result that came after them would find a key that may have run again. An offer without end needs a log entry that prolongs all three.
+**Second fix.** An outcome that took over 30 s was still lost. We had thought that a longer offer needs a log entry which prolongs the claim. But the claim's row already lasts for the key's
+retention beyond those 30 s, and after that no client may repeat the key. So the offer now lasts as long as the row. The room that was promised on the disks ends earlier, as it does at any election.
+A node that stops or leaves waits only 30 s for such an offer, or a dead ledger would hold up its drain for an hour.
 
 **Cost.** A few small messages a second for each result that is late. A stop waits for such results too. What a key's writes leave in their shard is kept 26 s longer.
 
 **Tests.** `outcomes_that_queue_on_their_way_to_the_ledger_are_recorded` and `calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks` in the simulator, and its
 scenario `held-outcome`, where the checker catches the planted `RefenceWithoutLease`. `work_after_the_response_goes_on_while_its_outcome_is_on_its_way` shows the later work.
-`an_outcome_is_recorded_however_long_it_is_on_its_way` is expected to fail.
+`an_outcome_is_recorded_however_long_it_is_on_its_way` holds one up for 45 s.

@@ -41,7 +41,7 @@ impl Node {
         let mut leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         self.entry.has_call_from_before(time)
             || self.resolver.has_call_from_before(time)
-            || self.keyed.has_call_from_before(time)
+            || self.keyed.has_call_from_before(time, self.io.now)
             || self.cells.has_call_from_before(time)
             || self.io.former_firings.len() > 0
             || leaders.any(|leader| leader.has_firings())

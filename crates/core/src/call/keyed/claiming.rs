@@ -67,6 +67,7 @@ impl Keyed {
             quota_bytes: io.config.bounds.ledger_bytes,
             recorded: None,
         };
+        call.retention = begin.retention;
         let revisions = pinned.record.release.iter().flat_map(Release::revisions);
         let callers = revisions.filter(|it| !it.capabilities.allowed_services.is_empty());
         call.callees_keep_for =

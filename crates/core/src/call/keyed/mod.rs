@@ -47,7 +47,8 @@ use crate::wire::{Guard, LeaderMessage, Op, RpcId};
 pub(super) const RECORD_MARGIN: Duration = Duration::from_millis(50);
 /// How long a client waits for its outcome to be recorded.
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
-/// How long the outcome is offered all the same, behind others or through a move, while its lease lasts.
+/// How long an outcome can take behind others or through a move, before its key's retention begins. It is offered
+/// until that has ended too, while its lease lasts. Only a node that is leaving gives it up sooner.
 const OFFER_FOR: Duration = Duration::from_secs(30);
 /// A result's fence is moved on once that gains this much, or it has less than this left.
 const REFENCE_BY: Duration = Duration::from_millis(300);
@@ -93,6 +94,8 @@ struct KeyedCall {
     /// It had next to no time in which to start.
     is_pressed: bool,
     wrote: Option<Wrote>,
+    /// How long the ledger keeps its claim beyond its timeout and `OFFER_FOR`.
+    retention: Duration,
     /// How long callees keep what they wrote for a key of its service. Zero if that has no callees.
     callees_keep_for: Duration,
     /// What its guest was admitted under. A sublease holder keeps a sublease while a call holds the record.
@@ -125,8 +128,10 @@ impl Keyed {
         self.calls.len()
     }
 
-    pub fn has_call_from_before(&self, time: Instant) -> bool {
-        self.calls.any(|call| call.deadline.arrived <= time)
+    pub fn has_call_from_before(&self, time: Instant, now: Instant) -> bool {
+        let is_long_overdue =
+            |it: &Stage| matches!(it, Stage::Recording { since, .. } if now - *since >= OFFER_FOR);
+        self.calls.any(|call| call.deadline.arrived <= time && !is_long_overdue(&call.stage))
     }
 
     pub fn next_due(&self) -> Instant {
@@ -167,6 +172,7 @@ impl Keyed {
             may_yet_count: false,
             is_pressed: false,
             wrote: None,
+            retention: Duration::ZERO,
             callees_keep_for: Duration::ZERO,
             lease: None,
             leaderless_ticks: 0,
@@ -206,9 +212,10 @@ impl Keyed {
         let is_unrun = matches!(guard, Guard::None);
         call.stage = Stage::Recording { since: io.now, still_running, is_unrun };
         let wrote = call.wrote.take();
+        let expires = io.now + if is_unrun { PARKED_FOR } else { OFFER_FOR + call.retention };
         call.ask(
             Op::Command(Command::Finish(Finish { service, key, token, recorded, wrote }), guard),
-            io.now + if is_unrun { PARKED_FOR } else { OFFER_FOR },
+            expires,
             io,
         );
         self.wait(call, io);

@@ -330,9 +330,7 @@ fn an_outcome_is_recorded_however_long_it_is_on_its_way() {
         world.run_for(STALL + secs(1));
         let again = answer(world, holder, &draft)?;
         assert!(again.replayed, "{again:?}");
-        torpor_check::expect_failure("it is offered for only 30 s", || {
-            assert_eq!(again.outcome, OutcomeKind::Success)
-        });
+        assert_eq!(again.outcome, OutcomeKind::Success);
         Ok(())
     });
 }
