@@ -65,3 +65,30 @@ Under load no pair is quiet, so [real machines](real-machines.md) brought the be
 
 A ping now says that the lane may rest, and the next comes after 10 s. A resting control lane is ended by the kernel when what it
 sends goes unacknowledged for 2 s. An entry first asks for a service's timeout after 18 ms, where it asked after 6 and again after 18.
+
+## One connection for strangers
+
+At 400 nodes a node had 2,400 connections, and made as many TLS handshakes when it started. A pair outside a pool exchanges a few small envelopes a second.
+
+| Option | Catch |
+|---|---|
+| One connection for every pair, with large envelopes cut into pieces | A piece that is in the socket's buffer still stands before a call, for seconds on a slow link |
+| No connection until the first call | Each first call waits for a handshake, and a dead peer breaks no link |
+| Datagrams for small calls | Saves the third packet of a hop, which is a bare acknowledgment. It needs our own retransmission, and a UDP port in every firewall. |
+| **One connection, and the others while they are needed** | The first large body, or the first code, waits for a handshake |
+
+Only the last was built. The first connection is that of calls. Small envelopes of the control lane and the log ride on it. The others open in three cases:
+
+- The pair shares a group. It keeps all six, so a cluster of five is as it was.
+- A lane has an envelope of over 16 KiB, or code is to be copied. That waits for its own connection.
+- The pair's small envelopes come to 64 KiB within a second. Then a renewal could wait behind calls, so the control lane and the log get their own.
+
+A connection that has not been needed for 10 to 20 s closes, with a word from each end, so that nothing is lost and no link breaks. Otherwise an import would leave
+connections for code between all pairs, and services would have added sockets.
+
+| 20 nodes on four cores, 300 calls a second, a tenth keyed, one run each | Before | After |
+|---|---|---|
+| Sockets between nodes | 2,280 | 780 |
+| Their segments for a call | 32.6 | 34.9 |
+
+**It saves no packets.** We had expected the lanes to share acknowledgments. But Linux delays one for only 40 ms, and a quiet pair seldom has a second envelope within that time.

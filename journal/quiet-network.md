@@ -122,9 +122,23 @@ One task does that for all lanes (`links/acks.rs`). On 40 real nodes at 600 call
 At 4,000 a second on 32 quiet cores, this and the batches of usage together took a call from 18.4 to 19.2 segments (three runs) to 17.9 to 18.2 (five). The aim was 15.5.
 On those two machines the CPU for a call was 1,707 to 1,799 µs before and 1,842 to 1,960 after, and the p99 of warm calls 89 to 122 ms and 140 to 172. The builds did not alternate, and differ in other changes too.
 
+## The load tool's own segments
+
+By the map and with `trust_clock`, a call on 60 machines took 5.7 segments, and the floor's 2.8. We looked for the difference between the nodes. But one node alone showed most of it,
+once `ss -ti` had split each socket's segments into those with data and those without.
+
+Hyper's HTTP/2 client flushes a request's head before the task of its body has run. Linux acknowledges a second small segment as soon as it is read. The floor's client writes once.
+The tool now lets the body join the head (`pool/gathering.rs`).
+
+| One node, 750 calls a second over 48 connections, one run each | Data in | Bare out | Data out | Bare in | All, by the tool's count |
+|---|---|---|---|---|---|
+| Before | 1.95 | 0.97 | 0.98 | 0.95 | 5.02 |
+| After | 1.01 | 0.02 | 1.00 | 0.97 | 3.03 |
+
+That makes the comparison fair, and Torpor no faster: a client that writes twice still costs two segments more. Figures from the earlier tool are higher by two, the release's too.
+
 ## What is left
 
-- A pair still has six connections. Idle ones now cost only memory and descriptors. Dialling those for code and bodies on demand would leave three.
 - A node that works with more than 25 strangers notices a cut that nobody else sees 600 ms after its first unanswered call. Beats took 650 ms from the cut.
 - A guest's first effect over a pair that was quiet for 0.6 s waits for a renewal of its call lease.
 - A call that waits for longer than 300 ms, over a pair with no other traffic, costs two envelopes every 400 ms.

@@ -44,6 +44,7 @@ pub(crate) use self::compiles::{Compiles, JOB_BYTES_MIN};
 pub(crate) use self::files::{CodeFiles, seal_whole};
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
+pub(crate) use self::transfer::Asker;
 use self::transfer::Client;
 use crate::budget::tie;
 use crate::metrics::Level;

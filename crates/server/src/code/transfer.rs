@@ -3,9 +3,8 @@
 //! `PUT` stores records, or answers 409 with the names of the shared records that they need. `POST`
 //! takes names, and gives the first few of those records that are here, at `/remains` also damaged ones.
 //! At `/awaited` it first waits for an engine that is being made, and `/maker` says who is to make one.
-//! Bodies are records or names end to end. Every task here ends with its session.
+//! Bodies are records or names end to end. Every task here ends with its connection.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
@@ -30,7 +29,7 @@ use torpor_state::map::NodeId;
 use super::loads::Copies;
 use super::{CodeService, lock};
 use crate::budget::tie;
-use crate::links::Stream;
+use crate::links::{Demand, Stream};
 
 const RECORDS: &str = "https://peer/";
 const REMAINS: &str = "https://peer/remains";
@@ -65,41 +64,34 @@ impl<Task: Future + Send + 'static> Executor<Task> for Tether {
 }
 
 impl CodeService {
-    /// Takes a peer's requests on `serving`, and sends ours on `asking`, until either fails.
-    pub async fn connect(
-        self: &Arc<Self>,
-        peer: NodeId,
-        asking: Stream,
-        serving: Stream,
-    ) -> io::Result<Infallible> {
-        let (_session, session) = watch::channel(());
+    /// Runs `connection` on this service's threads, until it ends or the future is dropped.
+    async fn run_tethered<F>(&self, connection: impl FnOnce(Tether) -> F)
+    where
+        F: Future + Send + 'static,
+    {
+        let ((_session, session), (running, ended)) =
+            (watch::channel(()), oneshot::channel::<()>());
         let tether = Tether { runtime: self.runtime.clone(), session };
-        let (client, client_connection) = client::Builder::new(tether.clone())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_max_send_streams(STREAMS_MAX as usize)
-            .handshake(TokioIo::new(asking))
-            .await
-            .map_err(io::Error::other)?;
-        let code = self.clone();
-        let server_connection = server::Builder::new(tether.clone())
-            .max_concurrent_streams(STREAMS_MAX)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .serve_connection(
-                TokioIo::new(serving),
-                service_fn(move |it| code.clone().answer(peer, it)),
-            );
-        let (running, ended) = oneshot::channel::<()>();
+        let connection = connection(tether.clone());
         tether.execute(async move {
-            tokio::select! {
-                _ = client_connection => drop(running),
-                _ = server_connection => drop(running),
-            }
+            connection.await;
+            drop(running);
         });
-        let _listed = Listed::new(self, peer, Client(client));
-        let _ = ended.await;
-        Err(io::ErrorKind::UnexpectedEof.into())
+        _ = ended.await;
+    }
+
+    /// Takes a peer's requests until the connection ends. Only the peer knows whether that was too soon.
+    pub async fn serve(self: &Arc<Self>, peer: NodeId, stream: Stream) {
+        let code = self.clone();
+        let service = service_fn(move |it| code.clone().answer(peer, it));
+        self.run_tethered(|tether| {
+            server::Builder::new(tether)
+                .max_concurrent_streams(STREAMS_MAX)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .serve_connection(TokioIo::new(stream), service)
+        })
+        .await
     }
 
     async fn answer(
@@ -156,24 +148,66 @@ impl CodeService {
     }
 }
 
-/// Keeps a peer's client in the table.
-struct Listed<'a>(&'a CodeService, NodeId);
+/// Keeps a peer's client in the table, for as long as there is a session.
+pub(crate) struct Asker<'a> {
+    code: &'a CodeService,
+    peer: NodeId,
+    sender: watch::Sender<Option<SendRequest<Body>>>,
+    demand: Arc<Demand>,
+}
 
-impl Listed<'_> {
-    fn new(code: &CodeService, peer: NodeId, client: Client) -> Listed<'_> {
-        lock(&code.clients).insert(peer, client);
-        Listed(code, peer)
+impl Asker<'_> {
+    pub fn new(code: &CodeService, peer: NodeId, demand: Arc<Demand>) -> Asker<'_> {
+        let (sender, receiver) = watch::channel(None);
+        lock(&code.clients).insert(peer, Client { sender: receiver, demand: demand.clone() });
+        Asker { code, peer, sender, demand }
+    }
+
+    /// Sends this node's requests on `stream`. Ends well once there have been none for a while.
+    pub async fn ask(&self, stream: Stream) -> io::Result<()> {
+        let (opened, sender) = oneshot::channel();
+        let connection = self.code.run_tethered(|tether| async move {
+            let (sender, connection) = client::Builder::new(tether)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES)
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                .initial_max_send_streams(STREAMS_MAX as usize)
+                .handshake(TokioIo::new(stream))
+                .await?;
+            _ = opened.send(sender);
+            connection.await
+        });
+        let until_idle = async {
+            self.sender.send_replace(sender.await.ok());
+            // Each transfer holds a client of its own, beside the one in the table.
+            let withdraw =
+                |it: &mut Option<_>| it.take_if(|_| self.sender.receiver_count() == 1).is_some();
+            loop {
+                self.demand.raise();
+                self.demand.ceased().await;
+                if self.sender.send_if_modified(withdraw) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            () = connection => Err(io::ErrorKind::UnexpectedEof.into()),
+            () = until_idle => Ok(()),
+        }
     }
 }
 
-impl Drop for Listed<'_> {
+impl Drop for Asker<'_> {
     fn drop(&mut self) {
-        lock(&self.0.clients).remove(&self.1);
+        lock(&self.code.clients).remove(&self.peer);
     }
 }
 
 #[derive(Clone)]
-pub(super) struct Client(SendRequest<Body>);
+pub(super) struct Client {
+    /// None while there is no connection.
+    sender: watch::Receiver<Option<SendRequest<Body>>>,
+    demand: Arc<Demand>,
+}
 
 impl Client {
     /// The shared records that the peer lacks. Only if there are none has it stored anything.
@@ -217,7 +251,10 @@ impl Client {
 
     async fn send(&self, method: Method, uri: &str, body: Bytes) -> anyhow::Result<Incoming> {
         let request = Request::builder().method(method).uri(uri).body(Body::new(body))?;
-        let response = self.0.clone().send_request(request).await.map_err(link_broke)?;
+        self.demand.raise();
+        let sender = self.sender.clone().wait_for(Option::is_some).await.map(|it| it.clone());
+        let mut sender = sender.map_err(link_broke)?.expect("it was waited for");
+        let response = sender.send_request(request).await.map_err(link_broke)?;
         match response.status() {
             StatusCode::OK | StatusCode::CONFLICT => Ok(response.into_body()),
             _ => bail!("a peer refused it, and its log says why"),
@@ -226,7 +263,7 @@ impl Client {
 }
 
 /// Hyper's own words for this speak only of its insides.
-fn link_broke(_: hyper::Error) -> anyhow::Error {
+fn link_broke(_: impl std::error::Error) -> anyhow::Error {
     anyhow::anyhow!("the transfer was broken off")
 }
 

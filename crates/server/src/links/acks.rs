@@ -6,7 +6,7 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 
-use super::{Stream, UNPOISONED};
+use super::{Stream, lock};
 
 /// A little longer than Linux delays an acknowledgment.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -31,6 +31,7 @@ struct Listed {
     has_read: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct DelayingStream(Arc<Mutex<Listed>>, Arc<Acks>);
 
 impl Acks {
@@ -53,8 +54,12 @@ impl Acks {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect(UNPOISONED)
+impl DelayingStream {
+    /// The kernel ends the connection once what it has sent goes unacknowledged for this long.
+    pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        let milliseconds = patience.as_millis() as u32;
+        Ok(sockopt::set_tcp_user_timeout(lock(&self.0).stream.get_ref().0, milliseconds)?)
+    }
 }
 
 impl AsyncRead for DelayingStream {

@@ -1,7 +1,7 @@
 //! How a socket becomes one channel to a known member.
 //!
-//! After mutual TLS, the dialer sends its version, the channel and its number, and the other end
-//! answers with its own version. The number counts only if the dialer's certificate bears it out.
+//! After mutual TLS, the dialer sends its version, the channel, its number and the session's, and the other end
+//! answers with its own version. The dialer's number counts only if its certificate bears it out.
 
 use std::io;
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub(super) const REFUSED: io::ErrorKind = io::ErrorKind::PermissionDenied;
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Channel {
     Lane(Lane),
     /// HTTP/2 takes requests one way only, so code has a connection for each way.
@@ -34,29 +34,48 @@ pub(super) enum Channel {
     CodeToDialer,
 }
 
-/// Sorted. A channel is sent as its place here.
+/// A channel is sent as its place here. The first begins a session.
 pub(super) const CHANNELS: [Channel; 6] = [
-    Channel::Lane(Lane::Control),
     Channel::Lane(Lane::Calls),
+    Channel::Lane(Lane::Control),
     Channel::Lane(Lane::Log),
     Channel::Lane(Lane::Bodies),
     Channel::CodeFromDialer,
     Channel::CodeToDialer,
 ];
 
+impl Channel {
+    pub fn place(self) -> usize {
+        CHANNELS.iter().position(|it| *it == self).expect("every channel is listed")
+    }
+
+    pub fn at(place: u8) -> io::Result<Channel> {
+        let channel = CHANNELS.get(usize::from(place)).copied();
+        channel.ok_or_else(|| io::Error::other("an unknown channel"))
+    }
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy)]
+pub(super) struct Purpose {
+    pub channel: Channel,
+    /// Of the dialer's choice, so that a connection which comes late joins no other session.
+    pub session: u64,
+}
+
 /// The dialer's side. Fails unless the other end proves to be `peer`.
 pub(super) async fn offer(
     credentials: &Credentials,
     socket: TcpStream,
     peer: &Name,
-    channel: Channel,
+    Purpose { channel, session }: Purpose,
 ) -> io::Result<Stream> {
-    let place = CHANNELS.binary_search(&channel).expect("every channel is listed") as u8;
     within(HANDSHAKE_TIME_MAX, async {
         let name = credentials.charter.tls_name(peer);
         let mut stream = credentials.keyring.keys().connector.connect(name, socket).await?;
         let [high, low] = credentials.node.0.to_be_bytes();
-        stream.write_all(&[VERSION, place, high, low]).await?;
+        let start = [VERSION, channel.place() as u8, high, low];
+        stream.write_all(&[&start[..], &session.to_be_bytes()].concat()).await?;
         stream.flush().await?;
         let refused = |error| {
             io::Error::new(
@@ -75,7 +94,7 @@ pub(super) async fn receive(
     credentials: &Credentials,
     map: &ClusterMap,
     socket: TcpStream,
-) -> io::Result<(NodeId, Channel, Stream)> {
+) -> io::Result<(NodeId, Purpose, Stream)> {
     within(HANDSHAKE_TIME_MAX, async {
         let mut stream = Stream::from(credentials.keyring.keys().acceptor.accept(socket).await?);
         if let Err(mismatch) = check_version(stream.read_u8().await?) {
@@ -84,14 +103,14 @@ pub(super) async fn receive(
             return Err(mismatch);
         }
         let (place, peer) = (stream.read_u8().await?, NodeId(stream.read_u16().await?));
-        let channel = CHANNELS.get(usize::from(place));
+        let session = stream.read_u64().await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         if peer <= credentials.node
             || !certificate.is_some_and(|it| credentials.charter.proves(it, peer, map))
         {
             return Err(io::Error::other("its certificate names no member that dials this one"));
         }
-        Ok((peer, *channel.ok_or_else(|| io::Error::other("an unknown channel"))?, stream))
+        Ok((peer, Purpose { channel: Channel::at(place)?, session }, stream))
     })
     .await
 }

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use torpor_core::wire::Lane;
 use torpor_state::map::{Member, NodeId};
 
 use super::{Links, UNPOISONED};
@@ -50,7 +49,7 @@ impl Links {
         net::within(PAUSE, socket.read_exact(&mut knock)).await?;
         let peer = NodeId(u16::from_be_bytes([knock[1], knock[2]]));
         if let Some(linked) = self.peers.read().expect(UNPOISONED).get(&peer) {
-            linked.peer.outboxes[Lane::Control as usize].doubt();
+            linked.peer.outbox.doubt();
         }
         Ok(())
     }

@@ -1,39 +1,33 @@
-//! The connections between members. Their number depends on membership alone.
+//! The sessions between members: one for each pair, whether or not it has anything to say.
 //!
-//! Of each pair, the member with the higher ID dials, as it is sure to know of the other. A pair's connections form one session, which
-//! is up only when all of them are, and ends when any of them does. So a peer that is heard on one
-//! lane can be reached on every lane. Both ends report the end of a session as `LinkBroke`.
-//!
-//! Each lane is a task. Control lanes have a thread to themselves, so that a heartbeat never waits
-//! for the encryption of calls, log entries or code. Lanes of calls are spread over the call threads.
+//! Of each pair, the member with the higher ID dials, as it is sure to know of the other. A peer that is heard
+//! on one lane can be reached on every lane. Both ends report the end of a session as `LinkBroke`.
 
 mod acks;
+mod demand;
 mod handshake;
 mod inquiry;
 mod knock;
 mod lane;
 mod lines;
+mod outbox;
 mod proof;
 mod redial;
+mod session;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::os::fd::AsFd;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
-use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::AbortHandle;
 use tokio::time::Instant;
-use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::wire::{Envelope, Lane};
 use torpor_model::Name;
@@ -41,12 +35,13 @@ use torpor_model::limits::MEMBERS_MAX;
 use torpor_state::map::{ClusterMap, Member, NodeId};
 
 use self::acks::Acks;
+pub(crate) use self::demand::Demand;
 pub(crate) use self::handshake::Stream;
-use self::handshake::{CHANNELS, Channel};
-pub(crate) use self::lane::Wakes;
-use self::lane::{Outbox, Unsent};
-use self::proof::Prover;
+use self::handshake::{CHANNELS, Purpose};
+pub(crate) use self::outbox::Wakes;
+use self::outbox::{Outbox, Unsent};
 use self::redial::Redial;
+use self::session::Source;
 use crate::code::CodeService;
 use crate::driver::Inputs;
 use crate::metrics::Level;
@@ -60,15 +55,8 @@ use crate::workers::Workers;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
 /// Handshakes beyond those that all peers together need.
 const HANDSHAKES_SPARE: usize = 64;
-/// A rotation makes a peer send three, and its heartbeats must not wait behind them.
-const PROOFS_MAX: usize = 8;
 /// A process that is ending may still accept a connection, and so may a proxy in front of it.
 const CLOSING_WAIT: Duration = Duration::from_millis(200);
-
-/// For a connection that dies alone. A reader that waits for memory can look the same for a while.
-const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(30);
-/// Firewalls forget a connection that has been idle for four minutes or more.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(180);
 
 /// The most sockets that a node holds while its cluster grows from this size to twice that.
 pub(crate) fn sockets_max(members: usize) -> usize {
@@ -82,8 +70,7 @@ fn handshakes_max(members: usize) -> usize {
 
 struct Peer {
     id: NodeId,
-    /// In the order of `Lane::ALL`.
-    outboxes: [Outbox; Lane::ALL.len()],
+    outbox: Outbox,
 }
 
 pub(crate) struct Links {
@@ -91,6 +78,8 @@ pub(crate) struct Links {
     pub notices: Arc<NoticeBoard>,
     addresses: BTreeMap<Name, String>,
     map: watch::Sender<Arc<ClusterMap>>,
+    /// The members that share a group with this one.
+    mates: watch::Sender<BTreeSet<NodeId>>,
     peers: RwLock<BTreeMap<NodeId, Linked>>,
     unsent: Arc<Unsent>,
     acks: Arc<Acks>,
@@ -114,7 +103,11 @@ struct Linked {
 
 const UNPOISONED: &str = "a panic ends the process";
 
-type Accepted = (Channel, Stream);
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect(UNPOISONED)
+}
+
+type Accepted = (Purpose, Stream);
 
 impl Links {
     /// Runs in the current runtime, and control lanes in `heartbeats`. `addresses` replace those of the `map`,
@@ -134,6 +127,7 @@ impl Links {
             notices,
             addresses: addresses.clone(),
             map: watch::Sender::new(map),
+            mates: Default::default(),
             peers: RwLock::default(),
             unsent: Unsent::new(unsent_bytes_max),
             acks: Arc::default(),
@@ -159,6 +153,10 @@ impl Links {
         let mut peers = self.peers.write().expect(UNPOISONED);
         let earlier = self.map.send_replace(map.clone());
         let me = self.credentials.node;
+        let mates = map.mates_of(me);
+        if *self.mates.borrow() != mates {
+            self.mates.send_replace(mates);
+        }
         if map.member(me).is_none() && earlier.member(me).is_some() {
             tracing::warn!(
                 event = "Removed",
@@ -175,7 +173,7 @@ impl Links {
                 peers.remove(&member.id).inspect(|other| other.task.abort());
             }
             peers.entry(member.id).or_insert_with(|| {
-                let peer = Arc::new(Peer { id: member.id, outboxes: Default::default() });
+                let peer = Arc::new(Peer { id: member.id, outbox: Default::default() });
                 let address = self.address_of(member).to_owned();
                 let dial = self.clone().keep_dialling(peer.clone(), member.name.clone(), address);
                 Linked { peer, task: self.runtime.spawn(dial).abort_handle(), accepted: None }
@@ -190,7 +188,7 @@ impl Links {
             return None;
         }
         let linked = peers.entry(id).or_insert_with(|| {
-            let peer = Arc::new(Peer { id, outboxes: Default::default() });
+            let peer = Arc::new(Peer { id, outbox: Default::default() });
             let (sender, accepted) = mpsc::channel(CHANNELS.len());
             let task = tokio::spawn(self.clone().keep_answering(peer.clone(), accepted));
             Linked { peer, task: task.abort_handle(), accepted: Some(sender) }
@@ -215,17 +213,17 @@ impl Links {
     #[must_use]
     pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
         let peers = self.peers.read().expect(UNPOISONED);
-        peers.get(&to).is_some_and(|it| it.peer.outboxes[lane as usize].push(envelope, wakes))
+        peers.get(&to).is_some_and(|it| it.peer.outbox.push(lane, envelope, wakes))
     }
 
     fn is_linked(&self, peer: NodeId) -> bool {
         let peers = self.peers.read().expect(UNPOISONED);
-        peers.get(&peer).is_some_and(|it| it.peer.outboxes[0].is_open())
+        peers.get(&peer).is_some_and(|it| it.peer.outbox.is_open())
     }
 
     pub fn peers_linked(&self) -> usize {
         let peers = self.peers.read().expect(UNPOISONED);
-        peers.values().filter(|it| it.peer.outboxes[0].is_open()).count()
+        peers.values().filter(|it| it.peer.outbox.is_open()).count()
     }
 
     /// For each lane, the queue of the peer that is furthest behind.
@@ -238,7 +236,7 @@ impl Links {
                 Lane::Log => "peer_log_bytes",
                 Lane::Bodies => "peer_bodies_bytes",
             };
-            let backlogs = peers.values().map(|it| it.peer.outboxes[lane as usize].backlog());
+            let backlogs = peers.values().map(|it| it.peer.outbox.backlog(lane));
             let (bytes, since) = backlogs.max().unwrap_or_default();
             Level::new(queue, bytes, self.unsent.queue_bytes_max()).waiting_since(since)
         })
@@ -247,13 +245,16 @@ impl Links {
     async fn keep_dialling(self: Arc<Self>, peer: Arc<Peer>, name: Name, address: String) {
         let (mut next_complaint, mut redial) = (Instant::now(), Redial::default());
         loop {
-            let ended = match self.dial_all(&name, &address).await {
-                Ok(streams) => match self.session(&peer, streams).await {
-                    Err(error) if error.kind() == handshake::REFUSED => Err(error),
-                    Err(error) => Ok(error),
-                },
-                Err(error) => Err(error),
-            };
+            let (name, address, session) = (&name, &address, torpor_cell::now().0);
+            let source = Source::Dialled { name, address, session };
+            let ended =
+                match self.dial(name, address, Purpose { channel: CHANNELS[0], session }).await {
+                    Ok(first) => match self.session(&peer, first, source).await {
+                        Err(error) if error.kind() == handshake::REFUSED => Err(error),
+                        Err(error) => Ok(error),
+                    },
+                    Err(error) => Err(error),
+                };
             let refused = ended.as_ref().is_err_and(|it| it.kind() == handshake::REFUSED);
             match ended {
                 Ok(error) => {
@@ -270,17 +271,9 @@ impl Links {
         }
     }
 
-    /// The first channel goes alone: it finds out whether the peer is there, and tells the peer
-    /// that a new session begins.
-    async fn dial_all(&self, name: &Name, address: &str) -> io::Result<Vec<Stream>> {
-        let dial = async |channel: Channel| {
-            let socket = net::dial(address, &self.resolver).await?;
-            handshake::offer(&self.credentials, socket, name, channel).await
-        };
-        let mut streams = vec![dial(CHANNELS[0]).await?];
-        let rest: Vec<_> = CHANNELS[1..].iter().copied().map(&dial).collect();
-        streams.extend(try_join_all(rest).await?);
-        Ok(streams)
+    async fn dial(&self, name: &Name, address: &str, purpose: Purpose) -> io::Result<Stream> {
+        let socket = net::dial(address, &self.resolver).await?;
+        handshake::offer(&self.credentials, socket, name, purpose).await
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
@@ -299,13 +292,13 @@ impl Links {
                         [knock::KNOCK] => return links.answer_knock(socket).await,
                         _ => {}
                     }
-                    let (peer, channel, mut stream) =
+                    let (peer, purpose, mut stream) =
                         handshake::receive(&links.credentials, &links.map(), socket).await?;
                     let accepted =
                         links.answer(peer).ok_or_else(|| io::Error::other("it is removed"))?;
                     let place = accepted.reserve().await.map_err(io::Error::other)?;
                     handshake::welcome(&mut stream).await?;
-                    place.send((channel, stream));
+                    place.send((purpose, stream));
                     io::Result::Ok(())
                 };
                 // Anybody can reach this port, so a refusal must not be able to flood the log.
@@ -321,69 +314,37 @@ impl Links {
         peer: Arc<Peer>,
         mut accepted: mpsc::Receiver<Accepted>,
     ) {
-        let mut gathered = BTreeMap::new();
         let mut next = accepted.recv().await;
-        while let Some((channel, stream)) = next {
-            if channel == CHANNELS[0] {
-                gathered.clear();
-            }
-            gathered.insert(channel, stream);
-            if gathered.len() == CHANNELS.len() {
-                let streams = std::mem::take(&mut gathered).into_values().collect();
-                let (error, replacement) = tokio::select! {
-                    Err(error) = self.session(&peer, streams) => (error, None),
-                    new = accepted.recv() => (io::Error::other("it dialled again"), Some(new)),
+        while let Some((first, stream)) = next.take() {
+            if first.channel == CHANNELS[0] {
+                let (senders, receivers): (Vec<_>, Vec<_>) =
+                    CHANNELS.iter().map(|_| mpsc::channel(1)).unzip();
+                let until_replaced = async {
+                    loop {
+                        match accepted.recv().await? {
+                            new if new.0.channel == CHANNELS[0] => return Some(new),
+                            (Purpose { channel, session }, stream) if session == first.session => {
+                                _ = senders[channel.place()].try_send(Box::new(stream));
+                            }
+                            _ => {}
+                        }
+                    }
+                };
+                let source = Source::Accepted(receivers.into_iter().map(Into::into).collect());
+                let error = tokio::select! {
+                    Err(error) = self.session(&peer, stream, source) => error,
+                    new = until_replaced => {
+                        next = new;
+                        io::Error::other("it dialled again")
+                    }
                 };
                 if error.kind() != handshake::REFUSED {
                     self.report_end(peer.id, error).await;
                 }
-                if let Some(replacement) = replacement {
-                    next = replacement;
-                    continue;
-                }
             }
-            next = accepted.recv().await;
-        }
-    }
-
-    /// `streams` are in the order of `CHANNELS`. Dropping the future closes them all.
-    async fn session(&self, peer: &Peer, mut streams: Vec<Stream>) -> io::Result<Infallible> {
-        let id = peer.id;
-        for (channel, stream) in CHANNELS.iter().zip(&streams) {
-            watch_over(stream.get_ref().0, *channel)?;
-        }
-        let prover = Prover::begin(self, id, &mut streams[0]).await?;
-        tracing::info!(event = "Linked", peer = self.name_of(id), "linked to a peer");
-        let mut last = || streams.pop().expect("a session has every channel");
-        let (to_dialer, from_dialer) = (last(), last());
-        let (asking, serving) = match self.credentials.node > id {
-            true => (from_dialer, to_dialer),
-            false => (to_dialer, from_dialer),
-        };
-        let (mut lanes, mut open) = (JoinSet::new(), Vec::new());
-        let (mut queues, (told, proofs)) = (Vec::new(), mpsc::channel(PROOFS_MAX));
-        for (lane, stream) in Lane::ALL.into_iter().zip(streams) {
-            let (outbox, queue) = peer.outboxes[lane as usize].open(lane, self.unsent.clone());
-            open.push(outbox);
-            queues.push(queue.clone());
-            let runtime = match lane {
-                Lane::Control => self.heartbeats.clone(),
-                Lane::Calls => self.workers.runtime(id.0 as usize).clone(),
-                Lane::Log | Lane::Bodies => Handle::current(),
-            };
-            let (stream, input) = (move_to(&runtime, stream)?, self.inputs.lane(lane).clone());
-            let (stream, told) = (self.acks.delay(stream), told.clone());
-            lanes.spawn_on(
-                async move { lane::run(stream, &queue, id, &input, &told).await },
-                &runtime,
-            );
-        }
-        let (asking, serving) =
-            (move_to(&self.code.runtime, asking)?, move_to(&self.code.runtime, serving)?);
-        tokio::select! {
-            Some(ended) = lanes.join_next() => ended?,
-            ended = prover.keep(&queues[Lane::Control as usize], proofs) => ended,
-            ended = self.code.connect(id, asking, serving) => ended,
+            if next.is_none() {
+                next = accepted.recv().await;
+            }
         }
     }
 
@@ -414,20 +375,4 @@ impl Links {
             self.inputs.lane(Lane::Control).deliver(Event::PeerGone { peer }, None).await;
         }
     }
-}
-
-/// The peer may be silent for ever, but its machine must acknowledge what it is sent.
-fn watch_over(socket: &TcpStream, channel: Channel) -> io::Result<()> {
-    let patience = if channel == Channel::Lane(Lane::Control) { LEASE } else { UNACKNOWLEDGED_MAX };
-    sockopt::set_tcp_user_timeout(socket, patience.as_millis() as u32)?;
-    sockopt::set_tcp_keepidle(socket, KEEP_ALIVE_AFTER)?;
-    sockopt::set_tcp_keepintvl(socket, LEASE)?;
-    Ok(sockopt::set_socket_keepalive(socket, true)?)
-}
-
-/// A socket is watched by the threads of the runtime that it was made in, however busy those are.
-fn move_to(runtime: &Handle, mut stream: Stream) -> io::Result<Stream> {
-    let (_context, (socket, _)) = (runtime.enter(), stream.get_mut());
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(stream)
 }

@@ -23,7 +23,7 @@ use torpor_state::map::{NodeId, RecoveryEpoch};
 
 use super::handshake::{HANDSHAKE_TIME_MAX, REFUSED};
 use super::inquiry::ALL_NOTICES_BYTES_MAX;
-use super::lane::Queue;
+use super::outbox::Queue;
 use super::{Links, Stream};
 use crate::net::within;
 use crate::setup::keyring::{Keys, is_signed_by};
@@ -100,7 +100,7 @@ pub(super) fn make(
 }
 
 impl<'a> Prover<'a> {
-    /// Exchanges the first proofs, on the stream that then becomes the control lane.
+    /// Exchanges the first proofs, on the session's first connection.
     pub async fn begin(links: &'a Links, peer: NodeId, stream: &mut Stream) -> io::Result<Self> {
         let challenges = [challenge(stream, links.credentials.node)?, challenge(stream, peer)?];
         let (keys, notices) = (links.credentials.keyring.watch(), links.notices.watch());
@@ -116,7 +116,7 @@ impl<'a> Prover<'a> {
     /// Ends once the peer has no certificate that this node trusts, its number is another's, or a recovery parts the two.
     pub async fn keep(
         mut self,
-        control: &Queue,
+        first: &Queue,
         mut proofs: mpsc::Receiver<Vec<u8>>,
     ) -> io::Result<Infallible> {
         let mut maps = self.links.map.subscribe();
@@ -128,13 +128,13 @@ impl<'a> Prover<'a> {
             }
             self.share_history()?;
             if map.recovery_epoch() != self.recovery_epochs[0] {
-                control.push_proof(self.prove()?);
+                self.prove_again(first)?;
             }
             let keys = self.links.credentials.keyring.keys();
             let is_trusted = self.certificate.as_ref().is_some_and(|it| keys.trust(it).is_ok());
             tokio::select! {
-                Ok(()) = self.keys.changed() => control.push_proof(self.prove()?),
-                Ok(()) = self.notices.changed() => control.push_proof(self.prove()?),
+                Ok(()) = self.keys.changed() => self.prove_again(first)?,
+                Ok(()) = self.notices.changed() => self.prove_again(first)?,
                 Ok(()) = maps.changed() => {}
                 Some(proof) = proofs.recv() => self.check(&proof).await?,
                 // A newer proof may be on its way.
@@ -150,6 +150,10 @@ impl<'a> Prover<'a> {
         let notices = self.notices.borrow_and_update().all();
         self.recovery_epochs[0] = self.links.map().recovery_epoch();
         make(&keys, &self.challenges[0], self.recovery_epochs[0], notices)
+    }
+
+    fn prove_again(&mut self, first: &Queue) -> io::Result<()> {
+        self.prove().map(|proof| first.signal(|it| it.proof = Some(proof)))
     }
 
     fn share_history(&self) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Real links over loopback, with the test in the place of the core.
 
 mod bodies;
+mod channels;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -11,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig};
-use torpor_core::config::Bounds;
+use torpor_core::config::{Bounds, LEASE};
 use torpor_core::wire::{GroupMessage, Message, PieceRequest, SnapshotMessage, Stamp};
 use torpor_model::{Digest, Instant};
 use torpor_state::Incarnation;
@@ -26,6 +27,7 @@ use crate::setup::credentials::{Authority, Charter};
 
 const PEER_BYTES: usize = 64 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(60);
+const FIRST: Purpose = Purpose { channel: CHANNELS[0], session: 0 };
 const DIALER: NodeId = NodeId(2);
 const ANSWERER: NodeId = NodeId(1);
 
@@ -67,7 +69,7 @@ async fn meet(dialer: &Credentials, wanted: NodeId, acceptor: &Credentials) -> i
         handshake::welcome(&mut stream).await.map(|()| peer)
     };
     let (dialled, accepted) =
-        tokio::join!(handshake::offer(dialer, socket, &wanted, CHANNELS[0]), accept);
+        tokio::join!(handshake::offer(dialer, socket, &wanted, FIRST), accept);
     assert_eq!(dialled.is_ok(), accepted.is_ok());
     accepted
 }
@@ -114,6 +116,23 @@ async fn prove(sender: &Credentials, control: &mut Stream) {
     let challenge = proof::challenge(control, sender.node).unwrap();
     let made = proof::make(&sender.keyring.keys(), &challenge, Default::default(), vec![]).unwrap();
     proof::write(control, &made).await.unwrap();
+}
+
+/// Begins a session as the end that is dialled, and takes all the connections of pool mates.
+async fn accept_session(listener: &TcpListener, own: &Credentials) -> Vec<Stream> {
+    let mut open = Vec::new();
+    while open.len() < CHANNELS.len() {
+        let socket = listener.accept().await.unwrap().0;
+        // An inquiry comes there too.
+        if let Ok((_, _, mut stream)) = handshake::receive(own, &own.charter.map, socket).await {
+            handshake::welcome(&mut stream).await.unwrap();
+            if open.is_empty() {
+                prove(own, &mut stream).await;
+            }
+            open.push(stream);
+        }
+    }
+    open
 }
 
 struct End {
@@ -297,15 +316,7 @@ async fn a_silent_peer_is_dropped_and_dialled_again() {
     let mut dialer = End::start(dir.path(), DIALER, listener().await.0, &address);
     assert!(!dialer.send(ANSWERER, Lane::Control, envelope(1, 0)));
 
-    let (mute, mut open) = (credentials(dir.path(), ANSWERER), Vec::new());
-    for _ in CHANNELS {
-        let socket = second.accept().await.unwrap().0;
-        let (_, _, mut stream) =
-            handshake::receive(&mute, &mute.charter.map, socket).await.unwrap();
-        handshake::welcome(&mut stream).await.unwrap();
-        open.push(stream);
-    }
-    prove(&mute, &mut open[0]).await;
+    let _mute = accept_session(&second, &credentials(dir.path(), ANSWERER)).await;
     dialer.linked().await;
     assert!(dialer.send(ANSWERER, Lane::Control, Envelope { hails: true, ..envelope(1, 0) }));
     assert_eq!(dialer.next(ANSWERER).await, None);
@@ -321,16 +332,7 @@ async fn a_peer_whose_sockets_all_close_is_reported_as_gone() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
     let mut dialer = End::start(dir.path(), DIALER, listener().await.0, &address);
-    let (dying, mut open) = (credentials(dir.path(), ANSWERER), Vec::new());
-    while open.len() < CHANNELS.len() {
-        let socket = second.accept().await.unwrap().0;
-        if let Ok((_, _, mut stream)) = handshake::receive(&dying, &dying.charter.map, socket).await
-        {
-            handshake::welcome(&mut stream).await.unwrap();
-            open.push(stream);
-        }
-    }
-    prove(&dying, &mut open[0]).await;
+    let open = accept_session(&second, &credentials(dir.path(), ANSWERER)).await;
     dialer.linked().await;
     drop((second, open));
     assert_eq!(dialer.next(ANSWERER).await, None);
@@ -352,15 +354,7 @@ async fn an_idle_session_is_silent_until_a_peer_that_has_lost_it_knocks() {
     let dir = issue(&charter_of(2));
     let ((first, dialer_address), (second, address)) = (listener().await, listener().await);
     let mut dialer = End::start(dir.path(), DIALER, first, &address);
-    let (lost, mut open) = (credentials(dir.path(), ANSWERER), Vec::new());
-    while open.len() < CHANNELS.len() {
-        let socket = second.accept().await.unwrap().0;
-        if let Ok((_, _, mut stream)) = handshake::receive(&lost, &lost.charter.map, socket).await {
-            handshake::welcome(&mut stream).await.unwrap();
-            open.push(stream);
-        }
-    }
-    prove(&lost, &mut open[0]).await;
+    let mut open = accept_session(&second, &credentials(dir.path(), ANSWERER)).await;
     proof::read(&mut open[0]).await.unwrap();
     assert!(tokio::time::timeout(LEASE * 3 / 2, open[0].read_u8()).await.is_err());
 
@@ -378,14 +372,13 @@ async fn a_new_session_replaces_the_old_and_a_bad_frame_ends_it() {
     let (second, address) = listener().await;
     let mut answerer = End::start(dir.path(), ANSWERER, second, &address);
     let (dialer, mut sessions) = (credentials(dir.path(), DIALER), Vec::new());
-    for channel in CHANNELS.into_iter().chain(CHANNELS) {
+    for _ in 0..2 {
         let socket = TcpStream::connect(&address).await.unwrap();
-        sessions.push(handshake::offer(&dialer, socket, &name(ANSWERER), channel).await.unwrap());
+        sessions.push(handshake::offer(&dialer, socket, &name(ANSWERER), FIRST).await.unwrap());
     }
     assert_eq!(answerer.next(DIALER).await, None);
 
-    let (control, frame) =
-        (&mut sessions[CHANNELS.len()], torpor_core::wire::encode(&envelope(7, 0)));
+    let (control, frame) = (&mut sessions[1], torpor_core::wire::encode(&envelope(7, 0)));
     prove(&dialer, control).await;
     control.write_u32_le(frame.len() as u32).await.unwrap();
     control.write_all(&frame).await.unwrap();

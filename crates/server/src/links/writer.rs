@@ -1,7 +1,6 @@
 //! A lane's writer is a future of the lane's task, but whoever has queued a little for it may run it instead.
 //! That spares the message a change of thread. No run of it ever blocks.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -13,7 +12,7 @@ use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 use tokio::runtime::Handle;
 
-type Ended = io::Result<Infallible>;
+type Ended = io::Result<()>;
 
 #[derive(Default)]
 pub(super) struct Writer {

@@ -318,6 +318,12 @@ impl ClusterMap {
         self.groups_of(node).chain(self.open_moves().filter(joins).map(|it| it.from))
     }
 
+    /// The replicas and learners of the groups that `node` follows, and so itself too if there are any.
+    pub fn mates_of(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let fellows = |group| self.replicas(group).iter().copied().chain(self.learners(group));
+        self.followed_by(node).flat_map(fellows).collect()
+    }
+
     /// The nodes that hold a group, or that an open move will give one.
     pub fn nodes_in_use(&self) -> BTreeSet<NodeId> {
         let holding = self.all().flat_map(|shard| shard.replicas.iter().copied());

@@ -132,7 +132,7 @@ impl Peers {
     /// Takes in new members, and shuts out removed ones. Returns those.
     pub fn follow(&mut self, map: &ClusterMap) -> Vec<NodeId> {
         let fellows = |group| map.replicas(group).iter().copied().chain(map.learners(group));
-        let sharing: BTreeSet<_> = map.followed_by(self.node).flat_map(fellows).collect();
+        let sharing = map.mates_of(self.node);
         let place = |node: NodeId| self.node.0.wrapping_sub(node.0);
         let ward = |&mate: &NodeId| {
             let groups = map.followed_by(self.node).filter(|it| fellows(*it).any(|it| it == mate));
