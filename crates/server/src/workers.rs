@@ -28,12 +28,20 @@ static FLOODED_UNTIL: AtomicU64 = AtomicU64::new(0);
 thread_local! {
     static INDEX: Cell<Option<usize>> = const { Cell::new(None) };
     static HAS_REFUSED: Cell<bool> = const { Cell::new(false) };
+    static REFUSING_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
     static PAUSED_UNTIL: Cell<Instant> = const { Cell::new(Instant(0)) };
 }
 
 /// This thread has turned a call away unread.
-pub(crate) fn note_refusal() {
+pub(crate) fn note_refusal(now: Instant) {
     HAS_REFUSED.set(true);
+    REFUSING_UNTIL.set(Some(now + FLOOD_LASTS));
+}
+
+/// The time, if this thread has done so lately.
+pub(crate) fn refusing_at() -> Option<Instant> {
+    let (until, now) = (REFUSING_UNTIL.take()?, now());
+    (now < until).then_some(now).inspect(|_| REFUSING_UNTIL.set(Some(until)))
 }
 
 /// A request has lain unread.

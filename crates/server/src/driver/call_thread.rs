@@ -112,6 +112,12 @@ impl CallThread {
             && lines.may_join(tenant, now - call.uncertainty, now)
     }
 
+    pub fn turns_away(&self, call: (&ServiceId, bool), arrived: Instant, now: Instant) -> bool {
+        let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.0.tenant);
+        lines.turns_away(tenant, arrived, now)
+            || !windows.expects(call, || self.open_calls(tenant), now)
+    }
+
     fn open_calls(&self, tenant: &Name) -> usize {
         self.seats.held(&Some(tenant.clone()))
     }
@@ -138,7 +144,7 @@ impl CallThread {
 
     pub fn hang_up(&self, id: RequestId) {
         let mut state = self.state();
-        if state.clients.remove(&id).is_some_and(|client| client.unposted.is_none()) {
+        if state.clients.remove(&id).is_none_or(|client| client.unposted.is_none()) {
             state.hangups.push(id);
             wake_task(state);
         }

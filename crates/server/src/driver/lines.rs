@@ -73,14 +73,23 @@ impl Lines {
 
     /// Ask once for each call, when its head is read.
     pub fn may_join(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        self.look(arrived, now);
-        let since = self.lines.get(tenant).map_or(arrived, |line| arrived.min(line[0].since));
-        let is_late = now - since > self.patience;
+        let is_late = self.is_late(tenant, arrived, now);
         if !is_late {
             self.stalls.drained();
             self.late_excess = self.late_excess.saturating_sub(1);
         }
         !(is_late && self.count_late(tenant, now)) && self.has_room(tenant)
+    }
+
+    /// Whether a call that is not parsed yet is refused.
+    pub fn turns_away(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
+        self.is_late(tenant, arrived, now) && self.count_late(tenant, now)
+    }
+
+    fn is_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
+        self.look(arrived, now);
+        let since = self.lines.get(tenant).map_or(arrived, |line| arrived.min(line[0].since));
+        now - since > self.patience
     }
 
     /// Returns whether the queue stands for that tenant.

@@ -8,7 +8,7 @@ use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::{Permit, Tenant};
 use torpor_model::call::Call;
-use torpor_model::{Instant, Problem};
+use torpor_model::{Instant, Problem, ServiceId};
 
 use super::call_thread::{CallThread, behind};
 use super::inputs::{ControlClient, ControlResult, Input, Inputs};
@@ -31,13 +31,28 @@ pub(crate) struct ControlSeat<'a> {
 
 impl Inputs {
     pub fn seat(&self, call: &Call, now: Instant) -> Result<Seat<'_>, Problem> {
-        let call_thread = &self.executor.call_threads[workers::index().unwrap_or(0)];
+        let call_thread = self.call_thread();
         if !call_thread.may_join(call, now) {
-            workers::note_refusal();
+            workers::note_refusal(now);
             return Err(behind());
         }
         let claim = call_thread.seats.try_acquire(Some(call.service.tenant.clone()), 1);
         Ok(Seat { call_thread, _claim: claim.ok_or_else(|| no_room_for("calls"))? })
+    }
+
+    /// Why a call that is not parsed yet would get no seat. Its service is known, and whether it has a key.
+    pub fn refusal(
+        &self,
+        call: (&ServiceId, bool),
+        arrived: Instant,
+        now: Instant,
+    ) -> Option<Problem> {
+        let refusal = self.call_thread().turns_away(call, arrived, now).then(behind);
+        refusal.inspect(|_| workers::note_refusal(now))
+    }
+
+    fn call_thread(&self) -> &CallThread {
+        &self.executor.call_threads[workers::index().unwrap_or(0)]
     }
 
     pub fn control_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
@@ -123,7 +138,6 @@ mod tests {
     use torpor_core::config::Bounds;
     use torpor_core::event::Event;
     use torpor_core::wire::Lane;
-    use torpor_model::ServiceId;
     use torpor_model::call::Request;
     use torpor_state::map::NodeId;
 

@@ -24,6 +24,8 @@ const ONSET_REFUSALS: u32 = 256;
 const ONSET: Duration = Duration::from_millis(250);
 /// One call passes this often, because a window may be full of other services' long calls.
 const PROBE_AFTER: Duration = Duration::from_millis(25);
+/// A call that was expected and has not come by then was malformed, or cancelled.
+const EXPECTED_WITHIN: Duration = Duration::from_micros(500);
 /// The refusals of any more are not anticipated.
 const SERVICES_MAX: usize = 8192;
 
@@ -46,23 +48,52 @@ struct Window {
     refused_at: Instant,
     passed_at: Instant,
     holds_keys: bool,
+    expected: usize,
+    expected_at: Instant,
+}
+
+impl Window {
+    fn has_room(&self, open: usize, now: Instant) -> bool {
+        (open as f64) < self.places || now - self.passed_at > PROBE_AFTER
+    }
 }
 
 impl Windows {
     /// `open` counts the calls of its tenant that have no answer yet.
     pub fn admits(&mut self, call: &Call, open: impl FnOnce() -> usize, now: Instant) -> bool {
-        let Some(window) = self.windows.get_mut(&call.service.tenant) else { return true };
-        let applies = window.has_started
-            && (call.key.is_none() || window.holds_keys)
-            && self.services.get(&call.service).is_some_and(|at| now - *at < MEMORY);
-        if !applies {
-            return true;
-        }
-        let passes = (open() as f64) < window.places || now - window.passed_at > PROBE_AFTER;
+        let Some(window) = self.over(&call.service, call.key.is_some(), now) else { return true };
+        window.expected = window.expected.saturating_sub(1);
+        let passes = window.has_room(open(), now);
         if passes {
             window.passed_at = now;
         }
         passes
+    }
+
+    /// The same for a call that is not parsed yet. If it passes, it is expected at [`Self::admits`].
+    pub fn expects(
+        &mut self,
+        (service, has_key): (&ServiceId, bool),
+        open: impl FnOnce() -> usize,
+        now: Instant,
+    ) -> bool {
+        let Some(window) = self.over(service, has_key, now) else { return true };
+        if now - window.expected_at > EXPECTED_WITHIN {
+            window.expected = 0;
+        }
+        let passes = window.has_room(open() + window.expected, now);
+        if passes {
+            (window.expected, window.expected_at) = (window.expected + 1, now);
+        }
+        passes
+    }
+
+    fn over(&mut self, service: &ServiceId, has_key: bool, now: Instant) -> Option<&mut Window> {
+        let window = self.windows.get_mut(&service.tenant)?;
+        let applies = window.has_started
+            && (!has_key || window.holds_keys)
+            && self.services.get(service).is_some_and(|at| now - *at < MEMORY);
+        applies.then_some(window)
     }
 
     /// `open` includes the refused call.

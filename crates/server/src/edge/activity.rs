@@ -66,8 +66,6 @@ pub(super) struct Activity {
     pub is_draining: bool,
     /// This is not HTTP/2, and all requests had their answers at the last flush.
     pub is_quiet: bool,
-    /// This poll of the connection has taken an HTTP/2 request, and may take many more.
-    pub is_corked: bool,
     pub output: Output,
     was_clogged: bool,
     pub arrival_times: ArrivalTimes,
@@ -85,6 +83,7 @@ pub(super) struct Activity {
     exchange_bytes: usize,
     resets: Resets,
     pub small_frame_bytes: usize,
+    pub gathered_bytes: usize,
     /// What HTTP/1's two buffers have grown by.
     input_growth: usize,
     output_growth: usize,
@@ -99,10 +98,9 @@ pub(super) struct Activity {
     is_evicted: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Output {
     Flushed,
-    Corked,
     Blocked,
 }
 
@@ -132,7 +130,6 @@ impl Shared {
             is_http2: false,
             is_draining: false,
             is_quiet: true,
-            is_corked: false,
             output: Output::Flushed,
             was_clogged: false,
             arrival_times: ArrivalTimes::default(),
@@ -144,6 +141,7 @@ impl Shared {
             exchange_bytes: 0,
             resets: Resets::default(),
             small_frame_bytes: 0,
+            gathered_bytes: 0,
             backlog_since: None,
             input_growth: 0,
             output_growth: 0,
@@ -161,7 +159,7 @@ impl Shared {
     /// Counts a request that holds `bytes`, and says when it arrived.
     pub fn begin(&self, stage: Stage, bytes: usize) -> (Exchange, ArrivalTime) {
         let mut activity = self.lock();
-        (activity.is_quiet, activity.is_corked) = (false, activity.is_http2);
+        activity.is_quiet = false;
         (activity.was_used, activity.head_since) = (true, None);
         if !activity.is_http2 {
             activity.unfinished_bytes = 0;
@@ -228,7 +226,8 @@ impl Activity {
     }
 
     pub fn bytes(&self) -> usize {
-        let blocked = if self.output == Output::Blocked { BLOCKED_BYTES } else { 0 };
+        let blocked =
+            if self.output == Output::Blocked { BLOCKED_BYTES + self.gathered_bytes } else { 0 };
         let buffers = self.input_growth + self.output_growth + self.small_frame_bytes;
         self.fixed_bytes + buffers + self.backlog_bytes() + blocked
     }
@@ -283,7 +282,7 @@ impl Activity {
         if self.task.as_ref().is_none_or(|(known, _)| !known.will_wake(waker)) {
             self.task = Some((waker.clone(), StallDetector::of_this_thread()));
         }
-        (self.polls, self.is_corked) = (self.polls + 1, false);
+        self.polls += 1;
     }
 
     /// Says whether the connection is to close.

@@ -76,7 +76,7 @@ impl StallDetector {
 
 /// When a request's head arrived.
 #[derive(Clone, Copy, Default)]
-pub(super) struct ArrivalTime {
+pub(crate) struct ArrivalTime {
     pub earliest: Instant,
     /// How much later it may have been.
     pub uncertainty: Duration,

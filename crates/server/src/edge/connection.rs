@@ -262,4 +262,8 @@ impl<E: Edge> Answering for Arc<Connection<E>> {
         head.headers.insert(headers::IDEMPOTENCY_KEY, HeaderValue::from_static("unknown"));
         self.edge.refuse(&head, problem)
     }
+
+    fn edge(&self) -> &impl Edge {
+        &*self.edge
+    }
 }

@@ -9,9 +9,12 @@ pub(super) const FRAME_BYTES_MAX: usize = 16 << 10;
 pub(super) const DATA: u8 = 0x0;
 pub(super) const HEADERS: u8 = 0x1;
 pub(super) const RESET: u8 = 0x3;
+pub(super) const SETTINGS: u8 = 0x4;
+pub(super) const GOAWAY: u8 = 0x7;
 pub(super) const WINDOW_UPDATE: u8 = 0x8;
 pub(super) const CONTINUATION: u8 = 0x9;
 pub(super) const END_STREAM: u8 = 0x1;
+pub(super) const ACK: u8 = 0x1;
 pub(super) const END_HEADERS: u8 = 0x4;
 pub(super) const PADDED: u8 = 0x8;
 
@@ -108,6 +111,11 @@ impl Frames {
         self.header_bytes == 0
     }
 
+    /// No other frame may come between those of one head.
+    pub fn is_between_heads(&self) -> bool {
+        self.is_between_frames() && self.unfinished_bytes == 0
+    }
+
     /// How many of `bytes` the allowance covers. They are taken as shown.
     pub fn pass(&mut self, bytes: &[u8], allowance: &mut Allowance) -> usize {
         self.pass_to(bytes, allowance, |_, _| {})
@@ -180,11 +188,12 @@ impl Frames {
         taken
     }
 
-    /// Shows `reset` the stream of each reset that begins in `bytes`.
-    pub fn find_resets(&mut self, bytes: &[u8], mut reset: impl FnMut(u32)) {
-        self.pass_to(bytes, &mut Allowance::unlimited(), |piece, _| match piece {
-            Piece::Start(frame) if frame.kind() == RESET => reset(frame.stream()),
-            _ => {}
+    /// Shows `found` each frame that begins in `bytes`.
+    pub fn find_starts(&mut self, bytes: &[u8], mut found: impl FnMut(Header)) {
+        self.pass_to(bytes, &mut Allowance::unlimited(), |piece, _| {
+            if let Piece::Start(frame) = piece {
+                found(frame);
+            }
         });
     }
 

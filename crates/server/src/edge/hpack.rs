@@ -98,6 +98,15 @@ pub(super) fn encode_plain(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
     }
 }
 
+/// The fields that [`encode_plain`] wrote.
+pub(super) fn plain_fields(mut block: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || {
+        block.split_off_first()?;
+        let mut string = || integer(&mut block, 7).and_then(|it| block.split_off(..it as usize));
+        Some((string()?, string()?))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -9,8 +9,10 @@ mod closing;
 mod connection;
 mod connection_table;
 mod control;
+mod early_refusals;
 mod eviction;
 mod frames;
+mod gathering;
 mod hpack;
 mod linger;
 mod listener;
@@ -21,6 +23,7 @@ mod reader;
 mod resets;
 mod roaming;
 mod screen;
+mod send_window;
 mod small_frames;
 mod streamed;
 #[cfg(test)]
@@ -33,8 +36,10 @@ mod writer;
 
 use http::request::Parts;
 use torpor_http::{Answer, answer_of, headers, invalid, json_line, problem_answer, reply};
-use torpor_model::Problem;
+use torpor_model::call::Reply;
+use torpor_model::{Instant, Problem};
 
+use self::arrival::ArrivalTime;
 use self::body::Body;
 pub(crate) use self::call::{CallEdge, SEAT_BYTES};
 use self::client::Client;
@@ -42,6 +47,7 @@ pub(crate) use self::client::Proxies;
 use self::connection_table::ConnectionSlot;
 pub(crate) use self::connection_table::{ConnectionTable, Crowd};
 pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
+use self::early_refusals::Summary;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::tls::Certificates;
 
@@ -63,4 +69,9 @@ pub(crate) trait Edge: Send + Sync + 'static {
 
     /// The answer to a request that is turned away unread.
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer;
+
+    /// While its thread refuses calls, each HTTP/2 request is offered here first. It goes no further if this replies.
+    fn refuse_early(&self, _: &Summary, _: ArrivalTime, _now: Instant) -> Option<Reply> {
+        None
+    }
 }

@@ -11,8 +11,6 @@ use super::frames::{
 #[derive(Default)]
 pub(super) struct Unpadder {
     frame: Option<Padded>,
-    /// For the client. Nothing more is read from one that does not read these.
-    pub refunds: BytesMut,
 }
 
 #[derive(Clone, Copy)]
@@ -27,7 +25,11 @@ enum Padded {
 
 impl Unpadder {
     /// Must be shown every piece of the connection, in order. None for padding that is longer than its frame.
-    pub fn strip<'a>(&mut self, piece: Piece<'a>) -> Option<[Option<Piece<'a>>; 2]> {
+    pub fn strip<'a>(
+        &mut self,
+        piece: Piece<'a>,
+        to_client: &mut BytesMut,
+    ) -> Option<[Option<Piece<'a>>; 2]> {
         Some(match (piece, self.frame) {
             (Piece::Start(frame), _)
                 if frame.kind() == DATA
@@ -40,7 +42,7 @@ impl Unpadder {
             (Piece::Start(_), _) | (_, None) => [Some(piece), None],
             (Piece::Bytes([]), _) => [None, None],
             (Piece::Bytes([padding, bytes @ ..]), Some(Padded::Begun(frame))) => {
-                let plain = self.refund(frame, 1 + u32::from(*padding))?;
+                let plain = Self::refund(frame, 1 + u32::from(*padding), to_client)?;
                 [Some(Piece::Start(plain)), Some(self.data(plain, plain.length(), bytes))]
             }
             (Piece::Bytes(bytes), Some(Padded::Data { plain, left })) => {
@@ -55,11 +57,11 @@ impl Unpadder {
     }
 
     /// Returns the frame's header without those `bytes`.
-    fn refund(&mut self, frame: Header, bytes: u32) -> Option<Header> {
+    fn refund(frame: Header, bytes: u32, to_client: &mut BytesMut) -> Option<Header> {
         let length = frame.length().checked_sub(bytes as usize)?;
         let is_last = frame.has(END_STREAM);
         for stream in [0].into_iter().chain((!is_last).then_some(frame.stream())) {
-            put_frame(WINDOW_UPDATE, 0, stream, &bytes.to_be_bytes(), &mut self.refunds);
+            put_frame(WINDOW_UPDATE, 0, stream, &bytes.to_be_bytes(), to_client);
         }
         Some(Header::new(DATA, if is_last { END_STREAM } else { 0 }, frame.stream(), length))
     }

@@ -20,8 +20,10 @@ use torpor_cell::now;
 use super::activity::{Activity, BUFFER_BYTES, Output, Stage};
 use super::arrival::{ArrivalTime, ArrivalTimes, Arrivals, Arrived};
 use super::connection_table::ConnectionSlot;
-use super::frames::{Allowance, Frames};
+use super::frames::{Allowance, Frames, Header};
 use super::screen::Screen;
+use super::{Edge, Summary};
+use crate::workers;
 
 /// Hyper refuses a larger HTTP/1 head unread. Below this, we can say exactly what is wrong.
 pub(super) const HEAD_BYTES_PARSED_MAX: usize = 8 * torpor_model::limits::HEADER_BYTES_MAX;
@@ -89,7 +91,7 @@ impl ConnectionReader {
     pub fn poll_read(
         &mut self,
         socket: &mut impl Socket,
-        slot: &ConnectionSlot,
+        (slot, edge): (&ConnectionSlot, Option<&impl Edge>),
         context: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
@@ -100,6 +102,9 @@ impl ConnectionReader {
             if activity.output == Output::Flushed && self.may_release_small_frames() {
                 self.screen.release_small_frames();
             }
+        }
+        if self.may_lend_window() {
+            self.screen.lend_window();
         }
         if self.screen.has_output() {
             self.give_screened(activity, buf);
@@ -119,7 +124,7 @@ impl ConnectionReader {
         };
         let (start, frames) = (buf.filled().len(), self.allowance.frames);
         if self.kept.is_empty() {
-            let polled = self.poll_socket(socket, activity, most, context, buf)?;
+            let polled = self.poll_socket(socket, (activity, edge), most, context, buf)?;
             if polled.is_pending() {
                 activity.pass_until(self.arrivals.read_until());
                 return Poll::Pending;
@@ -127,7 +132,11 @@ impl ConnectionReader {
         }
         if buf.filled().len() == start && !self.kept.is_empty() {
             let kept = std::mem::take(&mut self.kept);
-            let passed = self.pass(&kept[..kept.len().min(buf.remaining())]);
+            let passed = self.pass(
+                &kept[..kept.len().min(buf.remaining())],
+                edge,
+                activity.arrival_times.all,
+            );
             buf.put_slice(&kept[..passed]);
             self.kept = kept.slice(passed..);
             self.source = Source::Kept;
@@ -149,36 +158,46 @@ impl ConnectionReader {
     }
 
     /// How many of `bytes` this poll takes.
-    fn pass(&mut self, bytes: &[u8]) -> usize {
+    fn pass(&mut self, bytes: &[u8], edge: Option<&impl Edge>, arrival: ArrivalTime) -> usize {
         let ConnectionReader { frames, screen, allowance, .. } = self;
-        frames.pass_to(bytes, allowance, |piece, allowance| screen.take(piece, allowance))
+        let refusing = edge.zip(workers::refusing_at());
+        let judge =
+            refusing.map(|(edge, now)| move |head: &Summary| edge.refuse_early(head, arrival, now));
+        let judge = judge.as_ref().map(|it| it as _);
+        let passed =
+            frames.pass_to(bytes, allowance, |piece, left| screen.take(piece, left, judge));
+        screen.end_batch();
+        passed
     }
 
     fn give_screened(&mut self, activity: &mut Activity, buf: &mut ReadBuf) {
         self.screen.give(buf);
         activity.unfinished_bytes = self.screen.held_bytes();
-        activity.small_frame_bytes = self.screen.small_frames.bytes();
+        activity.small_frame_bytes = self.screen.stream_bytes();
     }
 
     fn may_release_small_frames(&self) -> bool {
         self.frames.is_between_frames()
             && !self.screen.has_output()
-            && self.screen.small_frames.has_any_bytes()
+            && self.screen.has_small_frames()
     }
 
     /// Whether the connection needs another poll, once hyper has written all that it has.
     pub fn waits_for_flush(&self, activity: &Activity) -> bool {
-        self.poll == activity.polls && self.may_release_small_frames()
+        self.poll == activity.polls && (self.may_release_small_frames() || self.may_lend_window())
     }
 
-    /// HTTP/2 frames that the client is owed for its padding.
-    pub fn refunds(&mut self) -> &mut BytesMut {
-        &mut self.screen.unpadder.refunds
+    fn may_lend_window(&self) -> bool {
+        self.frames.is_between_frames() && self.screen.has_window_to_lend()
     }
 
-    /// Hyper has reset that HTTP/2 stream.
-    pub fn note_reset(&mut self, stream: u32) {
-        self.screen.small_frames.note_reset(stream);
+    /// The HTTP/2 frames that the screen has for the client.
+    pub fn own_frames(&mut self) -> &mut BytesMut {
+        &mut self.screen.to_client
+    }
+
+    pub fn hyper_wrote(&mut self, frame: Header) {
+        self.screen.hyper_wrote(frame);
     }
 
     /// For while an HTTP/1 call runs. Hyper does not read while it holds bytes that follow a request.
@@ -211,7 +230,9 @@ impl ConnectionReader {
             self.unattended_bytes = 0;
         }
         let holds_too_much = is_full && activity.backlog_bytes() > BUFFER_BYTES;
-        if holds_too_much || self.unattended_bytes > UNATTENDED_BYTES_MAX {
+        let must_pause = holds_too_much || self.unattended_bytes > UNATTENDED_BYTES_MAX;
+        // Answers wait for that window, which has to wait for the end of the frame.
+        if must_pause && !self.screen.has_window_to_lend() {
             let pause = self.pause.insert(Box::pin(tokio::time::sleep(LOOK_AGAIN_AFTER)));
             ready!(pause.as_mut().poll(context));
         }
@@ -227,7 +248,7 @@ impl ConnectionReader {
     fn poll_socket(
         &mut self,
         socket: &mut impl Socket,
-        activity: &mut Activity,
+        (activity, edge): (&mut Activity, Option<&impl Edge>),
         most: usize,
         context: &mut Context,
         buf: &mut ReadBuf,
@@ -265,7 +286,7 @@ impl ConnectionReader {
             }
             None => {}
         }
-        let passed = self.pass(read);
+        let passed = self.pass(read, edge, activity.arrival_times.all);
         self.kept = Bytes::copy_from_slice(&read[passed..]);
         buf.set_filled(start + passed);
         Poll::Ready(Ok(()))

@@ -9,9 +9,10 @@ use bytes::{Buf, BytesMut};
 use http::Method;
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
+use super::early_refusals::{EarlyRefusals, Judge};
 use super::frames::{
-    Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_BYTES_MAX, HEADER_BYTES, HEADERS,
-    Header, PADDED, Piece, RESET, put_frame,
+    ACK, Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_BYTES_MAX, HEADER_BYTES,
+    HEADERS, Header, PADDED, Piece, RESET, SETTINGS, WINDOW_UPDATE, put_frame,
 };
 use super::hpack::{Decoder, encode_plain};
 use super::padding::Unpadder;
@@ -36,15 +37,27 @@ const MALFORMED: &[u8] = b"\x00\x0aconnection\x00";
 pub(super) struct Screen {
     decoder: Decoder,
     head: Option<Head>,
-    pub unpadder: Unpadder,
-    pub small_frames: SmallFrames,
-    /// The stream of the present frame, if that goes to `small_frames`.
-    joining: Option<u32>,
+    unpadder: Unpadder,
+    small_frames: SmallFrames,
+    refusals: EarlyRefusals,
+    way: Way,
+    /// Frames that hyper knows nothing of. Nothing more is read from a client that does not read these.
+    pub to_client: BytesMut,
     /// What hyper is to read next.
     output: BytesMut,
     /// The most that hyper holds of heads which it has only partly read from `output`.
     parsed_bytes: usize,
     is_broken: bool,
+}
+
+/// What becomes of the present frame, if it is not of a head.
+#[derive(Default)]
+enum Way {
+    #[default]
+    Passed,
+    Joined(u32),
+    Studied(Vec<u8>),
+    Dropped,
 }
 
 /// A head that is not complete.
@@ -57,8 +70,8 @@ struct Head {
 
 impl Screen {
     /// Must be shown every piece of the connection, in order.
-    pub fn take(&mut self, piece: Piece, allowance: &mut Allowance) {
-        if !self.is_broken && self.try_take(piece, allowance).is_none() {
+    pub fn take(&mut self, piece: Piece, allowance: &mut Allowance, judge: Judge) {
+        if !self.is_broken && self.try_take(piece, allowance, judge).is_none() {
             (self.is_broken, self.head) = (true, None);
             // Hyper answers an index of zero with GOAWAY.
             put_head(Header::new(HEADERS, 0, 1, 0), &[0x80], &mut self.output);
@@ -67,6 +80,35 @@ impl Screen {
 
     pub fn has_output(&self) -> bool {
         !self.output.is_empty()
+    }
+
+    pub fn has_small_frames(&self) -> bool {
+        self.small_frames.has_any_bytes()
+    }
+
+    pub fn has_window_to_lend(&self) -> bool {
+        self.refusals.window.has_more_to_lend()
+    }
+
+    /// For between two frames.
+    pub fn lend_window(&mut self) {
+        self.refusals.window.lend(&mut self.output);
+    }
+
+    pub fn end_batch(&mut self) {
+        self.refusals.end_batch(&mut self.to_client);
+    }
+
+    pub fn hyper_wrote(&mut self, frame: Header) {
+        self.refusals.hyper_wrote(frame);
+        if frame.kind() == RESET {
+            self.small_frames.note_reset(frame.stream());
+        }
+    }
+
+    /// What it holds for streams that have begun.
+    pub fn stream_bytes(&self) -> usize {
+        self.small_frames.bytes() + self.refusals.bytes()
     }
 
     pub fn release_small_frames(&mut self) {
@@ -88,34 +130,48 @@ impl Screen {
         head + self.output.capacity() + self.parsed_bytes
     }
 
-    fn try_take(&mut self, piece: Piece, allowance: &mut Allowance) -> Option<()> {
-        let pieces = self.unpadder.strip(piece)?;
-        pieces.into_iter().flatten().try_for_each(|piece| self.take_unpadded(piece, allowance))
+    fn try_take(&mut self, piece: Piece, allowance: &mut Allowance, judge: Judge) -> Option<()> {
+        let pieces = self.unpadder.strip(piece, &mut self.to_client)?;
+        pieces
+            .into_iter()
+            .flatten()
+            .try_for_each(|piece| self.take_unpadded(piece, allowance, judge))
     }
 
-    fn take_unpadded(&mut self, piece: Piece, allowance: &mut Allowance) -> Option<()> {
+    fn take_unpadded(
+        &mut self,
+        piece: Piece,
+        allowance: &mut Allowance,
+        judge: Judge,
+    ) -> Option<()> {
         match (piece, &mut self.head) {
             (Piece::Start(frame), None) => self.begin(frame)?,
             (Piece::Start(frame), Some(head)) => {
                 (frame.kind() == CONTINUATION && frame.stream() == head.first.stream())
                     .then(|| head.expect_frame(frame))??;
             }
-            (Piece::Bytes(bytes), None) => match self.joining {
-                Some(stream) => self.small_frames.add(stream, bytes),
-                None => self.output.extend_from_slice(bytes),
+            (Piece::Bytes(bytes), None) => match &mut self.way {
+                Way::Passed => self.output.extend_from_slice(bytes),
+                Way::Joined(stream) => self.small_frames.add(*stream, bytes),
+                Way::Studied(payload) => payload.extend_from_slice(bytes),
+                Way::Dropped => {}
             },
             (Piece::Bytes(bytes), Some(head)) => head.block.extend_from_slice(bytes),
-            (Piece::End(frame), None) => {
-                if self.joining.take().is_some() {
-                    self.small_frames.end_frame(frame, &mut self.output);
+            (Piece::End(frame), None) => match std::mem::take(&mut self.way) {
+                Way::Joined(_) => self.small_frames.end_frame(frame, &mut self.output),
+                Way::Studied(payload) if frame.kind() == SETTINGS => {
+                    self.refusals.heed(&payload);
+                    put_frame(SETTINGS, 0, 0, &payload, &mut self.output);
                 }
-            }
+                Way::Studied(payload) => self.refusals.window.grow(&payload)?,
+                Way::Passed | Way::Dropped => {}
+            },
             (Piece::End(frame), Some(head)) => {
                 if frame.kind() == HEADERS {
                     head.drop_padding_and_priority()?;
                 }
                 if let Some(head) = self.head.take_if(|_| frame.has(END_HEADERS)) {
-                    self.finish(head, allowance)?;
+                    self.finish(head, allowance, judge)?;
                 }
             }
         }
@@ -124,21 +180,30 @@ impl Screen {
 
     fn begin(&mut self, frame: Header) -> Option<()> {
         self.small_frames.make_room(&mut self.output);
+        self.lend_window();
+        let fits = frame.length() <= FRAME_BYTES_MAX;
+        let is_studied = match frame.kind() {
+            SETTINGS => !frame.has(ACK),
+            kind => kind == WINDOW_UPDATE,
+        };
         match frame.kind() {
             HEADERS => {
                 let head = Head { first: frame, block: Vec::new(), sent_bytes: 0 };
                 return self.head.insert(head).expect_frame(frame);
             }
             CONTINUATION => return None,
-            DATA if frame.length() <= FRAME_BYTES_MAX && self.small_frames.wants(frame) => {
-                self.joining = Some(frame.stream());
-                return Some(());
+            _ if fits && is_studied && frame.stream() == 0 => self.way = Way::Studied(Vec::new()),
+            _ if fits && self.refusals.drops(frame) => self.way = Way::Dropped,
+            DATA if fits && self.small_frames.wants(frame) => {
+                self.way = Way::Joined(frame.stream())
             }
             DATA => self.small_frames.release(frame.stream(), &mut self.output),
             RESET if self.small_frames.has_bytes(frame.stream()) => self.abandon(frame.stream()),
             _ => {}
         }
-        self.output.extend_from_slice(&frame.0);
+        if matches!(self.way, Way::Passed) {
+            self.output.extend_from_slice(&frame.0);
+        }
         Some(())
     }
 
@@ -148,10 +213,13 @@ impl Screen {
         self.small_frames.end_stream(stream, &mut self.output);
     }
 
-    fn finish(&mut self, head: Head, allowance: &mut Allowance) -> Option<()> {
+    fn finish(&mut self, head: Head, allowance: &mut Allowance, judge: Judge) -> Option<()> {
         let mut fields = Fields { plain: Vec::with_capacity(512), ..Fields::default() };
         self.decoder.decode(&head.block, |name, value| fields.add(name, value))?;
         let stream = head.first.stream();
+        if self.refusals.drops(head.first) {
+            return Some(());
+        }
         // These are trailers.
         if self.small_frames.has(stream) {
             match head.first.has(END_STREAM) && !fields.is_malformed {
@@ -164,10 +232,15 @@ impl Screen {
             return Some(());
         }
         let (count, plain) = (fields.count, fields.into_block());
-        self.parsed_bytes += plain.len() + PARSED_FIELD_BYTES * count;
         // A few bytes can stand for a large head.
         let growth = plain.len().saturating_sub(head.block.len());
         allowance.head_bytes = allowance.head_bytes.saturating_sub(growth);
+        if self.refusals.refuses((head.first, &plain), judge, &mut self.to_client) {
+            // The allowance of frames is bound enough for these.
+            allowance.heads += 1;
+            return Some(());
+        }
+        self.parsed_bytes += plain.len() + PARSED_FIELD_BYTES * count;
         put_head(head.first, &plain, &mut self.output);
         Some(())
     }

@@ -2,6 +2,7 @@
 
 mod crowds;
 mod hang_ups;
+mod refusals;
 mod shared;
 mod transfers;
 

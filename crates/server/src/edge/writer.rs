@@ -3,30 +3,28 @@
 //! A proper answer takes the place of its bare one to a head that it cannot parse. On HTTP/1 that is
 //! all it writes while no request is being answered, so no byte of a guest's can be mistaken for it.
 //!
-//! On HTTP/2 it would write each refusal before it takes the next request. These wait for each other.
-//! And the [refunds for padding](super::padding) go between its frames.
+//! On HTTP/2 its small writes are [gathered](super::gathering). And the screen's own frames go between its frames.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use torpor_model::Problem;
 use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::activity::{Output, Stage};
-use super::frames::Frames;
+use super::frames::{Frames, RESET};
+use super::gathering::{Gathered, poll_write_all};
 use super::reader::{ConnectionReader, Socket};
-use super::{Answer, ConnectionSlot, invalid};
-
-/// Half of what hyper gathers for one write.
-const CORKED_BYTES_MAX: usize = 8 << 10;
+use super::{Answer, ConnectionSlot, Edge, invalid};
 
 pub(super) trait Answering: Unpin {
     fn slot(&self) -> &ConnectionSlot;
     fn refuse(&self, problem: Problem) -> Answer;
+    fn edge(&self) -> &impl Edge;
 }
 
 pub(super) struct ConnectionWriter<S, A> {
@@ -37,7 +35,7 @@ pub(super) struct ConnectionWriter<S, A> {
     frames: Frames,
     /// What is left to write of ours.
     replacement: Option<Bytes>,
-    refunds: Bytes,
+    gathered: Gathered,
 }
 
 impl<S, A> ConnectionWriter<S, A> {
@@ -48,7 +46,7 @@ impl<S, A> ConnectionWriter<S, A> {
             answering,
             frames: Frames::without_preface(),
             replacement: None,
-            refunds: Bytes::new(),
+            gathered: Gathered::default(),
         }
     }
 }
@@ -80,24 +78,12 @@ fn encode(answer: &Answer, bare: &[u8]) -> Bytes {
 
 type Polled<T> = Poll<io::Result<T>>;
 
-fn poll_write_all(
-    stream: &mut (impl AsyncWrite + Unpin),
-    cx: &mut Context,
-    bytes: &mut Bytes,
-) -> Polled<()> {
-    while !bytes.is_empty() {
-        match ready!(Pin::new(&mut *stream).poll_write(cx, bytes))? {
-            0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-            written => bytes.advance(written),
-        }
-    }
-    Poll::Ready(Ok(()))
-}
-
 impl<S: Socket, A: Answering> AsyncRead for ConnectionWriter<S, A> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
-        let ConnectionWriter { stream, reader, answering, .. } = self.get_mut();
-        reader.poll_read(stream, answering.slot(), cx, buf)
+        let ConnectionWriter { stream, reader, answering, frames, .. } = self.get_mut();
+        // An early refusal must leave before all that hyper writes later.
+        let edge = frames.is_between_heads().then(|| answering.edge());
+        reader.poll_read(stream, (answering.slot(), edge), cx, buf)
     }
 }
 
@@ -111,39 +97,36 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Polled<usize> {
-        let ConnectionWriter { stream, reader, answering, frames, replacement, refunds } =
+        let ConnectionWriter { stream, reader, answering, frames, replacement, gathered } =
             self.get_mut();
         let mut activity = answering.slot().activity.lock();
-        let length = bufs.iter().map(|buf| buf.len()).sum();
-        if length < CORKED_BYTES_MAX && activity.is_corked {
-            activity.output = activity.output.max(Output::Corked);
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
         // Until the flush that follows every write.
         activity.output = Output::Blocked;
+        if activity.is_http2 {
+            if frames.is_between_heads() {
+                gathered.take_from(reader.own_frames(), activity.polls);
+            }
+            let written = gathered.poll_write(stream, cx, bufs, activity.polls);
+            activity.gathered_bytes = gathered.len();
+            let written = ready!(written)?;
+            let (mut left, mut resets) = (written, 0);
+            for buf in bufs {
+                let bytes = buf.len().min(left);
+                left -= bytes;
+                frames.find_starts(&buf[..bytes], |frame| {
+                    resets += usize::from(frame.kind() == RESET);
+                    reader.hyper_wrote(frame);
+                });
+            }
+            activity.wrote_http2(written, resets);
+            return Poll::Ready(Ok(written));
+        }
         if replacement.is_none() && activity.is_quiet {
             let problem = bufs.first().and_then(|bare| cause(bare));
             *replacement = problem.map(|problem| encode(&answering.refuse(problem), &bufs[0]));
         }
-        let Some(ours) = replacement else {
-            ready!(poll_write_all(stream, cx, refunds))?;
-            let written = ready!(Pin::new(stream).poll_write_vectored(cx, bufs))?;
-            if activity.is_http2 {
-                let (mut left, mut resets) = (written, 0);
-                for buf in bufs {
-                    let bytes = buf.len().min(left);
-                    left -= bytes;
-                    frames.find_resets(&buf[..bytes], |stream| {
-                        resets += 1;
-                        reader.note_reset(stream);
-                    });
-                }
-                activity.wrote_http2(written, resets);
-            }
-            return Poll::Ready(Ok(written));
-        };
-        poll_write_all(stream, cx, ours).map_ok(|()| length)
+        let Some(ours) = replacement else { return Pin::new(stream).poll_write_vectored(cx, bufs) };
+        poll_write_all(stream, cx, ours).map_ok(|()| bufs.iter().map(|buf| buf.len()).sum())
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -152,30 +135,29 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
 
     /// Hyper comes here in every poll, after it has begun a request and before the core gets that.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        let ConnectionWriter { stream, reader, answering, frames, refunds, .. } = self.get_mut();
-        if !reader.refunds().is_empty() && refunds.is_empty() && frames.is_between_frames() {
-            *refunds = std::mem::take(reader.refunds()).freeze();
-        }
-        let flushed = match poll_write_all(stream, cx, refunds)? {
-            Poll::Ready(()) => Pin::new(&mut *stream).poll_flush(cx),
-            Poll::Pending => Poll::Pending,
-        };
+        let ConnectionWriter { stream, reader, answering, frames, gathered, .. } = self.get_mut();
         let mut activity = answering.slot().activity.lock();
+        if frames.is_between_heads() {
+            gathered.take_from(reader.own_frames(), activity.polls);
+        }
+        let flushed = gathered.poll_flush(stream, cx, activity.polls);
+        activity.gathered_bytes = gathered.len();
         if !activity.is_http2 && activity.count(Stage::Running) > 0 {
             reader.watch_for_hang_up(stream.tcp(), cx)?;
         }
         activity.is_quiet = activity.is_idle() && !activity.is_http2;
         activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
-        let owes_more = !reader.refunds().is_empty() && frames.is_between_frames();
-        if flushed.is_ready() && (owes_more || reader.waits_for_flush(&activity)) {
+        if flushed.is_ready() && reader.waits_for_flush(&activity) {
             cx.waker().wake_by_ref();
         }
         flushed
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
         // From here on, only input that is discarded wakes the connection, and its eviction.
         self.answering.slot().activity.lock().note_progress();
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+        let ConnectionWriter { stream, gathered, .. } = self.get_mut();
+        ready!(gathered.poll_empty(stream, cx))?;
+        Pin::new(stream).poll_shutdown(cx)
     }
 }

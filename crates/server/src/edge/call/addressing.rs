@@ -25,12 +25,7 @@ pub(super) fn check_cluster(head: &Parts, cluster: &Name) -> Result<(), Problem>
 
 /// All of a call but its request: enough to refuse it.
 pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
-    let authority = headers::authority(head)?;
-    let host = match authority.rsplit_once(':') {
-        Some((host, port)) if port.is_empty() || is_port(port) => host,
-        _ => authority,
-    };
-    let service = ServiceId::from_host(host, domain).map_err(invalid)?;
+    let service = service(headers::authority(head)?, domain)?;
     if head.method == Method::CONNECT || !head.uri.path().starts_with('/') {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
@@ -42,6 +37,14 @@ pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
         uncertainty: Duration::ZERO,
         request,
     })
+}
+
+pub(super) fn service(authority: &str, domain: &str) -> Result<ServiceId, Problem> {
+    let host = match authority.rsplit_once(':') {
+        Some((host, port)) if port.is_empty() || is_port(port) => host,
+        _ => authority,
+    };
+    ServiceId::from_host(host, domain).map_err(invalid)
 }
 
 /// It still lacks its body. A stream of unknown length has no `body_bytes`.

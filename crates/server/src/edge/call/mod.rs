@@ -6,18 +6,19 @@ mod response;
 mod stream;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::call::{Call, LedgerStatus, Reply};
-use torpor_model::{Name, Problem};
+use torpor_model::{Instant, Name, Problem};
 
-use self::addressing::{address, check_cluster};
+use self::addressing::{address, check_cluster, service};
 pub(crate) use self::admission::SEAT_BYTES;
 use self::response::{Ended, account, rejection};
 pub(super) use self::stream::Download;
 use super::arrival::ArrivalTime;
-use super::{Answer, Body, ConnectionSlot, Edge, headers, reply};
+use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
 use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
@@ -77,12 +78,26 @@ impl Edge for CallEdge {
         let tenant = address(head, &self.domain).ok().map(|call| call.service.tenant);
         self.render(head, tenant, rejection(head, problem))
     }
+
+    fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
+        let service = service(head.authority, &self.domain).ok()?;
+        let problem = self.inputs.refusal((&service, head.has_key), arrival.earliest, now)?;
+        let timeout = head.timeout_ms.map(|it| Duration::from_millis(it) + arrival.uncertainty);
+        let reply =
+            account(Reply::unrecorded(problem, head.has_key), now - arrival.earliest, timeout);
+        self.count(Some(service.tenant), &reply);
+        Some(reply)
+    }
 }
 
 impl CallEdge {
     fn render(&self, head: &Parts, tenant: Option<Name>, reply: Reply) -> Answer {
-        self.tallies.count(tenant, &reply);
-        self.metrics.count_reply(&reply);
+        self.count(tenant, &reply);
         reply::render(reply, &head.method)
+    }
+
+    fn count(&self, tenant: Option<Name>, reply: &Reply) {
+        self.tallies.count(tenant, reply);
+        self.metrics.count_reply(reply);
     }
 }

@@ -2,18 +2,17 @@
 
 use super::*;
 use crate::edge::frames::{
-    CONTINUATION, DATA, END_HEADERS, END_STREAM, HEADERS, Header, PADDED, PREFACE, RESET,
-    WINDOW_UPDATE,
+    CONTINUATION, DATA, END_HEADERS, END_STREAM, GOAWAY, HEADERS, Header, PADDED, PREFACE, RESET,
+    SETTINGS, WINDOW_UPDATE,
 };
 use crate::edge::hpack::encode_plain;
 
-const SETTINGS: u8 = 0x4;
-const GOAWAY: u8 = 0x7;
-const CANCEL: [u8; 4] = [0, 0, 0, 8];
-const POST: [(&[u8], &[u8]); 3] = [(b":method", b"POST"), (b":scheme", b"http"), (b":path", b"/a")];
+pub(super) const CANCEL: [u8; 4] = [0, 0, 0, 8];
+pub(super) const POST: [(&[u8], &[u8]); 3] =
+    [(b":method", b"POST"), (b":scheme", b"http"), (b":path", b"/a")];
 
 #[derive(Debug, PartialEq)]
-enum End {
+pub(super) enum End {
     Body(String),
     /// An answer that is only a head.
     Bare,
@@ -21,15 +20,15 @@ enum End {
     GoAway,
 }
 
-fn got(bytes: usize) -> End {
+pub(super) fn got(bytes: usize) -> End {
     End::Body(format!("got {bytes}"))
 }
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub(super) fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&Header::new(kind, flags, stream, payload.len()).0, payload].concat()
 }
 
-fn block(fields: &[(&[u8], &[u8])]) -> Vec<u8> {
+pub(super) fn block(fields: &[(&[u8], &[u8])]) -> Vec<u8> {
     let mut block = Vec::new();
     fields.iter().for_each(|(name, value)| encode_plain(name, value, &mut block));
     block
@@ -43,7 +42,7 @@ fn head(stream: u32, flags: u8, block: &[u8], frame_bytes: usize) -> Vec<u8> {
 }
 
 /// Its stream 1 is a bystander's upload, which stays open until the end.
-struct Proxy {
+pub(super) struct Proxy {
     socket: TcpStream,
     stream: u32,
 }
@@ -53,7 +52,7 @@ impl Proxy {
         Proxy::to(start(8, &Budget::new(MIB)).await).await
     }
 
-    async fn to(address: SocketAddr) -> Proxy {
+    pub(super) async fn to(address: SocketAddr) -> Proxy {
         let mut proxy = Proxy { socket: TcpStream::connect(address).await.unwrap(), stream: 1 };
         proxy.socket.set_nodelay(true).unwrap();
         let bystander = frame(HEADERS, END_HEADERS, 1, &block(&POST));
@@ -61,23 +60,23 @@ impl Proxy {
         proxy
     }
 
-    async fn send(&mut self, bytes: &[u8]) {
+    pub(super) async fn send(&mut self, bytes: &[u8]) {
         self.socket.write_all(bytes).await.unwrap();
     }
 
-    fn next_stream(&mut self) -> u32 {
+    pub(super) fn next_stream(&mut self) -> u32 {
         self.stream += 2;
         self.stream
     }
 
-    async fn ask(&mut self, block: &[u8]) -> End {
+    pub(super) async fn ask(&mut self, block: &[u8]) -> End {
         let stream = self.next_stream();
         let body = frame(DATA, END_STREAM, stream, b"x");
         self.send(&[head(stream, 0, block, 16 << 10), body].concat()).await;
         self.end_of(stream).await
     }
 
-    async fn next_frame(&mut self) -> (Header, Vec<u8>) {
+    pub(super) async fn next_frame(&mut self) -> (Header, Vec<u8>) {
         let read = async {
             let mut header = Header::default();
             self.socket.read_exact(&mut header.0).await.unwrap();
@@ -88,7 +87,7 @@ impl Proxy {
         tokio::time::timeout(WAIT_MAX, read).await.unwrap()
     }
 
-    async fn end_of(&mut self, stream: u32) -> End {
+    pub(super) async fn end_of(&mut self, stream: u32) -> End {
         loop {
             let (header, payload) = self.next_frame().await;
             return match header.kind() {
@@ -102,7 +101,7 @@ impl Proxy {
         }
     }
 
-    async fn finish(mut self) {
+    pub(super) async fn finish(mut self) {
         self.send(&frame(DATA, END_STREAM, 1, b"abc")).await;
         assert_eq!(self.end_of(1).await, got(3));
     }
