@@ -77,7 +77,7 @@ enum Command {
     Tenancy(tenancy::Options),
     /// Measure how long one user waits for each command and each kind of call
     Waits(waits::Options),
-    /// Measure the delay, the speed and the number of streams, on a running cluster
+    /// Measure the delay, the speed and the number of streams
     Streams(streams::Options),
 }
 
