@@ -56,10 +56,3 @@ A guest relayed a server's events on ten nodes, behind HAProxy. Each was 211 ms 
 With `option http-no-delay` it was 2.0 to 2.4 ms, from four different entries.
 
 A whole echo of 16 MB took 55 to 61 ms, and 68 to 95 ms before this work. Other changes lie between those two builds.
-
-## Waiting calls
-
-With `--cells 8000` on four cores, 6,667 waiting calls took 57 KB each, and another tenant's calls took 6.9 ms at p99.
-
-The default is still 256 cells for each core. A host divides the pages that it keeps between calls by its number of cells. So four times the cells
-would leave guests with much data a quarter of those pages. We have not measured that cost.

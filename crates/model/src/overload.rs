@@ -53,11 +53,13 @@ causes! {
     CellQueue         "cell_queue"         "no cell will come free in time for this tenant",
     CellWait          "cell_wait"          "no cell came free in time",
     CalleeCells       "callee_cells"       "the tenant's last cells are kept for the services that its guests call",
+    StreamCells       "stream_cells"       "the tenant's streams have their share of the cells",
     LateStart         "late_start"         "the guest could not be started in time",
     HostBodies        "host_bodies"        "the tenant's bodies come faster than the host can take them",
     HostCpu           "host_cpu"           "the tenant's share of the host's CPU is used up",
     HostBusyCalls     "host_busy_calls"    "the host has too many busy calls to finish more",
     HostLoads         "host_loads"         "too much code is waiting to be loaded",
+    HostCells         "host_cells"         "the host has no more cells for guests of this shape",
     HostMemory        "host_memory"        "the host has too little memory left to start the guest",
 }
 

@@ -6,10 +6,14 @@
 //! A call that has started is never stopped to make room, so shortage falls on newcomers. Each starts
 //! only if there is room for what it and the others are likely to grow to. Such guesses never stand in
 //! the way of real growth.
+//!
+//! A call that runs counts with all that it could touch. One that is *parked* counts only with what it has
+//! touched, and takes the rest again before its next turn, as if it grew.
 
 mod waits;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use torpor_model::activation::ActivationId;
@@ -27,9 +31,12 @@ const GUESS_CALLS: u64 = 8;
 /// Refused calls teach nothing, so a guess that can refuse them has to lapse.
 const GUESS_LIFE: Duration = Duration::from_secs(10);
 const GUESSES_MAX: usize = 1024;
+/// So many cells lie outside the budget, so that a small one has room for a few calls.
+const UNCOUNTED_CELLS: RangeInclusive<u64> = 64..=256;
 
 pub struct Memory {
     budget_bytes: u64,
+    cell_bytes: u64,
     calls: BTreeMap<ActivationId, Holding>,
     held: Tally,
     /// For each call, what it holds or is likely to.
@@ -46,21 +53,28 @@ struct Holding {
     needed_bytes: u64,
     likely_bytes: u64,
     taken_bytes: u64,
+    cell_bytes: u64,
+    /// What it has given up while it is parked.
+    spared_bytes: u64,
     /// Its calls to other services that are not answered.
     callees: i32,
 }
 
 impl Holding {
-    fn held(&self) -> u64 {
+    fn size(&self) -> u64 {
         self.taken_bytes.max(self.needed_bytes)
     }
 
+    fn held(&self) -> u64 {
+        self.size() + self.cell_bytes - self.spared_bytes
+    }
+
     fn likely(&self) -> u64 {
-        self.taken_bytes.max(self.likely_bytes)
+        self.taken_bytes.max(self.likely_bytes) + self.cell_bytes - self.spared_bytes
     }
 
     fn growth(&self) -> u64 {
-        Some(self.held() - self.needed_bytes).filter(|it| *it >= GROWTH_BYTES_MIN).unwrap_or(0)
+        Some(self.size() - self.needed_bytes).filter(|it| *it >= GROWTH_BYTES_MIN).unwrap_or(0)
     }
 }
 
@@ -97,7 +111,12 @@ impl Tally {
 impl Memory {
     pub fn new(budget_bytes: u64) -> Memory {
         let (calls, held, likely, guesses, now, waits) = Default::default();
-        Memory { budget_bytes, calls, held, likely, guesses, now, waits }
+        Memory { budget_bytes, cell_bytes: 0, calls, held, likely, guesses, now, waits }
+    }
+
+    /// Each call may use so much without asking.
+    pub fn with_cells_of(self, cell_bytes: u64) -> Memory {
+        Memory { cell_bytes, ..self }
     }
 
     /// Sets aside what a call needs to start.
@@ -111,21 +130,34 @@ impl Memory {
     ) -> bool {
         self.now = now;
         let (tenant, likely) = (&service.tenant, &self.likely);
-        let common_bytes = less_reserve(less_reserve(self.budget_bytes));
+        let common_bytes = self.start_bytes();
         // No guess takes a call into the reserve.
         let likely_bytes =
             needed_bytes.saturating_add(self.guess(service)).min(common_bytes).max(needed_bytes);
+        let (least, most) = UNCOUNTED_CELLS.into_inner();
+        let is_counted = self.calls.len() as u64
+            >= (self.budget_bytes / self.cell_bytes.max(1)).clamp(least, most);
+        let cell_bytes = if is_counted { self.cell_bytes } else { 0 };
+        let bytes = likely_bytes.saturating_add(cell_bytes);
         // Beyond the common part, a tenant leaves as much free as it has, for those who come after it.
-        let fits = likely_bytes.saturating_add(self.waits.wanted_bytes())
-            <= likely.free_of(common_bytes)
-            || (likely.is_within_share(tenant, likely_bytes, common_bytes)
-                && likely.of(tenant) + likely_bytes <= likely.free_of(self.budget_bytes))
+        let fits = bytes.saturating_add(self.waits.wanted_bytes()) <= likely.free_of(common_bytes)
+            || (likely.is_within_share(tenant, bytes, common_bytes)
+                && likely.of(tenant) + bytes <= likely.free_of(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
         if fits {
-            self.held.change(tenant, 0, needed_bytes);
-            self.likely.change(tenant, 0, likely_bytes);
-            let (service, taken_bytes, callees) = (service.clone(), 0, 0);
-            let call = Holding { service, needed_bytes, likely_bytes, taken_bytes, callees };
+            let (service, (taken_bytes, spared_bytes, callees)) =
+                (service.clone(), Default::default());
+            let call = Holding {
+                service,
+                needed_bytes,
+                likely_bytes,
+                taken_bytes,
+                cell_bytes,
+                spared_bytes,
+                callees,
+            };
+            self.held.change(tenant, 0, call.held());
+            self.likely.change(tenant, 0, call.likely());
             self.calls.insert(id, call);
         }
         fits
@@ -136,7 +168,9 @@ impl Memory {
     pub fn take(&mut self, id: ActivationId, bytes: u64) -> bool {
         let Some(call) = self.calls.get_mut(&id) else { return false };
         let (held, likely, growth) = (call.held(), call.likely(), call.growth());
-        let more = call.taken_bytes.saturating_add(bytes).saturating_sub(held);
+        let resumed = bytes.min(call.spared_bytes);
+        let bytes = bytes - resumed;
+        let more = resumed + call.taken_bytes.saturating_add(bytes).saturating_sub(call.size());
         if more == 0 {
             call.taken_bytes += bytes;
             return true;
@@ -150,6 +184,7 @@ impl Memory {
         }
         let call = self.calls.get_mut(&id).expect("just found");
         call.taken_bytes += bytes;
+        call.spared_bytes -= resumed;
         let tenant = &call.service.tenant;
         self.held.change(tenant, held, call.held());
         self.likely.change(tenant, likely, call.likely());
@@ -160,17 +195,47 @@ impl Memory {
         true
     }
 
-    /// Says how much the call held.
+    /// Counts `touched_bytes` in place of the call's cell and its `memory_bytes`. Says how much it must
+    /// [take](Memory::take) before its next turn.
+    pub fn park(&mut self, id: ActivationId, memory_bytes: u64, touched_bytes: u64) -> u64 {
+        let Some(call) = self.calls.get_mut(&id).filter(|it| it.spared_bytes == 0) else {
+            return 0;
+        };
+        let spared =
+            (memory_bytes.min(call.size()) + call.cell_bytes).saturating_sub(touched_bytes);
+        call.spared_bytes = spared;
+        self.held.change(&call.service.tenant, spared, 0);
+        self.likely.change(&call.service.tenant, spared, 0);
+        self.settle();
+        spared
+    }
+
+    /// A larger call might not find room again in what no start takes.
+    pub fn parked_bytes_max(&self) -> u64 {
+        (less_reserve(self.budget_bytes) - self.start_bytes()) / 2
+    }
+
+    /// Whether so much more would leave no room for a start.
+    pub fn is_crowded_by(&self, bytes: u64) -> bool {
+        bytes > self.likely.free_of(self.start_bytes())
+    }
+
+    /// What anybody's starts may fill.
+    fn start_bytes(&self) -> u64 {
+        less_reserve(less_reserve(self.budget_bytes))
+    }
+
+    /// Says how large the call grew.
     pub fn release(&mut self, id: ActivationId) -> u64 {
         let Some(call) = self.calls.remove(&id) else { return 0 };
-        let held = call.held();
-        self.held.change(&call.service.tenant, held, 0);
+        let size = call.size();
+        self.held.change(&call.service.tenant, call.held(), 0);
         self.likely.change(&call.service.tenant, call.likely(), 0);
         if call.growth() == 0 && self.guess(&call.service) > 0 {
             self.learn(call.service, 0, 0);
         }
         self.pass_on_room_of(id);
-        held
+        size
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -224,6 +289,27 @@ mod tests {
         memory.release(ActivationId(0));
         assert_eq!((1..100).filter(|id| admit(&mut memory, *id, "a", 10)).count(), 61);
         assert!(memory.take(ActivationId(1), 100) && !memory.take(ActivationId(1), 1));
+    }
+
+    #[test]
+    fn parked_calls_leave_room_and_each_can_run_again() {
+        let (mut memory, mut spared) = (Memory::new(100 * MIB).with_cells_of(MIB), Vec::new());
+        for id in 0.. {
+            if !admit(&mut memory, id, "a", 2 * MIB) {
+                break;
+            }
+            spared.push((ActivationId(id), memory.park(ActivationId(id), 2 * MIB, MIB / 8)));
+        }
+        assert!((580..600).contains(&spared.len()), "{}", spared.len());
+        for &(id, bytes) in &spared {
+            assert!(memory.take(id, bytes) && memory.park(id, 2 * MIB, MIB / 8) == bytes);
+        }
+        assert!(memory.guesses.is_empty(), "none has grown");
+        let running = spared.iter().filter(|(id, bytes)| memory.take(*id, *bytes)).count();
+        assert!(running < 10 && admit(&mut memory, 1000, "b", 2 * MIB), "{running}");
+        assert!(spared.iter().all(|(id, _)| memory.release(*id) == 2 * MIB));
+        memory.release(ActivationId(1000));
+        assert_eq!((memory.held.total_bytes, memory.likely.total_bytes), (0, 0));
     }
 
     #[test]

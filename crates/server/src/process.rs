@@ -254,6 +254,7 @@ fn hosts_config(sizing: Sizing, files: &CodeFiles) -> HostsConfig {
     let dir = files.dir().to_owned();
     let config = HostsConfig::new(child("cell-host"), sizing.hosts, sizing.cells_per_host(), dir);
     HostsConfig {
+        narrow_cells: sizing.narrow_cells_per_host,
         cache_bytes_max: sizing.code_cache_bytes_per_host as u64,
         memory_bytes_max: sizing.guest_bytes_per_host as u64,
         is_frugal: sizing.memory.is_tight(),

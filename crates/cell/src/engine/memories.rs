@@ -21,6 +21,7 @@ use wasmtime::{LinearMemory, MemoryCreator, MemoryType, Result};
 use super::image_file::{ImageFile, Version};
 use super::mapping::{Mapping, READ_WRITE};
 use super::start::{self, Start};
+use super::{Footprint, IDLE_CELLS_MAX};
 
 /// All that 32 bits can address. Code has no bounds checks, and relies on this and the guard.
 pub(super) const RESERVATION_BYTES: usize = 4 << 30;
@@ -89,6 +90,7 @@ impl Memories {
             slot.version = Some(file.version);
         }
         slot.open(bytes)?;
+        Footprint::note_memory(memory.as_ptr());
         if let Some(start) = &memory.start {
             // SAFETY: that much is open, and no guest has it yet.
             start.write(unsafe { std::slice::from_raw_parts_mut(memory.as_ptr(), bytes) })?;
@@ -160,7 +162,7 @@ impl Drop for Memory {
         }
         let mut shelf = lock(&self.shelf);
         shelf.lent -= 1;
-        if shelf.idle.len() < shelf.idle_max {
+        if shelf.idle.len() < shelf.idle_max.min(IDLE_CELLS_MAX) {
             shelf.idle.push(slot);
         } else {
             shelf.spare_pages += slot.kept_pages;
@@ -176,7 +178,8 @@ impl Shelf {
         if let Some(warmest) = self.idle.iter().rposition(|it| it.lies_over(file)) {
             return Some(self.idle.remove(warmest));
         }
-        let is_full = !self.idle.is_empty() && self.lent + self.idle.len() > self.idle_max;
+        let is_full =
+            self.idle.len() > self.idle_max.saturating_sub(self.lent).min(IDLE_CELLS_MAX - 1);
         is_full.then(|| self.idle.remove(0)).inspect(|it| self.spare_pages += it.kept_pages)
     }
 
@@ -304,7 +307,7 @@ impl Slot {
 }
 
 /// Says for each page from `start` on whether the process has a copy of its own.
-fn list_own_pages(start: *mut u8, list: &mut [u8]) -> Option<()> {
+pub(super) fn list_own_pages(start: *mut u8, list: &mut [u8]) -> Option<()> {
     static PAGE_MAP: LazyLock<Option<File>> =
         LazyLock::new(|| File::open("/proc/self/pagemap").ok());
     let mut entries = vec![[0; size_of::<u64>()]; list.len()];

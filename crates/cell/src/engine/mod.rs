@@ -1,9 +1,11 @@
 //! Wasmtime's settings, and the shape of a cell.
 //!
-//! A pool holds the whole shape for each of its cells, and the compiler accepts only components
-//! that fit the shape. So a host that runs at most `cells` calls never runs out of slots.
+//! The compiler accepts only components that fit the shape. A host has addresses and mappings for the whole
+//! shape in each of its *wide* cells, so it never runs out of slots. Its other cells have one memory and one
+//! stack, outside Wasmtime's pool, and cost nothing until they are used.
 
 mod executable;
+mod footprint;
 mod image_file;
 mod mapping;
 mod memories;
@@ -18,6 +20,7 @@ use torpor_model::limits::MEMORY_MAX;
 use wasmtime::{Config, CustomCodeMemory, Enabled, Engine, PoolingAllocationConfig};
 
 pub(crate) use self::executable::Executable;
+pub(crate) use self::footprint::Footprint;
 pub(crate) use self::image_file::ImageFile;
 pub(crate) use self::mapping::{Mapping, READ_WRITE};
 pub(crate) use self::memories::Memories;
@@ -28,8 +31,12 @@ pub(crate) use self::start::{Start, starting};
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-/// At this many, a host reserves 16 TiB of addresses and, at worst, about 30,000 mappings.
+/// With this many wide ones, a host reserves 16 TiB of addresses and, at worst, about 30,000 mappings.
 pub const CELLS_MAX: u32 = 1024;
+/// So many others take no more of either than a wide one.
+pub const NARROW_CELLS_PER_WIDE: u32 = 3;
+/// After a crowd of calls has left, a host keeps no more memories or stacks than this.
+const IDLE_CELLS_MAX: usize = 256 + SPARE_CELLS_MAX as usize;
 const SPARE_CELLS_MAX: u32 = 16;
 /// A cell's memories lie in Wasmtime's pool or outside it, and a host keeps addresses for both.
 const ADDRESSES_PER_CELL: u64 = 2 * MEMORIES_PER_CELL as u64 * ADDRESSES_PER_MEMORY as u64;
@@ -65,7 +72,7 @@ pub(crate) fn spare_cells(cells: u32) -> u32 {
     cells.div_ceil(4).min(SPARE_CELLS_MAX)
 }
 
-/// The most cells that a host can have if it may use so many addresses, or else how many one needs.
+/// The most wide cells that a host can have if it may use so many addresses, or else how many one needs.
 pub fn cells_within(addresses: u64) -> Result<u32, u64> {
     let needed =
         |cells| u64::from(cells + spare_cells(cells)) * ADDRESSES_PER_CELL + ADDRESSES_OTHERWISE;
@@ -114,18 +121,18 @@ pub(crate) fn native_config() -> Config {
 
 /// A cell host's engines, in the order of [`Profile::ALL`].
 pub(crate) fn of_host(
-    cells: u32,
+    (cells, wide_cells): (u32, u32),
     budget_bytes: u64,
     code: Arc<dyn CustomCodeMemory>,
 ) -> wasmtime::Result<Vec<Engine>> {
-    let cells = cells + spare_cells(cells);
+    let [cells, wide_cells] = [cells, wide_cells].map(|it| it + spare_cells(wide_cells));
     let memories = Arc::new(Memories::new(cells as usize, resident_bytes(budget_bytes)));
     let stacks = Arc::new(Stacks::new((cells * STACKS_PER_CELL) as usize));
     let engine = |profile: Profile| {
         let mut config = profile.config();
         config.with_custom_code_memory(Some(code.clone()));
         match profile {
-            Profile::Mapped => pooled(config, cells, budget_bytes),
+            Profile::Mapped => pooled(config, wide_cells, budget_bytes),
             Profile::Copied | Profile::Plain => Engine::new(
                 config.with_host_memory(memories.clone()).with_host_stack(stacks.clone()),
             ),

@@ -8,6 +8,7 @@ use rustix::param::page_size;
 use wasmtime::{Result, StackCreator, StackMemory, ensure};
 
 use super::mapping::{Mapping, READ_WRITE};
+use super::{Footprint, IDLE_CELLS_MAX};
 
 #[derive(Clone)]
 pub(crate) struct Stacks(Arc<Mutex<Shelf>>);
@@ -50,6 +51,7 @@ unsafe impl StackCreator for Stacks {
             }
         };
         assert!(mapping.bytes() == bytes && !zeroed);
+        Footprint::note_stack(mapping.at(0), bytes);
         Ok(Box::new(Stack { mapping: Some(mapping), stacks: self.clone() }))
     }
 }
@@ -77,6 +79,10 @@ unsafe impl StackMemory for Stack {
 
 impl Drop for Stack {
     fn drop(&mut self) {
-        self.stacks.shelf().idle.extend(self.mapping.take());
+        let mut shelf = self.stacks.shelf();
+        match shelf.idle.len() < IDLE_CELLS_MAX {
+            true => shelf.idle.extend(self.mapping.take()),
+            false => shelf.spare += 1,
+        }
     }
 }

@@ -10,6 +10,8 @@
 //! Growth that the host cannot spare yet pauses the guest. `memory.grow` waits before it allocates. The
 //! host's own bytes are counted only afterwards, so they are owed, and the guest's turn ends at once.
 
+mod parking;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -25,6 +27,8 @@ use torpor_model::{Code, Instant, Problem, Size};
 use torpor_sched::{Growth, Memory};
 use wasmtime::{ResourceLimiterAsync, ResourcesRequired};
 
+pub(super) use self::parking::Rest;
+use self::parking::Resting;
 use crate::engine::TABLE_ELEMENTS_MAX;
 use crate::heap;
 
@@ -36,6 +40,8 @@ const OVER_LIMIT_BYTES: u64 = 1 << 20;
 const UNBUDGETED_BYTES: u64 = 128 << 10;
 /// The same for the buffers of its streams.
 const UNBUDGETED_STREAM_BYTES: usize = 64 << 10;
+/// Those two, and a stack.
+const CELL_BYTES: u64 = 768 << 10;
 /// One function of the host may always copy this much out of a guest.
 pub(super) const COPY_BYTES_MIN: usize = 4 << 20;
 
@@ -47,11 +53,14 @@ struct Shared {
     memory: Memory,
     /// Of the calls that wait for growth.
     wakers: BTreeMap<ActivationId, Vec<Waker>>,
+    resting: Resting,
 }
 
 impl Budget {
     pub fn new(bytes: u64) -> Budget {
-        Budget(Arc::new(Mutex::new(Shared { memory: Memory::new(bytes), wakers: BTreeMap::new() })))
+        let (wakers, resting) = Default::default();
+        let memory = Memory::new(bytes).with_cells_of(CELL_BYTES);
+        Budget(Arc::new(Mutex::new(Shared { memory, wakers, resting })))
     }
 
     /// Ends a call's part, if it has one, and says how large it grew.
@@ -76,6 +85,7 @@ impl Budget {
             memory_bytes,
             host_bytes,
             peak_bytes,
+            spared_bytes: AtomicU64::new(0),
             may_wait,
             denial,
             lent_bytes: Mutex::new((0, UNBUDGETED_STREAM_BYTES)),
@@ -83,19 +93,25 @@ impl Budget {
         let body_bytes = call.request.body.len() as u64;
         // Memories over the call's own limit are its own fault, and fail as they are made.
         let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
-        if self.with(|it| {
-            it.admit(id, &call.service, bytes + body_bytes, now) && it.take(id, body_bytes)
+        if self.with_shared(|shared| {
+            shared.park_until(|it| it.admit(id, &call.service, bytes + body_bytes, now))
+                && shared.memory.take(id, body_bytes)
         }) {
             return Ok(holding);
         }
         Err(Overload::HostMemory.into())
     }
 
-    /// Wakes the calls whose waits `work` ends. What it allocates is not a guest's.
     fn with<T>(&self, work: impl FnOnce(&mut Memory) -> T) -> T {
+        self.with_shared(|shared| work(&mut shared.memory))
+    }
+
+    /// Wakes the calls whose waits `work` ends. What it allocates is not a guest's.
+    fn with_shared<T>(&self, work: impl FnOnce(&mut Shared) -> T) -> T {
         let (result, _) = heap::weigh(|| {
-            let Shared { memory, wakers } = &mut *self.shared();
-            let result = work(memory);
+            let shared = &mut *self.shared();
+            let result = work(shared);
+            let Shared { memory, wakers, .. } = shared;
             let woken = memory.ended_waits().into_iter().filter_map(|id| wakers.remove(&id));
             woken.flatten().for_each(Waker::wake);
             result
@@ -118,12 +134,13 @@ pub(super) fn host_is_short() -> Problem {
 pub(super) struct Initial {
     memory_bytes: u64,
     table_bytes: u64,
+    has_one_memory: bool,
 }
 
 impl Initial {
     pub fn new(pages: u32, table_elements: u64) -> Initial {
         let table_bytes = table_elements.saturating_mul(TABLE_ELEMENT_BYTES);
-        Initial { memory_bytes: u64::from(pages) * PAGE_BYTES, table_bytes }
+        Initial { memory_bytes: u64::from(pages) * PAGE_BYTES, table_bytes, has_one_memory: true }
     }
 
     pub fn with_pages(self, pages: u32) -> Initial {
@@ -133,7 +150,11 @@ impl Initial {
     pub fn of(needs: ResourcesRequired) -> Initial {
         let pages = u64::from(needs.num_memories) * needs.max_initial_memory_size.unwrap_or(0);
         let elements = u64::from(needs.num_tables) * needs.max_initial_table_size.unwrap_or(0);
-        Initial { memory_bytes: pages * PAGE_BYTES, table_bytes: elements * TABLE_ELEMENT_BYTES }
+        Initial {
+            memory_bytes: pages * PAGE_BYTES,
+            table_bytes: elements * TABLE_ELEMENT_BYTES,
+            has_one_memory: needs.num_memories == 1,
+        }
     }
 }
 
@@ -151,6 +172,8 @@ pub(crate) struct Holding {
     host_bytes: AtomicI64,
     /// What the budget has been asked for, for those two together.
     peak_bytes: AtomicU64,
+    /// What it has given back while it is parked.
+    spared_bytes: AtomicU64,
     /// From when some growth has to wait until the guest's next turn.
     may_wait: AtomicBool,
     denial: Mutex<Option<Problem>>,
@@ -173,7 +196,7 @@ impl Holding {
         }
         let more = (*lent + bytes).saturating_sub(*most) as u64;
         let takes = || {
-            if may_wait { self.take(more) } else { self.budget.with(|it| it.take(self.id, more)) }
+            if may_wait { self.take(more) } else { self.take_at_once(more) }
         };
         if more > 0 && !takes() {
             return Err(host_is_short());
@@ -186,15 +209,17 @@ impl Holding {
         self.lent_bytes.lock().expect("a panic ends the host").0 -= bytes;
     }
 
+    fn take_at_once(&self, bytes: u64) -> bool {
+        self.budget.with_shared(|shared| shared.park_until(|it| it.take(self.id, bytes)))
+    }
+
     /// True if the bytes are granted, or waited for.
     fn ask(&self, bytes: u64, is_spent: bool) -> bool {
-        self.budget.with(|memory| {
-            memory.take(self.id, bytes) || {
-                let waits = memory.wait(self.id, bytes, is_spent);
-                self.may_wait.fetch_or(waits, Relaxed);
-                waits
-            }
-        })
+        self.take_at_once(bytes) || {
+            let waits = self.budget.with(|memory| memory.wait(self.id, bytes, is_spent));
+            self.may_wait.fetch_or(waits, Relaxed);
+            waits
+        }
     }
 
     pub fn may_wait(&self) -> bool {
@@ -211,7 +236,7 @@ impl Holding {
     }
 
     fn poll_growth(&self, context: &Context) -> Poll<Growth> {
-        let (Shared { memory, wakers }, waker) = (&mut *self.budget.shared(), context.waker());
+        let (Shared { memory, wakers, .. }, waker) = (&mut *self.budget.shared(), context.waker());
         let growth = memory.growth(self.id);
         if growth != Growth::Waits {
             return Poll::Ready(growth);

@@ -10,19 +10,26 @@ use std::time::Duration;
 
 use torpor_model::{Code, Problem, Span};
 
+use super::memory::Rest;
 use super::{HostLink, Machine};
+use crate::engine::Footprint;
 
 pub(super) async fn run<T>(
     machine: &dyn Machine,
     link: &HostLink,
-    guest: impl Future<Output = T>,
+    (guest, is_narrow): (impl Future<Output = T>, bool),
     cpu_max: Span,
     time_up: impl Future<Output = Problem>,
 ) -> Result<T, Problem> {
     // Tokio's budget would make ready host calls look pending to the guest.
     let mut guest = pin!(tokio::task::unconstrained(guest));
     let (holding, mut used) = (&link.holding, Duration::ZERO);
+    let (mut footprint, mut rest) = (Footprint::default(), None::<Rest>);
     let metered = poll_fn(|context| {
+        if let Some(resting) = &mut rest {
+            ready!(resting.poll_end(context))?;
+            rest = None;
+        }
         if link.must_pause() {
             ready!(holding.poll_turn(context))?;
         }
@@ -31,7 +38,7 @@ pub(super) async fn run<T>(
             Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),
             progress => progress.map(Ok),
         };
-        used += machine.charge(&mut || progress = holding.counting(&mut step));
+        used += footprint.follow(|| machine.charge(&mut || progress = holding.counting(&mut step)));
         if progress.is_pending() && used >= cpu_max.0 {
             let cause = format!("the guest used up its CPU limit of {cpu_max}");
             return Poll::Ready(Err(Code::CpuExceeded.because(cause)));
@@ -39,6 +46,8 @@ pub(super) async fn run<T>(
         if progress.is_pending() && holding.may_wait() {
             // For a turn in which to learn what becomes of its growth.
             context.waker().wake_by_ref();
+        } else if progress.is_pending() && is_narrow {
+            rest = Some(Rest::begin(holding, footprint));
         }
         progress
     });

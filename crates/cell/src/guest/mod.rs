@@ -140,7 +140,8 @@ async fn run_instance(
     };
     let deadline = lease.host_deadline(now, &limits);
     let time_up = sequel::time_up(&*machine, answer, deadline, (now, limits.timeout));
-    let mut metered = pin!(meter::run(&*machine, &link.0, guest, limits.cpu, time_up));
+    let mut metered =
+        pin!(meter::run(&*machine, &link.0, (guest, handler.is_narrow()), limits.cpu, time_up));
     let (mut has_responded, mut complete) = (false, None);
     let turns = poll_fn(|context| {
         let progress = metered.as_mut().poll(context);

@@ -44,6 +44,8 @@ struct Host {
     code: CodeCache,
     machine: Arc<RealMachine>,
     budget: Budget,
+    /// None if every cell is wide.
+    wide_cells: Option<torpor_fair::Budget>,
     /// Left by a call that goes on, with whether it is only a head, and the time of its wake.
     response: Mutex<Option<(Response, bool, Option<Duration>)>>,
 }
@@ -104,9 +106,11 @@ impl Calls {
     pub fn new(settings: &Settings, router: Arc<HostCallRouter>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
         let woken = Arc::new(Woken { ids: Mutex::default(), bell: router.bell() });
-        let machine = RealMachine::start(code.engines(), settings.cells, router)?;
+        let machine = RealMachine::start(code.engines(), settings.wide_cells, router)?;
         let budget = Budget::new(settings.memory_bytes_max);
-        let host = Arc::new(Host { code, machine, budget, response: Mutex::default() });
+        let wide_cells = (settings.wide_cells < settings.cells)
+            .then(|| torpor_fair::Budget::new(settings.wide_cells as usize));
+        let host = Arc::new(Host { code, machine, budget, wide_cells, response: Mutex::default() });
         let preloading = host.clone();
         tokio::spawn(async move { preloading.code.preload().await });
         Ok(Calls {
@@ -288,6 +292,12 @@ async fn call(
     let ending = match handler {
         Err(ending) => ending,
         Ok(handler) => {
+            let wide_cells = host.wide_cells.as_ref().filter(|_| !handler.is_narrow());
+            let tenant = || Some(activation.service.tenant.clone());
+            let wide_cell = wide_cells.map(|it| it.try_acquire(tenant(), 1));
+            if let Some(None) = wide_cell {
+                return (Ending::Failed(Overload::HostCells.into()), wake);
+            }
             let machine = host.machine.clone();
             let run = pin!(guest::run(machine, &host.budget, &handler, *activation, respond));
             signals.unless_cancelled(run).await.unwrap_or(Ending::Cancelled)

@@ -41,7 +41,7 @@ const DESCRIPTORS_SPARE: u64 = 64 + Reader::DESCRIPTORS_MAX as u64;
 const LOADS_PER_TENANT_MAX: usize = 4;
 /// Enough to keep a disk busy. More would only wait there, or queue ahead of warm calls.
 const LOADS_MAX: usize = 2 * LOADS_PER_TENANT_MAX;
-/// Of a host's cells, one in this many may wait for a load, which leaves the rest to loaded code.
+/// Of a host's wide cells, one in this many may wait for a load, which leaves the rest to loaded code.
 const CELLS_PER_WAITER: usize = 4;
 /// A small host can still take a burst.
 const WAITERS_MIN: usize = 64;
@@ -106,8 +106,12 @@ struct Entries {
 impl CodeCache {
     pub fn new(settings: &Settings) -> anyhow::Result<CodeCache> {
         let pages = Arc::<CodePages>::default();
-        let engines = engine::of_host(settings.cells, settings.memory_bytes_max, pages.clone())
-            .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
+        let engines = engine::of_host(
+            (settings.cells, settings.wide_cells),
+            settings.memory_bytes_max,
+            pages.clone(),
+        )
+        .map_err(|error| error.context(format!("cannot reserve {} cells", settings.cells)))?;
         let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let descriptors = maximum.unwrap_or(u64::MAX);
@@ -141,7 +145,9 @@ impl CodeCache {
             mapped_entry_bytes_min: settings.cache_bytes_max.div_ceil(entries_max),
             cells: settings.cells as usize,
             loads: Arc::new(Semaphore::new(LOADS_MAX)),
-            waiters: Semaphore::new((settings.cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN)),
+            waiters: Semaphore::new(
+                (settings.wide_cells as usize / CELLS_PER_WAITER).max(WAITERS_MIN),
+            ),
             entries,
             making_file: Arc::new(Semaphore::new(1)),
         })

@@ -37,7 +37,7 @@ pub use self::process::cell_host_main;
 use self::router::Answer;
 pub(crate) use self::router::HostCallRouter;
 use crate::child::{ChildCommand, Place, Supervisor};
-use crate::engine::CELLS_MAX;
+use crate::engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE};
 use crate::now;
 use crate::wire::{Message, Record};
 
@@ -49,8 +49,10 @@ const ORDERS_PER_CELL_MAX: usize = 64;
 pub struct HostsConfig {
     pub command: ChildCommand,
     pub hosts: u16,
-    /// For each host, from 1 to [`CELLS_MAX`].
+    /// For each host. Together they may be as large as [`CELLS_MAX`] wide ones.
     pub cells: u32,
+    /// So many of them take only guests with one memory and one stack.
+    pub narrow_cells: u32,
     pub code_dir: PathBuf,
     /// The loaded native code that each host keeps.
     pub cache_bytes_max: u64,
@@ -76,6 +78,7 @@ impl HostsConfig {
             command,
             hosts,
             cells,
+            narrow_cells: 0,
             code_dir: code_dir.into(),
             cache_bytes_max: 256 << 20,
             cache_round: Duration::from_secs(60),
@@ -210,14 +213,22 @@ impl Hosts {
         let HostsConfig {
             hosts, cells, cache_bytes_max, memory_bytes_max, polling_threads, ..
         } = config;
-        if !(1..=CELLS_MAX).contains(&cells) {
+        let wide_cells = cells.saturating_sub(config.narrow_cells);
+        if wide_cells == 0 || wide_cells + config.narrow_cells / NARROW_CELLS_PER_WIDE > CELLS_MAX {
             let message = format!("a cell host has from 1 to {CELLS_MAX} cells, not {cells}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         let (code_dir, cache_round, is_frugal) =
             (config.code_dir.into(), config.cache_round, config.is_frugal);
-        let settings =
-            Settings { cells, code_dir, cache_bytes_max, cache_round, memory_bytes_max, is_frugal };
+        let settings = Settings {
+            cells,
+            wide_cells,
+            code_dir,
+            cache_bytes_max,
+            cache_round,
+            memory_bytes_max,
+            is_frugal,
+        };
         let (orders_max, relayed) = (cells as usize * ORDERS_PER_CELL_MAX, polling_threads == 0);
         let event_fds = if relayed { hosts.into() } else { polling_threads };
         let channels = Arc::new(HostChannels::new(hosts, orders_max, event_fds)?);

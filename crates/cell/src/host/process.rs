@@ -32,6 +32,7 @@ const UNSENT_PAUSE: Duration = Duration::from_millis(1);
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Settings {
     pub cells: u32,
+    pub wide_cells: u32,
     /// Not a `PathBuf`, which serializes only if it is UTF-8.
     pub code_dir: OsString,
     pub cache_bytes_max: u64,

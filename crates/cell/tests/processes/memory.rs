@@ -1,7 +1,7 @@
 //! What a guest makes its host and its node hold counts toward its memory limit, and nothing else
 //! caps it.
 
-use torpor_cell::HostEvent;
+use torpor_cell::{HostEvent, HostsConfig};
 use torpor_model::activation::{Activation, Ending, Finished};
 use torpor_model::call::Response;
 use torpor_model::host_call::{FromGuest, HOST_CALLS_MAX, HostReply};
@@ -148,5 +148,19 @@ async fn a_body_that_is_written_in_one_piece_needs_no_room_for_a_copy() {
     let mut node = Node::start_with(&[PROBE_P3], |it| it.memory_bytes_max = 16 * MIB).await;
     for _whole_and_then_directly in 0..4 {
         assert_eq!(text(node.call(get(PROBE_P3, "/bytes/6000000")).await).len(), 6_000_000);
+    }
+}
+
+#[tokio::test]
+async fn calls_that_wait_count_only_with_what_they_have_touched() {
+    const CALLS: usize = 150;
+    let tight = |config: &mut HostsConfig| {
+        (config.cells, config.narrow_cells, config.memory_bytes_max) = (1024, 1023, 64 * MIB);
+    };
+    let mut node = Node::start_with(&[PROBE], tight).await;
+    // Each has a memory of over 1 MiB. A later call of the same service runs after its first turn.
+    for _ in 0..CALLS {
+        node.run(get(PROBE, "/sleep/600000"));
+        assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
     }
 }

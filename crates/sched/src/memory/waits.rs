@@ -78,6 +78,10 @@ impl Memory {
         }
     }
 
+    pub fn has_waits(&self) -> bool {
+        !self.waits.wanted.is_empty()
+    }
+
     /// The guest has been told of a denial, and may ask again.
     pub fn forget_denial(&mut self, id: ActivationId) {
         self.waits.denied.remove(&id);
@@ -102,7 +106,7 @@ impl Memory {
     }
 
     /// Afterwards, either nobody waits, or some call that will end stands in somebody's way.
-    fn settle(&mut self) {
+    pub(super) fn settle(&mut self) {
         for (id, want) in self.waits.wanted.clone() {
             self.grant(id, want);
         }

@@ -5,7 +5,7 @@
 use anyhow::{Context, anyhow, ensure};
 use procfs::{Current, Meminfo};
 use rustix::process::{Resource, Rlimit};
-use torpor_cell::{CELLS_MAX, cells_within, guest_bytes_within};
+use torpor_cell::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};
 use torpor_core::config::Bounds;
 use torpor_model::Size;
 
@@ -15,10 +15,14 @@ use crate::code::JOB_BYTES_MIN;
 use crate::code::queue::Capacity;
 use crate::edge::{Crowd, SEAT_BYTES};
 
-/// Cells far outnumber cores, because guests wait.
-const CELLS_PER_CORE: usize = 256;
-/// The memory for which a default node has one cell. Most guests touch far less.
-const MEMORY_BYTES_PER_CELL: usize = 8 * MIB;
+/// Each takes addresses, and a part of the pages that its host keeps between calls.
+const WIDE_CELLS_PER_CORE: usize = 256;
+const MEMORY_BYTES_PER_WIDE_CELL: usize = 8 * MIB;
+/// Cells far outnumber cores, because guests wait. It is the hosts' memory that bounds large guests.
+const CELLS_PER_CORE: usize = 2048;
+const MEMORY_BYTES_PER_CELL: usize = 3 * MIB / 2;
+/// A call can keep a file open in its host, whose cache of code needs the others.
+const DESCRIPTORS_PER_CELL: usize = 4;
 /// The memory for which the core's tables take one call.
 const MEMORY_BYTES_PER_CALL: usize = 32 << 10;
 /// A node has more groups, but only large writes fill a log.
@@ -41,6 +45,8 @@ pub(crate) struct Sizing {
     pub memory: Memory,
     pub hosts: u16,
     pub cells: u32,
+    /// Those of the `cells` that take only the usual guests.
+    pub narrow_cells_per_host: u32,
     pub code_cache_bytes_per_host: usize,
     pub guest_bytes_per_host: usize,
     pub compiles: Capacity,
@@ -69,7 +75,7 @@ impl Sizing {
         let calls = most.calls.min(self.memory.total / MEMORY_BYTES_PER_CALL);
         Bounds {
             hosts_short,
-            calls,
+            calls: calls.max(2 * self.cells as usize),
             queue_calls: calls / 4,
             route_cache_bytes: self.memory.caches / 4,
             guest_log_bytes: self.memory.caches / 4,
@@ -125,16 +131,25 @@ impl Machine {
             let (needed, limit) = (needed.div_ceil(1 << 30), self.addresses >> 30);
             anyhow!("a cell host needs {needed}GiB of address space, but the limit (ulimit -v) is {limit}GiB")
         })?;
+        let wide_cells = (memory.total / cores / MEMORY_BYTES_PER_WIDE_CELL)
+            .min(WIDE_CELLS_PER_CORE.min(cells_per_host_max as usize));
         let cells_per_core = (memory.total / cores / MEMORY_BYTES_PER_CELL)
-            .min(CELLS_PER_CORE.min(cells_per_host_max as usize));
-        let cells = cells.unwrap_or((cores * cells_per_core) as u32);
-        let hosts = hosts_within(cells, memory.cores, cells_per_host_max).with_context(|| {
-            format!(
-                "with {} of memory and {}GiB of address space",
-                Size((memory.total / MIB * MIB) as u64),
-                self.addresses >> 30
-            )
-        })?;
+            .min(CELLS_PER_CORE.min(self.descriptors / DESCRIPTORS_PER_CELL));
+        let narrow_cells_per_host = match cells {
+            Some(_) => 0,
+            None => (cells_per_core.saturating_sub(wide_cells) as u32)
+                .min((cells_per_host_max - wide_cells as u32) * NARROW_CELLS_PER_WIDE),
+        };
+        let wide_cells = cells.unwrap_or((cores * wide_cells) as u32);
+        let cells = wide_cells + cores as u32 * narrow_cells_per_host;
+        let hosts =
+            hosts_within(wide_cells, memory.cores, cells_per_host_max).with_context(|| {
+                format!(
+                    "with {} of memory and {}GiB of address space",
+                    Size((memory.total / MIB * MIB) as u64),
+                    self.addresses >> 30
+                )
+            })?;
         let needed = peer_sockets + 2 * DESCRIPTORS_RESERVED + usize::from(hosts);
         ensure!(
             self.descriptors >= needed,
@@ -155,6 +170,7 @@ impl Machine {
             memory,
             hosts,
             cells,
+            narrow_cells_per_host,
             code_cache_bytes_per_host: per_host(memory.loaded_code),
             guest_bytes_per_host: guest_bytes_within(per_host(memory.guests) as u64) as usize,
             compiles: Capacity {
@@ -175,9 +191,9 @@ impl Machine {
             },
             control_connections: Crowd { connections: control_connections, bytes: sixteenths(1) },
             outbound_connections,
-            // An operator who asks for more cells than suit the memory can still fill them.
+            // The main call threads alone can fill the cells.
             seats: (sixteenths(2) / SEAT_BYTES)
-                .max(2 * cells as usize * call_threads / main_call_threads),
+                .max((cells + wide_cells) as usize * call_threads / main_call_threads),
             body_bytes: sixteenths(8),
         })
     }
@@ -273,7 +289,7 @@ mod tests {
     fn a_small_machine_gets_fewer_cells_and_connections() {
         let machine = machine(2, 1024, 1024);
         let sizing = size(machine, None, None, 20).unwrap();
-        assert_eq!((sizing.hosts, sizing.cells), (2, 128));
+        assert_eq!((sizing.hosts, sizing.cells, sizing.narrow_cells_per_host), (2, 512, 192));
         let listeners = [sizing.call_connections, sizing.control_connections];
         assert!(listeners.iter().map(|it| it.connections).sum::<usize>() < 1024 - 20);
         let error = size(machine, None, None, 1000).unwrap_err().to_string();

@@ -5,5 +5,6 @@ pub(super) mod cells;
 mod hosts;
 pub(super) mod lease;
 mod lookups;
+mod open_streams;
 pub(super) mod resolver;
 mod route_cache;

@@ -111,6 +111,9 @@ impl Cells {
         if io.now >= start_by {
             return refuse(pinned, too_late(), io);
         }
+        if !self.open_streams.leave_room_for(&pinned.accepted.call.service) {
+            return refuse(pinned, Overload::StreamCells.into(), io);
+        }
         let key = io.config.secret_key.as_ref();
         let secrets = match pinned.revision().secrets.open(key, &pinned.accepted.call.service) {
             Ok(secrets) => secrets,

@@ -29,6 +29,7 @@ use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
 use super::callers::Callers;
 use super::hosts::Hosts;
+use super::open_streams::OpenStreams;
 use crate::call::entry::spill::Pressure;
 use crate::call::{CallId, EffectLease, PinnedCall};
 use crate::config::Bounds;
@@ -59,6 +60,7 @@ pub(crate) struct Cells {
     verdicts: Timed<CallId, Box<(PinnedCall, Reply)>>,
     tentative: TentativeRuns,
     callers: Callers,
+    open_streams: OpenStreams,
     pressure: Pressure,
     progress: Progress,
     load: Load,
@@ -101,6 +103,7 @@ impl Cells {
             verdicts: Timed::default(),
             tentative: TentativeRuns::default(),
             callers: Callers::default(),
+            open_streams: OpenStreams::new(bounds),
             pressure: Pressure::default(),
             progress: Progress::default(),
             load: Load::default(),
@@ -253,6 +256,7 @@ impl Cells {
         }
         for (activation, (_, id, service)) in lost {
             self.callers.vacate(activation);
+            self.open_streams.vacate(activation, &service);
             self.tentative.vacate(id);
             self.queue.release(&service.tenant, 1);
             if let Some(admitted) = self.take(id, io) {

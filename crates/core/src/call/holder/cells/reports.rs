@@ -117,6 +117,7 @@ impl Cells {
         let (_, id, service) = self.activations.swap_remove(&finished.id).expect("it is there");
         self.hosts.vacate(host, finished.cpu, io.now);
         self.callers.vacate(finished.id);
+        self.open_streams.vacate(finished.id, &service);
         self.queue.release(&service.tenant, 1);
         quota_grant::ended(&service.tenant, || self.calls_of(&service.tenant), io);
         self.tentative.bill(id, &service, &finished, io);

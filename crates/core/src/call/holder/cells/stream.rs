@@ -74,7 +74,10 @@ impl Cells {
             }
             _ => return self.distrust(host, io),
         }
-        let Admitted { pinned, stream: Some(stream), .. } = admitted else { unreachable!() };
+        let Admitted { pinned, stream: Some(stream), stage, .. } = admitted else { unreachable!() };
+        if let (Stage::Running { activation, .. }, true) = (stage, pinned.streams()) {
+            self.open_streams.add(*activation, &pinned.accepted.call.service);
+        }
         match pinned.stream_fence(leases, io) {
             Fence::Until(until) => stream.fence = until,
             Fence::Unchecked => {}
