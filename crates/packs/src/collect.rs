@@ -1,7 +1,7 @@
 //! Dropping the records that nobody names, and giving their room back.
 //!
 //! A collection keeps what its caller marks, whatever was stored or claimed since it began, and the
-//! shared records that those need. Only a record tells what it needs, so all shared ones stay while one
+//! shared records that those need, and the supplements of what is marked. Only a record tells what it needs, so all shared ones stay while one
 //! that is marked cannot be found. It runs beside all other work, but not beside another collection.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -74,7 +74,10 @@ impl Packs {
         marks.keys.dedup();
         let lacks_named = with_room(lend, 0, || self.find_marked(&marks))?;
         let (mut records, mut shared) = (0, HashMap::new());
-        let unmarked = |slot: &&Slot| !marks.has(slot.key.high);
+        let unmarked = |slot: &&Slot| {
+            let owner = self.supplemented_by(**slot);
+            !marks.has(owner.map_or(slot.key, |name| marks.table.key(name)).high)
+        };
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)).filter(unmarked) {
                 match slot.is(Slot::SHARED) {

@@ -67,6 +67,7 @@ impl Slot {
     pub const UNUSABLE: u8 = 8;
     /// Beside `UNUSABLE`, if it is for this engine. Its `run` may be sound, which a cell host checks anyway.
     pub const DAMAGED: u8 = 16;
+    pub const SUPPLEMENT: u8 = 32;
 
     /// Stands for a shared record that others need, and that is in no pack.
     pub fn of_absent(key: Key) -> Slot {
@@ -169,6 +170,7 @@ impl Table {
             record_bytes: header.record_bytes() as u32,
             flags: flag(Slot::SHARED, header.shared)
                 | flag(Slot::NEEDS, !header.needs.is_empty())
+                | flag(Slot::SUPPLEMENT, header.is_supplement())
                 | flag(Slot::UNUSABLE, !usable),
         };
         let of_shape = header.shape.filter(|_| header.shared).map(|shape| Slot {

@@ -74,7 +74,9 @@ pub(crate) fn replace(path: &Path, fill: impl FnOnce(&File) -> io::Result<()>) -
 
 /// Where a record goes in a pack that is `end` bytes long.
 pub(crate) fn place(header: &Header, end: u64) -> u64 {
-    let mappable = header.run.codec == Codec::Raw && header.run.stored_bytes >= ALIGNED_BYTES_MIN;
+    let mappable = header.run.codec == Codec::Raw
+        && header.first_read_bytes.is_none()
+        && header.run.stored_bytes >= ALIGNED_BYTES_MIN;
     if mappable { aligned(end) } else { end }
 }
 

@@ -240,13 +240,15 @@ impl Packs {
         File::open(layout::pack_path(&self.dir, pack)).ok()
     }
 
-    /// Marks a record as unusable, unless it has been replaced. Returns whether that is news.
+    /// Marks a record as unusable, unless it has been replaced. Returns whether code is newly lost.
     pub(crate) fn condemn(&self, slot: Slot) -> bool {
         let condemn = |writer: &mut Writer| match writer.index.get(slot.key) == Some(slot) {
             true => writer.set(slot.condemned()).map(|()| true),
             false => Ok(false),
         };
-        let news = !slot.is(Slot::UNUSABLE) && self.write(condemn).unwrap_or(false);
+        let news = !slot.is(Slot::UNUSABLE)
+            && self.write(condemn).unwrap_or(false)
+            && !slot.is(Slot::SUPPLEMENT);
         self.found_damage.fetch_or(news, Ordering::Relaxed);
         news
     }

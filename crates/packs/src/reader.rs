@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -17,6 +18,7 @@ use torpor_model::Digest;
 use crate::index::{self, Slot, TABLE_BYTES, Table};
 use crate::layout::{self, PAGE_BYTES};
 use crate::packs::lock;
+use crate::pieces::{Piece, Pieces};
 use crate::record::{Damaged, HEADER_BYTES, Header, Record};
 
 const OPEN_PACKS_MAX: usize = 256;
@@ -60,8 +62,8 @@ struct Pack {
     direct: Option<Arc<File>>,
 }
 
-/// Where a record's header and `run` lie.
-#[derive(Debug)]
+/// Where a record's header lies, with what a cell host reads at first.
+#[derive(Clone, Debug)]
 pub struct Found {
     pub name: Digest,
     pub pack: u32,
@@ -72,7 +74,7 @@ pub struct Found {
     pub bytes: usize,
 }
 
-/// A record's header, and its `run` as stored.
+/// A record's header, and its `run` as stored. Of one that is in pieces, it has only the start.
 #[derive(Debug)]
 pub struct Run {
     header: Header,
@@ -169,9 +171,19 @@ impl Reader {
 
 impl Found {
     pub fn read(&self, wait: Wait) -> Result<Run, ReadError> {
+        Ok(Run::parse(self.name, self.read_bytes(wait)?)?)
+    }
+
+    pub fn read_bytes(&self, wait: Wait) -> Result<Bytes, ReadError> {
         let mut bytes = vec![0; self.bytes];
         read(&self.file, self.offset, &mut bytes, wait)?;
-        Ok(Run::parse(self.name, bytes.into())?)
+        Ok(bytes.into())
+    }
+
+    /// Where this range of the stored `run` lies.
+    pub fn part(&self, range: Range<usize>) -> Found {
+        let offset = self.offset + (HEADER_BYTES + range.start) as u64;
+        Found { offset, bytes: range.len(), ..self.clone() }
     }
 
     /// Has the kernel start to read it.
@@ -195,6 +207,22 @@ impl Run {
         &self.header
     }
 
+    /// None if it is stored whole.
+    pub fn pieces(&self) -> Option<Result<Pieces, Damaged>> {
+        self.header.first_read_bytes.map(|_| Pieces::parse(&self.stored))
+    }
+
+    /// Its own pieces, if it is a supplement that was made from these.
+    pub fn supplement_to(&self, pieces: &Pieces) -> Option<Pieces> {
+        self.pieces()?.ok().filter(|_| self.header.note == pieces.checksum)
+    }
+
+    /// One of its pieces, if the first read had it.
+    pub fn stored(&self, piece: &Piece) -> Option<&[u8]> {
+        self.stored.get(piece.place())
+    }
+
+    /// This, and the two ways to expand it, are for one that is stored whole.
     pub fn plain_bytes(&self) -> usize {
         self.header.run.plain_bytes as usize
     }

@@ -4,11 +4,15 @@
 //! checksum, so one can outlive damage to the other. Checksums find damage, not forgery: records
 //! must come only from this node or an authenticated peer.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes};
 use torpor_model::Digest;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::Codec;
+use crate::pieces::{Cut, Pieces};
+use crate::supplement::supplement_name;
 
 pub const HEADER_BYTES: usize = 192;
 pub const NEEDS_MAX: usize = 2;
@@ -17,6 +21,9 @@ pub const NEEDS_MAX: usize = 2;
 pub(crate) const MAGIC: [u8; 8] = *b"torpor\x01\x01";
 /// With one of each, a record still fits 32 bits after a full pack.
 const SECTION_BYTES_MAX: usize = 3 << 29;
+pub(crate) const SECTION_FIELD_BYTES: usize = 17;
+/// In the place of a codec. Such a section has the size of its first read in the place of its plain size.
+const IN_PIECES: u8 = 0x80;
 const NONE: Digest = Digest([0; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,11 +50,14 @@ pub struct Header {
     pub name: Digest,
     pub engine: Option<u64>,
     pub shared: bool,
+    /// For a supplement, the name of its record.
     pub shape: Option<Digest>,
     pub needs: Vec<Digest>,
     /// A number that the record's maker attached, or zero.
     pub note: u64,
     pub(crate) run: Section,
+    /// How much of `run` a cell host reads at first, if that is in [`Pieces`].
+    pub(crate) first_read_bytes: Option<u32>,
     rest: Section,
 }
 
@@ -68,35 +78,49 @@ pub struct Record {
 
 impl Draft<'_> {
     pub fn seal(self) -> Record {
+        let (codec, stored) = self.run_codec.compress(self.run);
+        self.seal_around(Section::of(codec, self.run, &stored), &stored, None)
+    }
+
+    /// Stores `run` in [`Pieces`], which have codecs of their own. A wake need not have the `cold` ranges,
+    /// which must be in order and apart.
+    pub fn seal_with_cold(self, cold: &[Range<usize>]) -> Record {
+        let Cut { stored, first_read_bytes } = Cut::around(self.run, cold);
+        let run = Section::of(Codec::Raw, &stored, &stored);
+        self.seal_around(run, &stored, Some(first_read_bytes as u32))
+    }
+
+    fn seal_around(self, run: Section, run_stored: &[u8], first_read_bytes: Option<u32>) -> Record {
         let Draft { name, engine, shared, shape, needs, .. } = self;
         assert!(needs.len() <= if shared { 0 } else { NEEDS_MAX });
-        let (run_codec, run_stored) = self.run_codec.compress(self.run);
         let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest);
-        let run = Section::of(run_codec, self.run, &run_stored);
-        let rest = Section::of(rest_codec, self.rest, &rest_stored);
+        let (needs, rest) = (needs.to_vec(), Section::of(rest_codec, self.rest, &rest_stored));
         let header =
-            Header { name, engine, shared, shape, needs: needs.to_vec(), note: 0, run, rest };
-        let bytes = [&header.encode()[..], &run_stored, &rest_stored].concat().into();
+            Header { name, engine, shared, shape, needs, note: 0, run, first_read_bytes, rest };
+        let bytes = [&header.encode()[..], run_stored, &rest_stored].concat().into();
         Record { header, bytes }
     }
 }
 
 impl Section {
-    fn of(codec: Codec, plain: &[u8], stored: &[u8]) -> Section {
+    pub fn of(codec: Codec, plain: &[u8], stored: &[u8]) -> Section {
         assert!(plain.len() <= SECTION_BYTES_MAX, "compilers bound their output");
         let (stored_bytes, plain_bytes) = (stored.len() as u32, plain.len() as u32);
         Section { codec, stored_bytes, plain_bytes, checksum: xxh3_64(stored) }
     }
 
-    fn encode(self, out: &mut Vec<u8>) {
+    pub fn encode(self, out: &mut Vec<u8>) {
         out.put_u8(self.codec as u8);
         out.put_u32_le(self.stored_bytes);
         out.put_u32_le(self.plain_bytes);
         out.put_u64_le(self.checksum);
     }
 
-    fn decode(fields: &mut &[u8]) -> Result<Section, Damaged> {
-        let codec = Codec::from_byte(fields.get_u8())?;
+    pub fn decode(fields: &mut &[u8]) -> Result<Section, Damaged> {
+        Section::decode_as(Codec::from_byte(fields.get_u8())?, fields)
+    }
+
+    fn decode_as(codec: Codec, fields: &mut &[u8]) -> Result<Section, Damaged> {
         let (stored_bytes, plain_bytes) = (fields.get_u32_le(), fields.get_u32_le());
         let section = Section { codec, stored_bytes, plain_bytes, checksum: fields.get_u64_le() };
         let fits = stored_bytes <= plain_bytes && plain_bytes as usize <= SECTION_BYTES_MAX;
@@ -132,7 +156,12 @@ impl Header {
         out.put_u8(self.shared.into());
         out.put_u8(self.engine.is_some().into());
         out.put_u64_le(self.engine.unwrap_or(0));
-        self.run.encode(&mut out);
+        let (start, plain_bytes) =
+            (out.len(), self.first_read_bytes.unwrap_or(self.run.plain_bytes));
+        Section { plain_bytes, ..self.run }.encode(&mut out);
+        if self.first_read_bytes.is_some() {
+            out[start] = IN_PIECES;
+        }
         self.rest.encode(&mut out);
         out.put_u64_le(self.note);
         out.put_u32_le(xxh3_64(&out) as u32);
@@ -154,8 +183,15 @@ impl Header {
         let needs = (0..NEEDS_MAX).filter_map(|_| digest()).collect();
         let (shared, native) = (fields.get_u8() != 0, fields.get_u8() != 0);
         let engine = Some(fields.get_u64_le()).filter(|_| native);
-        let (run, rest) = (Section::decode(fields)?, Section::decode(fields)?);
-        Ok(Header { name, engine, shared, shape, needs, note: fields.get_u64_le(), run, rest })
+        let (run, first_read_bytes) = match fields.get_u8() {
+            IN_PIECES => {
+                let run = Section::decode_as(Codec::Raw, fields)?;
+                (Section { plain_bytes: run.stored_bytes, ..run }, Some(run.plain_bytes))
+            }
+            codec => (Section::decode_as(Codec::from_byte(codec)?, fields)?, None),
+        };
+        let (rest, note) = (Section::decode(fields)?, fields.get_u64_le());
+        Ok(Header { name, engine, shared, shape, needs, note, run, first_read_bytes, rest })
     }
 
     /// Like [`Header::parse`], and first corrects one flipped bit in `bytes`.
@@ -168,13 +204,21 @@ impl Header {
         })
     }
 
-    /// The header and `run`.
+    pub(crate) fn is_supplement(&self) -> bool {
+        !self.shared && self.shape.is_some()
+    }
+
+    /// The header, and what a cell host reads with it.
     pub(crate) fn head_bytes(&self) -> usize {
+        HEADER_BYTES + self.first_read_bytes.unwrap_or(self.run.stored_bytes) as usize
+    }
+
+    fn run_end(&self) -> usize {
         HEADER_BYTES + self.run.stored_bytes as usize
     }
 
     pub fn record_bytes(&self) -> usize {
-        self.head_bytes() + self.rest.stored_bytes as usize
+        self.run_end() + self.rest.stored_bytes as usize
     }
 }
 
@@ -186,6 +230,15 @@ impl Record {
             return Err(Damaged);
         }
         Ok(Record { bytes: bytes.split_to(header.record_bytes()), header })
+    }
+
+    /// Its note is the `checksum` of the pieces from which it was made.
+    pub(crate) fn supplement(record: Digest, checksum: u64, stored: &[u8]) -> Record {
+        let (name, shape, run_codec) = (supplement_name(record), Some(record), Codec::Raw);
+        let (run, needs, rest) = (stored, &[], &[]);
+        let draft = Draft { name, engine: None, shared: false, shape, needs, run, run_codec, rest };
+        let section = Section::of(run_codec, stored, stored);
+        draft.seal_around(section, stored, Some(stored.len() as u32)).with_note(checksum)
     }
 
     pub fn with_note(self, note: u64) -> Record {
@@ -207,19 +260,23 @@ impl Record {
 
     pub fn verify(&self) -> Result<(), Damaged> {
         self.verify_run()?;
-        self.header.rest.verify(&self.bytes[self.header.head_bytes()..])
+        self.header.rest.verify(&self.bytes[self.header.run_end()..])
     }
 
     pub(crate) fn verify_run(&self) -> Result<(), Damaged> {
-        self.header.run.verify(&self.bytes[HEADER_BYTES..self.header.head_bytes()])
+        self.header.run.verify(&self.bytes[HEADER_BYTES..self.header.run_end()])
     }
 
     pub fn run(&self) -> Result<Bytes, Damaged> {
-        self.header.run.expand(self.bytes.slice(HEADER_BYTES..self.header.head_bytes()))
+        let stored = self.bytes.slice(HEADER_BYTES..self.header.run_end());
+        match self.header.first_read_bytes {
+            Some(_) => Pieces::join(&stored).map(Bytes::from),
+            None => self.header.run.expand(stored),
+        }
     }
 
     pub fn rest(&self) -> Result<Bytes, Damaged> {
-        self.header.rest.expand(self.bytes.slice(self.header.head_bytes()..))
+        self.header.rest.expand(self.bytes.slice(self.header.run_end()..))
     }
 }
 

@@ -4,3 +4,4 @@ mod collection;
 mod fixture;
 mod lost_slots;
 mod recovery;
+mod supplements;
