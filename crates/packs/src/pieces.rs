@@ -180,6 +180,10 @@ impl Piece {
         self.place as usize..(self.place + self.section.stored_bytes) as usize
     }
 
+    pub fn plain_bytes(&self) -> usize {
+        self.section.plain_bytes as usize
+    }
+
     /// Verifies it too.
     pub fn expand(&self, stored: &[u8], spans: &mut Spans) -> Result<(), Damaged> {
         let bytes = self.section.plain_bytes as usize;

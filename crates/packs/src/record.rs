@@ -22,7 +22,7 @@ pub(crate) const MAGIC: [u8; 8] = *b"torpor\x01\x01";
 /// With one of each, a record still fits 32 bits after a full pack.
 const SECTION_BYTES_MAX: usize = 3 << 29;
 pub(crate) const SECTION_FIELD_BYTES: usize = 17;
-/// In the place of a codec. Such a section has the size of its first read in the place of its plain size.
+/// In the place of a codec. Such a section has the size of its first read in the place of its stored size.
 const IN_PIECES: u8 = 0x80;
 const NONE: Digest = Digest([0; 32]);
 
@@ -156,9 +156,9 @@ impl Header {
         out.put_u8(self.shared.into());
         out.put_u8(self.engine.is_some().into());
         out.put_u64_le(self.engine.unwrap_or(0));
-        let (start, plain_bytes) =
-            (out.len(), self.first_read_bytes.unwrap_or(self.run.plain_bytes));
-        Section { plain_bytes, ..self.run }.encode(&mut out);
+        let (start, stored_bytes) =
+            (out.len(), self.first_read_bytes.unwrap_or(self.run.stored_bytes));
+        Section { stored_bytes, ..self.run }.encode(&mut out);
         if self.first_read_bytes.is_some() {
             out[start] = IN_PIECES;
         }
@@ -186,7 +186,7 @@ impl Header {
         let (run, first_read_bytes) = match fields.get_u8() {
             IN_PIECES => {
                 let run = Section::decode_as(Codec::Raw, fields)?;
-                (Section { plain_bytes: run.stored_bytes, ..run }, Some(run.plain_bytes))
+                (Section { stored_bytes: run.plain_bytes, ..run }, Some(run.stored_bytes))
             }
             codec => (Section::decode_as(Codec::from_byte(codec)?, fields)?, None),
         };
