@@ -29,8 +29,8 @@ use crate::timed::Timed;
 const FIRING_BIT: u64 = 1 << 63;
 /// One shard's firings may take one part in this many of the calls that a node's entry holds.
 const ENTRY_PARTS: usize = 4;
-/// A burst waits here and not in the holders' queues, where it would be refused.
-const WINDOW_CALLS: usize = 256;
+/// A burst waits here. In the holders' queues it would be refused, and in the core's turns it would hold up other calls.
+const WINDOW_CALLS: usize = 32;
 /// A call leaves the window after this long, so that slow guests do not hold up other services.
 const WINDOW_STAY: Duration = Duration::from_millis(25);
 /// Doubles with each refusal, up to the next.

@@ -32,7 +32,7 @@ use crate::shard::leader::Requester;
 use crate::telemetry::note::Note;
 
 /// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
-const RECORD_FIRINGS_MAX: usize = 256;
+const RECORD_FIRINGS_MAX: usize = 64;
 /// Schedules wait for a clock that went back by less than this, and follow one that went further.
 const SET_BACK_MIN_MS: u64 = 60_000;
 /// Readings that were delayed look like clocks that are wrong or were set back, but do not last.
