@@ -231,6 +231,8 @@ impl Io {
         let message = message.into();
         if to == self.config.node {
             self.signal(Signal::Loopback(message));
+        } else if self.rpcs.express.admit(&message, self.now) {
+            self.peers.send_on_control_lane(to, message);
         } else {
             self.peers.send_work(to, message, self.now);
         }

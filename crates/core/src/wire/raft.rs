@@ -78,6 +78,10 @@ impl RaftMessage {
         matches!(self.kind, Kind::MsgAppend | Kind::MsgAppendResponse)
     }
 
+    pub(crate) fn accepts_entries(&self) -> bool {
+        matches!(self.kind, Kind::MsgAppendResponse) && !self.reject
+    }
+
     pub(crate) fn from_raft(message: eraftpb::Message) -> RaftMessage {
         RaftMessage {
             kind: Kind::of(message.msg_type),

@@ -79,11 +79,12 @@ impl Leader {
             if self.allowance == 0 {
                 return self.awaiting_turn.join(tenant.clone(), requester, rpc, None, io.now);
             }
-            let enqueue = || io.rpcs.log_window.0.enqueue(Some(tenant.clone()), bytes, io.now);
+            let enqueue = || io.rpcs.log_window.enqueue(tenant, bytes, io.now);
             if !turn.get_or_insert_with(enqueue).has_come() {
                 return self.awaiting_log.join(tenant.clone(), requester, rpc, turn, io.now);
             }
             self.allowance = self.allowance.saturating_sub(bytes);
+            io.rpcs.express.open(io.now);
         }
         if !self.has_room(&rpc.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
@@ -135,6 +136,9 @@ impl Leader {
                 Ok(()) => {
                     if let Some((tenant, weight)) = turn {
                         self.turns.begin(requester, &tenant, weight);
+                    }
+                    if let Some(tenant) = command.growing_tenant() {
+                        io.rpcs.log_window.note(tenant, io.now);
                     }
                     let limit = self.storage.admit(&command, io);
                     self.propose_within(&command, limit, Purpose::Request(requester), io);

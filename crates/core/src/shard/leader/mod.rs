@@ -12,6 +12,7 @@ mod demands;
 mod guards;
 mod handover;
 mod lines;
+mod log_window;
 mod patient;
 mod reads;
 mod replays;
@@ -40,6 +41,8 @@ use self::clock::LeaderClock;
 use self::demands::Demands;
 use self::handover::Handover;
 use self::lines::Lines;
+pub(crate) use self::log_window::LogWindow;
+use self::log_window::Resting;
 use self::patient::PatientRpcs;
 use self::reads::Reads;
 pub(crate) use self::requests::Requester;
@@ -74,6 +77,7 @@ pub(crate) struct Leader {
     awaiting_turn: Lines,
     awaiting_quota_grant: Lines,
     awaiting_log: Lines,
+    resting: Resting,
     /// What is left of [`Replica::allowance`]. Without any, large commands wait in `awaiting_turn`.
     allowance: usize,
     patient: PatientRpcs,
@@ -160,6 +164,7 @@ impl Leader {
             awaiting_turn: Lines::default(),
             awaiting_quota_grant: Lines::default(),
             awaiting_log: Lines::default(),
+            resting: Resting::default(),
             allowance: usize::MAX,
             patient: PatientRpcs::default(),
             storage: Storage::new(group),
@@ -297,7 +302,8 @@ impl Leader {
     }
 
     pub fn next_due(&self) -> Instant {
-        self.scheduler.next_due(|step| self.chores.contains(&Chore::Schedules(step)))
+        let is_busy = |step| self.chores.contains(&Chore::Schedules(step));
+        self.scheduler.next_due(is_busy).min(self.resting.next_due())
     }
 
     pub fn has_firings(&self) -> bool {
@@ -356,6 +362,7 @@ impl Leader {
     /// Gives Raft all that this step gathered, as one proposal and one round of heartbeats.
     pub fn flush(&mut self, replica: &mut Replica, io: &mut Io) {
         self.allowance = replica.allowance(io);
+        while self.resting.pop_due(io.now).is_some() {}
         self.take_waiting(io);
         for (requester, rpc) in self.patient.take_due(io.now) {
             self.take(requester, rpc, io);
@@ -515,7 +522,11 @@ impl Leader {
         }
         match purpose {
             Purpose::Request(requester) => {
-                self.requests.turns.remove(&requester);
+                if let Some(turn) = self.requests.turns.remove(&requester)
+                    && let Some(rest) = io.rpcs.log_window.rest(io.now - proposed_at, io.now)
+                {
+                    self.resting.insert(position.index, io.now + rest, turn);
+                }
                 self.turns.end(requester, applied.work_bytes, io.now);
                 self.found_at(position.index, requester, applied.found, io);
             }

@@ -136,7 +136,7 @@ impl Lone {
     fn with_room_for(values: u64) -> Lone {
         let mut lone = Lone::new();
         // Otherwise the window would hide a quota that holds nothing back.
-        lone.io.rpcs.log_window.0 = torpor_fair::Budget::unshared(1 << 30);
+        lone.io.rpcs.log_window.budget = torpor_fair::Budget::unshared(1 << 30);
         quota_grant::grew(&service_of("hoarder").tenant, &mut lone.io);
         let (storage_bytes, storage_left_bytes) = (Some(1000 * VALUE_BYTES), values * VALUE_BYTES);
         tell(QuotaGrant { storage_bytes, storage_left_bytes, ..QuotaGrant::USUAL }, &mut lone.io);

@@ -52,6 +52,7 @@ impl Rpcs {
     /// The next RPC whose turn has come, and that can be sent.
     pub fn admit(&mut self, now: Instant) -> Option<RpcId> {
         let id = self.windows.admit(now)?;
+        self.express.open(now);
         // Its wait may have hidden a pause, so it needs a newer check of the clock.
         self.pending.get_mut(&id).expect("only a pending one waits").ready_at = None;
         Some(id)

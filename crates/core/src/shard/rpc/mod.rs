@@ -6,6 +6,7 @@
 //! Within a term, an RPC is sent again only once its leader says that it does not have it. The question
 //! follows the RPC on its lane, and the leader's word follows any answer. So a slow link carries neither twice.
 
+mod express;
 mod large;
 mod own_outcomes;
 mod recovery_check;
@@ -20,9 +21,12 @@ use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::schedules::ScheduleCommand;
 use torpor_state::{Begin, CodeCommand, Command, Finish, Query, Token};
 
+use self::express::Express;
 pub(crate) use self::large::SMALL_BYTES_MAX;
 use self::recovery_check::{Settled, Unchecked};
-use self::windows::{LogWindow, Windows};
+pub(crate) use self::windows::WINDOW_BYTES;
+use self::windows::Windows;
+use super::leader::LogWindow;
 use crate::call::CallId;
 use crate::config::CHECK_LASTS;
 use crate::control::TokenLeases;
@@ -87,6 +91,7 @@ pub(crate) struct Rpcs {
     pending: BTreeMap<RpcId, Pending>,
     windows: Windows,
     pub log_window: LogWindow,
+    pub express: Express,
     /// Each holds room in a window, which bounds them.
     abandoned: BTreeMap<RpcId, (GroupId, Attempt)>,
     settled: Settled,

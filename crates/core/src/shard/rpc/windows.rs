@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_fair::{Budget, FairQueue, Head, Tally, Ticket};
+use torpor_fair::{FairQueue, Head, Tally, Ticket};
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
 use crate::wire::RpcId;
 
 /// This is what a bystander waits for. See `journal/fair-shards.md`.
-const WINDOW_BYTES: usize = 512 << 10;
+pub(crate) const WINDOW_BYTES: usize = 512 << 10;
 /// For all leaders together, and shared. No RPC counts as more than half.
 const BYTES_MAX: usize = 16 << 20;
 /// A read needs this many times the time that the last answer from its leader took.
@@ -22,15 +22,6 @@ const TIME_MARGIN: u32 = 2;
 
 /// A command that takes longer counts only in its own leader's window, so that a silent one holds up no other for long.
 const SHARED_FOR: Duration = Duration::from_secs(1);
-
-/// The other end: the large entries that this node's leaders have proposed and not applied. They share its links and its disk.
-pub(crate) struct LogWindow(pub Budget);
-
-impl Default for LogWindow {
-    fn default() -> LogWindow {
-        LogWindow(Budget::unshared(WINDOW_BYTES))
-    }
-}
 
 /// Bounded by the RPCs that are pending, and by the windows.
 #[derive(Default)]
