@@ -79,6 +79,10 @@ fn counted(bytes: usize, is_whole: bool) -> Script {
     say(text)
 }
 
+fn relay_headers() -> Headers {
+    headers(&[("trailer", "x-sum")])
+}
+
 fn echo_headers() -> Headers {
     headers(&[("content-type", "application/grpc"), ("trailer", "grpc-status")])
 }

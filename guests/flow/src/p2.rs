@@ -57,7 +57,7 @@ fn play(script: Script, out: ResponseOutparam) {
 }
 
 fn relay(body: IncomingBody, authority: &str, target: &str, out: ResponseOutparam) {
-    let request = OutgoingRequest::new(Fields::new());
+    let request = OutgoingRequest::new(Fields::from_list(&crate::relay_headers()).unwrap());
     request.set_method(&Method::Post).unwrap();
     request.set_scheme(Some(&Scheme::Http)).unwrap();
     request.set_authority(Some(authority)).unwrap();

@@ -24,7 +24,8 @@ impl wasip3::exports::http::handler::Guest for Flow {
                 play(crate::counted(bytes, trailers.await.is_ok()))
             }
             Behaviour::Relay { authority, target } => {
-                let (request, _sent) = Request::new(Fields::new(), Some(body), trailers, None);
+                let headers = Fields::from_list(&crate::relay_headers()).unwrap();
+                let (request, _sent) = Request::new(headers, Some(body), trailers, None);
                 request.set_method(&Method::Post).unwrap();
                 request.set_scheme(Some(&Scheme::Http)).unwrap();
                 request.set_authority(Some(&authority)).unwrap();

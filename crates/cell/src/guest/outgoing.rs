@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, TRAILER};
 use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method};
@@ -297,12 +297,16 @@ fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Request {
     let target = head.uri.path_and_query().map_or("/", |it| it.as_str());
     let target = format!("{}{target}", if target.starts_with('/') { "" } else { "/" });
     let secure = head.uri.scheme() == Some(&http::uri::Scheme::HTTPS);
+    let mut passed = headers::end_to_end(&head.headers, bytes, |_| true);
+    for names in head.headers.get_all(TRAILER).iter().filter(|_| streams == Streams::Both) {
+        passed.push(TRAILER.as_str(), names.as_bytes());
+    }
     Request {
         method: head.method.as_str().into(),
         scheme: if secure { Scheme::Https } else { Scheme::Http },
         authority: head.uri.authority().map_or("", |it| it.as_str()).into(),
         target: target.into(),
-        headers: headers::end_to_end(&head.headers, bytes, |_| true).build(),
+        headers: passed.build(),
         body,
         streams,
     }

@@ -6,7 +6,7 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
+use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, Either, Full};
 use hyper::body::{Body, Incoming};
@@ -195,7 +195,12 @@ fn to_head(request: Request, length: Option<u64>) -> Option<http::Request<()>> {
     builder = match length {
         Some(0) if ![Method::POST, Method::PUT, Method::PATCH].contains(&method) => builder,
         Some(bytes) => builder.header(CONTENT_LENGTH, bytes),
-        None => builder.header(TRANSFER_ENCODING, "chunked"),
+        None => {
+            let names = request.headers.get_all(TRAILER.as_str()).take(HEADERS_MAX);
+            names.fold(builder.header(TRANSFER_ENCODING, "chunked"), |it, names| {
+                it.header(TRAILER, names)
+            })
+        }
     };
     if headers::passed(&request.headers).count() > HEADERS_MAX {
         return None;

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_fair::{Budget, Limit, Permit};
+use torpor_http::reply;
 use torpor_model::Name;
 use torpor_model::call::Headers;
 use torpor_model::host_call::{HostFailure, NetworkFailure};
@@ -41,11 +42,12 @@ impl Body for Upload {
         let Upload { end, permit, missing_bytes, is_complete } = self.get_mut();
         let reserve = |bytes| permit.try_grow_to(bytes, Limit::Share);
         let read = ready!(end.poll_reader(context, |it| it.read(now(), reserve)));
-        let Piece::Data(bytes) =
-            read.and_then(Result::ok).ok_or("the guest's body is cut short")?
-        else {
-            is_complete.send_replace(true);
-            return Poll::Ready(None);
+        let bytes = match read.and_then(Result::ok).ok_or("the guest's body is cut short")? {
+            Piece::Data(bytes) => bytes,
+            Piece::End(_) if is_complete.send_replace(true) => return Poll::Ready(None),
+            Piece::End(trailers) => {
+                return Poll::Ready(reply::trailers(&trailers).map(|it| Ok(Frame::trailers(it))));
+            }
         };
         *missing_bytes = missing_bytes.map(|it| it - bytes.len() as u64);
         is_complete.send_replace(*missing_bytes == Some(0));

@@ -82,8 +82,17 @@ fn read_through(socket: &mut TcpStream, text: &str) {
 
 /// Makes a call, reads its guest's request through `end`, and answers that with a head.
 fn begin_answer(ask: &Ask, listener: &TcpListener, end: &str) -> (TcpStream, Flow) {
+    begin_answer_to(ask, Flow::finish, listener, end)
+}
+
+fn begin_answer_to(
+    ask: &Ask,
+    upload: fn(&mut Flow),
+    listener: &TcpListener,
+    end: &str,
+) -> (TcpStream, Flow) {
     std::thread::scope(|scope| {
-        let flow = scope.spawn(|| Flow::admitted(ask, Flow::finish));
+        let flow = scope.spawn(|| Flow::admitted(ask, upload));
         let mut server = wait_for("the guest", || accept(listener));
         read_through(&mut server, end);
         raw::send(
@@ -167,6 +176,23 @@ fn an_upload_reaches_its_server_as_it_comes_and_a_cut_one_gets_no_end() {
         let mut rest = Vec::new();
         let _may_be_reset = server.read_to_end(&mut rest);
         assert!(!rest.contains(&b'0'), "{guest}: {rest:?}");
+    }
+}
+
+#[test]
+fn trailers_pass_to_a_server_and_back() {
+    let (cluster, listener, path) = with_server();
+    for guest in GUESTS {
+        let ask = cluster.call(0, guest, &path).method("POST").version(http::Version::HTTP_2);
+        let (mut server, mut flow) = begin_answer_to(
+            &ask,
+            |it| it.write_trailer("x-sum", "3"),
+            &listener,
+            "0\r\nx-sum: 3\r\n\r\n",
+        );
+        raw::send(&mut server, b"0\r\nx-sum: 4\r\n\r\n");
+        assert_eq!(flow.read_to_end(), (Vec::new(), true));
+        assert_eq!(flow.trailers["x-sum"], "4");
     }
 }
 
