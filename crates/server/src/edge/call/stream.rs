@@ -35,6 +35,9 @@ struct Line {
     inputs: Inputs,
 }
 
+/// The same until there is a [`Line`].
+struct HangUp<'a>(&'a Inputs, RequestId);
+
 /// A response that is under way. Dropping it counts the call as it has ended.
 pub(in crate::edge) struct Download {
     line: Line,
@@ -70,7 +73,9 @@ impl CallEdge {
         let (id, end) = opened.expect("the core has had it");
         if reply.stream_fence().is_some() {
             if let Some(invitation) = invitation.map(Invitation) {
+                let leaving = HangUp(&self.inputs, id);
                 invitation.give().await;
+                std::mem::forget(leaving);
             }
             return Ok(Some((id, reply, place, Some(end))));
         }
@@ -182,8 +187,14 @@ impl Line {
 impl Drop for Line {
     fn drop(&mut self) {
         if self.failure().is_none() {
-            self.inputs.post(Event::HungUp { id: self.id });
+            drop(HangUp(&self.inputs, self.id));
         }
+    }
+}
+
+impl Drop for HangUp<'_> {
+    fn drop(&mut self) {
+        self.0.post(Event::HungUp { id: self.1 });
     }
 }
 
