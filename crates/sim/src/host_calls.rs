@@ -12,6 +12,7 @@ use torpor_model::call::Response;
 use torpor_model::host_call::{
     HostCall, HostCallId, HostReply, HostResult, NetworkFailure, Outbound,
 };
+use torpor_model::stream::Streams;
 use torpor_model::{Instant, OutcomeKind, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -109,6 +110,9 @@ impl World {
 
     /// A request is written once it has a connection, unless its fence has passed by then.
     pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Outbound, fence: Instant) {
+        if it.request.streams == Streams::Both {
+            return self.connect_to_server(node, id, it, fence);
+        }
         // An abort that follows may come too late, so it excuses nothing.
         if self.clients.host_calls.0.get(&(node, id)).is_some_and(|it| it.leased != Some(true)) {
             self.fail("ActedWithoutLease", format_args!("n{} let {it:?} go", node.0));

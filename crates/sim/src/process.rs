@@ -234,7 +234,8 @@ impl World {
             {
                 self.answer_streaming_guest((node, host, id.activation), result)
             }
-            Effect::Frame(to, frame) => self.pass_to_client(to, frame),
+            Effect::Frame(Port::Client(id), frame) => self.pass_to_client(id, frame),
+            Effect::Frame(Port::Server(id), frame) => self.pass_to_server(node, id, frame),
             Effect::GuestFrame { host, end, frame, .. } => {
                 self.pass_to_guest(node, host, end, frame)
             }
@@ -255,7 +256,10 @@ impl World {
             Effect::SendOutbound { id, outbound, valid_until, .. } => {
                 self.send_outbound(node, id, *outbound, valid_until);
             }
-            Effect::AbortOutbound(id) => _ = self.set_connecting(node, id, false),
+            Effect::AbortOutbound(id) => {
+                self.set_connecting(node, id, false);
+                self.disconnect_server(node, id);
+            }
             Effect::Map(_) => {}
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),

@@ -26,7 +26,10 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
             Scenario::HiddenPause
         }
         Bug::StaleRouteShows | Bug::TrustStranger | Bug::RenewUnwatched => Scenario::HiddenPause,
-        Bug::EndlessStreamFence | Bug::EndIsSuccess => Scenario::Streams,
+        Bug::EndlessStreamFence
+        | Bug::EndIsSuccess
+        | Bug::EndlessUploadFence
+        | Bug::CutUploadEnds => Scenario::Streams,
         Bug::TrustQuietPeer => Scenario::QuietPairs,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
@@ -61,6 +64,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     };
     let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
     let nodes = match scenario {
+        Scenario::Streams if matches!(bug, Bug::EndlessUploadFence) => Some(10),
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::ForgottenAck
         | Scenario::LeaderInMinority

@@ -184,6 +184,10 @@ bugs! {
     EndlessStreamFence,
     /// A stream that has come to its end succeeds, whatever becomes of its call.
     EndIsSuccess,
+    /// A later fence for the body of an outbound request lasts for ever.
+    EndlessUploadFence,
+    /// The body of an outbound request ends when its guest does.
+    CutUploadEnds,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

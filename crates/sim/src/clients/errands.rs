@@ -48,6 +48,10 @@ struct Caller {
 }
 
 impl World {
+    pub fn granted_host(&self) -> &'static str {
+        HOSTS[0]
+    }
+
     pub(super) fn draft_grants(&mut self, service: &ServiceId, revision: &mut Revision) {
         let percent = self.clients.errands.granted_percent;
         if percent == 0 || !self.dice.percent(percent) {

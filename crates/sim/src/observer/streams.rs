@@ -23,13 +23,17 @@ pub(super) struct WatchedStream {
     declared_bytes: Option<u64>,
     /// Once its guest has ended well: all that it wrote.
     complete_bytes: Option<u64>,
+    /// For an upload to a server, the call of its guest.
+    uploader: Option<u64>,
+    /// Its client has learned of a failure.
+    is_broken: bool,
 }
 
 impl World {
     pub fn observe_stream_start(&mut self, call: u64, holder: NodeId, service: &ServiceId) {
         let (boot, good_until) =
             (self.process(holder).node.incarnation(), self.lease_bound(holder, service));
-        let (service, (read_bytes, declared_bytes, complete_bytes)) =
+        let (service, (read_bytes, declared_bytes, complete_bytes, uploader, is_broken)) =
             (service.clone(), Default::default());
         let watched = WatchedStream {
             holder,
@@ -39,9 +43,31 @@ impl World {
             read_bytes,
             declared_bytes,
             complete_bytes,
+            uploader,
+            is_broken,
         };
         if self.observer.streams.insert(call, watched).is_some() {
             self.fail("RanTwice", format_args!("stream {call} has a second guest"));
+        }
+    }
+
+    pub fn observe_upload_start(&mut self, upload: u64, call: u64) {
+        let (holder, service) = (self.watched(call).holder, self.watched(call).service.clone());
+        self.observe_stream_start(upload, holder, &service);
+        self.watched(upload).uploader = Some(call);
+    }
+
+    pub fn observe_broken_stream(&mut self, call: u64) {
+        self.observer.streams.entry(call).and_modify(|it| it.is_broken = true);
+    }
+
+    /// Its node writes this to a server, which is an effect of its guest.
+    pub fn observe_uploaded_piece(&mut self, upload: u64, node: NodeId, piece: &Piece) {
+        self.observe_piece(upload, node, piece);
+        let call = self.watched(upload).uploader.expect("it is an upload");
+        let checked = self.last_check(node, Instant(0), self.now - longest(CHECK_LASTS));
+        if self.watched(call).is_broken && checked == self.now {
+            self.fail("ActedAfterFailure", format_args!("stream {call} went on uploading"));
         }
     }
 

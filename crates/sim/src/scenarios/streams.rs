@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use torpor_core::config::LEASE;
+use torpor_core::wire::Lane;
 use torpor_model::{Code, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -10,6 +12,7 @@ use super::load::add_tenant;
 use crate::audit::RECOVERY;
 use crate::dice::{Dice, ms, secs};
 use crate::faults::Fault;
+use crate::machine::Lag;
 use crate::setup::Setup;
 use crate::streams::{Behaviour, StreamDraft, StreamEnding, Writing};
 use crate::world::{Script, World, failure};
@@ -40,6 +43,7 @@ pub fn play(world: &mut World) -> Script {
     }
     outlast_a_rollout(world, &services)?;
     end_in_time(world, &services[0])?;
+    give_uploads_up(world, &services[0])?;
     let others = [
         Fault::Crash,
         Fault::KillHost,
@@ -66,7 +70,7 @@ fn draft(service: &ServiceId, behaviour: Behaviour) -> StreamDraft {
 }
 
 /// Each lasts for longer than its service's timeout.
-fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 5] {
+fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 7] {
     let events = Writing { declares_length: dice.percent(50), ..EVENTS };
     let burst = Writing { pause: ms(1), ..events };
     let bulk = Writing { piece_bytes: dice.number(2000..=9000), ..events };
@@ -84,6 +88,8 @@ fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 5
             room_bytes: 1 << 14,
             ..draft(callee, Behaviour::Echoes)
         },
+        draft(callee, Behaviour::Uploads(events)),
+        draft(callee, Behaviour::Uploads(bulk)),
         draft(caller, Behaviour::Relays(callee.service.clone(), bulk)),
     ]
 }
@@ -158,6 +164,23 @@ fn end_in_time(world: &mut World, service: &ServiceId) -> Script {
     world.wait_for("its cell", ms(100), |it| it.busy_node().is_none().then_some(()))
 }
 
+/// A client leaves. Then only an entry hears that its link broke, and its word to the holder is slow.
+fn give_uploads_up(world: &mut World, service: &ServiceId) -> Script {
+    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
+    let Some(entry) = world.nodes().find(|it| !replicas.contains(it)) else { return Ok(()) };
+    let [left, lost] =
+        [(); 2].map(|()| world.open_stream(entry, draft(service, Behaviour::Uploads(EVENTS))));
+    world.run_for(secs(1));
+    world.leave_stream(left);
+    world.run_for(secs(1));
+    let lag = Lag { by: 2 * LEASE, until: world.now + LEASE };
+    world.network.lags.insert((entry, Lane::Calls), lag);
+    replicas.iter().for_each(|holder| world.break_link(entry, *holder));
+    expect(world, lost, StreamEnding::Broken(Code::LeaseLost), 2 * LEASE)?;
+    world.run_for(2 * LEASE);
+    settle(world, vec![(left, entry)])
+}
+
 fn meet(world: &mut World, services: &[ServiceId; 2], fault: Fault) -> Script {
     let open = open_all(world, services);
     let (slowly_read, entry) = open[1];
@@ -182,4 +205,33 @@ fn in_bad_weather(world: &mut World, services: &[ServiceId; 2]) -> Script {
     world.run_for(secs(1));
     world.setup.weather = calm;
     settle(world, open)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clients::CallDraft;
+    use crate::{Plan, Scenario};
+
+    #[test]
+    fn streams_leave_cells_for_their_tenants_other_services_and_for_other_streams() {
+        let plan = Plan { scenario: Scenario::Streams, ..Plan::default() };
+        let mut world = World::new(plan, setup(Setup::calm(1)), Dice::new(0), None);
+        let node = NodeId(1);
+        world.start(node);
+        world.wait_until_ready().unwrap();
+        let [chat, orders, other] =
+            ["app", "app", "other"].map(|it| add_tenant(&mut world, it, 1).unwrap().remove(0));
+        let mut open = |service| {
+            let call = world.open_stream(node, draft(service, Behaviour::Writes(EVENTS)));
+            world.run_for(ms(5));
+            world.holder_of_stream(call).is_some()
+        };
+        // Eight ninths of seven eighths of 128 cells.
+        assert_eq!((0..128).filter(|_| open(&chat)).count(), 100);
+        assert!((0..3).all(|_| open(&other)));
+        let plain = CallDraft::plain(&orders);
+        let answer = world.wait_on(secs(1), |it, then| _ = it.call(node, plain, then));
+        assert_eq!(answer.unwrap().unwrap().code, None);
+    }
 }

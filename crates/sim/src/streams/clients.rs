@@ -80,10 +80,7 @@ impl World {
         }
     }
 
-    pub fn pass_to_client(&mut self, port: Port, frame: Frame) {
-        let Port::Client(RequestId(call)) = port else {
-            unreachable!("no modelled server streams")
-        };
+    pub fn pass_to_client(&mut self, RequestId(call): RequestId, frame: Frame) {
         if let Some(client) = self.streaming.clients.get_mut(&call) {
             client.duplex.receive(frame);
             self.read_stream(call);
@@ -120,19 +117,24 @@ impl World {
         let Poll::Ready(read) = read else { return };
         read.iter().for_each(|piece| self.observe_piece(call, entry, piece));
         match read {
-            Ok(Piece::Data(_)) => self.read_stream_after(entry, call, pause),
+            Ok(Piece::Data(_)) => self.when_awake_after(entry, pause, move |world| {
+                world.streaming.clients.entry(call).and_modify(|it| it.is_resting = false);
+                world.read_stream(call);
+            }),
             Ok(Piece::End(_)) => self.end_stream(call, StreamEnding::Complete),
             Err(problem) => self.end_stream(call, StreamEnding::Broken(problem.code)),
         }
     }
 
-    fn read_stream_after(&mut self, entry: NodeId, call: u64, pause: Duration) {
-        self.after_in(entry, pause, move |world| {
-            if !world.machines[entry].is_awake() {
-                return world.read_stream_after(entry, call, ms(20));
-            }
-            world.streaming.clients.entry(call).and_modify(|it| it.is_resting = false);
-            world.read_stream(call);
+    pub(super) fn when_awake_after(
+        &mut self,
+        node: NodeId,
+        pause: Duration,
+        then: impl FnOnce(&mut World) + 'static,
+    ) {
+        self.after_in(node, pause, move |world| match world.machines[node].is_awake() {
+            true => then(world),
+            false => world.when_awake_after(node, ms(20), then),
         });
     }
 
@@ -140,6 +142,9 @@ impl World {
         trace!(self, "client ends stream {call}: {ending:?}");
         self.count_ending(format!("stream: {ending:?}"));
         self.streaming.clients.remove(&call);
+        if let StreamEnding::Broken(_) = ending {
+            self.observe_broken_stream(call);
+        }
         self.streaming.endings.insert(call, ending);
     }
 }

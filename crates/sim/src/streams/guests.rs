@@ -3,8 +3,8 @@
 use std::task::Poll;
 
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
-use torpor_model::call::Response;
-use torpor_model::host_call::{HostCall, HostCallId, HostReply, HostResult, ServiceCall};
+use torpor_model::call::{Request, Response};
+use torpor_model::host_call::{HostCall, HostCallId, HostReply, HostResult, Outbound, ServiceCall};
 use torpor_model::stream::{Duplex, FREE_BYTES, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Streams};
 use torpor_model::{Code, Instant, Problem};
 use torpor_state::map::NodeId;
@@ -20,6 +20,8 @@ pub(super) struct Guest {
     call: u64,
     own: Duplex,
     source: Source,
+    /// With its number, until its server has answered.
+    upload: Option<(u64, Box<Duplex>)>,
     written_bytes: u64,
     has_sent_head: bool,
     /// Set when it is to end before its time.
@@ -37,6 +39,16 @@ enum Source {
     },
 }
 
+impl Guest {
+    /// Of its request to a callee or a server.
+    fn other_end(&mut self) -> Option<&mut Duplex> {
+        match (&mut self.source, &mut self.upload) {
+            (Source::Callee { duplex, .. }, _) | (_, Some((_, duplex))) => Some(duplex),
+            _ => None,
+        }
+    }
+}
+
 fn trapped(problem: Problem) -> Ending {
     Ending::Failed(Code::GuestTrapped.because(problem))
 }
@@ -52,8 +64,32 @@ impl World {
             return self.end_streaming_guest(cell, Ending::TooLate);
         }
         self.observe_stream_start(call, node, &activation.service);
+        let mut upload = None;
         let source = match self.streaming.scripts[&call].clone() {
             Behaviour::Writes(writing) => Source::Script(writing, Instant(0)),
+            Behaviour::Uploads(writing) => {
+                let number = self.next_id();
+                self.observe_upload_start(number, call);
+                let (connect_timeout, first_byte_timeout, between_bytes_timeout) =
+                    Default::default();
+                let request = Request {
+                    authority: self.granted_host().into(),
+                    ..request(number, Streams::Both)
+                };
+                let outbound = Outbound {
+                    request,
+                    connect_timeout,
+                    first_byte_timeout,
+                    between_bytes_timeout,
+                };
+                self.tell_as_guest(
+                    node,
+                    HostCallId { activation: id, number: 0 },
+                    HostCall::Outbound(outbound),
+                );
+                upload = Some((number, Box::default()));
+                Source::Script(writing, Instant(0))
+            }
             Behaviour::Echoes => Source::Request,
             Behaviour::Relays(service, writing) => {
                 let call = self.next_id();
@@ -70,6 +106,7 @@ impl World {
             call,
             own,
             source,
+            upload,
             written_bytes,
             has_sent_head,
             ending,
@@ -83,9 +120,9 @@ impl World {
 
     pub fn pass_to_guest(&mut self, node: NodeId, host: HostId, end: GuestEnd, frame: Frame) {
         self.order((node, host, end.activation), move |guest| {
-            match (&mut guest.source, end.host_call) {
-                (Source::Callee { duplex, .. }, Some(_)) => duplex.receive(frame),
-                _ => guest.own.receive(frame),
+            match end.host_call.and(guest.other_end()) {
+                Some(duplex) => duplex.receive(frame),
+                None => guest.own.receive(frame),
             }
         });
     }
@@ -93,7 +130,8 @@ impl World {
     pub fn answer_streaming_guest(&mut self, cell: Cell, result: HostResult) {
         self.order(cell, |guest| {
             let Source::Callee { duplex, has_head, .. } = &mut guest.source else {
-                unreachable!("it has called")
+                let failure = result.err().map(|it| Code::Forbidden.because(format!("{it:?}")));
+                return (guest.upload, guest.ending) = (None, failure.map(trapped));
             };
             let begun = match result {
                 Ok(HostReply::Service { reply, valid_until }) => {
@@ -160,7 +198,7 @@ impl World {
             self.respond(node, host, Responded { id, response, is_head: true, waited, wake, run });
         }
         self.send_frames(cell, None, &mut guest.own);
-        if let Source::Callee { duplex, .. } = &mut guest.source {
+        if let Some(duplex) = guest.other_end() {
             self.send_frames(cell, Some(0), duplex);
         }
         let boot = self.process(node).node.incarnation();
@@ -172,7 +210,13 @@ impl World {
             match self.next_piece(guest)? {
                 Poll::Ready(Piece::Data(bytes)) => {
                     guest.written_bytes += bytes.len() as u64;
+                    guest.upload.iter_mut().for_each(|(_, it)| it.writer.push(bytes.clone()));
                     guest.own.writer.push(bytes);
+                }
+                Poll::Ready(Piece::End(trailers)) if let Some((number, it)) = &mut guest.upload => {
+                    it.writer.end(Ok(trailers));
+                    self.observe_stream_success(*number, guest.written_bytes);
+                    break;
                 }
                 Poll::Ready(Piece::End(trailers)) => guest.own.writer.end(Ok(trailers)),
                 Poll::Pending => break,

@@ -1,7 +1,8 @@
-//! Clients and guests that stream. They use the real reader and writer, and the observer judges each piece.
+//! Clients, guests and servers that stream. They use the real reader and writer, and the observer judges each piece.
 
 mod clients;
 mod guests;
+mod servers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_model::activation::ActivationId;
 use torpor_model::call::Request;
+use torpor_model::host_call::HostCallId;
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Name};
 use torpor_state::Incarnation;
@@ -26,6 +28,7 @@ pub struct Streaming {
     clients: BTreeMap<u64, clients::Client>,
     pub endings: BTreeMap<u64, StreamEnding>,
     guests: BTreeMap<(Incarnation, ActivationId), guests::Guest>,
+    servers: BTreeMap<(Incarnation, HostCallId), servers::Server>,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +37,8 @@ pub enum Behaviour {
     Echoes,
     /// Calls that service, and passes its response on.
     Relays(Name, Writing),
+    /// Writes the same to a server, and ends its response once that has answered.
+    Uploads(Writing),
 }
 
 #[derive(Clone, Copy, Debug)]

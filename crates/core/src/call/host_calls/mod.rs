@@ -450,7 +450,7 @@ impl HostCalls {
 
     fn call_off(&mut self, id: HostCallId, work: Work, io: &mut Io) {
         match work {
-            Work::Outbound { .. } => io.effects.push(Effect::AbortOutbound(id)),
+            Work::Outbound { .. } => stream::abort(id, io),
             Work::Service { request, doubt, .. } => {
                 doubt.iter().for_each(|doubt| doubt.cancel(io));
                 self.nested.remove(&request);

@@ -4,6 +4,7 @@
 use torpor_model::host_call::{HostCallId, HostFailure, HostReply, HostResult, NetworkFailure};
 use torpor_model::stream::Frame;
 use torpor_model::{Code, Instant};
+use torpor_state::planted::Bug;
 
 use super::{HostCalls, Pending, Work};
 use crate::call::{Cells, Entry, stream};
@@ -58,8 +59,19 @@ impl HostCalls {
 }
 
 pub(super) fn fence_body(id: HostCallId, fence: Instant, io: &mut Io) {
-    let until = fence.min(io.now + CHECK_LASTS);
+    let until = match io.planted(Bug::EndlessUploadFence) {
+        false => fence.min(io.now + CHECK_LASTS),
+        true => Instant::NEVER,
+    };
     io.effects.push(Effect::Frame(Port::Server(id), Frame::Fence(until)));
+}
+
+pub(super) fn abort(id: HostCallId, io: &mut Io) {
+    if io.planted(Bug::CutUploadEnds) {
+        let frames = [Frame::End(Default::default()), Frame::Fence(Instant::NEVER)];
+        return io.effects.extend(frames.map(|frame| Effect::Frame(Port::Server(id), frame)));
+    }
+    io.effects.push(Effect::AbortOutbound(id));
 }
 
 pub(super) fn is_head(result: &HostResult) -> bool {

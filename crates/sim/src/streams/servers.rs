@@ -1,0 +1,90 @@
+//! A server that takes a guest's upload, together with its node's outbound connection.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use torpor_core::event::{Event, Port};
+use torpor_model::Instant;
+use torpor_model::call::Response;
+use torpor_model::host_call::{HostCallId, HostReply, NetworkFailure, Outbound};
+use torpor_model::stream::{Duplex, Frame, Piece};
+use torpor_state::map::NodeId;
+
+use crate::dice::ms;
+use crate::guests::call_of;
+use crate::process::Input;
+use crate::world::World;
+
+/// After each piece. It is slower than any guest, so pieces lie at the connection when a fault comes.
+const READ_PAUSE: Duration = ms(220);
+
+pub(super) struct Server {
+    upload: u64,
+    duplex: Duplex,
+    is_resting: bool,
+}
+
+impl World {
+    pub fn connect_to_server(
+        &mut self,
+        node: NodeId,
+        id: HostCallId,
+        it: Outbound,
+        fence: Instant,
+    ) {
+        if self.clock(node) >= fence {
+            return self.tell(node, Event::OutboundFenced(id));
+        }
+        let (upload, mut duplex) = (call_of(&it.request), Duplex::default());
+        duplex.reader.begin_outbound(it.request.body, None, fence);
+        let boot = self.process(node).node.incarnation();
+        self.streaming.servers.insert((boot, id), Server { upload, duplex, is_resting: false });
+        self.serve(node, id, |_| {});
+    }
+
+    pub fn pass_to_server(&mut self, node: NodeId, id: HostCallId, frame: Frame) {
+        self.serve(node, id, |server| server.duplex.receive(frame));
+    }
+
+    pub fn disconnect_server(&mut self, node: NodeId, id: HostCallId) {
+        let boot = self.process(node).node.incarnation();
+        self.streaming.servers.remove(&(boot, id));
+    }
+
+    fn rest_server(&mut self, node: NodeId, id: HostCallId) {
+        self.when_awake_after(node, READ_PAUSE, move |world| {
+            world.serve(node, id, |server| server.is_resting = false)
+        });
+    }
+
+    fn serve(&mut self, node: NodeId, id: HostCallId, change: impl FnOnce(&mut Server)) {
+        let key = (self.process(node).node.incarnation(), id);
+        let Some(mut server) = self.streaming.servers.remove(&key) else { return };
+        change(&mut server);
+        let read = match server.is_resting {
+            false => server.duplex.reader.read(self.clock(node), |_| true),
+            true => Poll::Pending,
+        };
+        while let Some(frame) = server.duplex.transmit() {
+            self.give(node, Input::Frame(Port::Server(id), frame));
+        }
+        if let Poll::Ready(Ok(piece)) = &read {
+            self.observe_uploaded_piece(server.upload, node, piece);
+        }
+        let result = match read {
+            Poll::Pending => {
+                self.streaming.servers.insert(key, server);
+                return;
+            }
+            Poll::Ready(Ok(Piece::Data(_))) => {
+                self.streaming.servers.insert(key, Server { is_resting: true, ..server });
+                return self.rest_server(node, id);
+            }
+            Poll::Ready(Ok(Piece::End(headers))) => {
+                Ok(HostReply::Outbound(Response { status: 200, headers, body: Default::default() }))
+            }
+            Poll::Ready(Err(_)) => Err(NetworkFailure::RequestCut.into()),
+        };
+        self.tell(node, Event::Outbound { id, result });
+    }
+}
