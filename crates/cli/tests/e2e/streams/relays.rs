@@ -192,7 +192,7 @@ fn trailers_pass_to_a_server_and_back() {
         );
         raw::send(&mut server, b"0\r\nx-sum: 4\r\n\r\n");
         assert_eq!(flow.read_to_end(), (Vec::new(), true));
-        assert_eq!(flow.trailers["x-sum"], "4");
+        assert!(flow.trailers.get("x-sum").is_some_and(|it| it == "4"), "{guest}");
     }
 }
 

@@ -332,11 +332,11 @@ impl Wasi {
                     continue;
                 }
                 Poll::Ready(Ok(Read::End(trailers))) => Ok(trailers),
-                Poll::Ready(Err(code)) => {
-                    sending.end = Err(code.clone());
-                    Err(code)
-                }
+                Poll::Ready(Err(code)) => Err(code),
             };
+            if feed.source.stream.is_some() {
+                sending.end = ending.clone();
+            }
             feed.end(ending, &mut self.task.pipes, memory);
         }
         Ok(())
