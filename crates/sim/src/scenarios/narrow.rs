@@ -192,8 +192,8 @@ mod tests {
     }
 
     /// Beside a tenant that records twice as many bytes a second as the links carry.
-    fn modest_keys_failed() -> Script<usize> {
-        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    fn modest_keys_failed(seed: u64) -> Script<usize> {
+        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(seed), None);
         world.nodes().for_each(|node| world.start(node));
         world.wait_until_ready()?;
         let (big, modest) =
@@ -207,6 +207,13 @@ mod tests {
             Stream { keyed: true, timeout: secs(1), ..world.stream(&modest, "/work/200", 50) };
         offer(&mut world, small, secs(4));
         world.wait_for_answers()?;
+        let of = |service| calls(&world).filter(move |call| &call.service == service);
+        let slowest = of(&modest[0]).map(|call| (call.end - call.start).as_millis()).max();
+        let large = of(&big[0]).filter(|call| succeeded(call)).count();
+        println!(
+            "seed {seed}: the slowest took {} ms, beside {large} large ones",
+            slowest.unwrap()
+        );
         Ok(calls(&world).filter(|call| call.service == modest[0] && !succeeded(call)).count())
     }
 
@@ -238,6 +245,6 @@ mod tests {
 
     #[test]
     fn calls_with_keys_succeed_beside_another_tenants_large_outcomes() {
-        assert_eq!(modest_keys_failed().unwrap(), 0);
+        assert_eq!((0..8).map(|seed| modest_keys_failed(seed).unwrap()).sum::<usize>(), 0);
     }
 }
