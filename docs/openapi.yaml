@@ -241,6 +241,42 @@ paths:
           description: It is new
           content: {application/json: {schema: {$ref: "#/components/schemas/TenantName"}}}
         default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteTenant
+      summary: Erase a tenant and all that it has (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "202":
+          description: Its calls are refused. Its name is free once reading it gives 404.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/suspend:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: suspendTenant
+      summary: Refuse a tenant's calls and changes (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: No call of it starts any more
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/resume:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: resumeTenant
+      summary: Serve a suspended tenant again (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: No call is refused for the suspension any more
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/tokens:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -767,11 +803,20 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/TenantName"}}
         next: {type: [string, "null"]}
-    Tenant:
+    TenantState:
+      enum: [active, suspended, deleting]
+    TenantOrder:
       type: object
-      required: [tenant, quotas, holdings, usage]
+      required: [tenant, state]
       properties:
         tenant: {$ref: "#/components/schemas/Name"}
+        state: {$ref: "#/components/schemas/TenantState"}
+    Tenant:
+      type: object
+      required: [tenant, state, quotas, holdings, usage]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+        state: {$ref: "#/components/schemas/TenantState"}
         quotas: {$ref: "#/components/schemas/Quotas"}
         holdings: {$ref: "#/components/schemas/Holdings"}
         usage: {$ref: "#/components/schemas/Usage"}
@@ -849,7 +894,8 @@ components:
         token: {type: [string, "null"]}
         action:
           enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
-                 create_tenant, set_quotas, add_token, revoke_token, reinstate_token, prune]
+                 create_tenant, set_quotas, add_token, revoke_token, reinstate_token, prune,
+                 suspend_tenant, resume_tenant]
         service: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         generation: {type: [integer, "null"]}
         detail: {type: string}

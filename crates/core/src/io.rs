@@ -91,8 +91,11 @@ pub(crate) enum Signal {
     },
     /// A tenant's leader wants this node to count what the tenant holds.
     Recount(torpor_model::Name),
+    /// This node leads the shard of a tenant whose suspension or deletion needs work.
+    CarryOut(torpor_model::Name),
     /// A control request that asks every node may start, as those that are up have been heard.
-    Gather(RequestId, Box<ControlRequest>),
+    /// It must show nothing of the generations up to this one.
+    Gather(RequestId, Box<ControlRequest>, torpor_model::Generation),
 }
 
 /// Who waits for a read.

@@ -123,6 +123,7 @@ codes! {
     GenerationMismatch "generation_mismatch"  412 Refusal   No,
     Conflict           "conflict"             409 Refusal   No,
     ShardUnavailable   "shard_unavailable"    503 Refusal   No,
+    TenantSuspended    "tenant_suspended"     403 Refusal   No,
 }
 
 impl Code {

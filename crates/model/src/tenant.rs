@@ -75,10 +75,31 @@ impl Holdings {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TenantState {
+    #[default]
+    Active,
+    Suspended,
+    Deleting,
+}
+
+impl TenantState {
+    /// Completes "the tenant is".
+    pub fn describe(self) -> &'static str {
+        match self {
+            TenantState::Active => "active",
+            TenantState::Suspended => "suspended",
+            TenantState::Deleting => "being deleted",
+        }
+    }
+}
+
 /// The answer to `GET /v1/tenants/{tenant}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantStatus {
     pub tenant: Name,
+    pub state: TenantState,
     pub quotas: Quotas,
     pub holdings: Holdings,
     pub usage: Usage,
@@ -216,4 +237,6 @@ pub enum AuditAction {
     RevokeToken,
     ReinstateToken,
     Prune,
+    SuspendTenant,
+    ResumeTenant,
 }

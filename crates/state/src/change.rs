@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
-use torpor_model::tenant::{Holdings, TokenId};
+use torpor_model::tenant::{Holdings, TenantState, TokenId};
 use torpor_model::{
     Canary, Cause, Code, Digest, Generation, GenerationRecord, Problem, Release, Revision,
     ServiceId, Size,
@@ -20,7 +20,7 @@ use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::{self, ROW_OVERHEAD_BYTES};
-use super::{ShardResponse, audit, code, key_value, rollback, secrets};
+use super::{ShardResponse, Standing, audit, code, key_value, rollback, secrets};
 use crate::planted::{Bug, Planted};
 
 /// With its author, and the index that its generation also has.
@@ -196,6 +196,13 @@ impl ChangeCommand {
         planted: Planted,
     ) -> Result<GenerationRecord, Stop> {
         let service = &self.service;
+        let standing = Standing::load(rows, &service.tenant)?;
+        let gives_up = matches!(self.change, Change::Delete | Change::Purge);
+        if let Some(refusal) = standing.refusal(&service.tenant)
+            && !(gives_up && standing.state == TenantState::Suspended)
+        {
+            return Err(refusal.into());
+        }
         let current = catalog::current(rows, service)?;
         let number = current.as_ref().map_or(Generation(0), |current| current.generation);
         let live = current.as_ref().and_then(|current| current.release.as_ref());
@@ -225,7 +232,7 @@ impl ChangeCommand {
                 rollback::keep_secrets(rows, service, release)?;
             }
         }
-        let generation = number.max(Resumed::load(rows)?.generation).next();
+        let generation = number.max(Resumed::load(rows)?.generation).max(standing.floor).next();
         let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })
     }

@@ -16,7 +16,7 @@ use super::catalog::{self, code_key};
 use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use super::rules::Rules;
-use super::{ShardResponse, key_value};
+use super::{ShardResponse, Standing, key_value};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -109,6 +109,10 @@ impl CodeCommand {
         };
         match self {
             CodeCommand::Record { service, component, facts, age } => {
+                let tenant = &service.tenant;
+                if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+                    return Ok(ShardResponse::Rejected(refusal));
+                }
                 // One more on each side, for what group time rounds off.
                 if before(now, age) - 2 <= collection.fence_ms && !planted.has(Bug::NoUploadFence) {
                     let detail = "the upload took too long, and its code may have been collected";

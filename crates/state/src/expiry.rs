@@ -113,8 +113,13 @@ impl GroupClock {
     }
 }
 
+/// The key of the row that an expiry row is about.
+pub(super) fn kept_key(expiry: &Row) -> &[u8] {
+    &expiry.key[1 + size_of::<GroupTime>()..]
+}
+
 /// Forgets a row, given its expiry row.
-fn forget(rows: &mut impl RowsMut, expired: &Row) -> Result<(), DiskError> {
+pub(super) fn forget(rows: &mut impl RowsMut, expired: &Row) -> Result<(), DiskError> {
     let expiry: Expiry = rows::decode(&expired.value)?;
     rows.delete(&expired.key)?;
     rows.delete(&expiry.row.0)?;

@@ -43,6 +43,8 @@ impl Command {
             | Command::Sweep0_4
             | Command::Sweep
             | Command::Recovery(_)
+            | Command::Standing(..)
+            | Command::Erase(_)
             | Command::PublishMap(_)
             | Command::Schedules(_)
             | Command::Placement(_) => return None,
@@ -55,6 +57,7 @@ impl Query {
     pub fn home(&self) -> Option<Hash> {
         Some(match self {
             Query::Generations { service, .. }
+            | Query::Route { service }
             | Query::Code { service, .. }
             | Query::Writes { service, .. }
             | Query::Schedules { service } => Hash::of_service(service),
@@ -92,14 +95,14 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
     let (space, rest) = key.split_first().ok_or_else(unknown)?;
     let hash = |bytes: Option<&[u8; 8]>| bytes.map(|it| Hash(u64::from_be_bytes(*it)));
     let found = match Space::of(*space).ok_or_else(unknown)? {
-        Space::Clock | Space::Collection | Space::Timeline | Space::Map => {
+        Space::Clock | Space::Collection | Space::Timeline | Space::Map | Space::Standing => {
             return Ok(Home::Everywhere);
         }
         Space::Usage | Space::Stored => return Ok(Home::Recounted),
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit | Space::Roster => hash(rest.last_chunk()),
+        Space::Audit | Space::Roster | Space::PendingOrder => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
         | Space::Unused
@@ -113,6 +116,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         | Space::Once
         | Space::QuotaAccount
         | Space::Metered
+        | Space::Lifecycle
         | Space::AuditIndex
         | Space::Schedule => hash(rest.first_chunk()),
     };

@@ -48,7 +48,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::schedule::ScheduleStatus;
-use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
+use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TenantState, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
 pub use self::catalog::StoredGeneration;
@@ -75,8 +75,9 @@ use self::storage::{Charged, Steps};
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
-    Census, CensusBasis, Charge, Demand, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount, QuotaGrant,
-    Reservation, Share, TenantAction, TenantCommand, TenantQuery,
+    Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, Lifecycle,
+    NewStanding, Progress, QuotaAccount, QuotaGrant, Reservation, Share, Stage, Standing,
+    TenantAction, TenantCommand, TenantQuery,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -139,6 +140,9 @@ pub enum Command {
     Tenant(TenantCommand),
     Finish(Finish),
     KeyValue(KeyValueCommand),
+    /// This and `Erase` go to every shard.
+    Standing(Name, Standing),
+    Erase(Erasure),
 }
 
 impl Command {
@@ -232,6 +236,10 @@ pub enum Query {
         point: Point,
         is_claim: bool,
     },
+    /// The newest generation, unless its tenant may not run it.
+    Route {
+        service: ServiceId,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -264,6 +272,7 @@ pub enum ShardResponse {
     QuotaGrant(QuotaGrant),
     Tenant {
         created: bool,
+        state: TenantState,
         quotas: Quotas,
         usage: Usage,
     },
@@ -287,6 +296,13 @@ pub enum ShardResponse {
     Writes(Writes),
     /// It repeats its question, as one RPC may put several.
     Holds(Hash, Point, bool),
+    Lifecycle(Lifecycle),
+    Standing(Standing),
+    /// `floor` is the newest generation that has gone here.
+    Erased {
+        floor: Generation,
+        next: Option<Box<Erasure>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -296,6 +312,9 @@ pub struct Applied {
     pub route: Option<(ServiceId, Arc<GenerationRecord>)>,
     /// The longest `timeout` of the generation before that one.
     pub earlier_timeout: Option<Duration>,
+    pub standing: Option<Box<NewStanding>>,
+    /// If they may have changed, and for a leader's first entry: the tenants whose orders need work.
+    pub pending_orders: Option<Vec<Name>>,
     pub clock: GroupClock,
     pub schedules: Option<Box<Outlook>>,
     pub placement: Option<Box<Learned>>,
@@ -308,6 +327,12 @@ pub struct Applied {
     pub is_accounted: bool,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
+}
+
+impl Applied {
+    pub fn changes_routes(&self) -> bool {
+        self.route.is_some() || self.standing.is_some()
+    }
 }
 
 /// The data of a log entry.
@@ -341,7 +366,10 @@ pub fn apply(
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
     let (mut route, mut outlook) = (None, None);
-    let (mut learned, mut earlier_timeout) = (None, None);
+    let (mut learned, mut earlier_timeout, mut standing) = (None, None, None);
+    let concerns_orders = entry.data.is_empty()
+        || matches!(&command, Command::Tenant(it)
+            if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
         earlier_timeout = earlier.and_then(|it| it.longest_timeout());
@@ -377,6 +405,12 @@ pub fn apply(
         Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
+        Command::Standing(tenant, ordered) => {
+            let copy;
+            (copy, standing) = ordered.adopt(rows, tenant)?;
+            ShardResponse::Standing(copy)
+        }
+        Command::Erase(erasure) => erasure.apply(rows)?,
         Command::Recovery(command) => {
             command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
         }
@@ -405,6 +439,8 @@ pub fn apply(
     }
     Ok(Applied {
         found: held.explain(found),
+        standing: standing.map(Box::new),
+        pending_orders: concerns_orders.then(|| tenants::lifecycle::pending(rows)).transpose()?,
         growth: charged.settle_entry()?,
         work_bytes: entry.data.len() + measured.bytes(),
         is_accounted,
@@ -423,6 +459,17 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Map => placement::map(rows)?.map_or(ShardResponse::Nothing, ShardResponse::Map),
         Query::Generations { service, from, limit } => {
             ShardResponse::Generations(catalog::generations(rows, service, *from, *limit)?)
+        }
+        Query::Route { service } => {
+            match Standing::load(rows, &service.tenant)?.refusal(&service.tenant) {
+                Some(refusal) => ShardResponse::Rejected(refusal),
+                None => ShardResponse::Generations(catalog::generations(
+                    rows,
+                    service,
+                    catalog::NEWEST,
+                    1,
+                )?),
+            }
         }
         Query::Services { tenant, after, limit } => {
             ShardResponse::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)

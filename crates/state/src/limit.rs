@@ -13,8 +13,8 @@ use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::rules::Rules;
 use super::{
-    ChangeCommand, CodeCommand, Command, GroupTime, ShardResponse, audit, catalog, key_value,
-    storage,
+    ChangeCommand, CodeCommand, Command, GroupTime, ShardResponse, Standing, audit, catalog,
+    key_value, storage,
 };
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
@@ -168,6 +168,7 @@ impl Command {
             Command::Change(change) | Command::Change0_4(change) => {
                 matches!(change.change, Change::Deploy { .. })
             }
+            Command::Erase(_) => true,
             command => {
                 matches!(command, Command::KeyValue(_) | Command::Code(CodeCommand::Record { .. }))
             }
@@ -190,6 +191,9 @@ impl UploadQuery {
     pub(super) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
         let found = upload_growth(rows, &self.service, self.component, self.size_bytes)?;
         let tenant = &self.service.tenant;
+        if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+            return Ok(ShardResponse::Rejected(refusal));
+        }
         Ok(match (self.limit, &found) {
             (Some(limit), ShardResponse::Growth { growth, .. })
                 if growth.storage_bytes > limit.left(rows, tenant)? =>

@@ -1,14 +1,14 @@
 //! Giving up a service's history, and the uploads that nothing names then, to make room at once.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::TokenId;
+use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::GroupClock;
 use super::once::{is_one_too_many, once_for_client};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::rules::Rules;
-use super::{ShardResponse, Token, audit, catalog, code, key_value};
+use super::{ShardResponse, Standing, Token, audit, catalog, code, key_value};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several.
@@ -78,6 +78,10 @@ impl PruneCommand {
         rules: Rules,
     ) -> Result<Verdict, Stop> {
         let (service, keep) = (&self.service, self.keep as usize);
+        let standing = Standing::load(rows, &service.tenant)?;
+        if standing.state == TenantState::Deleting {
+            return Ok(Verdict::Missing);
+        }
         let newest = catalog::generations(rows, service, catalog::NEWEST, keep.clamp(1, 2))?;
         if newest.len() == 1 && rules == Rules::Current {
             key_value::protect(rows, service, "keeping only one generation")?;

@@ -112,6 +112,9 @@ spaces! {
     Unused = 20,
     Collection = 21,
     Stored = 39,
+    Standing = 40,
+    Lifecycle = 41,
+    PendingOrder = 42,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

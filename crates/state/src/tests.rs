@@ -1,4 +1,5 @@
 mod counters;
+mod lifecycle;
 mod recovery;
 mod schedules;
 mod storage;

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use ::http::{Method, StatusCode};
 use torpor_model::api::Acknowledgment;
 use torpor_model::api::PruneBody;
-use torpor_model::tenant::{QuotaChanges, TokenBody, TokenId};
+use torpor_model::tenant::{QuotaChanges, TenantState, TokenBody, TokenId};
 use torpor_model::{Generation, Name, ServiceId};
 
 use super::{Ask, Client, HARMLESS, escape, parse, service_path, tenant_path};
@@ -18,6 +18,17 @@ impl Client {
         let ask = Ask::new(Method::PUT, tenant_path(tenant));
         let ask = ask.with_body(JSON, serde_json::to_vec(quotas)?);
         Ok(self.send(ask.changing(HARMLESS)).await?.status() == StatusCode::CREATED)
+    }
+
+    pub async fn order_tenant(&self, tenant: &Name, state: TenantState) -> anyhow::Result<()> {
+        let (method, verb) = match state {
+            TenantState::Active => (Method::POST, "/resume"),
+            TenantState::Suspended => (Method::POST, "/suspend"),
+            TenantState::Deleting => (Method::DELETE, ""),
+        };
+        let next_step = format!("See `torpor tenant show {tenant}`, or run this again.");
+        self.send(Ask::new(method, tenant_path(tenant) + verb).changing(next_step)).await?;
+        Ok(())
     }
 
     /// The token is drawn here, so that every attempt asks for the same one.

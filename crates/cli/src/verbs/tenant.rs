@@ -7,14 +7,16 @@ use anyhow::Context;
 use torpor_model::api::Page;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::tenant::{
-    AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, ServiceUsage, TenantStatus,
-    TenantSummary, TokenId, TokenSummary, Usage,
+    AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, ServiceUsage, TenantState,
+    TenantStatus, TenantSummary, TokenId, TokenSummary, Usage,
 };
-use torpor_model::{Invalid, Name, Size};
+use torpor_model::{Code, Invalid, Name, Size};
 
 use crate::client::{Client, tenant_path};
-use crate::output;
 use crate::settings::Settings;
+use crate::{exit, output};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -30,6 +32,17 @@ pub enum Verb {
     List,
     /// Show a tenant's quotas, what it holds, and its total usage
     Show(Tenant),
+    /// Refuse a tenant's calls and changes, and keep all that it has. Exit 0 means that no call starts any more
+    Suspend { name: Name },
+    /// Serve a suspended tenant again
+    Resume { name: Name },
+    /// Erase a tenant for good, with its services, data, secrets, outcomes, logs, tokens and usage
+    Delete {
+        name: Name,
+        /// Return once its calls are refused, and not only once its name is free
+        #[arg(long)]
+        no_wait: bool,
+    },
     /// Print a new token that is good for one tenant alone. It cannot be shown again
     Token {
         #[command(flatten)]
@@ -136,6 +149,12 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let status: TenantStatus = client.get(tenant_path(&named(tenant))).await?;
             output::result(settings, &status, describe(&status))
         }
+        Verb::Suspend { name } => order(&name, TenantState::Suspended, client, settings).await,
+        Verb::Resume { name } => order(&name, TenantState::Active, client, settings).await,
+        Verb::Delete { name, no_wait: true } => {
+            order(&name, TenantState::Deleting, client, settings).await
+        }
+        Verb::Delete { name, .. } => delete(&name, client, settings).await,
         Verb::Token { tenant, label } => {
             let value = client.add_token(&named(tenant), label).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
@@ -172,7 +191,34 @@ async fn create(
     output::result(settings, &value, format_args!("tenant {tenant} {done}"))
 }
 
-fn describe(TenantStatus { quotas, holdings, usage, .. }: &TenantStatus) -> String {
+async fn order(
+    tenant: &Name,
+    state: TenantState,
+    client: &Client,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    client.order_tenant(tenant, state).await?;
+    let value = serde_json::json!({"tenant": tenant, "state": state});
+    output::result(settings, &value, format_args!("tenant {tenant} is {}", state.describe()))
+}
+
+async fn delete(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
+    client.order_tenant(tenant, TenantState::Deleting).await?;
+    exit::took_effect(format_args!("The deletion goes on: see `torpor tenant show {tenant}`."));
+    output::progress("Its calls are refused. Erasing it goes on even if you interrupt this.");
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        match client.get::<TenantStatus>(tenant_path(tenant)).await {
+            Ok(status) if status.state == TenantState::Deleting => {}
+            Err(error) if !exit::is(&error, Code::NotFound) => return Err(error),
+            _ => break,
+        }
+    }
+    let value = serde_json::json!({"tenant": tenant, "state": "deleted"});
+    output::result(settings, &value, format_args!("tenant {tenant} is deleted"))
+}
+
+fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStatus) -> String {
     let count: fn(u64) -> String = |count| count.to_string();
     let size: fn(u64) -> String = |bytes| Size(bytes).to_string();
     let rows = [
@@ -188,7 +234,10 @@ fn describe(TenantStatus { quotas, holdings, usage, .. }: &TenantStatus) -> Stri
     });
     let [calls, cpu, memory] = figures(usage);
     let quotas = output::table(["QUOTA", "LIMIT", "HELD"], rows);
-    format!("{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory")
+    let state = state.describe();
+    format!(
+        "{tenant} is {state}\n{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory"
+    )
 }
 
 fn figures(usage: &Usage) -> [String; 3] {

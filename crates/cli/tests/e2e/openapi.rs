@@ -146,6 +146,12 @@ impl Described {
         }
         self.ok("post T/tokens/{id}/reinstate", Value::Null);
         self.ok("delete T/tokens/{id}", Value::Null);
+        for request in ["post T/suspend", "post T/resume", "get T/audit"] {
+            self.ok(request, Value::Null);
+        }
+        self.set("{tenant}", "gone");
+        self.ok("put T", json!({}));
+        self.ok("delete T", Value::Null);
     }
 
     /// The member never starts, so it is never given a replica.

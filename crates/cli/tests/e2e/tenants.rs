@@ -1,12 +1,22 @@
 //! Tokens that end, quotas, the audit trail and usage.
 
+mod lifecycle;
+
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, HELLO, LONG_SLEEP, PROBE, repo, run, wait_for, wait_until};
+use crate::harness::{
+    Answer, Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, repo, run, wait_for, wait_until,
+};
 use crate::key_value::{CAPABLE, STORES, guest};
 
 fn column(items: &Value, name: &str) -> Value {
     items.as_array().unwrap().iter().map(|item| item[name].clone()).collect()
+}
+
+/// Posts to a service through HAProxy, which may take a node for dead or alive too late.
+fn balanced(haproxy: &Haproxy, service: &str, body: &str) -> Answer {
+    let ask = Ask::new(&haproxy.plain, &format!("{service}.localhost"), "/").post(body.to_owned());
+    wait_for("an answer through HAProxy", || ask.once().ok().filter(|it| it.status != 503))
 }
 
 /// Follows a list one item at a time.

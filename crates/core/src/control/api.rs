@@ -154,7 +154,7 @@ impl ControlRequest {
                 | ControlRequest::Change { .. }
                 | ControlRequest::Prune { .. }
                 | ControlRequest::Member(_)
-                | ControlRequest::Tenant(TenantRequest::Act { .. })
+                | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
         )
     }
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::api::Change;
-use torpor_model::{Code, Instant, Name, Problem};
+use torpor_model::{Code, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId};
 use torpor_state::{Command, ShardResponse, TenantAction, UploadQuery};
 
@@ -148,8 +148,8 @@ impl Control {
                 }
                 self.tasks.serve(id, request, io);
             }
-            ControlRequest::Logs { .. } | ControlRequest::Activity { .. } => {
-                io.signal(Signal::Gather(id, request.into()));
+            ControlRequest::Activity { .. } => {
+                io.signal(Signal::Gather(id, request.into(), Generation(0)));
             }
             request => match translate::ops(&request, io).as_slice() {
                 // No quota ever stops a tenant from finishing a rollout, or from giving things up.
@@ -184,6 +184,10 @@ impl Control {
         if self.len() < io.config.bounds.control_requests.div_ceil(2) {
             self.tasks.recount(tenant, io);
         }
+    }
+
+    pub fn carry_out(&mut self, tenant: Name, io: &mut Io) {
+        self.tasks.carry_out(tenant, io);
     }
 
     fn task_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
@@ -262,6 +266,10 @@ impl Control {
         let asking = self.asking.get_mut(id).expect("asks are cancelled with their request");
         asking.rpcs.retain(|other| *other != rpc);
         let result = match (&asking.request, found) {
+            (ControlRequest::Logs { .. }, ShardResponse::Lifecycle(lifecycle)) => {
+                let request = self.asking.remove(id).expect("just found").request;
+                return io.signal(Signal::Gather(id, request.into(), lifecycle.standing.floor));
+            }
             (ControlRequest::List { limit, .. }, ShardResponse::Services(services)) => {
                 asking.listing.merge(services, *limit);
                 if !asking.rpcs.is_empty() {
@@ -307,6 +315,11 @@ impl Control {
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
             let result = match (cancel(&asking.rpcs, io) && asking.changes, asking.request) {
                 (_, ControlRequest::Cluster) => Ok(own_view(io)),
+                // The tenant's own token cannot be checked either, so this is the operator.
+                (_, request @ ControlRequest::Logs { .. }) => {
+                    io.signal(Signal::Gather(id, request.into(), Generation(0)));
+                    continue;
+                }
                 (may_change, _) => Err(io.name_awaited(unanswered(may_change), &asking.groups)),
             };
             self.finish(id, result, io);

@@ -15,7 +15,7 @@ use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
     self as state, ChangeCommand, Command, Incarnation, PruneCommand, Query, Receipt,
-    ShardResponse, Token,
+    ShardResponse, TenantQuery, Token,
 };
 
 use super::listing::page;
@@ -27,10 +27,14 @@ use crate::wire::{Guard, Op};
 
 /// A change without a key is repeated only by this node, and only until it times out.
 const OWN_RECEIPT_RETENTION: Duration = CONTROL_TIMEOUT.saturating_mul(6);
-const MAP_WAIT: Duration = Duration::from_millis(500);
+/// For a request that can do without its answer, and is needed most while a group is down.
+const OPTIONAL_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) fn timeout(request: &ControlRequest) -> Duration {
-    if *request == ControlRequest::Cluster { MAP_WAIT } else { CONTROL_TIMEOUT }
+    match request {
+        ControlRequest::Cluster | ControlRequest::Logs { .. } => OPTIONAL_WAIT,
+        _ => CONTROL_TIMEOUT,
+    }
 }
 
 pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
@@ -75,6 +79,10 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Schedules { service } => {
             (Hash::of_service(&service), Op::Query(Query::Schedules { service }))
         }
+        ControlRequest::Logs { service: ServiceId { tenant, .. }, .. } => {
+            let query = TenantQuery::Lifecycle;
+            (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
+        }
         ControlRequest::Backup(cursor) => (cursor.start, Op::Query(Query::Page(cursor))),
         ControlRequest::CheckToken { tenant, token } => {
             (Hash::of_tenant(&tenant), Op::Query(Query::Token { tenant, token }))
@@ -97,8 +105,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::Recover { .. }
         | ControlRequest::TrustDisks(_)
         | ControlRequest::Node
-        | ControlRequest::Activity { .. }
-        | ControlRequest::Logs { .. } => {
+        | ControlRequest::Activity { .. } => {
             unreachable!("taken earlier")
         }
     };

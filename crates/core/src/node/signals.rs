@@ -63,9 +63,10 @@ impl Node {
                     self.host_calls.answer(id, result, &mut self.cells, io)
                 }
                 Signal::Recount(tenant) => self.control.recount(tenant, io),
-                Signal::Gather(id, request) => match *request {
+                Signal::CarryOut(tenant) => self.control.carry_out(tenant, io),
+                Signal::Gather(id, request, floor) => match *request {
                     ControlRequest::Logs { service, after, limit } => {
-                        self.logs.request(id, service, after, limit, io);
+                        self.logs.request(id, (service, floor), after, limit, io);
                     }
                     ControlRequest::Activity { tenant, window } => {
                         self.activities.request(id, tenant, window, io);

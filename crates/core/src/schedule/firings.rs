@@ -259,7 +259,7 @@ impl Firings {
     }
 
     fn conclude(&mut self, mut claimed: Box<Claimed>, reply: Reply, io: &mut Io) {
-        let refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
+        let refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No && it.code != Code::TenantSuspended);
         let refusals = claimed.refusals();
         claimed.firing = Some(claimed.record(reply, io.now));
         let again_at = io.now + RETRY_AFTER_MAX.min(RETRY_AFTER * (1 << refusals));

@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_model::Instant;
+use torpor_model::tenant::TenantState;
+use torpor_model::{Instant, Name};
+use torpor_state::NewStanding;
 use torpor_state::disk::{LogPosition, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, Verdict};
 
 use crate::call::Resolver;
 use crate::code::repair::Repair;
-use crate::io::Io;
+use crate::io::{Io, Signal};
 use crate::raft::{Progress, Replica};
 use crate::shard::leader::Leader;
 use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
-use crate::wire::{GroupMessage, LeaderMessage, SuccessorReport};
+use crate::wire::{GroupMessage, LeaderMessage, SuccessorReport, TelemetryMessage};
 
 pub(crate) struct Group {
     id: GroupId,
@@ -26,11 +28,21 @@ pub(crate) struct Group {
     started: Instant,
     /// What the leader was last told of this replica's progress toward a successor, within this tick.
     reported: Option<SuccessorReport>,
+    /// The tenants whose orders its leader is to carry out.
+    pending_orders: Vec<Name>,
 }
 
 impl Group {
     pub fn new(id: GroupId, replica: Replica, started: Instant) -> Group {
-        Group { id, replica, elected: None, leader: None, started, reported: None }
+        Group {
+            id,
+            replica,
+            elected: None,
+            leader: None,
+            started,
+            reported: None,
+            pending_orders: Vec::new(),
+        }
     }
 
     /// What its leader waits out, or will, lasts this much longer.
@@ -122,6 +134,7 @@ impl Group {
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
         let next_leader = self.next_leader(io);
         if let Some(leader) = &mut self.leader {
+            self.pending_orders.iter().for_each(|it| io.signal(Signal::CarryOut(it.clone())));
             leader.scheduler.paused = next_leader.is_some() || io.stopping.closed;
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));
         }
@@ -209,7 +222,23 @@ impl Group {
             leases.sublessor.state_replaced(self.id, before);
         }
         let mut routes_changed = installed;
-        for (position, applied) in applied {
+        for (position, mut applied) in applied {
+            if let Some(NewStanding { tenant, state, erases }) = applied.standing.as_deref() {
+                resolver.standing_changed(self.id, tenant, io);
+                if *state != TenantState::Active {
+                    leases.sublessor.tenant_suspended(self.id, position.index, tenant);
+                }
+                if let Some(up_to) = *erases {
+                    io.send(
+                        io.config.node,
+                        TelemetryMessage::Forget { tenant: tenant.clone(), up_to },
+                    );
+                }
+                routes_changed = true;
+            }
+            if let Some(tenants) = applied.pending_orders.take() {
+                self.pending_orders = tenants;
+            }
             if let Some((service, record)) = &applied.route {
                 resolver.route_changed(service, record, applied.earlier_timeout, leases, io);
                 leases.sublessor.route_changed(self.id, position.index, service, record, io);

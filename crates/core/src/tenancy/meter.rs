@@ -86,6 +86,8 @@ enum Step {
     /// As much of the tab as fits becomes the open report.
     Open(Token),
     Close,
+    /// The tenant is deleted, and the next one of its name must not pay.
+    Forget,
 }
 
 /// For the driver's journal of usage.
@@ -139,6 +141,12 @@ impl Meter {
         Some(UsageSteps { replaces: true, bytes })
     }
 
+    pub fn forget(&mut self, tenant: &Name, now: Instant) {
+        if self.tabs.contains_key(tenant) {
+            self.take(tenant, Step::Forget, now);
+        }
+    }
+
     fn take(&mut self, tenant: &Name, step: Step, now: Instant) {
         write_down(&mut self.unjournaled, tenant, &step);
         self.carry_out(tenant, step, now);
@@ -155,6 +163,10 @@ impl Meter {
                     self.tabs.insert(tenant.clone(), Tab { services, ..Tab::default() });
                 }
                 self.open.insert(tenant.clone(), (token, tab));
+            }
+            Step::Forget => {
+                let tab = self.tabs.get_mut(tenant);
+                self.services -= tab.map_or(0, |tab| std::mem::take(&mut tab.services).len());
             }
             Step::Close => {
                 self.services -= self.open.remove(tenant).map_or(0, |(_, tab)| tab.services.len());

@@ -1,6 +1,7 @@
 //! Gathering from all nodes what a reader wants to see, and which tenants have quotas.
 
 use serde::{Deserialize, Serialize};
+use torpor_model::{Generation, Name};
 
 use crate::telemetry::activity::ActivityMessage;
 use crate::telemetry::logs::LogMessage;
@@ -11,4 +12,9 @@ pub enum TelemetryMessage {
     Logs(LogMessage),
     Activity(ActivityMessage),
     Limited(LimitedMessage),
+    /// The tenant that had the generations `up_to` this is deleted.
+    Forget {
+        tenant: Name,
+        up_to: Generation,
+    },
 }

@@ -204,6 +204,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
     let Read::Query { query, .. } = read else { return None };
     match query {
         Query::Generations { service, .. }
+        | Query::Route { service }
         | Query::Call { service, .. }
         | Query::Writes { service, .. }
         | Query::LargeCall { service, .. }

@@ -2,6 +2,8 @@
 
 mod crowd;
 #[cfg(test)]
+mod lifecycle;
+#[cfg(test)]
 mod losses;
 #[cfg(test)]
 mod storage;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
+use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, ServiceId};
 
 pub use self::last_claims::ClaimId;
@@ -25,9 +26,9 @@ pub(super) use self::resumption::interrupt;
 use self::resumption::{Open, Resumption};
 use self::timeline::Timeline;
 use super::recovery::Resumed;
-use super::rows::{DiskError, Key, Rows, RowsMut, Space};
+use super::rows::{DiskError, Key, Row, Rows, RowsMut, Space};
 use super::rules::Rules;
-use super::{ShardResponse, catalog};
+use super::{ShardResponse, Standing, catalog};
 use crate::planted::{Bug, Planted};
 
 /// Schedules that one entry works on, which bounds the time that applying it takes.
@@ -203,7 +204,9 @@ pub(super) fn due(
 }
 
 pub(super) fn statuses(rows: &impl Rows, service: &ServiceId) -> Result<ShardResponse, DiskError> {
-    let current = catalog::current(rows, service)?;
+    // An erasure takes the newest generations first.
+    let is_whole = Standing::load(rows, &service.tenant)?.state != TenantState::Deleting;
+    let current = catalog::current(rows, service)?.filter(|_| is_whole);
     let Some(current) = current else { return Ok(ShardResponse::Schedules(None)) };
     let status = |schedule| -> Result<ScheduleStatus, DiskError> {
         Ok(Progress::load(rows, service, ScheduleId::of(service, schedule))?.into_status())
@@ -242,6 +245,11 @@ pub(super) fn replace(
     let withdrawn = old.iter().map(Progress::place).filter(|it| *it <= timeline.cursor).collect();
     old.into_iter().try_for_each(|progress| progress.delete(rows))?;
     Ok(Some(Outlook { withdrawn, revised, ..timeline.store(rows)? }))
+}
+
+/// Removes a schedule's row, with its tick. A firing that is under way then records nothing.
+pub(super) fn erase(rows: &mut impl RowsMut, schedule: &Row) -> Result<(), DiskError> {
+    Progress::decode(&schedule.value)?.delete(rows)
 }
 
 impl ScheduleCommand {

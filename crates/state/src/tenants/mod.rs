@@ -1,18 +1,24 @@
 //! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
 
 mod account;
+mod erasure;
 mod grant;
+pub(super) mod lifecycle;
 mod reservations;
 pub(super) mod roster;
+mod standing;
 mod tokens;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TokenId, Usage};
+use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TenantState, TokenId, Usage};
 use torpor_model::{Code, Digest, Name, Problem};
 
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
+pub use self::erasure::Erasure;
 pub use self::grant::{Demand, QuotaGrant, Share};
+pub use self::lifecycle::{Lifecycle, Progress, Stage};
 pub use self::reservations::Reservation;
+pub use self::standing::{NewStanding, Standing};
 pub(super) use self::tokens::{
     is_valid, summary as token_summary, suspend as suspend_token, token_key,
 };
@@ -74,6 +80,12 @@ pub enum TenantAction {
     Enter(RecoveryEpoch),
     /// A `Charge`, `Reserve` or `Check` with a census. On another basis it asks for a new one.
     Counted(CensusBasis, Box<TenantAction>),
+    Order {
+        state: TenantState,
+        unix_ms: u64,
+    },
+    /// Of the order with this number.
+    Advance(u64, Progress),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -105,6 +117,7 @@ pub enum TenantQuery {
     },
     /// The account, whose `charged` lacks what is still reserved. A census begins with it.
     Settled,
+    Lifecycle,
 }
 
 impl TenantAction {
@@ -117,6 +130,7 @@ impl TenantAction {
             }
             TenantAction::Put { unix_ms, .. }
             | TenantAction::RevokeToken { unix_ms, .. }
+            | TenantAction::Order { unix_ms, .. }
             | TenantAction::ReinstateToken { unix_ms, .. } => *unix_ms = 0,
             _ => {}
         }
@@ -133,6 +147,7 @@ impl TenantAction {
             TenantAction::Put { unix_ms, .. }
             | TenantAction::AddToken { unix_ms, .. }
             | TenantAction::RevokeToken { unix_ms, .. }
+            | TenantAction::Order { unix_ms, .. }
             | TenantAction::ReinstateToken { unix_ms, .. } => Some(unix_ms),
             _ => None,
         }
@@ -193,7 +208,26 @@ impl TenantCommand {
         {
             return Ok(Verdict::Uncounted);
         }
+        let lifecycle = Lifecycle::load(rows, tenant)?;
+        let (is_deleting, done) =
+            (lifecycle.state() == TenantState::Deleting, Verdict::Done { created: false });
         match self.action.without_basis() {
+            TenantAction::Advance(number, progress) => {
+                lifecycle.advance(rows, tenant, *number, *progress).map(|()| done)
+            }
+            TenantAction::Report { .. }
+            | TenantAction::Order { state: TenantState::Deleting, .. }
+                if is_deleting =>
+            {
+                Ok(done)
+            }
+            _ if is_deleting => {
+                let detail = format_args!("the tenant {tenant} is being deleted");
+                Ok(Verdict::Rejected(Code::Conflict.because(detail)))
+            }
+            TenantAction::Order { state, unix_ms } => {
+                lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)
+            }
             TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
             TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
             TenantAction::AddToken { token, label, unix_ms } => {
@@ -324,7 +358,9 @@ impl TenantQuery {
                 account.charged = account.charged.less(reservations::sum(rows, tenant)?);
                 ShardResponse::QuotaAccount(account)
             }
+            TenantQuery::Lifecycle => ShardResponse::Lifecycle(Lifecycle::load(rows, tenant)?),
             TenantQuery::Status => ShardResponse::Tenant {
+                state: Lifecycle::load(rows, tenant)?.state(),
                 created: rows.get(&tenant_key(tenant).0)?.is_some(),
                 quotas: QuotaAccount::load(rows, tenant)?.quotas,
                 usage: usage_key(tenant).get(rows)?.unwrap_or_default(),

@@ -26,6 +26,11 @@ pub(crate) fn create(rows: &mut impl RowsMut, tenant: &Name) -> Result<bool, Dis
     place(tenant).put(rows, &()).map(|()| true)
 }
 
+pub(super) fn remove(rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
+    rows.delete(&tenant_key(tenant).0)?;
+    rows.delete(&place(tenant).0)
+}
+
 /// Part of each leader's first entry, so it comes before any read. It has work at most once.
 pub(crate) fn complete(rows: &mut impl RowsMut) -> Result<(), DiskError> {
     let (mut start, end) = (Key::new(Space::Tenant), Key::new(Space::Tenant).end());

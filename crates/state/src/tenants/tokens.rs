@@ -1,10 +1,10 @@
 //! A tenant's tokens, kept as digests. Every request reads its token's row through the leader, so
 //! no cache can outlive a revocation.
 
-use torpor_model::tenant::{AuditAction, TokenId, TokenSummary};
+use torpor_model::tenant::{AuditAction, TenantState, TokenId, TokenSummary};
 use torpor_model::{Code, Digest, Name};
 
-use super::Verdict;
+use super::{Lifecycle, Verdict};
 use crate::audit;
 use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use crate::rules::Rules;
@@ -18,7 +18,8 @@ pub fn token_key(tenant: &Name, token: Digest) -> Key {
 pub fn is_valid(rows: &impl Rows, tenant: &Name, token: Digest) -> Result<bool, DiskError> {
     let key = token_key(tenant, token).0;
     let Some(value) = rows.get(&key)? else { return Ok(false) };
-    Ok(!summary(&Row { key: key.into(), value })?.suspended)
+    let is_suspended = summary(&Row { key: key.into(), value })?.suspended;
+    Ok(!is_suspended && Lifecycle::load(rows, tenant)?.state() != TenantState::Deleting)
 }
 
 pub fn summary(row: &Row) -> Result<TokenSummary, DiskError> {

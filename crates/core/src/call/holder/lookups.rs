@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use torpor_fair::Tally;
-use torpor_model::{Generation, Instant, ServiceId};
+use torpor_model::{Instant, ServiceId};
 use torpor_state::Query;
 use torpor_state::disk::{Read, ReadId};
 use torpor_state::map::{GroupId, Hash};
@@ -36,8 +36,7 @@ fn key(service: &ServiceId) -> (Hash, ServiceId) {
 }
 
 fn read_route((hash, service): &(Hash, ServiceId), io: &mut Io) -> ReadId {
-    let query =
-        Query::Generations { service: service.clone(), from: Generation(u64::MAX), limit: 1 };
+    let query = Query::Route { service: service.clone() };
     let group = io.config.map.shard_of(*hash);
     io.read(Read::Query { group, query }, Reader::Route(service.clone()))
 }
@@ -82,10 +81,10 @@ impl Lookups {
         lookup.calls
     }
 
-    /// Begins anew the reads in `group`, or in all groups.
-    pub fn read_again(&mut self, group: Option<GroupId>, io: &mut Io) {
+    /// Begins anew the reads that may be `outdated`, by their shards and their services.
+    pub fn read_again(&mut self, outdated: impl Fn(GroupId, &ServiceId) -> bool, io: &mut Io) {
         for (key, lookup) in &mut self.open {
-            if group.is_none_or(|group| io.config.map.shard_of(key.0) == group) {
+            if outdated(io.config.map.shard_of(key.0), &key.1) {
                 lookup.read = read_route(key, io);
             }
         }

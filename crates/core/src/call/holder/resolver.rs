@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
-use torpor_model::{Code, Digest, GenerationRecord, Instant, Problem, Release, ServiceId};
+use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Problem, Release, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
@@ -171,12 +171,22 @@ impl Resolver {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let ShardResponse::Generations(mut newest) = found else {
-            unreachable!("it asked for these")
-        };
-        if self.lookups.get(service).is_some_and(|lookup| lookup.read == read) {
-            self.learn(service, newest.pop().map(|stored| stored.record), leases, io);
+        match found {
+            _ if self.lookups.get(service).is_none_or(|lookup| lookup.read != read) => {}
+            ShardResponse::Generations(mut newest) => {
+                self.learn(service, newest.pop().map(|stored| stored.record), leases, io)
+            }
+            // A suspended tenant gets no room in the cache.
+            ShardResponse::Rejected(refusal) => self.end_lookup(service, Err(refusal), leases, io),
+            other => unreachable!("{other:?} is no route"),
         }
+    }
+
+    /// The tenant has a new standing in `group`.
+    pub fn standing_changed(&mut self, group: GroupId, tenant: &Name, io: &mut Io) {
+        let outdated = |shard, service: &ServiceId| shard == group && service.tenant == *tenant;
+        self.cache.retain(|shard, service| !outdated(shard, service));
+        self.lookups.read_again(outdated, io);
     }
 
     pub fn route_changed(
@@ -202,17 +212,17 @@ impl Resolver {
 
     /// A snapshot may have changed any route of `group`.
     pub fn state_replaced(&mut self, group: GroupId, io: &mut Io) {
-        self.cache.keep_shards(|shard| shard != group);
+        self.cache.retain(|shard, _| shard != group);
         self.changes.replace_all(group, io.now);
-        self.lookups.read_again(Some(group), io);
+        self.lookups.read_again(|shard, _| shard == group, io);
     }
 
     /// This node has other groups now, and what it was reading may have been in none of them.
     pub fn groups_replaced(&mut self, io: &mut Io) {
         let (map, node) = (&io.config.map, io.config.node);
         self.cache
-            .keep_shards(|shard| map.group(shard).is_some_and(|it| it.replicas.contains(&node)));
-        self.lookups.read_again(None, io);
+            .retain(|shard, _| map.group(shard).is_some_and(|it| it.replicas.contains(&node)));
+        self.lookups.read_again(|_, _| true, io);
     }
 
     fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
@@ -222,11 +232,27 @@ impl Resolver {
             route.clone(),
             io.config.bounds.route_cache_bytes,
         );
+        self.end_lookup(service, Ok(route), leases, io);
+    }
+
+    fn end_lookup(
+        &mut self,
+        service: &ServiceId,
+        route: Result<Route, Problem>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         let calls = self.lookups.end(service, io.now);
-        for accepted in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
-            match leases.current(io.shard_of(service), io.now) {
-                Some(lease) => pin(accepted, route.clone(), (lease, leases), &self.changes, io),
-                None => accepted.send_back(io),
+        for mut accepted in calls.into_iter().filter_map(|id| self.waiting.remove(id)) {
+            match (leases.current(io.shard_of(service), io.now), route.clone()) {
+                (Some(lease), Ok(route)) => {
+                    pin(accepted, route, (lease, leases), &self.changes, io)
+                }
+                (Some(lease), Err(refusal)) => {
+                    accepted.arrival.route_ends = leases.ends(lease, io.now);
+                    accepted.reject(refusal, io);
+                }
+                (None, _) => accepted.send_back(io),
             }
         }
     }

@@ -53,8 +53,8 @@ impl RouteCache {
         self.slots.contains_key(service)
     }
 
-    pub fn keep_shards(&mut self, keeps: impl Fn(GroupId) -> bool) {
-        let dropped = self.slots.extract_if(.., |_, slot| !keeps(slot.shard));
+    pub fn retain(&mut self, keeps: impl Fn(GroupId, &ServiceId) -> bool) {
+        let dropped = self.slots.extract_if(.., |service, slot| !keeps(slot.shard, service));
         self.bytes -= dropped.map(|(_, slot)| weight(&slot.route)).sum::<usize>();
         self.oldest_first.retain(|key| self.slots.contains_key(key));
     }
@@ -99,7 +99,7 @@ mod tests {
     fn the_routes_of_one_shard_go_and_leave_their_room_to_others() {
         let (mut cache, bytes_max) = (RouteCache::default(), 4 * weight(&None));
         (0..4).for_each(|n| cache.put(&service(n), GroupId((n % 2).into()), None, bytes_max));
-        cache.keep_shards(|shard| shard != GroupId(0));
+        cache.retain(|shard, _| shard != GroupId(0));
         (4..7).for_each(|n| cache.put(&service(n), GroupId(1), None, bytes_max));
         let kept: Vec<_> = (0..7).filter(|n| cache.contains(&service(*n))).collect();
         assert_eq!(kept, [3, 4, 5, 6]);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod gathering;
+mod order;
 mod requests;
 
 use std::time::Duration;
@@ -18,9 +19,10 @@ use torpor_state::{
 use self::admission::Admission;
 pub(super) use self::admission::Subject;
 use self::gathering::Gathering;
+use self::order::Order;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
-use super::{ControlReply, ControlRequest};
+use super::{ControlReply, ControlRequest, unanswered};
 use crate::config::{CONTROL_TIMEOUT, max_elapsed};
 use crate::event::RequestId;
 use crate::io::Io;
@@ -40,6 +42,7 @@ pub(super) struct Tasks {
 struct Task {
     work: Work,
     expires: Instant,
+    /// Empty during a pause.
     rpcs: Vec<RpcId>,
     gathering: Option<Gathering>,
     /// The quotas that it changes.
@@ -49,8 +52,7 @@ struct Task {
 enum Work {
     Serving(Serving),
     Admission(Admission),
-    /// An admission that begins anew when it is due.
-    Paused(Admission),
+    Order(Order),
     Releasing,
     /// Quotas have changed, and nodes may still refuse by the old ones.
     Outlasting {
@@ -63,6 +65,8 @@ enum Step {
     Query(Hash, Query),
     Act(Name, TenantAction, Option<CallKey>),
     Survey(Survey),
+    /// Beside those that are under way. Each answer is heard by itself.
+    Send(Vec<(Hash, Command)>),
     Pause(Duration),
     End(Result<Ending, Problem>),
 }
@@ -122,6 +126,14 @@ impl Tasks {
         self.begin(RequestId(OWN_BIT | io.number()), Work::Admission(admission), step, io);
     }
 
+    /// The shards that this node leads bound these.
+    pub fn carry_out(&mut self, tenant: Name, io: &mut Io) {
+        if !self.open.any(|task| matches!(&task.work, Work::Order(it) if it.tenant == tenant)) {
+            let (order, step) = Order::begin(tenant);
+            self.begin(RequestId(OWN_BIT | io.number()), Work::Order(order), step, io);
+        }
+    }
+
     pub fn release(&mut self, (tenant, id): Reserved, io: &mut Io) {
         let step = Step::Act(tenant, TenantAction::Release(id), None);
         self.begin(RequestId(OWN_BIT | io.number()), Work::Releasing, step, io);
@@ -134,15 +146,14 @@ impl Tasks {
     }
 
     fn take(&mut self, id: RequestId, mut task: Task, step: Step, io: &mut Io) -> Option<Ended> {
+        if let Work::Order(_) = task.work {
+            task.expires = io.now + CONTROL_TIMEOUT;
+        }
         let map = &io.config.map;
         let ops = match step {
             Step::End(ending) => return task.end(id, ending),
             Step::Pause(pause) => {
-                let Work::Admission(admission) = task.work else {
-                    unreachable!("only that pauses")
-                };
-                let due = task.expires.min(io.now + pause);
-                self.open.insert(id, due, Task { work: Work::Paused(admission), ..task });
+                self.open.insert(id, task.expires.min(io.now + pause), task);
                 return None;
             }
             Step::Query(hash, query) => vec![(map.shard_of(hash), Op::Query(query))],
@@ -158,6 +169,10 @@ impl Tasks {
                 let command = Command::Tenant(TenantCommand { tenant, token, action });
                 vec![(shard, Op::Command(command, Guard::None))]
             }
+            Step::Send(commands) => {
+                let op = |(hash, command)| (map.shard_of(hash), Op::Command(command, Guard::None));
+                commands.into_iter().map(op).collect()
+            }
             Step::Survey(survey) => {
                 task.gathering = Some(Gathering::new(survey.limit));
                 let op = Op::Query(Query::Survey(survey));
@@ -165,7 +180,7 @@ impl Tasks {
             }
         };
         let rpc = |(group, op)| io.ask(group, op, RpcCaller::Control(id), task.expires);
-        task.rpcs = ops.into_iter().map(rpc).collect();
+        task.rpcs.extend(ops.into_iter().map(rpc));
         self.open.insert(id, task.expires, task);
         None
     }
@@ -187,7 +202,6 @@ impl Tasks {
             (found, _) => Heard::ShardResponse(found),
         };
         let mut task = self.open.remove(id).expect("just found");
-        super::cancel(&task.rpcs, io);
         let step = match (heard, &mut task.work) {
             (Heard::ShardResponse(ShardResponse::Rejected(problem)), _) => Step::End(Err(problem)),
             (Heard::ShardResponse(ShardResponse::Stored { created }), work)
@@ -198,39 +212,42 @@ impl Tasks {
                 self.open.insert(id, io.now + max_elapsed(FRESH_FOR), task);
                 return None;
             }
-            (_, Work::Outlasting { .. } | Work::Paused(_)) => unreachable!("it has no ask open"),
+            (_, Work::Outlasting { .. }) => unreachable!("it has no ask open"),
+            (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
+            (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
             (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
             (heard, Work::Serving(serving)) => serving.hear(heard),
             (heard, Work::Admission(admission)) => admission.hear(heard, io.recovery_epoch),
         };
+        if !matches!(step, Step::Send(_)) {
+            super::cancel(&std::mem::take(&mut task.rpcs), io);
+        }
         self.take(id, task, step, io)
     }
 
     pub fn postpone(&mut self, by: Duration) {
-        self.open.postpone(by, |task| matches!(task.work, Work::Outlasting { .. }));
+        self.open
+            .postpone(by, |task| matches!(task.work, Work::Outlasting { .. } | Work::Order(_)));
     }
 
     /// The next task for a client whose time is up.
     pub fn pop_due(&mut self, io: &mut Io) -> Option<Ended> {
         loop {
-            let (id, task) = self.open.pop_due(io.now)?;
-            let delay = match task.work {
-                Work::Outlasting { created } => {
-                    return task
-                        .end(id, Ok(Ending::Reply(ControlReply::Stored { created }.into())));
+            let (id, mut task) = self.open.pop_due(io.now)?;
+            let was_paused = task.rpcs.is_empty() && io.now < task.expires;
+            let was_sent = super::cancel(&task.rpcs, io);
+            let step = match &mut task.work {
+                &mut Work::Outlasting { created } => {
+                    Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())))
                 }
-                Work::Paused(mut admission) if io.now < task.expires => {
-                    let step = admission.start();
-                    self.take(id, Task { work: Work::Admission(admission), ..task }, step, io);
-                    continue;
-                }
-                Work::Admission(ref admission) | Work::Paused(ref admission) => admission.delay(),
-                Work::Serving(_) | Work::Releasing => None,
+                Work::Admission(admission) if was_paused => admission.start(),
+                Work::Serving(serving) if was_paused => serving.look_at_order(),
+                Work::Order(order) if was_paused => order.erase(io),
+                Work::Admission(it) => Step::End(Err(it.delay().unwrap_or(unanswered(false)))),
+                Work::Serving(it) => Step::End(Err(unanswered(it.may_change(was_sent)))),
+                Work::Order(_) | Work::Releasing => Step::End(Ok(Ending::Own)),
             };
-            let changes = matches!(&task.work, Work::Serving(serving) if serving.changes());
-            let may_change = super::cancel(&task.rpcs, io) && changes;
-            let problem = delay.unwrap_or_else(|| super::unanswered(may_change));
-            if let Some(ended) = task.end(id, Err(problem)) {
+            if let Some(ended) = self.take(id, task, step, io) {
                 return Some(ended);
             }
         }

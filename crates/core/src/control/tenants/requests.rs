@@ -1,26 +1,39 @@
 //! The control requests about tenants: what each asks, and what the answers mean to its client.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::Serialize;
 use torpor_model::api::Page;
 use torpor_model::tenant::{
-    AuditEntry, Holdings, ServiceUsage, TenantStatus, TenantSummary, TokenId, TokenSummary,
+    AuditEntry, Holdings, ServiceUsage, TenantState, TenantStatus, TenantSummary, TokenId,
+    TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
-use torpor_state::{Item, ShardResponse, Survey, TenantAction, TenantQuery, Topic};
+use torpor_state::{Item, ShardResponse, Stage, Survey, TenantAction, TenantQuery, Topic};
 
 use super::gathering::{Gathering, count};
 use super::{Ending, Heard, Step};
 use crate::control::ControlReply;
 use crate::control::listing::page;
 
-/// `Act` gets `ControlReply::Stored`, and any other the `TenantReply` of its name. Each `limit` is
+/// How often an order's client looks whether it is in force.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// `Act` and `Order` get `ControlReply::Stored`, and any other the `TenantReply` of its name. Each `limit` is
 /// at least 1.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TenantRequest {
     Act {
         tenant: Name,
         action: TenantAction,
+        key: Option<CallKey>,
+    },
+    /// Answered once every shard has put it in force. A deletion goes on after that.
+    Order {
+        tenant: Name,
+        state: TenantState,
+        unix_ms: u64,
         key: Option<CallKey>,
     },
     Tenants {
@@ -62,6 +75,7 @@ pub enum TenantReply {
 pub(super) struct Serving {
     request: TenantRequest,
     counted: Holdings,
+    has_ordered: bool,
 }
 
 impl Serving {
@@ -74,7 +88,9 @@ impl Serving {
             TenantRequest::Tenants { after, limit } => {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }
-            TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
+            TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. } => {
+                count(&tenant, Bytes::new())
+            }
             TenantRequest::Tokens { tenant, after, limit } => {
                 Step::of_tenant(&tenant, TenantQuery::Tokens { after, limit: limit + 1 })
             }
@@ -85,25 +101,44 @@ impl Serving {
                 survey(Topic::Audit(tenant), after, limit)
             }
         };
-        (Serving { request, counted: Holdings::default() }, step)
+        (Serving { request, counted: Holdings::default(), has_ordered: false }, step)
     }
 
-    pub fn changes(&self) -> bool {
-        matches!(self.request, TenantRequest::Act { .. })
+    /// For when its time is up, and its last RPC `was_sent` or not.
+    pub fn may_change(&self, was_sent: bool) -> bool {
+        self.has_ordered || was_sent && matches!(self.request, TenantRequest::Act { .. })
+    }
+
+    pub fn look_at_order(&self) -> Step {
+        let TenantRequest::Order { tenant, .. } = &self.request else {
+            unreachable!("only that pauses")
+        };
+        Step::of_tenant(tenant, TenantQuery::Lifecycle)
     }
 
     pub fn hear(&mut self, heard: Heard) -> Step {
         let reply = match (&self.request, heard) {
+            (_, Heard::ShardResponse(ShardResponse::Lifecycle(it)))
+                if it.stage != Some(Stage::Spread) =>
+            {
+                return Step::End(Ok(Ending::Reply(
+                    ControlReply::Stored { created: false }.into(),
+                )));
+            }
+            _ if self.has_ordered => return Step::Pause(LOOK_EVERY),
             (_, Heard::ShardResponse(ShardResponse::Stored { created })) => {
                 return Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())));
             }
-            (TenantRequest::Status { tenant }, Heard::Gathered(services)) => {
+            (
+                TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
+                Heard::Gathered(services),
+            ) => {
                 let more = services.count_into(tenant, &mut self.counted);
                 return more.unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
             }
             (
-                TenantRequest::Status { tenant },
-                Heard::ShardResponse(ShardResponse::Tenant { created, quotas, usage }),
+                TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
+                Heard::ShardResponse(ShardResponse::Tenant { created, state, quotas, usage }),
             ) => {
                 let (tenant, holdings) = (tenant.clone(), self.counted);
                 if !created && holdings == Holdings::default() && usage.calls == 0 {
@@ -111,7 +146,11 @@ impl Serving {
                         Code::NotFound.because(format_args!("there is no tenant {tenant}"));
                     return Step::End(Err(problem));
                 }
-                TenantReply::Status(TenantStatus { tenant, quotas, holdings, usage })
+                if let TenantRequest::Order { state, unix_ms, key, .. } = self.request.clone() {
+                    self.has_ordered = true;
+                    return Step::Act(tenant, TenantAction::Order { state, unix_ms }, key);
+                }
+                TenantReply::Status(TenantStatus { tenant, state, quotas, holdings, usage })
             }
             (TenantRequest::Tenants { limit, .. }, Heard::Gathered(all)) => tenants(all, *limit),
             (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => audit(all, *limit),

@@ -15,6 +15,12 @@ impl Node {
                     |shard| self.groups.get(&shard)?.leader.as_ref()?.limited_tenants();
                 limited::receive(from, message, limited_in, &mut self.io);
             }
+            TelemetryMessage::Forget { tenant, up_to } => {
+                self.cells.end_calls_of(&tenant, up_to, io);
+                self.logs.forget(&tenant, up_to);
+                self.activities.forget(&tenant);
+                io.accounts.meter.forget(&tenant, io.now);
+            }
             TelemetryMessage::Logs(message) => self.logs.receive(from, message, io),
             TelemetryMessage::Activity(message) => {
                 let status = self.status_at(self.io.now);

@@ -38,10 +38,14 @@ impl Scope {
                 | Command::Schedules(_)
                 | Command::Tenant(_)
                 | Command::Code(_)
+                | Command::Erase(_)
                 | Command::Placement(_),
                 _,
             ) => None,
             Op::Command(Command::Prune(prune), _) => Some(one(&prune.service)),
+            Op::Command(Command::Standing(tenant, _), _) => {
+                Some(Scope::Tenant(Hash::of_tenant(tenant)))
+            }
             Op::Query(Query::Growth(change)) => Some(one(&change.service)),
             Op::Query(Query::Generations { service, .. } | Query::Schedules { service }) => {
                 Some(one(service))

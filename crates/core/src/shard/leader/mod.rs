@@ -503,10 +503,10 @@ impl Leader {
         self.at.position = position;
         self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, self.proposed[&position.index].0, io);
-        if applied.route.is_some() {
+        if applied.changes_routes() {
             self.route_index = position.index;
         }
-        for answer in self.barrier.applied(position.index, applied.route.is_some()) {
+        for answer in self.barrier.applied(position.index, applied.changes_routes()) {
             self.answer(answer.requester, answer.found, io);
         }
         let (proposed_at, purpose) =

@@ -30,6 +30,8 @@ fn applied(work_bytes: usize) -> Applied {
         earlier_timeout: None,
         found: ShardResponse::Nothing,
         route: None,
+        standing: None,
+        pending_orders: None,
         clock: GroupClock::default(),
         schedules: None,
         placement: None,

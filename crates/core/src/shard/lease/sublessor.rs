@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use torpor_model::{Generation, GenerationRecord, Instant, ServiceId};
+use torpor_model::{Generation, GenerationRecord, Instant, Name, ServiceId};
 use torpor_state::Incarnation;
 use torpor_state::map::{GroupId, NodeId};
 
@@ -112,7 +112,17 @@ impl Sublessor {
 
     /// A snapshot may have changed any route after `index`, so only time ends the subleases.
     pub fn state_replaced(&mut self, group: GroupId, index: u64) {
-        let stale = self.services.values().flatten().map(|(epoch, ends)| (*epoch, *ends)).collect();
+        self.outwait(group, index, |_| true);
+    }
+
+    /// The entry at `index` has suspended the tenant, so none of its subleases is renewed.
+    pub fn tenant_suspended(&mut self, group: GroupId, index: u64, tenant: &Name) {
+        self.outwait(group, index - 1, |service| service.tenant == *tenant);
+    }
+
+    fn outwait(&mut self, group: GroupId, index: u64, is_stale: impl Fn(&ServiceId) -> bool) {
+        let stale = self.services.iter().filter(|(service, _)| is_stale(service));
+        let stale = stale.flat_map(|(_, epochs)| epochs.clone()).collect();
         self.holdups.push(Holdup { group, index, generation: Generation(u64::MAX), stale });
         self.holdups.retain(|holdup| !holdup.stale.is_empty());
     }

@@ -52,6 +52,10 @@ impl History {
         }
     }
 
+    pub fn forget(&mut self, tenant: &Name) {
+        self.slots.values_mut().for_each(|slot| slot.tenants.retain(|(name, _)| name != tenant));
+    }
+
     /// The calls that a removed member counted are in nobody's history.
     pub fn lose_calls_until(&mut self, unix: Duration) {
         self.whole_from_seconds = self.whole_from_seconds.max(unix.as_secs() + 1);

@@ -99,6 +99,10 @@ impl Activities {
         self.readers.len()
     }
 
+    pub fn forget(&mut self, tenant: &Name) {
+        self.history.forget(tenant);
+    }
+
     pub fn next_due(&self) -> Instant {
         self.readers.next_due()
     }

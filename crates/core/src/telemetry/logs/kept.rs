@@ -93,6 +93,17 @@ impl Kept {
         }
     }
 
+    /// Drops the lines of a tenant's generations `up_to` this, which are its oldest.
+    pub fn forget(&mut self, tenant: &Name, up_to: Generation) {
+        self.change(tenant, |tenant| {
+            while let Some(oldest) = tenant.by_age.values().next().cloned()
+                && tenant.services[&oldest].lines[0].generation <= up_to
+            {
+                tenant.pop(&oldest);
+            }
+        });
+    }
+
     fn change(&mut self, name: &Name, change: impl FnOnce(&mut Tenant)) {
         let new = || Tenant { dropped: self.dropped, ..Tenant::default() };
         let tenant = self.tenants.entry(name.clone()).or_insert_with(new);

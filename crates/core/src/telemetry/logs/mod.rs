@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::logs::{Cursor, Gap, GapCause, LogLine, LogPage, Output, Position};
-use torpor_model::{Code, Instant, Name, ServiceId};
+use torpor_model::{Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::NodeId;
 
 use self::kept::{Excerpt, Kept, Line};
@@ -27,8 +27,19 @@ const READERS_MAX: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogMessage {
-    Read { id: RequestId, service: ServiceId, from: Start, limit: usize },
-    Lines { id: RequestId, incarnation: u32, excerpt: Excerpt },
+    /// The generations up to `floor` were those of a tenant that has been deleted.
+    Read {
+        id: RequestId,
+        service: ServiceId,
+        floor: Generation,
+        from: Start,
+        limit: usize,
+    },
+    Lines {
+        id: RequestId,
+        incarnation: u32,
+        excerpt: Excerpt,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,10 +90,14 @@ impl Logs {
         self.kept.add(output, unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
     }
 
+    pub fn forget(&mut self, tenant: &Name, up_to: Generation) {
+        self.kept.forget(tenant, up_to);
+    }
+
     pub fn request(
         &mut self,
         id: RequestId,
-        service: ServiceId,
+        (service, floor): (ServiceId, Generation),
         after: Option<Cursor>,
         limit: usize,
         io: &mut Io,
@@ -98,9 +113,11 @@ impl Logs {
             let unread = if wants_last { Start::Latest } else { Start::Oldest };
             let from = next.0.get(&node.0.into()).copied().map_or(unread, Start::After);
             match io.peers.is_linked(node, io.now) {
-                true => {
-                    send(node, LogMessage::Read { id, service: service.clone(), from, limit }, io)
-                }
+                true => send(
+                    node,
+                    LogMessage::Read { id, service: service.clone(), floor, from, limit },
+                    io,
+                ),
                 false => absent += 1,
             }
         }
@@ -111,7 +128,8 @@ impl Logs {
 
     pub fn receive(&mut self, node: NodeId, message: LogMessage, io: &mut Io) {
         match message {
-            LogMessage::Read { id, service, from, limit } => {
+            LogMessage::Read { id, service, floor, from, limit } => {
+                self.forget(&service.tenant, floor);
                 let incarnation = io.config.incarnation.0 as u32;
                 let after = match from {
                     Start::Latest => None,

@@ -4,7 +4,7 @@ use http::StatusCode;
 use http::request::Parts;
 use serde_json::json;
 use torpor_core::control::{ControlRequest, TenantRequest};
-use torpor_model::tenant::{self, TokenBody, TokenId};
+use torpor_model::tenant::{self, TenantState, TokenBody, TokenId};
 use torpor_model::{Invalid, Name, Problem};
 use torpor_state::TenantAction;
 
@@ -17,6 +17,7 @@ use crate::setup::token;
 pub(super) enum TenantRoute {
     Status,
     Put,
+    Order(TenantState),
     Tokens,
     AddToken,
     RevokeToken(TokenId),
@@ -31,6 +32,9 @@ impl TenantRoute {
         Ok(Some(match (method, rest) {
             ("GET", []) => TenantRoute::Status,
             ("PUT", []) => TenantRoute::Put,
+            ("DELETE", []) => TenantRoute::Order(TenantState::Deleting),
+            ("POST", ["suspend"]) => TenantRoute::Order(TenantState::Suspended),
+            ("POST", ["resume"]) => TenantRoute::Order(TenantState::Active),
             ("GET", ["tokens"]) => TenantRoute::Tokens,
             ("POST", ["tokens"]) => TenantRoute::AddToken,
             ("DELETE", ["tokens", id]) => TenantRoute::RevokeToken(id.parse()?),
@@ -57,6 +61,20 @@ fn act(head: &Parts, tenant: Name, action: TenantAction) -> Result<ControlReques
     Ok(ControlRequest::Tenant(TenantRequest::Act { tenant, action, key }))
 }
 
+async fn order(
+    tenant: Name,
+    state: TenantState,
+    seat: ControlSeat<'_>,
+    head: &Parts,
+) -> Result<Answer, Problem> {
+    let (ordered, key) =
+        (json!({ "tenant": tenant, "state": state }), headers::key(&head.headers)?);
+    let order = TenantRequest::Order { tenant, state, unix_ms: unix_ms(), key };
+    seat.ask(ControlRequest::Tenant(order), None).await?;
+    let goes_on = state == TenantState::Deleting;
+    Ok(render::json(if goes_on { StatusCode::ACCEPTED } else { StatusCode::OK }, &ordered))
+}
+
 impl ControlEdge {
     pub(super) async fn tenant(
         &self,
@@ -79,6 +97,7 @@ impl ControlEdge {
                 let reply = seat.ask(act(head, tenant, action)?, None).await?;
                 return Ok(render::stored(reply, &json!({ "id": id })));
             }
+            TenantRoute::Order(state) => return order(tenant, state, seat, head).await,
             TenantRoute::Status => TenantRequest::Status { tenant },
             TenantRoute::Tokens => {
                 let (after, limit) = parse::page(head, |text| text.parse().ok())?;

@@ -7,16 +7,31 @@ use std::time::Duration;
 
 use torpor_model::call::{LedgerStatus, Reply, Response, Timing, header};
 use torpor_model::logs::{Output, Stream, TraceId};
-use torpor_model::{Code, Instant, Outcome, Problem};
+use torpor_model::{Code, Generation, Instant, Name, Outcome, Problem};
 use torpor_state::planted::Bug;
 
-use super::{Admitted, Answer, Cells, LAPSED};
+use super::{Admitted, Answer, Cells, LAPSED, Stage};
 use crate::call::{AcceptedCall, FencedResult, LastWord, PinnedCall};
 use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 
 impl Cells {
+    /// The tenant that had the generations `up_to` this is deleted.
+    pub fn end_calls_of(&mut self, tenant: &Name, up_to: Generation, io: &mut Io) {
+        let is_its = |it: &PinnedCall| {
+            it.accepted.call.service.tenant == *tenant && it.record.generation <= up_to
+        };
+        for id in self.jobs.keys_where(|_, admitted| is_its(&admitted.pinned)) {
+            let admitted = self.take(id, io).expect("just found");
+            let code = match admitted.stage {
+                Stage::Running { .. } => Code::LeaseLost,
+                _ => Code::TenantSuspended,
+            };
+            self.end(admitted, code.because("its tenant is being deleted"), io);
+        }
+    }
+
     /// Ends the call with the holder's own verdict, which cannot go stale.
     pub(super) fn end(&mut self, admitted: Admitted, problem: Problem, io: &mut Io) {
         admitted.remark_on_cut(&problem.detail, io);

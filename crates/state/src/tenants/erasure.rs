@@ -1,0 +1,164 @@
+//! Erasing all that a shard has of a tenant that is being deleted, a little in each entry.
+//!
+//! Most rows lie in the order of hashes, so no range is one tenant's. The walk steps from service to service, and
+//! finds outcomes by their expiry rows, which are small. It reads at most one row of another service in each space.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use torpor_model::tenant::TenantState;
+use torpor_model::{Code, Generation, Name};
+
+use super::Standing;
+use crate::map::Hash;
+use crate::rows::{DiskError, Key, Row, RowsMut, Space};
+use crate::{ShardResponse, expiry, home};
+
+/// About a millisecond of work, where each read of the store counts as `READ_BYTES` more.
+const ENTRY_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 2 << 10;
+const PAGE_ROWS: usize = 32;
+
+/// Where a space has a tenant's rows.
+#[derive(Clone, Copy)]
+enum Layout {
+    ByService,
+    ByExpiry,
+    UnderName,
+    UnderHash,
+}
+
+/// In the order of their keys. Totals go with what they add up, and the tenant's own row with the end of its order.
+const SPACES: [(Space, Layout); 15] = [
+    (Space::Generation, Layout::ByService),
+    (Space::Listing, Layout::UnderName),
+    (Space::Code, Layout::ByService),
+    (Space::Receipt, Layout::ByService),
+    (Space::Expiry, Layout::ByExpiry),
+    (Space::Token, Layout::UnderHash),
+    (Space::Schedule, Layout::ByService),
+    (Space::Unused, Layout::ByService),
+    (Space::Values, Layout::ByService),
+    (Space::Account, Layout::ByService),
+    (Space::Trash, Layout::ByService),
+    (Space::QuotaAccount, Layout::UnderHash),
+    (Space::Metered, Layout::UnderHash),
+    (Space::Audit, Layout::UnderName),
+    (Space::AuditIndex, Layout::UnderHash),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasure {
+    pub tenant: Name,
+    /// Of the order. A late entry must not meet the name's next owner.
+    pub number: u64,
+    /// Tells the sender which shard has answered.
+    pub shard: Hash,
+    /// The key to go on from.
+    pub from: Bytes,
+}
+
+impl Erasure {
+    pub(crate) fn apply(self, rows: &mut impl RowsMut) -> Result<ShardResponse, DiskError> {
+        let standing = Standing::load(rows, &self.tenant)?;
+        if (standing.number, standing.state) != (self.number, TenantState::Deleting) {
+            return Ok(ShardResponse::Rejected(Code::Conflict.because("the order is outdated")));
+        }
+        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, bytes: 0 };
+        let from = walk.go_on(rows, Key(self.from.to_vec()))?;
+        let floor = walk.floor;
+        Standing { floor, ..standing }.store(rows, &self.tenant)?;
+        let next = from.map(|from| Box::new(Erasure { from: from.0.into(), ..self }));
+        Ok(ShardResponse::Erased { floor, next })
+    }
+}
+
+struct Walk<'a> {
+    tenant: &'a Name,
+    floor: Generation,
+    bytes: usize,
+}
+
+impl Walk<'_> {
+    /// Returns where the next entry goes on, unless all is gone.
+    fn go_on(&mut self, rows: &mut impl RowsMut, mut at: Key) -> Result<Option<Key>, DiskError> {
+        for (space, layout) in SPACES {
+            let all = match layout {
+                Layout::ByService | Layout::ByExpiry => Key::new(space),
+                Layout::UnderName => Key::new(space).name(self.tenant.as_str()),
+                Layout::UnderHash => Key::of_tenant(space, self.tenant),
+            };
+            let end = all.end();
+            at.0 = at.0.max(all.0);
+            while at.0 < end.0 {
+                if self.bytes >= ENTRY_BYTES {
+                    return Ok(Some(at));
+                }
+                at = self.step(rows, layout, &at, &end)?.unwrap_or_else(|| end.clone());
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the key after what it has dealt with, unless nothing was left before `end`.
+    fn step(
+        &mut self,
+        rows: &mut impl RowsMut,
+        layout: Layout,
+        at: &Key,
+        end: &Key,
+    ) -> Result<Option<Key>, DiskError> {
+        if let Layout::ByService = layout {
+            let Some(first) = self.read(rows, at, end, 1)?.pop() else { return Ok(None) };
+            let service = first.key.get(1 + size_of::<Hash>()..).and_then(home::service_named);
+            let service =
+                service.ok_or_else(|| DiskError::Damaged("a row has no service".into()))?;
+            let end = Key(first.key[..1 + size_of::<Hash>()].into()).service(&service).end();
+            return Ok(Some(match service.tenant == *self.tenant {
+                true => self.step(rows, Layout::UnderHash, at, &end)?.unwrap_or(end),
+                false => end,
+            }));
+        }
+        let page = self.read(rows, at, end, PAGE_ROWS)?;
+        for row in &page {
+            match layout {
+                Layout::ByExpiry if self.owns_expiry(row) => expiry::forget(rows, row)?,
+                Layout::ByExpiry => {}
+                _ => self.erase(rows, row)?,
+            }
+        }
+        Ok(page.last().map(|last| Key(last.key.to_vec()).bytes(&[0])))
+    }
+
+    fn read(
+        &mut self,
+        rows: &impl RowsMut,
+        at: &Key,
+        end: &Key,
+        limit: usize,
+    ) -> Result<Vec<Row>, DiskError> {
+        let page = rows.scan(&at.0, &end.0, limit)?;
+        self.bytes += page.iter().fold(READ_BYTES, |sum, it| sum + it.key.len() + it.value.len());
+        Ok(page)
+    }
+
+    fn owns_expiry(&self, expiry: &Row) -> bool {
+        let Some((space, rest)) = expiry::kept_key(expiry).split_first() else { return false };
+        let names = match Space::of(*space) {
+            Some(Space::Call | Space::Receipt) => &rest[size_of::<Hash>()..],
+            Some(Space::Audit) => rest,
+            _ => return false,
+        };
+        names.split(|byte| *byte == 0).next() == Some(self.tenant.as_str().as_bytes())
+    }
+
+    fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
+        match (Space::of(row.key[0]), row.key.last_chunk()) {
+            (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
+            (Some(Space::Generation), Some(inverted)) => {
+                self.floor = self.floor.max(Generation(!u64::from_be_bytes(*inverted)));
+            }
+            _ => {}
+        }
+        rows.delete(&row.key)
+    }
+}
