@@ -47,9 +47,13 @@ pub fn fingerprint() -> u64 {
 
 /// Checks that `bytes` are the whole, undamaged native code of `digest` for this engine.
 pub fn verify(bytes: &[u8], digest: Digest) -> Result<(), Unusable> {
-    let (header, code) =
-        bytes.split_first_chunk::<HEADER_BYTES>().ok_or(Unusable::NotAnArtifact)?;
-    let fields = &mut &header[..];
+    let checksum = verify_header(bytes, digest, bytes.len())?;
+    if checksum == xxh3_128(&bytes[HEADER_BYTES..]) { Ok(()) } else { Err(Unusable::Damaged) }
+}
+
+/// The same for the `start` of an artifact of so many `bytes`, but for its checksum, which it returns.
+pub(crate) fn verify_header(start: &[u8], digest: Digest, bytes: usize) -> Result<u128, Unusable> {
+    let fields = &mut start.get(..HEADER_BYTES).ok_or(Unusable::NotAnArtifact)?;
     if take(fields) != MAGIC {
         return Err(Unusable::NotAnArtifact);
     }
@@ -63,9 +67,10 @@ pub fn verify(bytes: &[u8], digest: Digest) -> Result<(), Unusable> {
     if take(fields) != digest.0 {
         return Err(Unusable::OtherComponent);
     }
-    let intact = u64::from_le_bytes(take(fields)) == code.len() as u64
-        && u128::from_le_bytes(take(fields)) == xxh3_128(code);
-    if intact { Ok(()) } else { Err(Unusable::Damaged) }
+    if Some(u64::from_le_bytes(take(fields)) as usize) != bytes.checked_sub(HEADER_BYTES) {
+        return Err(Unusable::Damaged);
+    }
+    Ok(u128::from_le_bytes(take(fields)))
 }
 
 pub(crate) fn seal(code: &[u8], digest: Digest) -> Vec<u8> {

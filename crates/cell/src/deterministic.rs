@@ -25,7 +25,7 @@ use crate::host::HostCallRouter;
 const FUEL_PER_STEP: u64 = 50_000;
 const STEP: Duration = Duration::from_micros(20);
 /// The wall clock when the monotonic one reads zero: the start of 2025.
-const UNIX_TIME_AT_BOOT: Duration = Duration::from_secs(1_735_689_600);
+pub(crate) const UNIX_TIME_AT_BOOT: Duration = Duration::from_secs(1_735_689_600);
 /// When this many components are compiled, all are forgotten.
 const COMPONENTS_MAX: usize = 64;
 

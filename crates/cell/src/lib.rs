@@ -26,6 +26,7 @@ pub mod parts;
 pub mod sandbox;
 mod slices;
 mod tcp;
+mod text;
 mod thread_cache;
 mod wire;
 
@@ -39,7 +40,9 @@ pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};
 pub use guest::{check_warnings_show, upload_warnings};
 pub use heap::Heap;
-pub use host::{BEAT_INTERVAL, HostChannels, HostEvent, Hosts, HostsConfig, Link, cell_host_main};
+pub use host::{
+    BEAT_INTERVAL, HostChannels, HostEvent, Hosts, HostsConfig, Link, Missed, cell_host_main,
+};
 pub use slices::{Role, ask_for_slices};
 pub use tcp::TcpSilence;
 pub use wire::{EVENT_FDS_MAX, EventFdListener};

@@ -15,7 +15,7 @@ use torpor_state::Incarnation;
 use torpor_state::planted::Planted;
 use torpor_store::{Condition, Opened};
 
-use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead};
+use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
 use crate::edge::{
@@ -116,6 +116,7 @@ fn serve(
         driver::inputs(&core_config.bounds, sizing.call_threads, &room, sizing.memory.from_peers);
     let (host_events, host_lives) = tokio::sync::mpsc::channel(sizing.hosts.into());
     let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
+    learning::start(Arc::downgrade(&files), hosts.take_missed())?;
     let read_ahead = ReadAhead::start(files.dir())?;
     let code = Arc::new(CodeService::new(
         credentials.node,

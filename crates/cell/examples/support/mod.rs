@@ -4,9 +4,10 @@ use std::path::Path;
 
 use anyhow::Result;
 use torpor_cell::artifact::fingerprint;
-use torpor_cell::{ChildCommand, Compiler, CompilerConfig};
+use torpor_cell::parts::whole_record;
+use torpor_cell::{ChildCommand, Compiled, Compiler, CompilerConfig};
 use torpor_model::Digest;
-use torpor_packs::{Codec, Draft, Options, Packs};
+use torpor_packs::{Options, Packs};
 
 /// Where an artifact's header names its component.
 const DIGEST_FIELD: std::ops::Range<usize> = 20..52;
@@ -28,11 +29,11 @@ pub async fn store(folder: &Path, component: Vec<u8>, names: &[Digest]) -> Resul
         return Ok(());
     }
     let compiler = Compiler::start(CompilerConfig::new(child("compiler")?, 1))?;
-    let mut run = compiler.compile(component.into()).await?.artifact.to_vec();
+    let compiled = compiler.compile(component.into()).await?;
     let seal = |&name: &Digest| {
-        run[DIGEST_FIELD].copy_from_slice(&name.0);
-        let (engine, shared, shape, run_codec) = (Some(fingerprint()), false, None, Codec::Lz4);
-        Draft { name, engine, shared, shape, needs: &[], run: &run, run_codec, rest: &[] }.seal()
+        let mut artifact = compiled.artifact.to_vec();
+        artifact[DIGEST_FIELD].copy_from_slice(&name.0);
+        whole_record(name, &[], &Compiled { artifact: artifact.into(), ..compiled.clone() })
     };
     packs.put(&names.iter().map(seal).collect::<Vec<_>>())?;
     Ok(packs.checkpoint()?)

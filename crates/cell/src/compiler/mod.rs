@@ -8,8 +8,10 @@ pub(crate) mod build;
 mod direct;
 mod process;
 mod tables;
+mod trial;
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +69,8 @@ impl Allowance {
 pub struct Compiled {
     /// Sealed with the digest of the component, or the name of the engine.
     pub artifact: Bytes,
+    /// Where the artifact has functions that a wake need not load.
+    pub cold: Vec<Range<usize>>,
     pub facts: ComponentFacts,
 }
 

@@ -1,9 +1,11 @@
 //! A compiler process: it caps itself, and turns one component into an artifact.
 
+use std::sync::Arc;
+
 use rustix::process::{Resource, Rlimit};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Allowance, Compiled, Source, Verdict, build, direct};
+use super::{Allowance, Compiled, Source, Verdict, build, direct, trial};
 use crate::engine::{Executable, Profile};
 use crate::guest::Linker;
 use crate::sandbox;
@@ -30,6 +32,8 @@ async fn serve(mut wire: Wire, (): ()) -> anyhow::Result<()> {
     rustix::process::nice(NICENESS)?;
     // When the machine runs out of memory, the kernel should take a compile, which can start again.
     let _not_everywhere = std::fs::write("/proc/self/oom_score_adj", "1000");
+    // It is looked up once, in ways that the sandbox forbids.
+    rustix::param::page_size();
     sandbox::confine_files(None)?;
     sandbox::confine_system_calls(sandbox::Threads::MayStart)?;
     wire.queue(&());
@@ -40,7 +44,7 @@ async fn serve(mut wire: Wire, (): ()) -> anyhow::Result<()> {
     let source = wire.next().await?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).use_current_thread();
     pool.build_global().expect("there is memory for the threads");
-    wire.queue(&compile(&source, threads > 1));
+    wire.queue(&compile(&source, threads > 1).await);
     Ok(wire.next().await?)
 }
 
@@ -57,7 +61,7 @@ fn plain_linker(parallel: bool) -> Linker {
     engine.and_then(|engine| Linker::new(&engine)).expect("there is room for a linker")
 }
 
-fn compile(source: &Source, parallel: bool) -> Verdict {
+async fn compile(source: &Source, parallel: bool) -> Verdict {
     let profile = match source {
         Source::Skeleton(bytes) => Profile::for_engine(bytes),
         Source::Component(bytes) => Profile::for_component(bytes),
@@ -68,27 +72,39 @@ fn compile(source: &Source, parallel: bool) -> Verdict {
         Source::Component(bytes) => (Digest::of(bytes), bytes),
         Source::Skeleton(bytes) => (parts::engine_name(bytes), bytes),
     };
-    let peeled = match profile {
-        Profile::Mapped | Profile::Plain => direct::compile(&linker, &linker, bytes),
-        // A module needs none of Wasmtime's concurrency.
-        Profile::Copied => direct::compile(&linker, &plain_linker(parallel), bytes),
+    // A module needs none of Wasmtime's concurrency.
+    let plain = (profile == Profile::Copied).then(|| plain_linker(parallel));
+    let for_module = plain.as_ref().unwrap_or(&linker);
+    let whole = |built: build::Built| {
+        (Executable::Component(built.component), built.handler, built.facts, profile)
     };
-    let whole =
-        |built: build::Built| (Executable::Component(built.component), built.facts, profile);
-    let (code, facts, profile) = match (peeled, source) {
-        (Some((module, facts)), _) => {
-            let profile = if profile == Profile::Copied { Profile::Plain } else { profile };
-            (Executable::Module(module), facts, profile)
-        }
-        (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
-        (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),
-    };
-    let mut code = code.serialize().map_err(build::invalid)?;
+    let (loaded, handler, facts, profile) =
+        match (direct::compile(&linker, for_module, bytes), source) {
+            (Some((module, facts)), _) => {
+                let handler = for_module.link_module(&module).map_err(build::invalid)?;
+                let profile = if plain.is_some() { Profile::Plain } else { profile };
+                (Executable::Module(module), handler, facts, profile)
+            }
+            (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
+            (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),
+        };
+    let mut code = loaded.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {
         let limit = Size(artifact::BYTES_MAX as u64);
         let detail = format!("the component's native code is over the limit of {limit}");
         return Err(Code::InvalidComponent.because(detail));
     }
-    Ok(Compiled { artifact: artifact::seal(&code, name).into(), facts })
+    let code = Arc::new(code);
+    let cold = match source {
+        Source::Component(_) => {
+            trial::cold_functions(loaded, handler, code.clone(), facts.memory_bytes_min).await
+        }
+        Source::Skeleton(_) => None,
+    };
+    Ok(Compiled {
+        artifact: artifact::seal(&code, name).into(),
+        cold: cold.unwrap_or_default(),
+        facts,
+    })
 }

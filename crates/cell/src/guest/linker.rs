@@ -10,7 +10,7 @@ use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
 use super::memory::Initial;
-use super::{State, clocks, config, direct, exchange, image, key_value, outgoing};
+use super::{Missing, State, clocks, config, direct, exchange, image, key_value, outgoing};
 use crate::engine::Start;
 
 pub(crate) struct Linker {
@@ -28,6 +28,8 @@ pub(crate) struct Handler {
     /// The size of its memory, if it has no image.
     pub(super) declared_bytes: usize,
     pub(super) start: Option<Arc<dyn Start>>,
+    /// It is dropped last, and so frees the code.
+    pub(super) missing: Option<Arc<dyn Missing>>,
 }
 
 #[derive(Clone)]
@@ -103,7 +105,7 @@ fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
 impl Handler {
     fn new(export: Export, needs: ResourcesRequired) -> Handler {
         let declared_bytes = (needs.max_initial_memory_size.unwrap_or(0) * PAGE_BYTES) as usize;
-        Handler { export, initial: Initial::of(needs), declared_bytes, start: None }
+        Handler { export, initial: Initial::of(needs), declared_bytes, start: None, missing: None }
     }
 
     /// For an engine, whose tables have so many elements together.
@@ -114,7 +116,16 @@ impl Handler {
     /// For an engine.
     pub fn with_start(&self, start: Arc<dyn Start>) -> Handler {
         let initial = self.initial.with_pages((start.bytes() as u64 / PAGE_BYTES) as u32);
-        Handler { export: self.export.clone(), initial, start: Some(start), ..*self }
+        Handler { initial, start: Some(start), ..self.clone() }
+    }
+
+    pub fn with_missing(self, missing: Option<Arc<dyn Missing>>) -> Handler {
+        Handler { missing, ..self }
+    }
+
+    /// Whether it lacks functions that can no longer be had.
+    pub fn is_lost(&self) -> bool {
+        self.missing.as_ref().is_some_and(|missing| missing.is_lost())
     }
 
     pub fn engine(&self) -> &Engine {

@@ -9,6 +9,7 @@ mod config;
 mod console;
 pub(crate) mod direct;
 mod exchange;
+mod fault;
 mod host_link;
 mod image;
 mod javascript;
@@ -39,6 +40,7 @@ use wasmtime_wasi_http::FieldMapError;
 use self::cell::Cell;
 use self::collector::{Collector, GaveError};
 use self::exchange::{Delivery, NO_RESPONSE};
+pub(crate) use self::fault::{Missing, Work};
 use self::host_link::{HostLink, OpenHostLink};
 #[cfg(test)]
 pub(crate) use self::image::link_globals;
@@ -130,7 +132,9 @@ async fn run_instance(
         return Ending::TooLate;
     }
     let guest = async {
-        let Err(error) = image::run(store, handler, request, collector).await else {
+        let run =
+            async |store: &mut Store<State>| image::run(store, handler, request, collector).await;
+        let Err(error) = fault::supplying(store, handler, run).await else {
             return Ok(());
         };
         if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {

@@ -8,13 +8,14 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::Notify;
 use torpor_model::Instant;
 use torpor_model::activation::HostId;
 
-use super::{BEAT_INTERVAL, HostEvent, Link, Order, Report};
+use super::{BEAT_INTERVAL, HostEvent, Link, Missed, Order, Report};
 use crate::wire::{Direction, EventFd, Inbox, Outbox, Progress, Reader, Region, Writer};
 use crate::{CombiningLock, now};
 
@@ -23,6 +24,7 @@ use crate::{CombiningLock, now};
 pub(super) struct Channel {
     host: HostId,
     orders_max: usize,
+    misses: SyncSender<Missed>,
     region: Arc<Region>,
     event_fd: EventFd,
     /// Some bytes wait for room in the ring.
@@ -55,11 +57,11 @@ struct Receiver {
 }
 
 impl Channel {
-    pub fn new(host: HostId, orders_max: usize) -> io::Result<Channel> {
+    pub fn new(host: HostId, orders_max: usize, misses: SyncSender<Missed>) -> io::Result<Channel> {
         let (region, event_fd) = (Arc::new(Region::create()?), EventFd::new()?);
         region.reset();
         let (stalled, queue, sender, receiver) = Default::default();
-        Ok(Channel { host, orders_max, region, event_fd, stalled, queue, sender, receiver })
+        Ok(Channel { host, orders_max, misses, region, event_fd, stalled, queue, sender, receiver })
     }
 
     /// What a host needs, before the node's eventfds.
@@ -188,6 +190,7 @@ impl Channel {
             }
             match report {
                 Report::Beat => {}
+                Report::Missed(it) => _ = self.misses.try_send(it),
                 Report::Frame(end, it) => events.push(HostEvent::Frame(self.host, end, it)),
                 Report::Responded(it) => events.push(HostEvent::Responded(self.host, it)),
                 Report::Finished(it) => events.push(HostEvent::Finished(self.host, it)),

@@ -5,12 +5,13 @@
 
 use std::io;
 use std::os::fd::BorrowedFd;
+use std::sync::mpsc::SyncSender;
 use std::sync::{Mutex, MutexGuard};
 
 use torpor_model::activation::HostId;
 
 use super::channel::Channel;
-use super::{HostEvent, Order};
+use super::{HostEvent, Missed, Order};
 use crate::wire::{EVENT_FDS_MAX, EventFd, EventFdListener};
 
 pub struct HostChannels {
@@ -21,9 +22,15 @@ pub struct HostChannels {
 }
 
 impl HostChannels {
-    pub(super) fn new(hosts: u16, orders_max: usize, event_fds: usize) -> io::Result<HostChannels> {
+    pub(super) fn new(
+        hosts: u16,
+        orders_max: usize,
+        event_fds: usize,
+        misses: &SyncSender<Missed>,
+    ) -> io::Result<HostChannels> {
         assert!((1..=EVENT_FDS_MAX).contains(&event_fds));
-        let channels = (0..hosts).map(|host| Channel::new(HostId(host), orders_max));
+        let channels =
+            (0..hosts).map(|host| Channel::new(HostId(host), orders_max, misses.clone()));
         Ok(HostChannels {
             hosts: channels.collect::<Result<_, _>>()?,
             event_fds: (0..event_fds).map(|_| EventFd::new()).collect::<Result<_, _>>()?,

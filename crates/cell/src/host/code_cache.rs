@@ -17,13 +17,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use torpor_model::{Digest, Name};
-use torpor_packs::{Reader, Run};
+use torpor_packs::Reader;
 use torpor_sched::Cache;
 use torpor_split::{BaseMemory, Image, Patch, Stored};
 use wasmtime::Engine;
 
 use self::growth::Growth;
-use super::code_file::{Loader, Native};
+use super::code_file::{Loader, Native, Read};
 use super::code_pages::CodePages;
 use super::images::{Base, Expanded, Service, Stem};
 use super::process::Settings;
@@ -179,6 +179,10 @@ impl CodeCache {
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
         let loaded = &mut self.entries().loaded;
         let service = match loaded.get(digest)? {
+            Loaded::Whole(handler) if handler.is_lost() => {
+                loaded.remove(digest);
+                return None;
+            }
             Loaded::Whole(handler) => return Some(handler.clone()),
             Loaded::Service(service) => service.clone(),
             _ => return None,
@@ -295,12 +299,12 @@ impl CodeCache {
 
     async fn wake(&self, name: Digest) -> Weighed {
         let again = self.entries().wakes_often(name);
-        let run = self.loader.read(name, again).await?;
+        let read = self.loader.read(name, again).await?;
         let keeps = |bytes| self.entries().growth.keeps(now(), name, bytes);
-        let Some(needs) = Needs::of(run.header()) else {
-            return self.link(keeps(run.plain_bytes() as u64), run).await;
+        let Some(needs) = Needs::of(read.run.header()) else {
+            return self.link(keeps(read.plain_bytes() as u64), read).await;
         };
-        let (stored_bytes, image) = (run.plain_bytes() as u64, Image::decode(run.expand()?)?);
+        let (stored_bytes, image) = (read.plain_bytes() as u64, Image::decode(read.run.expand()?)?);
         let service =
             self.known(name, needs).unwrap_or_else(|| Service::new(name, needs, &image).into());
         let stem = self.once(needs.base, Box::pin(self.read_stem(needs))).await;
@@ -328,9 +332,9 @@ impl CodeCache {
         None
     }
 
-    async fn link(&self, is_kept: bool, run: Run) -> Weighed {
-        let is_engine = run.header().shared;
-        let Native { code, profile, bytes } = self.loader.native(run, is_kept).await?;
+    async fn link(&self, is_kept: bool, read: Read) -> Weighed {
+        let is_engine = read.run.header().shared;
+        let Native { code, profile, bytes, missing } = self.loader.native(read, is_kept).await?;
         let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
             Profile::Copied | Profile::Plain => self.entry_bytes_min,
@@ -340,7 +344,8 @@ impl CodeCache {
             Executable::Component(component) if is_engine => linker.link_engine(&component),
             Executable::Component(component) => linker.link(&component),
             Executable::Module(module) => linker.link_module(&module),
-        }?;
+        }?
+        .with_missing(missing);
         Ok((
             if is_engine { Loaded::Engine(handler) } else { Loaded::Whole(handler) },
             is_kept.then_some(bytes),
@@ -351,7 +356,7 @@ impl CodeCache {
         let read = async { self.link(true, self.loader.read(needs.engine, true).await?).await };
         let engine = self.once(needs.engine, read).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
-        let run = self.loader.read(needs.base, true).await?;
+        let run = self.loader.read(needs.base, true).await?.run;
         let stem = spawn_blocking(move || {
             let stored = BaseMemory::decode(&run.expand()?)?;
             let engine = engine.with_tables(stored.table_elements);

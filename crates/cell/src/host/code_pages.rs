@@ -4,25 +4,23 @@
 //! pages that evicted code has left. They are never writable and executable at once.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
 
-use rustix::mm::MprotectFlags;
+use rustix::mm::Advice;
 use wasmtime::component::Component;
 use wasmtime::{CustomCodeMemory, Engine, Result};
 
 use crate::artifact::HEADER_BYTES;
 use crate::engine::{Executable, Mapping, READ_WRITE};
+use crate::text;
 
 /// Free pages may be this much larger than the code that takes them.
 const SLACK_BYTES_MAX: usize = 32 << 10;
 const FREE_MAX: usize = 16;
 /// Larger mappings are given back at once.
 const FREE_BYTES_EACH_MAX: usize = 2 << 20;
-
-unsafe extern "C" {
-    fn __clear_cache(start: *const u8, end: *const u8);
-}
 
 /// Holds one artifact, placed so that its code starts on the second page.
 pub(super) struct Pages {
@@ -73,12 +71,29 @@ impl CodePages {
         nearest
     }
 
-    /// Makes sure that there are some free pages.
-    pub fn stock_up(&self, artifact_bytes: usize) {
-        if self.stock().free.is_empty() {
-            let fresh = Mapping::populate(mapped_bytes(artifact_bytes));
-            self.stock().free.extend(fresh);
+    /// The same, with breakpoints in these pages of its code. Fresh ones take no memory until they are written.
+    pub fn take_gapped(
+        &self,
+        artifact_bytes: usize,
+        gapped: Range<usize>,
+        is_kept: bool,
+    ) -> Result<Pages> {
+        let (bytes, page_bytes) = (mapped_bytes(artifact_bytes), rustix::param::page_size());
+        if bytes <= FREE_BYTES_EACH_MAX && !(is_kept && self.stock().free.is_empty()) {
+            let mut pages = self.take(artifact_bytes, is_kept)?;
+            text::fill(&mut pages.as_mut()[HEADER_BYTES..][gapped]);
+            return Ok(pages);
         }
+        let (mut mapping, gapped) =
+            (Mapping::reserve(bytes)?, page_bytes + gapped.start..page_bytes + gapped.end);
+        mapping.protect(0..bytes, READ_WRITE)?;
+        // It only saves faults, and would keep the host's thread from its mappings if it took long.
+        let after = gapped.end..bytes.min(gapped.end + FREE_BYTES_EACH_MAX);
+        let _ = mapping.advise(after, Advice::LinuxPopulateWrite);
+        let [start, end] = [gapped.start, gapped.end].map(|it| mapping.at(it).expose_provenance());
+        // SAFETY: they lie in the new mapping.
+        unsafe { text::cover(start..end) }?;
+        Ok(Pages { mapping, artifact_bytes })
     }
 
     /// Returns all free pages to the kernel.
@@ -129,12 +144,9 @@ impl CustomCodeMemory for CodePages {
         rustix::param::page_size()
     }
 
-    fn publish_executable(&self, text: *const u8, bytes: usize) -> Result<()> {
-        let access = MprotectFlags::READ | MprotectFlags::EXEC;
-        // SAFETY: the range is mapped. Some processors would otherwise run what the pages held before.
-        unsafe { __clear_cache(text, text.add(bytes)) };
+    fn publish_executable(&self, start: *const u8, bytes: usize) -> Result<()> {
         // SAFETY: Wasmtime gives whole pages of its code, which it does not write.
-        Ok(unsafe { rustix::mm::mprotect(text.cast_mut().cast(), bytes, access) }?)
+        Ok(unsafe { text::publish(start.expose_provenance()..start.addr() + bytes) }?)
     }
 
     /// Wasmtime calls this as it drops the code. It does not look at the pages again.

@@ -20,7 +20,8 @@ mod streams;
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,6 +33,7 @@ use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 use torpor_model::stream::{Frame, GuestEnd};
 
 pub use self::channels::HostChannels;
+pub use self::code_file::Missed;
 use self::process::Settings;
 pub use self::process::cell_host_main;
 use self::router::Answer;
@@ -44,6 +46,7 @@ use crate::wire::{Message, Record};
 pub const BEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A cell needs a run, a cancel and its answers. The rest is for those that crossed a `Finished`.
 const ORDERS_PER_CELL_MAX: usize = 64;
+const MISSED_REPORTS_MAX: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct HostsConfig {
@@ -167,6 +170,7 @@ enum Report {
     Responded(Responded),
     Finished(Finished),
     Guest(FromGuest),
+    Missed(Missed),
     Frame(GuestEnd, Frame),
 }
 
@@ -186,7 +190,7 @@ impl Message for Report {
 impl Report {
     fn activation(&self) -> Option<ActivationId> {
         match self {
-            Report::Beat => None,
+            Report::Beat | Report::Missed(_) => None,
             Report::Responded(Responded { id, .. }) | Report::Finished(Finished { id, .. }) => {
                 Some(*id)
             }
@@ -201,6 +205,7 @@ impl Report {
 pub struct Hosts {
     channels: Arc<HostChannels>,
     relayed: bool,
+    missed: Mutex<Option<Receiver<Missed>>>,
     _supervisor: Supervisor,
 }
 
@@ -231,13 +236,19 @@ impl Hosts {
         };
         let (orders_max, relayed) = (cells as usize * ORDERS_PER_CELL_MAX, polling_threads == 0);
         let event_fds = if relayed { hosts.into() } else { polling_threads };
-        let channels = Arc::new(HostChannels::new(hosts, orders_max, event_fds)?);
+        let (misses, missed) = sync_channel(MISSED_REPORTS_MAX);
+        let channels = Arc::new(HostChannels::new(hosts, orders_max, event_fds, &misses)?);
         let keep = |index, place| {
             let (host, channels, events) = (HostId(index as u16), channels.clone(), events.clone());
             Keeper { host, channels, relayed, events }.keep(place, settings.clone())
         };
         let _supervisor = Supervisor::start("cell-hosts", &config.command, hosts.into(), keep)?;
-        Ok(Hosts { channels, relayed, _supervisor })
+        Ok(Hosts { channels, relayed, missed: Some(missed).into(), _supervisor })
+    }
+
+    /// Only once. Reports that find it full are dropped.
+    pub fn take_missed(&self) -> Receiver<Missed> {
+        self.missed.lock().ok().and_then(|mut it| it.take()).expect("it is taken once")
     }
 
     pub fn channels(&self) -> Arc<HostChannels> {

@@ -20,7 +20,7 @@ use torpor_model::host_call::FromGuest;
 use super::bell::Bell;
 use super::calls::Calls;
 use super::reporter::Reporter;
-use super::{BEAT_INTERVAL, HostCallRouter, Hosts, Order, Report};
+use super::{BEAT_INTERVAL, HostCallRouter, Hosts, Missed, Order, Report};
 use crate::wire::{Rings, Wire};
 use crate::{Heap, Role, ask_for_slices, child, heap, now, sandbox};
 
@@ -111,6 +111,7 @@ impl Host {
         bell.clear();
         if beat_is_due.swap(false, Relaxed) {
             wire.queue(&mut Report::Beat);
+            Missed::take().into_iter().for_each(|it| wire.queue(&mut Report::Missed(it)));
         }
         wire.rings.receive();
         while let Some(order) = wire.next_order()? {

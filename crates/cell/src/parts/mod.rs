@@ -19,6 +19,7 @@ use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Stored};
 pub use torpor_split::packing_bytes;
 
 pub use self::packer::{Packed, Packer, Plan};
+use crate::Compiled;
 use crate::artifact::fingerprint;
 
 /// The shape of engines that are slow to compile and to load.
@@ -51,6 +52,13 @@ fn shared_name(kind: &str, contents: &[&[u8]]) -> Digest {
     let mut text = format!("torpor {kind}").into_bytes();
     contents.iter().for_each(|content| text.extend(Digest::of(content).0));
     Digest::of(&text)
+}
+
+/// A component that shares nothing.
+pub fn whole_record(name: Digest, upload: &[u8], compiled: &Compiled) -> Record {
+    let (run, run_codec, engine) = (&compiled.artifact[..], Codec::Lz4, Some(fingerprint()));
+    Draft { name, engine, shared: false, shape: None, needs: &[], run, run_codec, rest: upload }
+        .seal_with_cold(&compiled.cold)
 }
 
 /// `artifact` was compiled from [`crate::Source::Skeleton`].

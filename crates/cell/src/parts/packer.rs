@@ -1,6 +1,6 @@
 //! Decides how an upload is kept, and packs it without a compiler if its engine is known.
 //!
-//! Splitting pays only when code repeats. So an interpreter is split at once, and anything smaller
+//! Splitting pays only when code repeats. So an interpreter is split at once, and anything else
 //! is compiled whole until a second upload with its skeleton arrives.
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,8 +15,9 @@ use torpor_split::{Base, Image, PAGE_BYTES, Recipe, Split};
 
 use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
 
-/// Hardly anything but an interpreter has this much code.
+/// An interpreter has this much code, and one of these names. Other code wakes faster if it is whole.
 const INTERPRETER_BYTES_MIN: usize = 2_500_000;
+const INTERPRETER_NAMES: [&str; 3] = ["torpor:web", "StarlingMonkey", "componentize_py"];
 const SKELETONS_REMEMBERED_MAX: u64 = 16 << 10;
 const BASES_BYTES_MAX: u64 = 96 << 20;
 /// No cached base weighs less, which bounds their number.
@@ -84,7 +85,10 @@ impl Packer {
         }
         let engine = engine_name(&split.skeleton);
         if !packs.claim(engine) {
-            return Ok(match self.deserves_engine(engine, digest, split.skeleton.len()) {
+            let has = |name: &str| memchr::memmem::find(upload, name.as_bytes()).is_some();
+            let is_interpreter = split.skeleton.len() >= INTERPRETER_BYTES_MIN
+                && INTERPRETER_NAMES.into_iter().any(has);
+            return Ok(match self.deserves_engine(engine, digest, is_interpreter) {
                 true => Plan::Engine { name: engine, skeleton: split.skeleton.into() },
                 false => Plan::Whole,
             });
@@ -113,10 +117,9 @@ impl Packer {
         lock(&self.refused).get(engine).is_some()
     }
 
-    fn deserves_engine(&self, engine: Digest, upload: Digest, skeleton_bytes: usize) -> bool {
+    fn deserves_engine(&self, engine: Digest, upload: Digest, is_interpreter: bool) -> bool {
         !self.is_refused(engine)
-            && (skeleton_bytes >= INTERPRETER_BYTES_MIN
-                || remember(&self.seen, engine, upload, 1) != upload)
+            && (is_interpreter || remember(&self.seen, engine, upload, 1) != upload)
     }
 
     fn base_for(

@@ -112,7 +112,7 @@ impl Node {
     pub async fn start_with(components: &[&[u8]], adjust: impl FnOnce(&mut HostsConfig)) -> Node {
         let code = tempfile::tempdir().unwrap();
         for component in components {
-            store(code.path(), component, &compiled(component).await.artifact);
+            store_compiled(code.path(), component, &compiled(component).await);
         }
         let command = ChildCommand::new(CHILD, ["cell-host"]);
         let mut config = HostsConfig::new(command, 1, 64, code.path());
@@ -199,6 +199,15 @@ impl Node {
     }
 }
 
+/// As a node stores it.
+pub fn store_compiled(dir: &Path, component: &[u8], compiled: &Compiled) {
+    let packs = Packs::open(dir, Options::new(fingerprint())).unwrap();
+    packs.put(&[torpor_cell::parts::whole_record(Digest::of(component), &[], compiled)]).unwrap();
+    packs.checkpoint().unwrap();
+}
+
+/// In one piece, as earlier releases stored it.
+///
 /// Takes the place of whatever was stored for the component, and overwrites that where it lies.
 pub fn store(dir: &Path, component: &[u8], run: &[u8]) {
     let (name, reader) = (Digest::of(component), Reader::new(dir));

@@ -13,6 +13,7 @@ mod fixture;
 mod lifecycle;
 mod limits;
 mod memory;
+mod partial;
 mod purges;
 mod sandbox;
 mod sharing;

@@ -136,10 +136,13 @@ fn a_node_with_an_empty_folder_fetches_the_engine_from_its_peers() {
     assert_serves(&cluster, 2, &TENANTS);
 }
 
-/// With a module that is never instantiated, and has 4.4 MB of code.
+/// With a module that is never instantiated, and has 4.4 MB of code and an interpreter's name.
 fn large_upload_of(tenant: &str) -> Vec<u8> {
     let function = format!("(func {})", "f64.const 1 drop ".repeat(10_000));
-    let padding = wat::parse_str(format!("(component (core module {}))", function.repeat(44)));
+    let padding = wat::parse_str(format!(
+        "(component (core module $StarlingMonkey {}))",
+        function.repeat(44)
+    ));
     [&upload_of(tenant), &padding.unwrap()[8..]].concat()
 }
 

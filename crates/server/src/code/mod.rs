@@ -9,6 +9,7 @@ mod compiles;
 mod fetch;
 mod files;
 mod foreign;
+pub(crate) mod learning;
 mod loads;
 pub(crate) mod queue;
 mod read_ahead;
@@ -41,7 +42,9 @@ use torpor_state::map::NodeId;
 
 use self::batches::Batches;
 pub(crate) use self::compiles::{Compiles, JOB_BYTES_MIN};
-pub(crate) use self::files::{CodeFiles, seal_whole};
+pub(crate) use self::files::CodeFiles;
+#[cfg(test)]
+pub(crate) use self::files::seal_whole;
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
 pub(crate) use self::transfer::Asker;
@@ -187,8 +190,7 @@ impl CodeService {
         }
         let compiled = self.compiles.compile(tenant, Source::Component(bytes.clone())).await?;
         let seal = move || {
-            let engine = torpor_cell::artifact::fingerprint();
-            let record = seal_whole(name, &bytes, &compiled.artifact, engine);
+            let record = torpor_cell::parts::whole_record(name, &bytes, &compiled);
             held(record.with_note(compiled.facts.memory_bytes_min + 1), compiled.artifact)
         };
         Ok(self.pool.run(seal).await)

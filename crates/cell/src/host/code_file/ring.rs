@@ -112,7 +112,7 @@ impl Reads {
 }
 
 /// Whether the kernel says that it has less than half of the record. Before Linux 6.5 it says nothing.
-fn is_uncached(found: &Found) -> bool {
+pub(super) fn is_uncached(found: &Found) -> bool {
     let (range, mut counts) = ([found.offset, found.bytes as u64], [0_u64; 5]);
     // SAFETY: these are laid out as a `cachestat_range` and a `cachestat`.
     let failed = unsafe {
