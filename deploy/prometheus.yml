@@ -6,7 +6,8 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: torpor
     scheme: https
-    authorization: {credentials_file: operator.token}
+    # From `torpor cluster metrics-token`.
+    authorization: {credentials_file: metrics.token}
     # Asked for this name, a node shows its certificate as a member.
     tls_config: {ca_file: ca.pem, server_name: torpor.internal}
     static_configs:

@@ -26,7 +26,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
-      summary: Read the metrics (operator only)
+      summary: Read the metrics (the operator's token, or the one for metrics)
       responses:
         "200":
           description: In the OpenMetrics format if `Accept` names it, and otherwise in Prometheus's text format
@@ -83,6 +83,15 @@ paths:
         "200":
           description: The cluster
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/metrics-token:
+    get:
+      operationId: metricsToken
+      summary: Show the token that can only read the metrics (operator only)
+      responses:
+        "200":
+          description: It lasts until the operator's token is rotated
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/map:
     get:
@@ -861,6 +870,13 @@ components:
       properties:
         label: {type: string, maxLength: 128}
         secret: {type: string, pattern: "^[0-9a-fA-F]{64}$", description: "The token's random part, so that a repeat with the same key gets the same token"}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        expires_in: {type: [string, "null"], examples: [90d]}
+    Scopes:
+      description: Null stands for all. Every token may read.
+      type: [array, "null"]
+      minItems: 1
+      items: {enum: [read, logs, deploy, delete]}
     NewToken:
       type: object
       required: [token, id]
@@ -880,6 +896,8 @@ components:
         label: {type: string}
         created_unix_ms: {type: [integer, "null"]}
         suspended: {type: boolean, description: "By a recovery, until it is reinstated"}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        expires_unix_ms: {type: [integer, "null"]}
     TokenPage:
       type: object
       required: [items, next]

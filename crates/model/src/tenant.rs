@@ -1,6 +1,6 @@
 //! Tenants: their quotas, tokens, audit trail and usage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
 use std::time::Duration;
 use std::{fmt, str::FromStr};
@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::text::{Invalid, quote, serde_as_text};
-use crate::{Digest, Generation, Name};
+use crate::{Digest, Generation, Name, Span};
 
 /// What one service may keep in its key-value stores, unless its tenant has a quota for that.
 pub const KEY_VALUE_BYTES_DEFAULT: u64 = 256 << 20;
@@ -171,6 +171,40 @@ impl fmt::Display for TokenId {
     }
 }
 
+/// What a token may do for its tenant. Stored by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Every token has it.
+    Read,
+    Logs,
+    Deploy,
+    Delete,
+}
+
+impl Scope {
+    pub const ALL: [Scope; 4] = [Scope::Read, Scope::Logs, Scope::Deploy, Scope::Delete];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Scope::Read => "read",
+            Scope::Logs => "logs",
+            Scope::Deploy => "deploy",
+            Scope::Delete => "delete",
+        }
+    }
+}
+
+impl FromStr for Scope {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Scope, Invalid> {
+        let unknown =
+            || Invalid(format!("the scopes are {}", Scope::ALL.map(Scope::as_str).join(", ")));
+        Scope::ALL.into_iter().find(|scope| scope.as_str() == text).ok_or_else(unknown)
+    }
+}
+
 /// An item of `GET /v1/tenants/{tenant}/tokens`, which is ordered by ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenSummary {
@@ -180,6 +214,9 @@ pub struct TokenSummary {
     pub created_unix_ms: Option<u64>,
     /// It opens nothing, because a recovery may have lost its revocation.
     pub suspended: bool,
+    /// None if it may do all that its tenant may.
+    pub scopes: Option<BTreeSet<Scope>>,
+    pub expires_unix_ms: Option<u64>,
 }
 
 /// The body of `POST /v1/tenants/{tenant}/tokens`.
@@ -189,6 +226,8 @@ pub struct TokenBody {
     pub label: String,
     /// The token's random part, in hex. A client that draws it has the same token in each attempt.
     pub secret: Option<String>,
+    pub scopes: Option<BTreeSet<Scope>>,
+    pub expires_in: Option<Span>,
 }
 
 impl TokenBody {
@@ -201,6 +240,12 @@ impl TokenBody {
             |it: &String| it.len() == digits && it.bytes().all(|it| it.is_ascii_hexdigit());
         if !self.secret.as_ref().is_none_or(is_secret) {
             return Err(Invalid(format!("the secret must be {digits} random hex digits")));
+        }
+        if self.scopes.as_ref().is_some_and(BTreeSet::is_empty) {
+            return Err(Invalid("scopes must name at least one, or be left out for all".into()));
+        }
+        if self.expires_in.is_some_and(|Span(span)| span < Duration::from_secs(1)) {
+            return Err(Invalid("expires_in must be at least 1s".into()));
         }
         if self.label.len() <= BYTES_MAX && !self.label.contains(char::is_control) {
             return Ok(());

@@ -77,7 +77,7 @@ use self::tenants::roster;
 pub use self::tenants::{
     Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, Lifecycle,
     NewStanding, Progress, QuotaAccount, QuotaGrant, Reservation, Share, Stage, Standing,
-    TenantAction, TenantCommand, TenantQuery,
+    TenantAction, TenantCommand, TenantQuery, TokenTerms,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -276,6 +276,7 @@ pub enum ShardResponse {
         quotas: Quotas,
         usage: Usage,
     },
+    Token(TokenSummary),
     Tokens(Vec<TokenSummary>),
     Usage(Vec<ServiceUsage>),
     Growth {
@@ -489,10 +490,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         &Query::Holds { home, point, .. } => {
             ShardResponse::Holds(home, point, LogSegments::load(rows)?.hold(point))
         }
-        Query::Token { tenant, token } => match tenants::is_valid(rows, tenant, *token)? {
-            true => ShardResponse::Stored { created: false },
-            false => ShardResponse::Nothing,
-        },
+        Query::Token { tenant, token } => tenants::find_token(rows, tenant, *token)?
+            .map_or(ShardResponse::Nothing, ShardResponse::Token),
         Query::KeyValue { access, bytes_max } => {
             let found = access.query(rows)?;
             let bytes = crate::size_of(&found);

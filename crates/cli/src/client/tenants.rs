@@ -35,12 +35,12 @@ impl Client {
     pub async fn add_token(
         &self,
         tenant: &Name,
-        label: String,
+        asked: TokenBody,
     ) -> anyhow::Result<serde_json::Value> {
         let ask = Ask::new(Method::POST, format!("{}/tokens", tenant_path(tenant)));
         let secret = rand::random::<[u8; TokenBody::SECRET_BYTES]>();
         let secret = Some(secret.iter().map(|byte| format!("{byte:02x}")).collect());
-        let ask = ask.with_body(JSON, serde_json::to_vec(&TokenBody { label, secret })?);
+        let ask = ask.with_body(JSON, serde_json::to_vec(&TokenBody { secret, ..asked })?);
         let next_step = format!("Look for it with `torpor tenant tokens {tenant}`, and revoke it.");
         parse(&self.send(ask.changing(next_step)).await?)
     }

@@ -1,16 +1,16 @@
 //! `torpor tenant`. A tenant's own token is enough for `show`, `usage` and `audit`.
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use torpor_model::api::Page;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::tenant::{
-    AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, ServiceUsage, TenantState,
-    TenantStatus, TenantSummary, TokenId, TokenSummary, Usage,
+    AuditEntry, KEY_VALUE_BYTES_DEFAULT, Quota, QuotaChanges, Scope, ServiceUsage, TenantState,
+    TenantStatus, TenantSummary, TokenBody, TokenId, TokenSummary, Usage,
 };
-use torpor_model::{Code, Invalid, Name, Size};
+use torpor_model::{Code, Invalid, Name, Size, Span};
 
 use crate::client::{Client, tenant_path};
 use crate::settings::Settings;
@@ -50,6 +50,12 @@ pub enum Verb {
         /// What the token is for, to tell it from others in the list
         #[arg(long, default_value = "", hide_default_value = true)]
         label: String,
+        /// Allow only these of read, logs, deploy and delete. Every token may read
+        #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',')]
+        scopes: Option<Vec<Scope>>,
+        /// How long it is good, such as 90d [default: until it is revoked]
+        #[arg(long, value_name = "SPAN")]
+        expires_in: Option<Span>,
     },
     /// List a tenant's tokens by their IDs
     Tokens(Tenant),
@@ -155,8 +161,10 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             order(&name, TenantState::Deleting, client, settings).await
         }
         Verb::Delete { name, .. } => delete(&name, client, settings).await,
-        Verb::Token { tenant, label } => {
-            let value = client.add_token(&named(tenant), label).await?;
+        Verb::Token { tenant, label, scopes, expires_in } => {
+            let asked =
+                TokenBody { label, scopes: scopes.map(<_>::from_iter), expires_in, secret: None };
+            let value = client.add_token(&named(tenant), asked).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
             output::result(settings, &value, token)
         }
@@ -247,12 +255,25 @@ fn figures(usage: &Usage) -> [String; 3] {
 
 async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
     let tokens: Vec<TokenSummary> = client.list(format!("{}/tokens", tenant_path(tenant))).await?;
-    let rows = tokens.iter().map(|TokenSummary { id, label, created_unix_ms, suspended }| {
-        let created = created_unix_ms.map(output::time).unwrap_or_default();
-        let state = if *suspended { "suspended" } else { "good" };
-        [id.to_string(), created, state.into(), label.clone()]
+    let rows = tokens.iter().map(|it| {
+        let [created, expires] = [it.created_unix_ms, it.expires_unix_ms]
+            .map(|it| it.map(output::time).unwrap_or_default());
+        let state = match it.expires_unix_ms.map(Duration::from_millis) {
+            Some(end) if UNIX_EPOCH.elapsed().is_ok_and(|now| now >= end) => "expired",
+            _ if it.suspended => "suspended",
+            _ => "good",
+        };
+        let scopes = it
+            .scopes
+            .as_ref()
+            .map_or(vec!["all"], |all| all.iter().map(|it| it.as_str()).collect());
+        [it.id.to_string(), created, state.into(), it.label.clone(), scopes.join(","), expires]
     });
-    output::result(settings, &tokens, output::table(["ID", "CREATED", "STATE", "LABEL"], rows))
+    output::result(
+        settings,
+        &tokens,
+        output::table(["ID", "CREATED", "STATE", "LABEL", "SCOPES", "EXPIRES"], rows),
+    )
 }
 
 async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {

@@ -139,7 +139,8 @@ impl Described {
     fn use_a_tenant(&mut self) {
         self.ok("put T", json!({"services": 10}));
         self.ok("put T", json!({"storage_bytes": null}));
-        let token = self.ok("post T/tokens", json!({"label": "ci"}));
+        let token = self
+            .ok("post T/tokens", json!({"label": "ci", "scopes": ["logs"], "expires_in": "1h"}));
         self.set("{id}", token["id"].as_str().unwrap());
         for read in ["T", "T/tokens", "T/audit", "/v1/tenants"] {
             self.ok(&format!("get {read}"), Value::Null);
@@ -170,6 +171,7 @@ impl Described {
         for read in ["/healthz", "/readyz", "/metrics", "/v1/node", "/v1/cluster", "/v1/map"] {
             self.send(&format!("get {read}"), "");
         }
+        self.ok("get /v1/cluster/metrics-token", Value::Null);
         self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.

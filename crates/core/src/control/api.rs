@@ -1,5 +1,6 @@
 //! The control requests that a node takes, once its driver has parsed and authorised them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use torpor_model::activation::ComponentFacts;
@@ -12,7 +13,7 @@ use torpor_model::call::Reply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
-use torpor_model::tenant::TokenId;
+use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 use torpor_state::backup;
 use torpor_state::map::{ClusterMap, Hash};
@@ -104,7 +105,7 @@ pub enum ControlRequest {
         service: ServiceId,
     },
     Tenant(TenantRequest),
-    /// `Authorized`.
+    /// `Authorized`, or `Scopes` if it has only those.
     CheckToken {
         tenant: Name,
         token: Digest,
@@ -169,6 +170,7 @@ pub enum ControlReply {
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     Authorized,
+    Scopes(BTreeSet<Scope>),
     Component { size_bytes: u64, replicas: Vec<torpor_state::map::NodeId> },
     Logs(LogPage),
     Activity(Activity),

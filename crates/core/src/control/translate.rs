@@ -19,6 +19,7 @@ use torpor_state::{
 };
 
 use super::listing::page;
+use super::token_leases::has_expired;
 use super::{ControlReply, ControlRequest};
 use crate::call::in_progress;
 use crate::config::CONTROL_TIMEOUT;
@@ -146,8 +147,11 @@ pub(super) fn reply(
         }
         (_, ShardResponse::Map(map)) => Ok(ControlReply::Map(map)),
         (_, ShardResponse::Page(page)) => Ok(ControlReply::Page(page)),
-        (ControlRequest::CheckToken { .. }, ShardResponse::Stored { .. }) => {
-            Ok(ControlReply::Authorized)
+        (_, ShardResponse::Token(token)) if has_expired(&token, io) => {
+            Err(Code::Unauthorized.because("the token has expired"))
+        }
+        (_, ShardResponse::Token(token)) => {
+            Ok(token.scopes.map_or(ControlReply::Authorized, ControlReply::Scopes))
         }
         (ControlRequest::CheckToken { .. }, _) => {
             Err(Code::Unauthorized.because("an unknown token"))

@@ -18,6 +18,11 @@ pub(crate) fn for_operator() -> String {
     format!("torpor_{}", hex::encode(random::<SECRET_BYTES>()))
 }
 
+/// It follows from the digest of the operator's token, so a node can check it while every shard is down.
+pub(crate) fn for_metrics(operator: Digest) -> String {
+    format!("torpor-metrics_{}", hex::encode(Digest::of_parts(&[b"metrics", &operator.0]).0))
+}
+
 /// `secret` is the random part, if the operator has drawn it.
 pub(crate) fn for_tenant(tenant: &Name, secret: Option<String>) -> String {
     let secret = secret.unwrap_or_else(|| hex::encode(random::<SECRET_BYTES>()));

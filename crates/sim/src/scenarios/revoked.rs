@@ -118,12 +118,38 @@ fn change_as_operator(world: &mut World, entry: NodeId, service: &ServiceId) -> 
 #[cfg(test)]
 mod tests {
     use torpor_core::control::ControlRequest;
-    use torpor_model::Digest;
+    use torpor_model::{Code, Digest, Name};
+    use torpor_state::TokenTerms;
     use torpor_state::map::NodeId;
 
     use crate::dice::{Dice, secs};
+    use crate::setup::Setup;
     use crate::world::World;
     use crate::{Plan, Scenario, scenarios};
+
+    #[test]
+    fn a_token_that_expires_during_a_request_changes_nothing() {
+        use super::{Barrier, Bearer, TenantAction, act};
+        let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        let (tenant, token): (Name, _) = ("t".parse().unwrap(), Digest::of(b""));
+        let terms = TokenTerms { scopes: None, lasts: Some(secs(3)) };
+        let unix_ms = world.machines[NodeId(1)].clock.unix_ms(world.now);
+        let add = TenantAction::AddLimitedToken { token, label: String::new(), terms, unix_ms };
+        world.ask(None, &act(tenant.clone(), add)).unwrap().unwrap();
+        let refusal = |world: &mut World| {
+            let bearer = Some(Bearer::Tenant { tenant: tenant.clone(), token });
+            let put = act(tenant.clone(), TenantAction::Put { quotas: <_>::default(), unix_ms });
+            let result =
+                world.wait_on(secs(20), |it, then| it.control_as(bearer, NodeId(1), put, then));
+            result.unwrap().err().map(|problem| problem.code)
+        };
+        assert_eq!(refusal(&mut world), None);
+        let (from, to) = ([NodeId(1)].into(), world.nodes().collect());
+        world.raise(Barrier { from, to, both_ways: true, lane: None, holds: true }, secs(4));
+        assert_eq!(refusal(&mut world), Some(Code::Unauthorized));
+    }
 
     #[test]
     fn invented_tokens_leave_room_for_others_while_their_shards_are_down() {

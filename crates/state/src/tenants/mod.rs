@@ -19,8 +19,9 @@ pub use self::grant::{Demand, QuotaGrant, Share};
 pub use self::lifecycle::{Lifecycle, Progress, Stage};
 pub use self::reservations::Reservation;
 pub use self::standing::{NewStanding, Standing};
+pub use self::tokens::TokenTerms;
 pub(super) use self::tokens::{
-    is_valid, summary as token_summary, suspend as suspend_token, token_key,
+    find as find_token, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
 use super::once::once_for_client;
@@ -86,6 +87,12 @@ pub enum TenantAction {
     },
     /// Of the order with this number.
     Advance(u64, Progress),
+    AddLimitedToken {
+        token: Digest,
+        label: String,
+        terms: TokenTerms,
+        unix_ms: u64,
+    },
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -125,7 +132,8 @@ impl TenantAction {
     pub fn as_asked(&self) -> TenantAction {
         let mut asked = self.clone();
         match &mut asked {
-            TenantAction::AddToken { token, unix_ms, .. } => {
+            TenantAction::AddToken { token, unix_ms, .. }
+            | TenantAction::AddLimitedToken { token, unix_ms, .. } => {
                 (*token, *unix_ms) = (Digest([0; 32]), 0);
             }
             TenantAction::Put { unix_ms, .. }
@@ -146,6 +154,7 @@ impl TenantAction {
         match self {
             TenantAction::Put { unix_ms, .. }
             | TenantAction::AddToken { unix_ms, .. }
+            | TenantAction::AddLimitedToken { unix_ms, .. }
             | TenantAction::RevokeToken { unix_ms, .. }
             | TenantAction::Order { unix_ms, .. }
             | TenantAction::ReinstateToken { unix_ms, .. } => Some(unix_ms),
@@ -192,7 +201,11 @@ impl TenantCommand {
 
     /// Whether it repeats a request for a token, and the first attempt made another one than this.
     fn shows_no_token(&self, rows: &impl Rows) -> Result<bool, DiskError> {
-        let TenantAction::AddToken { token, .. } = self.action else { return Ok(false) };
+        let (TenantAction::AddToken { token, .. } | TenantAction::AddLimitedToken { token, .. }) =
+            self.action
+        else {
+            return Ok(false);
+        };
         Ok(self.token.is_a_clients() && rows.get(&token_key(&self.tenant, token).0)?.is_none())
     }
 
@@ -230,9 +243,15 @@ impl TenantCommand {
             }
             TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
             TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
-            TenantAction::AddToken { token, label, unix_ms } => {
-                put(rows, tenant, &QuotaChanges::new(), (*unix_ms, rules))?;
-                tokens::add(rows, tenant, *token, label, (*unix_ms, rules))
+            TenantAction::AddToken { token, label, unix_ms } => tokens::add(
+                rows,
+                tenant,
+                *token,
+                (label, &TokenTerms::default()),
+                (*unix_ms, rules),
+            ),
+            TenantAction::AddLimitedToken { token, label, terms, unix_ms } => {
+                tokens::add(rows, tenant, *token, (label, terms), (*unix_ms, rules))
             }
             TenantAction::RevokeToken { id, unix_ms } => {
                 tokens::change(rows, tenant, *id, AuditAction::RevokeToken, (*unix_ms, rules))

@@ -1,39 +1,52 @@
 //! A tenant's tokens, kept as digests. Every request reads its token's row through the leader, so
 //! no cache can outlive a revocation.
 
-use torpor_model::tenant::{AuditAction, TenantState, TokenId, TokenSummary};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::tenant::{AuditAction, Scope, TenantState, TokenId, TokenSummary};
 use torpor_model::{Code, Digest, Name};
 
 use super::{Lifecycle, Verdict};
 use crate::audit;
-use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, take_or_default};
 use crate::rules::Rules;
 
-/// Its value is a label and a time, or empty from before those were recorded. Once a recovery has
-/// suspended it, a third field says whether it still is.
+/// Its value has the other fields of its summary, as far as the version that wrote it had them.
 pub fn token_key(tenant: &Name, token: Digest) -> Key {
     Key::of_tenant(Space::Token, tenant).bytes(&token.0)
 }
 
-pub fn is_valid(rows: &impl Rows, tenant: &Name, token: Digest) -> Result<bool, DiskError> {
+/// What limits a token. The default is that of all which builds up to 14d1862 made.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenTerms {
+    pub scopes: Option<BTreeSet<Scope>>,
+    pub lasts: Option<Duration>,
+}
+
+/// The token, unless it is void. Whoever asks must check its expiry, as a shard has no wall clock.
+pub fn find(
+    rows: &impl Rows,
+    tenant: &Name,
+    token: Digest,
+) -> Result<Option<TokenSummary>, DiskError> {
     let key = token_key(tenant, token).0;
-    let Some(value) = rows.get(&key)? else { return Ok(false) };
-    let is_suspended = summary(&Row { key: key.into(), value })?.suspended;
-    Ok(!is_suspended && Lifecycle::load(rows, tenant)?.state() != TenantState::Deleting)
+    let Some(value) = rows.get(&key)? else { return Ok(None) };
+    let has_tenant = Lifecycle::load(rows, tenant)?.state() != TenantState::Deleting;
+    Ok(Some(summary(&Row { key: key.into(), value })?).filter(|it| has_tenant && !it.suspended))
 }
 
 pub fn summary(row: &Row) -> Result<TokenSummary, DiskError> {
-    let (label, created_unix_ms, suspended) = match rows::decode(&row.value) {
-        Ok(all) => all,
-        Err(_) if row.value.is_empty() => Default::default(),
-        Err(_) => rows::decode(&row.value).map(|(label, created)| (label, created, false))?,
-    };
-    Ok(TokenSummary { id: id_of(row), label, created_unix_ms, suspended })
+    let rest = &mut &row.value[..];
+    let ((label, created_unix_ms), suspended) = (take_or_default(rest)?, take_or_default(rest)?);
+    let (scopes, expires_unix_ms) = take_or_default(rest)?;
+    Ok(TokenSummary { id: id_of(row), label, created_unix_ms, suspended, scopes, expires_unix_ms })
 }
 
 fn set_suspended(rows: &mut impl RowsMut, row: &Row, suspended: bool) -> Result<(), DiskError> {
-    let TokenSummary { label, created_unix_ms, .. } = summary(row)?;
-    rows.put(&row.key, &rows::encode(&(label, created_unix_ms, suspended)))
+    let TokenSummary { label, created_unix_ms, scopes, expires_unix_ms, .. } = summary(row)?;
+    rows.put(&row.key, &rows::encode(&(label, created_unix_ms, suspended, scopes, expires_unix_ms)))
 }
 
 pub fn suspend(rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
@@ -44,10 +57,18 @@ pub(super) fn add(
     rows: &mut impl RowsMut,
     tenant: &Name,
     token: Digest,
-    label: &str,
+    (label, terms): (&str, &TokenTerms),
     dated @ (unix_ms, _): (u64, Rules),
 ) -> Result<Verdict, DiskError> {
-    token_key(tenant, token).put(rows, &(label, Some(unix_ms)))?;
+    super::put(rows, tenant, &Default::default(), dated)?;
+    let lasts_ms = terms.lasts.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+    let expires_unix_ms = lasts_ms.map(|it| unix_ms.saturating_add(it));
+    let (key, made) = (token_key(tenant, token), (label, Some(unix_ms)));
+    // An entry of an earlier build must leave the same row on a replica that applies it late.
+    match *terms == TokenTerms::default() {
+        true => key.put(rows, &made)?,
+        false => key.put(rows, &(made, false, &terms.scopes, expires_unix_ms))?,
+    }
     let id = TokenId::of(token).to_string();
     audit::record_tenant(rows, tenant, dated, AuditAction::AddToken, id)?;
     Ok(Verdict::Done { created: true })

@@ -4,6 +4,7 @@ mod backup;
 mod balancer;
 mod init;
 mod member;
+mod metrics_token;
 mod recover;
 pub mod restore;
 mod rotate;
@@ -47,6 +48,8 @@ pub enum Verb {
     Status,
     /// Print a load balancer's configuration, which sends each call to its service's home
     Balancer(balancer::Arguments),
+    /// Print a token that can only read /metrics. It lasts until the operator's token is rotated
+    MetricsToken,
     /// Replace the certificates or the operator's token, while the cluster serves
     Rotate(rotate::Arguments),
     /// Add a backup of all that the cluster holds to a folder, while it serves
@@ -67,6 +70,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Init(arguments) => init::run(arguments, settings),
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
+        Verb::MetricsToken => metrics_token::run(settings).await,
         Verb::Status => status::run(settings).await,
         Verb::Balancer(arguments) => balancer::run(arguments, settings).await,
         Verb::TrustDisks => trust_disks::run(settings).await,

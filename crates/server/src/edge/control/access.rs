@@ -6,6 +6,7 @@
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use torpor_core::control::{Bearer, ControlReply, ControlRequest};
+use torpor_model::tenant::Scope;
 use torpor_model::{Code, Problem};
 
 use super::ControlEdge;
@@ -22,13 +23,23 @@ fn token_in(head: &Parts) -> Option<&str> {
 }
 
 impl ControlEdge {
-    pub(super) async fn authenticate(&self, head: &Parts) -> Result<Bearer, Problem> {
+    pub(super) fn metrics_token(&self) -> String {
+        token::for_metrics(self.keyring.keys().operator.digest)
+    }
+
+    pub(super) fn bears_metrics_token(&self, head: &Parts) -> bool {
+        self.keyring.keys().operator.serial().is_some()
+            && token_in(head)
+                .is_some_and(|it| token::matches(it, token::digest(&self.metrics_token())))
+    }
+
+    pub(super) async fn authenticate(&self, head: &Parts, scope: Scope) -> Result<Bearer, Problem> {
         let token = token_in(head);
         let token =
             token.ok_or_else(|| unauthorized("send one header \"Authorization: Bearer TOKEN\""))?;
         let Some(tenant) = token::tenant_of(token) else { return self.as_operator(token).await };
         let bearer = Bearer::Tenant { tenant, token: token::digest(token) };
-        self.confirm(&bearer).await.map(|()| bearer)
+        self.confirm_for(&bearer, scope).await.map(|()| bearer)
     }
 
     async fn as_operator(&self, token: &str) -> Result<Bearer, Problem> {
@@ -49,6 +60,10 @@ impl ControlEdge {
     }
 
     pub(super) async fn confirm(&self, bearer: &Bearer) -> Result<(), Problem> {
+        self.confirm_for(bearer, Scope::Read).await
+    }
+
+    async fn confirm_for(&self, bearer: &Bearer, scope: Scope) -> Result<(), Problem> {
         match bearer.clone() {
             Bearer::Operator { serial }
                 if self.keyring.keys().operator.serial() == Some(serial) => {}
@@ -56,7 +71,14 @@ impl ControlEdge {
             Bearer::Tenant { tenant, token } => {
                 let seat = self.inputs.control_seat(Some(tenant.clone()))?;
                 let reply = seat.ask(ControlRequest::CheckToken { tenant, token }, None).await?;
-                assert_eq!(reply, ControlReply::Authorized);
+                match reply {
+                    ControlReply::Authorized => {}
+                    ControlReply::Scopes(own) if scope == Scope::Read || own.contains(&scope) => {}
+                    _ => {
+                        let detail = format_args!("the token lacks the scope {}", scope.as_str());
+                        return Err(Code::Forbidden.because(detail));
+                    }
+                }
             }
         }
         Ok(())

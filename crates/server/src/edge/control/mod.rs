@@ -35,7 +35,7 @@ use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
-use torpor_model::tenant::TokenId;
+use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
 
 pub(crate) use self::logs::LOG_LINES_MAX;
@@ -116,7 +116,13 @@ impl ControlEdge {
             Ok(Route::Health) => return Ok(self.health()),
             Ok(Route::Ready) => return self.ready().await,
             Ok(Route::Console(route)) => return Ok(route.answer()),
-            route => (self.authenticate(head).await?, route?),
+            Ok(Route::Metrics) if self.bears_metrics_token(head) => {
+                return Ok(self.metrics(head).await);
+            }
+            route => {
+                let scope = route.as_ref().map_or(Scope::Read, Route::scope);
+                (self.authenticate(head, scope).await?, route?)
+            }
         };
         if let Bearer::Tenant { tenant, .. } = &bearer {
             route.admit(tenant)?;
@@ -197,6 +203,9 @@ impl ControlEdge {
             Route::Credentials => return Ok(self.holder()),
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Recovery(route) => return self.recovery(route, seat, body).await,
+            Route::MetricsToken => {
+                return Ok(render::json(StatusCode::OK, &json!({ "token": self.metrics_token() })));
+            }
             Route::Node => ControlRequest::Node,
             Route::Cluster => return Ok(render::json(StatusCode::OK, &self.view(seat).await?)),
             Route::Map => {

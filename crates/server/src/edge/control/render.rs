@@ -72,6 +72,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::Replicas(_)
         | ControlReply::Stored { .. }
         | ControlReply::Component { .. }
+        | ControlReply::Scopes(_)
         | ControlReply::Authorized => {
             unreachable!("{reply:?}")
         }

@@ -2,6 +2,7 @@
 
 use http::Method;
 use percent_encoding::percent_decode_str;
+use torpor_model::tenant::Scope;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 use torpor_state::map::Hash;
 
@@ -17,6 +18,7 @@ pub(super) enum Route {
     Health,
     Ready,
     Metrics,
+    MetricsToken,
     Console(ConsoleRoute),
     /// Of one tenant, or of all.
     Activity(Option<Name>),
@@ -100,6 +102,17 @@ impl Route {
         }
     }
 
+    /// What its owner's token must have.
+    pub fn scope(&self) -> Scope {
+        match self {
+            Route::Logs(_) | Route::Outcome(..) => Scope::Logs,
+            Route::Delete(_) | Route::Prune(_) => Scope::Delete,
+            Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
+            Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
+            _ => Scope::Read,
+        }
+    }
+
     /// Whether a token of `tenant` is enough.
     pub fn admit(&self, tenant: &Name) -> Result<(), Problem> {
         let detail = match self.owner() {
@@ -136,6 +149,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["v1", "node", "credentials"]) => Route::Credentials,
         ("PUT", ["v1", "node", "credentials"]) => Route::UpdateCredentials,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
+        ("GET", ["v1", "cluster", "metrics-token"]) => Route::MetricsToken,
         ("GET", ["v1", "map"]) => Route::Map,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));

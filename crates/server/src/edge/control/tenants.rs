@@ -6,7 +6,7 @@ use serde_json::json;
 use torpor_core::control::{ControlRequest, TenantRequest};
 use torpor_model::tenant::{self, TenantState, TokenBody, TokenId};
 use torpor_model::{Invalid, Name, Problem};
-use torpor_state::TenantAction;
+use torpor_state::{TenantAction, TokenTerms};
 
 use super::{ControlEdge, parse, render, unix_ms};
 use crate::driver::ControlSeat;
@@ -141,7 +141,12 @@ impl ControlEdge {
         asked.validate().map_err(invalid)?;
         let token = token::for_tenant(&tenant, asked.secret);
         let digest = token::digest(&token);
-        let add = TenantAction::AddToken { token: digest, label: asked.label, unix_ms: unix_ms() };
+        let (label, unix_ms) = (asked.label, unix_ms());
+        let terms = TokenTerms { scopes: asked.scopes, lasts: asked.expires_in.map(|it| it.0) };
+        let add = match terms == TokenTerms::default() {
+            true => TenantAction::AddToken { token: digest, label, unix_ms },
+            false => TenantAction::AddLimitedToken { token: digest, label, terms, unix_ms },
+        };
         seat.ask(act(head, tenant, add)?, None).await?;
         Ok(render::json(StatusCode::CREATED, &json!({ "token": token, "id": TokenId::of(digest) })))
     }
