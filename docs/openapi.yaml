@@ -839,6 +839,11 @@ components:
         key_value_bytes: {type: [integer, "null"]}
         deploys_per_minute: {type: [integer, "null"]}
         concurrent_calls: {type: [integer, "null"]}
+        calls_per_second: {type: [integer, "null"]}
+        max_memory_bytes: {type: [integer, "null"]}
+        max_timeout_ms: {type: [integer, "null"]}
+        max_cpu_ms: {type: [integer, "null"]}
+        max_key_retention_ms: {type: [integer, "null"]}
     Holdings:
       type: object
       required: [services, storage_bytes]

@@ -79,6 +79,11 @@ That still refused 46 of 48 calls on one node, right after 48 had ended on anoth
 calls ended, and a cap stood for a second. Both savings are needed only while calls keep coming. So after a *lull* of 25 ms with no new call, a node gives
 back as its calls end, and asks again before it refuses. Floods ask as seldom as before.
 
+## Calls a second
+
+Short calls that follow each other never make a node ask about their tenant, so each node now counts them by the tenant's hash, and asks from the sixth in a second. The share comes in the same grant.
+We considered putting the quota into [every shard's standing](tenant-lifecycle.md), which would spare tenants without it the count. But each new customer would then cost a commit in every shard.
+
 ## Audit
 
 An entry in the tenant's shard would be a second commit, which can be lost. So it lies in the service's shard, is written

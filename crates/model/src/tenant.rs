@@ -8,7 +8,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::text::{Invalid, quote, serde_as_text};
-use crate::{Digest, Generation, Name, Span};
+use crate::{Digest, Generation, Limits, Name, Size, Span};
 
 /// What one service may keep in its key-value stores, unless its tenant has a quota for that.
 pub const KEY_VALUE_BYTES_DEFAULT: u64 = 256 << 20;
@@ -23,6 +23,12 @@ pub enum Quota {
     KeyValueBytes,
     DeploysPerMinute,
     ConcurrentCalls,
+    CallsPerSecond,
+    /// This and the rest are ceilings on the limits of each new revision.
+    MaxMemoryBytes,
+    MaxTimeoutMs,
+    MaxCpuMs,
+    MaxKeyRetentionMs,
 }
 
 impl Quota {
@@ -33,7 +39,16 @@ impl Quota {
             Quota::KeyValueBytes => "key_value_bytes",
             Quota::DeploysPerMinute => "deploys_per_minute",
             Quota::ConcurrentCalls => "concurrent_calls",
+            Quota::CallsPerSecond => "calls_per_second",
+            Quota::MaxMemoryBytes => "max_memory_bytes",
+            Quota::MaxTimeoutMs => "max_timeout_ms",
+            Quota::MaxCpuMs => "max_cpu_ms",
+            Quota::MaxKeyRetentionMs => "max_key_retention_ms",
         }
+    }
+
+    pub fn is_ceiling(self) -> bool {
+        (Quota::MaxMemoryBytes..=Quota::MaxKeyRetentionMs).contains(&self)
     }
 }
 
@@ -44,10 +59,26 @@ pub type Quotas = BTreeMap<Quota, u64>;
 pub type QuotaChanges = BTreeMap<Quota, Option<u64>>;
 
 pub fn validate(changes: &QuotaChanges) -> Result<(), Invalid> {
-    match changes.get(&Quota::ConcurrentCalls) {
-        Some(Some(0)) => Err(Invalid("concurrent_calls must be at least 1".into())),
-        _ => Ok(()),
+    let needs_one =
+        |it: Quota| it.is_ceiling() || matches!(it, Quota::ConcurrentCalls | Quota::CallsPerSecond);
+    match changes.iter().find(|(quota, limit)| needs_one(**quota) && **limit == Some(0)) {
+        Some((quota, _)) => Err(Invalid(format!("{} must be at least 1", quota.as_str()))),
+        None => Ok(()),
     }
+}
+
+/// Names the first of the limits that is above its ceiling.
+pub fn check_ceilings(limits: &Limits, quotas: &Quotas) -> Result<(), Invalid> {
+    fn within<T: Ord + fmt::Display>(key: &str, it: T, ceiling: Option<T>) -> Result<(), Invalid> {
+        let too_high =
+            |most| Invalid(format!("limits.{key} is {it}, and this tenant may set at most {most}"));
+        ceiling.filter(|most| it > *most).map(too_high).map_or(Ok(()), Err)
+    }
+    let span = |quota| quotas.get(&quota).map(|ms| Span(Duration::from_millis(*ms)));
+    within("memory", limits.memory, quotas.get(&Quota::MaxMemoryBytes).copied().map(Size))?;
+    within("timeout", limits.timeout, span(Quota::MaxTimeoutMs))?;
+    within("cpu", limits.cpu, span(Quota::MaxCpuMs))?;
+    within("key_retention", limits.key_retention, span(Quota::MaxKeyRetentionMs))
 }
 
 /// What a tenant's quotas on services and storage are measured against.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
-use torpor_model::tenant::{Holdings, TenantState, TokenId};
+use torpor_model::tenant::{Holdings, Quotas, TenantState, TokenId, check_ceilings};
 use torpor_model::{
     Canary, Cause, Code, Digest, Generation, GenerationRecord, Problem, Release, Revision,
     ServiceId, Size,
@@ -180,6 +180,25 @@ impl ChangeCommand {
                 storage_bytes.saturating_sub(key_value::stored_bytes(rows, &self.service)?);
         }
         Ok(ShardResponse::Growth { growth: Holdings { services, storage_bytes }, is_deploy })
+    }
+
+    /// As `growth`, unless a revision that it brings into use has limits above the ceilings among `quotas`.
+    pub(super) fn growth_within(
+        &self,
+        rows: &impl Rows,
+        quotas: &Quotas,
+    ) -> Result<ShardResponse, DiskError> {
+        let is_new = rows.get(&self.receipt_key().0)?.is_none();
+        let next = Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))?;
+        let brought: Vec<_> = match (&self.change, &next) {
+            (Change::Deploy { revision, .. }, Ok(_)) if is_new => vec![revision],
+            (_, Ok(next)) if is_new => next.release.iter().flat_map(Release::revisions).collect(),
+            _ => Vec::new(),
+        };
+        match brought.iter().try_for_each(|it| check_ceilings(&it.limits, quotas)) {
+            Ok(()) => self.growth(rows, Rules::Current),
+            Err(cause) => Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(cause))),
+        }
     }
 
     /// What the generation and its receipt will be charged, or a little more.

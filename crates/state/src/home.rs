@@ -68,7 +68,9 @@ impl Query {
             Query::Holds { home, .. } => *home,
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),
-            Query::Growth(change) => Hash::of_service(&change.service),
+            Query::Growth(change) | Query::GrowthWithin(change, _) => {
+                Hash::of_service(&change.service)
+            }
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),
             Query::Time
             | Query::Unsettled { .. }

@@ -202,6 +202,8 @@ pub enum Query {
     },
     /// What this change would add to its tenant's holdings, if it were made now.
     Growth(Box<ChangeCommand>),
+    /// The same, for a tenant that has ceilings among these quotas.
+    GrowthWithin(Box<ChangeCommand>, Quotas),
     Survey(Survey),
     Code {
         service: ServiceId,
@@ -504,6 +506,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
             ShardResponse::Unsettled(Unsettled::read(rows, after.clone(), *mark, *bytes_max)?, *at)
         }
         Query::Growth(change) => change.growth(rows, Rules::Current)?,
+        Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas)?,
         Query::Upload(upload) => upload.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,

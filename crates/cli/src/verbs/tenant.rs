@@ -111,6 +111,21 @@ pub struct Quotas {
     /// Calls that run or wait at once, in the whole cluster
     #[arg(long, value_name = "N", value_parser = count)]
     concurrent_calls: Option<Limit>,
+    /// Calls that start in a second, in the whole cluster
+    #[arg(long, value_name = "N", value_parser = count)]
+    calls_per_second: Option<Limit>,
+    /// The highest `limits.memory` of a new revision
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    max_memory: Option<Limit>,
+    /// The highest `limits.timeout` of a new revision
+    #[arg(long, value_name = "SPAN", value_parser = span)]
+    max_timeout: Option<Limit>,
+    /// The highest `limits.cpu` of a new revision
+    #[arg(long, value_name = "SPAN", value_parser = span)]
+    max_cpu: Option<Limit>,
+    /// The highest `limits.key_retention` of a new revision
+    #[arg(long, value_name = "SPAN", value_parser = span)]
+    max_key_retention: Option<Limit>,
 }
 
 #[derive(Clone)]
@@ -128,6 +143,10 @@ fn size(text: &str) -> Result<Limit, Invalid> {
     limit(text, |Size(bytes)| bytes)
 }
 
+fn span(text: &str) -> Result<Limit, Invalid> {
+    limit(text, |Span(span)| span.as_millis() as u64)
+}
+
 impl Quotas {
     fn changes(self) -> QuotaChanges {
         let given = [
@@ -136,6 +155,11 @@ impl Quotas {
             (Quota::KeyValueBytes, self.key_value),
             (Quota::DeploysPerMinute, self.deploys_per_minute),
             (Quota::ConcurrentCalls, self.concurrent_calls),
+            (Quota::CallsPerSecond, self.calls_per_second),
+            (Quota::MaxMemoryBytes, self.max_memory),
+            (Quota::MaxTimeoutMs, self.max_timeout),
+            (Quota::MaxCpuMs, self.max_cpu),
+            (Quota::MaxKeyRetentionMs, self.max_key_retention),
         ];
         given.into_iter().filter_map(|(quota, limit)| Some((quota, limit?.0))).collect()
     }
@@ -235,6 +259,11 @@ fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStat
         (Quota::KeyValueBytes, size, None, Some(KEY_VALUE_BYTES_DEFAULT)),
         (Quota::DeploysPerMinute, count, None, None),
         (Quota::ConcurrentCalls, count, None, None),
+        (Quota::CallsPerSecond, count, None, None),
+        (Quota::MaxMemoryBytes, size, None, None),
+        (Quota::MaxTimeoutMs, count, None, None),
+        (Quota::MaxCpuMs, count, None, None),
+        (Quota::MaxKeyRetentionMs, count, None, None),
     ];
     let rows = rows.into_iter().map(|(quota, show, held, default)| {
         let limit = quotas.get(&quota).copied().or(default).map_or("none".into(), show);

@@ -1,6 +1,7 @@
 //! Tokens that end, quotas, the audit trail and usage.
 
 mod lifecycle;
+mod plans;
 mod tokens;
 
 use serde_json::{Value, json};

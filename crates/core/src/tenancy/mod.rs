@@ -8,6 +8,7 @@ pub(crate) mod key_value;
 pub(crate) mod limited;
 pub(crate) mod meter;
 pub(crate) mod quota_grant;
+pub(crate) mod rate;
 pub(crate) mod share;
 
 use torpor_model::host_call::HostCallId;
@@ -20,6 +21,7 @@ use self::limited::Limited;
 use self::meter::Meter;
 pub use self::meter::UsageSteps;
 use self::quota_grant::QuotaGrants;
+use self::rate::Rates;
 use crate::config::TICK;
 use crate::io::Io;
 use crate::shard::rpc::RpcCaller;
@@ -34,6 +36,7 @@ pub(crate) struct Accounts {
     /// Each of the three above bounds its own.
     rpcs: Timed<RpcId, Purpose>,
     limited: Limited,
+    rates: Rates,
 }
 
 impl Accounts {
@@ -106,6 +109,7 @@ pub(crate) fn tick(io: &mut Io) {
         end(purpose, Err(if sent { Silence::Unanswered } else { Silence::Unsent }), io);
     }
     io.accounts.quota_grants.forget_idle(io.now);
+    io.accounts.rates.tick(io.now);
     limited::tick(io);
     meter::report(io);
 }

@@ -88,8 +88,8 @@ struct Known {
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let QuotaGrant { share, storage_bytes, .. } = self.quota_grant;
-        let soon = share.is_some() || storage_bytes.is_some() || !self.answered;
+        let QuotaGrant { share, per_second, storage_bytes, .. } = self.quota_grant;
+        let soon = share.is_some() || per_second.or(storage_bytes).is_some() || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asked.is_none_or(|(at, _)| now - at >= every)
     }
@@ -152,6 +152,12 @@ impl QuotaGrants {
             && (self.known.len() < TENANTS_MAX || self.known.contains_key(tenant))
     }
 
+    /// The node's share of the tenant's calls a second, and whether that is fresh.
+    pub fn rate_share(&self, tenant: &Name, now: Instant) -> Option<(u64, bool)> {
+        let known = self.known.get(tenant)?;
+        Some((known.quota_grant.per_second?, now < known.fresh_until))
+    }
+
     pub fn forget_idle(&mut self, now: Instant) {
         while let Some((_, tenant)) = self.oldest_first.pop_front_if(|(due, _)| *due <= now) {
             let known = &self.known[&tenant];
@@ -201,7 +207,7 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
     if (is_urgent || is_due && running >= BURST_CALLS)
         && io.accounts.quota_grants.has_room_for(tenant)
     {
-        refresh(tenant, Demand { running, wanted }, is_urgent, io);
+        refresh(tenant, Demand { running, wanted, per_second: 0 }, is_urgent, io);
     }
     verdict
 }
@@ -234,10 +240,7 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
     let earlier = std::mem::replace(&mut quota_grants.sampled, sampled);
     let lasting = earlier.into_keys().filter(|tenant| quota_grants.sampled.contains_key(tenant));
     for tenant in lasting.chain(quota_grants.holding.iter().cloned()).collect::<BTreeSet<_>>() {
-        let is_known = io.accounts.quota_grants.known.contains_key(&tenant);
-        if (is_known || was_unlimited_at(&tenant, io).is_none())
-            && io.accounts.quota_grants.has_room_for(&tenant)
-        {
+        if may_ask(&tenant, io) {
             let running = io.accounts.quota_grants.sampled.get(&tenant).copied().unwrap_or(0);
             let known = io.accounts.quota_grants.entry(&tenant, io.now);
             known.running = running;
@@ -247,9 +250,22 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
     }
 }
 
+/// Asks if that is due, unless the tenant is known to have no quotas.
+pub(super) fn refresh_if_limited(tenant: &Name, io: &mut Io) {
+    if may_ask(tenant, io) {
+        refresh(tenant, demand(tenant, io), false, io);
+    }
+}
+
+fn may_ask(tenant: &Name, io: &mut Io) -> bool {
+    let is_known = io.accounts.quota_grants.known.contains_key(tenant);
+    (is_known || was_unlimited_at(tenant, io).is_none())
+        && io.accounts.quota_grants.has_room_for(tenant)
+}
+
 fn demand(tenant: &Name, io: &Io) -> Demand {
     let running = io.accounts.quota_grants.known.get(tenant).map_or(0, |known| known.running);
-    Demand { running, wanted: running }
+    Demand { running, wanted: running, per_second: 0 }
 }
 
 fn was_unlimited_at(tenant: &Name, io: &mut Io) -> Option<Instant> {
@@ -266,6 +282,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     }
     let was_unlimited = known.answered && known.quota_grant == QuotaGrant::USUAL;
     let still_at = (was_unlimited && !is_urgent).then(|| was_unlimited_at(tenant, io)).flatten();
+    calls.per_second = io.accounts.rates.per_second(Hash::of_tenant(tenant));
     let known = io.accounts.quota_grants.entry(tenant, io.now);
     if still_at.is_some() {
         return known.learned = known.learned.max(still_at);

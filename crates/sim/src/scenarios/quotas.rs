@@ -6,6 +6,8 @@ mod lifecycle;
 #[cfg(test)]
 mod losses;
 #[cfg(test)]
+mod rate;
+#[cfg(test)]
 mod storage;
 #[cfg(test)]
 mod tests;

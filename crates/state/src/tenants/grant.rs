@@ -9,6 +9,8 @@ pub struct Demand {
     pub running: u64,
     /// At least as many. Zero gives the share back.
     pub wanted: u64,
+    /// The calls that came in a second, with those that were refused.
+    pub per_second: u64,
 }
 
 /// The leader's answer.
@@ -26,6 +28,8 @@ pub struct Share {
 pub struct QuotaGrant {
     /// None if there is no quota on concurrent calls.
     pub share: Option<Share>,
+    /// The node's share of any quota on calls a second. At least one.
+    pub per_second: Option<u64>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
     /// The quota on storage, how much of it seems to be left, and whether the tenant seems to have reached it.
@@ -44,6 +48,7 @@ impl QuotaGrant {
     /// Of a tenant with no quotas.
     pub const USUAL: QuotaGrant = QuotaGrant {
         share: None,
+        per_second: None,
         key_value_bytes: KEY_VALUE_BYTES_DEFAULT,
         storage_bytes: None,
         storage_left_bytes: 0,

@@ -152,6 +152,11 @@ impl Admission {
     fn open(&mut self, account: &QuotaAccount) -> Step {
         self.limits_holdings = account.limits_holdings();
         match &self.subject {
+            Some(Subject::Change(change)) if account.quotas.keys().any(|it| it.is_ceiling()) => {
+                let growth =
+                    Query::GrowthWithin(Box::new(change.1.clone()), account.quotas.clone());
+                Step::Query(Hash::of_service(&change.1.service), growth)
+            }
             Some(Subject::Change(change))
                 if self.limits_holdings || account.quota(Quota::DeploysPerMinute).is_some() =>
             {

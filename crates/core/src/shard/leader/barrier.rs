@@ -46,7 +46,9 @@ impl Scope {
             Op::Command(Command::Standing(tenant, _), _) => {
                 Some(Scope::Tenant(Hash::of_tenant(tenant)))
             }
-            Op::Query(Query::Growth(change)) => Some(one(&change.service)),
+            Op::Query(Query::Growth(change) | Query::GrowthWithin(change, _)) => {
+                Some(one(&change.service))
+            }
             Op::Query(Query::Generations { service, .. } | Query::Schedules { service }) => {
                 Some(one(service))
             }

@@ -1,4 +1,4 @@
-//! How a tenant's leader divides its quota of concurrent calls between the nodes that run them.
+//! How a tenant's leader divides its quotas on calls between the nodes that run them.
 //!
 //! Each node says how many calls it runs and wants. While the quota has room for all, each gets that
 //! and a part of the rest. Otherwise those that want most get equal shares, and a share grows only as
@@ -35,6 +35,8 @@ pub(super) struct Demands {
     /// Every tenant that may have a quota, unless they are too many to list.
     limited: Option<BTreeSet<Hash>>,
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
+    /// How many calls a second each node gets, and when it said so.
+    rates: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
     recounted: BTreeMap<Name, Recounts>,
     tidied: Instant,
 }
@@ -57,19 +59,31 @@ struct Holding {
     at: Instant,
 }
 
-/// The share of a node that wants `wanted` calls, beside what the `others` want and hold.
-fn share(quota: u64, wanted: u64, others: &BTreeMap<NodeId, Holding>) -> Share {
-    let mut wants: Vec<u64> = others.values().map(|other| other.wanted).collect();
+/// The most that a node may have beside others with these `wants`: an equal part of what the modest ones leave.
+fn fair_level(quota: u64, mut wants: Vec<u64>) -> u64 {
     wants.sort_unstable();
-    let nodes = wants.len() as u64 + 1;
-    let (mut left, mut rivals) = (quota, nodes);
+    let (mut left, mut rivals) = (quota, wants.len() as u64 + 1);
     for want in wants {
         if want <= left / rivals {
             (left, rivals) = (left - want, rivals - 1);
         }
     }
+    left.div_ceil(rivals).max(1)
+}
+
+/// What the node wants, and an equal part of what nobody wants.
+fn rate_share(quota: u64, wanted: u64, others: Vec<u64>) -> u64 {
+    let spare =
+        quota.saturating_sub(wanted + others.iter().sum::<u64>()) / (others.len() as u64 + 1);
+    (wanted + spare).clamp(1, fair_level(quota, others))
+}
+
+/// The share of a node that wants `wanted` calls, beside what the `others` want and hold.
+fn share(quota: u64, wanted: u64, others: &BTreeMap<NodeId, Holding>) -> Share {
+    let level = fair_level(quota, others.values().map(|other| other.wanted).collect());
+    let nodes = others.len() as u64 + 1;
     let free = quota.saturating_sub(others.values().map(|other| other.held).sum());
-    let most = left.div_ceil(rivals).min(free).max(1);
+    let most = level.min(free).max(1);
     // Slack spares a node most waits. It is kept from no other that wants it, so it must be small.
     let given = others.values().map(|other| other.given.max(other.held)).sum::<u64>();
     let slack = (quota.saturating_sub(given + wanted) / (2 * nodes)).min(wanted.max(BURST_CALLS));
@@ -108,7 +122,7 @@ impl Demands {
     pub fn quota_grant(
         &mut self,
         tenant: &Name,
-        (node, Demand { running, wanted }): (NodeId, Demand),
+        (node, Demand { running, wanted, per_second }): (NodeId, Demand),
         account: &QuotaAccount,
         recovery_epoch: RecoveryEpoch,
         now: Instant,
@@ -122,6 +136,12 @@ impl Demands {
             holdings.extend((wanted > 0).then_some((node, holding)));
             share
         });
+        let per_second = account.quota(Quota::CallsPerSecond).map(|quota| {
+            let rates = self.rates.entry(tenant.clone()).or_default();
+            rates.insert(node, (per_second, now));
+            let others = rates.iter().filter(|(other, _)| **other != node);
+            rate_share(quota, per_second, others.map(|(_, (rate, _))| *rate).collect())
+        });
         let full = account.is_storage_full();
         let (census, recount) =
             (account.last_census(), self.begin_recount(tenant, account, recovery_epoch, now));
@@ -134,6 +154,7 @@ impl Demands {
         let storage_left_bytes = storage_bytes.unwrap_or(0).saturating_sub(held);
         QuotaGrant {
             share,
+            per_second,
             key_value_bytes,
             storage_bytes,
             storage_left_bytes,
@@ -170,6 +191,10 @@ impl Demands {
         }
         self.tidied = now;
         self.recounted.retain(|_, it| now - it.first < RECOUNT_EVERY);
+        self.rates.retain(|_, rates| {
+            rates.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
+            !rates.is_empty()
+        });
         self.calls.retain(|_, demands| {
             demands.retain(|_, holding| now - holding.at < DEMAND_LASTS);
             !demands.is_empty()
@@ -188,7 +213,7 @@ mod tests {
         move |node, [running, wanted], seconds| {
             let now = Instant(0) + Duration::from_secs(seconds);
             demands.tick(now);
-            let caller = (NodeId(node), Demand { running, wanted });
+            let caller = (NodeId(node), Demand { running, wanted, per_second: 0 });
             let share = demands
                 .quota_grant(&"t".parse().unwrap(), caller, &account, RecoveryEpoch::default(), now)
                 .share

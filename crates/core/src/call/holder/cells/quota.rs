@@ -1,4 +1,4 @@
-//! Holding calls to their tenants' quotas on concurrent calls.
+//! Holding calls to their tenants' quotas on the rate of calls, and on concurrent ones.
 //!
 //! A call waits here only while its node asks the tenant's leader for a larger share, and no longer
 //! than it would wait for a cell. So there are no more lines than open RPCs.
@@ -14,8 +14,8 @@ use crate::io::Io;
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant;
 use crate::tenancy::share::Verdict;
+use crate::tenancy::{quota_grant, rate};
 
 #[derive(Default)]
 pub(super) struct AwaitingShare {
@@ -47,6 +47,9 @@ impl Cells {
     pub fn admit(&mut self, pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
         self.tentative.begin(&pinned);
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
+        if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io) {
+            return refuse(pinned, problem, io);
+        }
         let waiting = self.awaiting_share.len_of(tenant);
         let verdict = quota_grant::judge(tenant, self.calls_of(tenant), waiting + 1, io);
         if !must_wait(&verdict, tenant, io)
