@@ -852,11 +852,14 @@ components:
         storage_bytes: {type: integer, minimum: 0}
     Usage:
       type: object
-      required: [calls, cpu_us, memory_mib_us]
+      required: [calls, cpu_us, memory_mib_us, request_bytes, response_bytes, key_value_operations]
       properties:
         calls: {type: integer, minimum: 0}
         cpu_us: {type: integer, minimum: 0}
         memory_mib_us: {type: integer, minimum: 0}
+        request_bytes: {type: integer, minimum: 0}
+        response_bytes: {type: integer, minimum: 0}
+        key_value_operations: {type: integer, minimum: 0}
     ServiceUsage:
       type: object
       required: [service, usage]

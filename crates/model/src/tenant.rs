@@ -149,12 +149,25 @@ pub struct Usage {
     pub cpu_us: u64,
     /// Each call's peak memory in mebibytes, times the microseconds that it ran.
     pub memory_mib_us: u64,
+    /// Of bodies.
+    pub request_bytes: u64,
+    pub response_bytes: u64,
+    pub key_value_operations: u64,
+}
+
+/// The first fields of [`Usage`], which are all that builds up to 14d1862 stored.
+pub type EarlyUsage = [u64; 3];
+
+impl From<EarlyUsage> for Usage {
+    fn from([calls, cpu_us, memory_mib_us]: EarlyUsage) -> Usage {
+        Usage { calls, cpu_us, memory_mib_us, ..Usage::default() }
+    }
 }
 
 impl Usage {
     pub fn of_call(cpu: Duration, run: Duration, memory_bytes: u64) -> Usage {
         let memory_mib_us = ((u128::from(memory_bytes) * run.as_micros()) >> 20) as u64;
-        Usage { calls: 1, cpu_us: cpu.as_micros() as u64, memory_mib_us }
+        Usage { calls: 1, cpu_us: cpu.as_micros() as u64, memory_mib_us, ..Usage::default() }
     }
 }
 
@@ -163,6 +176,10 @@ impl AddAssign for Usage {
         self.calls = self.calls.saturating_add(other.calls);
         self.cpu_us = self.cpu_us.saturating_add(other.cpu_us);
         self.memory_mib_us = self.memory_mib_us.saturating_add(other.memory_mib_us);
+        self.request_bytes = self.request_bytes.saturating_add(other.request_bytes);
+        self.response_bytes = self.response_bytes.saturating_add(other.response_bytes);
+        self.key_value_operations =
+            self.key_value_operations.saturating_add(other.key_value_operations);
     }
 }
 

@@ -155,6 +155,9 @@ impl Command {
             Command::KeyValue0_4(access, token, quota_bytes) => {
                 Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim: None })
             }
+            Command::Tenant(it) => {
+                Command::Tenant(TenantCommand { action: it.action.updated(), ..it })
+            }
             other => other,
         }
     }

@@ -75,7 +75,7 @@ pub enum Verb {
         /// As `torpor tenant tokens` shows it
         id: TokenId,
     },
-    /// Show the calls, CPU and memory-time of each of a tenant's services
+    /// Show the calls, CPU, memory-time, bytes and key-value operations of each of a tenant's services
     Usage(Tenant),
     /// Show who changed what, newest first
     Audit {
@@ -269,17 +269,21 @@ fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStat
         let limit = quotas.get(&quota).copied().or(default).map_or("none".into(), show);
         [quota.as_str().into(), limit, held.map(show).unwrap_or_default()]
     });
-    let [calls, cpu, memory] = figures(usage);
+    let [calls, cpu, memory, received, sent, operations] = figures(usage);
     let quotas = output::table(["QUOTA", "LIMIT", "HELD"], rows);
     let state = state.describe();
     format!(
-        "{tenant} is {state}\n{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory"
+        "{tenant} is {state}\n{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory, \
+         {received} bytes in, {sent} bytes out, {operations} key-value operations"
     )
 }
 
-fn figures(usage: &Usage) -> [String; 3] {
+fn figures(usage: &Usage) -> [String; 6] {
     let seconds = |micros| format!("{:.3}", Duration::from_micros(micros).as_secs_f64());
-    [usage.calls.to_string(), seconds(usage.cpu_us), seconds(usage.memory_mib_us)]
+    let [calls, received, sent, operations] =
+        [usage.calls, usage.request_bytes, usage.response_bytes, usage.key_value_operations]
+            .map(|it| it.to_string());
+    [calls, seconds(usage.cpu_us), seconds(usage.memory_mib_us), received, sent, operations]
 }
 
 async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
@@ -308,10 +312,13 @@ async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::
 async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
     let services: Vec<ServiceUsage> = client.list(format!("{}/usage", tenant_path(tenant))).await?;
     let rows = services.iter().map(|ServiceUsage { service, usage }| {
-        let [calls, cpu, memory] = figures(usage);
-        [service.to_string(), calls, cpu, memory]
+        let [calls, cpu, memory, received, sent, operations] = figures(usage);
+        [service.to_string(), calls, cpu, memory, received, sent, operations]
     });
-    let table = output::table(["SERVICE", "CALLS", "CPU (s)", "MEMORY (MiB-s)"], rows);
+    let table = output::table(
+        ["SERVICE", "CALLS", "CPU (s)", "MEMORY (MiB-s)", "BYTES IN", "BYTES OUT", "KEY-VALUE"],
+        rows,
+    );
     output::result(settings, &services, table)
 }
 

@@ -3,6 +3,7 @@
 mod lifecycle;
 mod plans;
 mod tokens;
+mod traffic;
 
 use serde_json::{Value, json};
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::{Ending, Finished};
-use torpor_model::tenant::Usage;
+use torpor_model::tenant::{EarlyUsage, Usage};
 use torpor_model::{Executed, Instant, Name, ServiceId};
 use torpor_state::map::Hash;
 use torpor_state::{Command, Growth, ShardResponse, TenantAction, TenantCommand, Token};
@@ -81,13 +81,15 @@ impl Tab {
 /// A change to a tenant's sums. The journal keeps these by position.
 #[derive(Serialize, Deserialize)]
 enum Step {
-    Use(Name, Usage),
+    /// Only in journals of build 14d1862.
+    EarlyUse(Name, EarlyUsage),
     Grow(i64),
     /// As much of the tab as fits becomes the open report.
     Open(Token),
     Close,
     /// The tenant is deleted, and the next one of its name must not pay.
     Forget,
+    Use(Name, Usage),
 }
 
 /// For the driver's journal of usage.
@@ -155,6 +157,7 @@ impl Meter {
     fn carry_out(&mut self, tenant: &Name, step: Step, now: Instant) {
         match step {
             Step::Use(service, usage) => self.add(tenant, service, usage, now),
+            Step::EarlyUse(service, usage) => self.add(tenant, service, usage.into(), now),
             Step::Grow(bytes) => self.tab(tenant, now).grow(bytes, now),
             Step::Open(token) => {
                 let mut tab = self.tabs.swap_remove(tenant).unwrap_or_default();
@@ -216,10 +219,22 @@ pub(crate) fn record_growth(tenant: &Name, bytes: i64, since: Instant, io: &mut 
 }
 
 /// A call is billed if its guest had memory to run in, also when its client has left.
-pub(crate) fn record(service: &ServiceId, finished: &Finished, io: &mut Io) {
-    let refused = matches!(&finished.ending, Ending::Failed(it) if it.executed == Executed::No);
-    if finished.memory_bytes > 0 && !refused {
-        let usage = Usage::of_call(finished.cpu, finished.run, finished.memory_bytes);
+pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usage> {
+    let response_bytes = match &finished.ending {
+        Ending::Failed(problem) if problem.executed == Executed::No => return None,
+        Ending::Answered(response) => response.body.len() as u64,
+        _ => 0,
+    };
+    let usage = Usage::of_call(finished.cpu, finished.run, finished.memory_bytes);
+    (finished.memory_bytes > 0).then_some(Usage {
+        request_bytes: request_bytes as u64,
+        response_bytes,
+        ..usage
+    })
+}
+
+pub(crate) fn record(service: &ServiceId, usage: Usage, io: &mut Io) {
+    if usage != Usage::default() {
         io.accounts.meter.take(&service.tenant, Step::Use(service.service.clone(), usage), io.now);
     }
 }

@@ -8,9 +8,10 @@ mod reservations;
 pub(super) mod roster;
 mod standing;
 mod tokens;
+mod usage;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::{AuditAction, QuotaChanges, ServiceUsage, TenantState, TokenId, Usage};
+use torpor_model::tenant::{AuditAction, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage};
 use torpor_model::{Code, Digest, Name, Problem};
 
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
@@ -29,9 +30,6 @@ use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{ShardResponse, Token, audit};
 use crate::map::{Hash, NodeId, RecoveryEpoch};
-
-/// For so many incarnations of a node, the shard knows the last report that it has counted.
-const REPORTING_INCARNATIONS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantCommand {
@@ -58,7 +56,7 @@ pub enum TenantAction {
     Charge(Charge),
     /// Only in logs of build 5cd6a74 and before, which never sent one again after its receipt had gone.
     Report0_4 {
-        usage: Vec<(Name, Usage)>,
+        usage: Vec<(Name, EarlyUsage)>,
         grown_bytes: i64,
     },
     /// Makes a token good again that a recovery has suspended.
@@ -66,12 +64,8 @@ pub enum TenantAction {
         id: TokenId,
         unix_ms: u64,
     },
-    /// What one node has metered since its last report. It may come again at any later time.
-    Report {
-        node: NodeId,
-        usage: Vec<(Name, Usage)>,
-        growth: Growth,
-    },
+    /// Only in logs of build 14d1862.
+    EarlyReport(NodeId, Vec<(Name, EarlyUsage)>, Growth),
     /// As `Charge`, for growth that a census must not miss.
     Reserve(Charge, Reservation),
     Release(Token),
@@ -92,6 +86,12 @@ pub enum TenantAction {
         label: String,
         terms: TokenTerms,
         unix_ms: u64,
+    },
+    /// What one node has metered since its last report. It may come again at any later time.
+    Report {
+        node: NodeId,
+        usage: Vec<(Name, Usage)>,
+        growth: Growth,
     },
 }
 
@@ -143,6 +143,12 @@ impl TenantAction {
             _ => {}
         }
         asked
+    }
+
+    pub(super) fn updated(self) -> TenantAction {
+        let TenantAction::EarlyReport(node, usage, growth) = self else { return self };
+        let usage = usage.into_iter().map(|(service, usage)| (service, usage.into())).collect();
+        TenantAction::Report { node, usage, growth }
     }
 
     fn without_basis(&self) -> &TenantAction {
@@ -241,6 +247,7 @@ impl TenantCommand {
             TenantAction::Order { state, unix_ms } => {
                 lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)
             }
+            TenantAction::EarlyReport(..) => unreachable!("it was updated"),
             TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
             TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
             TenantAction::AddToken { token, label, unix_ms } => tokens::add(
@@ -278,17 +285,17 @@ impl TenantCommand {
                 reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
             }
             TenantAction::Report { node, .. }
-                if !is_new_report(rows, tenant, *node, self.token)? =>
+                if !usage::is_new_report(rows, tenant, *node, self.token)? =>
             {
                 Ok(Verdict::Done { created: false })
             }
             TenantAction::Report { usage, growth, .. } => {
-                add_usage(rows, tenant, usage)?;
+                usage::add(rows, tenant, usage)?;
                 QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
                 Ok(Verdict::Done { created: false })
             }
             TenantAction::Report0_4 { usage, grown_bytes } => {
-                add_usage(rows, tenant, usage)?;
+                usage::add(rows, tenant, usage)?;
                 QuotaAccount::edit(rows, tenant, |account| account.grow(*grown_bytes))?;
                 Ok(Verdict::Done { created: false })
             }
@@ -320,48 +327,6 @@ fn put(
     Ok(Verdict::Done { created })
 }
 
-/// Holds the tenant's total. The row of each service follows it.
-fn usage_key(tenant: &Name) -> Key {
-    Key::of_tenant(Space::Metered, tenant)
-}
-
-/// Notes the report as counted. A node has one open at a time, so its tokens rise.
-fn is_new_report(
-    rows: &mut impl RowsMut,
-    tenant: &Name,
-    node: NodeId,
-    token: Token,
-) -> Result<bool, DiskError> {
-    let key = Key::of_tenant(Space::Once, tenant).number(node.0.into());
-    let mut counted: Vec<Token> = key.get(rows)?.unwrap_or_default();
-    if counted
-        .iter()
-        .any(|last| last.incarnation == token.incarnation && last.number >= token.number)
-    {
-        return Ok(false);
-    }
-    counted.retain(|last| last.incarnation != token.incarnation);
-    counted.insert(0, token);
-    counted.truncate(REPORTING_INCARNATIONS_MAX);
-    key.put(rows, &counted).map(|()| true)
-}
-
-fn add_usage(
-    rows: &mut impl RowsMut,
-    tenant: &Name,
-    reported: &[(Name, Usage)],
-) -> Result<(), DiskError> {
-    let mut total: Usage = usage_key(tenant).get(rows)?.unwrap_or_default();
-    for (service, more) in reported {
-        let key = usage_key(tenant).name(service.as_str());
-        let mut usage = key.get::<ServiceUsage>(rows)?.map_or(Usage::default(), |it| it.usage);
-        usage += *more;
-        total += *more;
-        key.put(rows, &ServiceUsage { service: service.clone(), usage })?;
-    }
-    usage_key(tenant).put(rows, &total)
-}
-
 impl TenantQuery {
     pub(super) fn query(
         &self,
@@ -382,14 +347,13 @@ impl TenantQuery {
                 state: Lifecycle::load(rows, tenant)?.state(),
                 created: rows.get(&tenant_key(tenant).0)?.is_some(),
                 quotas: QuotaAccount::load(rows, tenant)?.quotas,
-                usage: usage_key(tenant).get(rows)?.unwrap_or_default(),
+                usage: usage::total(rows, tenant)?,
             },
             TenantQuery::Tokens { after, limit } => {
                 ShardResponse::Tokens(tokens::list(rows, tenant, *after, *limit)?)
             }
             TenantQuery::Usage { after, limit } => {
-                let start = usage_key(tenant).name(after.as_ref().map_or("", Name::as_str)).end();
-                ShardResponse::Usage(start.scan(rows, &usage_key(tenant).end(), *limit)?)
+                ShardResponse::Usage(usage::list(rows, tenant, after.as_ref(), *limit)?)
             }
         })
     }

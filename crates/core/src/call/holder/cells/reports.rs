@@ -9,6 +9,7 @@ use torpor_model::activation::{ActivationId, Ending, Finished, HostId, Responded
 use torpor_model::call::{Response, Timing};
 use torpor_model::host_call::FromGuest;
 use torpor_model::limits::TIMEOUT_MAX;
+use torpor_model::tenant::Usage;
 use torpor_model::{Code, Outcome, OutcomeKind};
 
 use super::ending::{conclude, reply};
@@ -17,7 +18,7 @@ use crate::config::LEASE;
 use crate::io::Io;
 use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant;
+use crate::tenancy::{meter, quota_grant};
 use crate::wire::CallMessage;
 
 /// How long a guest goes on after its response without word that its client has the success.
@@ -66,6 +67,8 @@ impl Cells {
             return;
         }
         let id = self.activations[&it.id].1;
+        let response_bytes = it.response.body.len() as u64;
+        self.bill(it.id, Usage { response_bytes, ..Usage::default() }, io);
         let Some(admitted) = self.jobs.get(id) else { return };
         if it.is_head {
             return self.pass_head((host, id), it, leases, io);
@@ -120,7 +123,11 @@ impl Cells {
         self.open_streams.vacate(finished.id, &service);
         self.queue.release(&service.tenant, 1);
         quota_grant::ended(&service.tenant, || self.calls_of(&service.tenant), io);
-        self.tentative.bill(id, &service, &finished, io);
+        let request = self.jobs.get(id).map(|it| &it.pinned.accepted.call.request);
+        if let Some(usage) = meter::usage_of(&finished, request.map_or(0, |it| it.body.len())) {
+            self.tentative.bill(id, &service, usage, io);
+        }
+        self.tentative.vacate(id);
         if let Some(admitted) = self.take(id, io) {
             self.end_as_reported(host, admitted, finished, leases, io);
         }

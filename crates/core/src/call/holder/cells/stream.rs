@@ -14,6 +14,7 @@ use torpor_model::activation::{ActivationId, HostId, Responded};
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::stream::{FREE_BYTES, Frame, Streams};
+use torpor_model::tenant::Usage;
 
 use super::ending::reply;
 use super::{Admitted, Answer, Cells, LAPSED, Stage};
@@ -24,6 +25,7 @@ use crate::config::{CHECK_LASTS, LEASE};
 use crate::event::Effect;
 use crate::io::{Io, Waiter};
 use crate::shard::lease::RouteLeases;
+use crate::tenancy::meter;
 use crate::wire::CallMessage;
 
 /// Callees are given their caller's new deadline once it has moved by this part of its `timeout`.
@@ -115,6 +117,13 @@ impl Cells {
             Frame::Data(_) if stream.fence < io.now + LEASE / 4 => self.give_fence(id, leases, io),
             _ => {}
         }
+        if let Frame::Data(data) = &frame {
+            self.bill(
+                activation,
+                Usage { response_bytes: data.len() as u64, ..<_>::default() },
+                io,
+            );
+        }
         let admitted = self.jobs.get_mut(id)?;
         admitted.tell_entry(frame, io);
         admitted.take_extension()
@@ -130,7 +139,7 @@ impl Cells {
     ) -> Option<ActivationId> {
         let admitted = self.jobs.get_mut(id)?;
         let Stage::Running { host, activation, .. } = admitted.stage else { return None };
-        let tenant = admitted.pinned.accepted.call.service.tenant.clone();
+        let service = admitted.pinned.accepted.call.service.clone();
         let stream = admitted.stream(io)?;
         if frame == Frame::AskFence {
             self.give_fence(id, leases, io);
@@ -140,8 +149,12 @@ impl Cells {
             stream.response = Progress::Taken;
         }
         for frame in stream.sequence.order(number, frame) {
+            if let Frame::Data(data) = &frame {
+                let usage = Usage { request_bytes: data.len() as u64, ..Usage::default() };
+                meter::record(&service, usage, io);
+            }
             stream.credits.note_to_guest(&frame);
-            let (end, tenant) = (activation.into(), tenant.clone());
+            let (end, tenant) = (activation.into(), service.tenant.clone());
             io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
         }
         admitted.take_extension()

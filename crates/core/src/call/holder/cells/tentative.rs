@@ -5,8 +5,9 @@
 
 use torpor_fair::may_take;
 use torpor_model::ServiceId;
-use torpor_model::activation::{ActivationId, Finished};
+use torpor_model::activation::ActivationId;
 use torpor_model::logs::Output;
+use torpor_model::tenant::Usage;
 use torpor_state::Point;
 use torpor_state::planted::Bug;
 
@@ -31,7 +32,7 @@ pub(super) struct TentativeRuns {
 struct Withheld {
     outputs: Vec<Output>,
     output_bytes: usize,
-    usage: Option<Box<(ServiceId, Finished)>>,
+    usage: Option<Box<(ServiceId, Usage)>>,
     /// It is kept only until its host has freed its cell.
     is_discarded: bool,
 }
@@ -58,17 +59,26 @@ impl TentativeRuns {
         }
     }
 
-    /// Bills an activation that has ended, now or once it is confirmed.
-    pub fn bill(&mut self, id: CallId, service: &ServiceId, finished: &Finished, io: &mut Io) {
+    /// Bills a call, now or once its run is confirmed.
+    pub fn bill(&mut self, id: CallId, service: &ServiceId, usage: Usage, io: &mut Io) {
         match self.runs.get_mut(&id).filter(|_| !io.planted(Bug::BillTentative)) {
-            Some(run) => run.usage = Some(Box::new((service.clone(), finished.clone()))),
-            None => meter::record(service, finished, io),
+            Some(run) => {
+                run.usage.get_or_insert_with(|| (service.clone(), Usage::default()).into()).1 +=
+                    usage
+            }
+            None => meter::record(service, usage, io),
         }
-        self.vacate(id);
     }
 }
 
 impl Cells {
+    /// Bills an activation that is still running.
+    pub fn bill(&mut self, activation: ActivationId, usage: Usage, io: &mut Io) {
+        if let Some((_, id, service)) = self.activations.get(&activation) {
+            self.tentative.bill(*id, service, usage, io);
+        }
+    }
+
     /// Gives a guest's log lines back, unless its run is tentative.
     pub fn screen_output(&mut self, output: Output) -> Option<Output> {
         let id = self.activations.get(&output.activation)?.1;
@@ -92,7 +102,7 @@ impl Cells {
     pub fn confirm(&mut self, id: CallId, begun: Point, io: &mut Io) -> Option<ActivationId> {
         let Withheld { outputs, usage, .. } = self.tentative.end(id)?;
         outputs.into_iter().for_each(|output| io.signal(Signal::Remark(id, Box::new(output))));
-        usage.into_iter().for_each(|usage| meter::record(&usage.0, &usage.1, io));
+        usage.into_iter().for_each(|usage| meter::record(&usage.0, usage.1, io));
         let admitted = self.jobs.get_mut(id)?;
         admitted.pinned.confirm(begun);
         admitted.activation().filter(|_| matches!(admitted.answer, Answer::Owed))

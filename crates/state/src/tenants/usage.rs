@@ -1,0 +1,96 @@
+//! What a tenant has used: its total, and a row for each service.
+
+use torpor_model::Name;
+use torpor_model::tenant::{EarlyUsage, ServiceUsage, Usage};
+
+use crate::Token;
+use crate::map::NodeId;
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+
+/// For so many incarnations of a node, the shard knows the last report that it has counted.
+const REPORTING_INCARNATIONS_MAX: usize = 4;
+
+/// Holds the tenant's total. The row of each service follows it.
+fn usage_key(tenant: &Name) -> Key {
+    Key::of_tenant(Space::Metered, tenant)
+}
+
+/// Notes the report as counted. A node has one open at a time, so its tokens rise.
+pub(super) fn is_new_report(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    node: NodeId,
+    token: Token,
+) -> Result<bool, DiskError> {
+    let key = Key::of_tenant(Space::Once, tenant).number(node.0.into());
+    let mut counted: Vec<Token> = key.get(rows)?.unwrap_or_default();
+    if counted
+        .iter()
+        .any(|last| last.incarnation == token.incarnation && last.number >= token.number)
+    {
+        return Ok(false);
+    }
+    counted.retain(|last| last.incarnation != token.incarnation);
+    counted.insert(0, token);
+    counted.truncate(REPORTING_INCARNATIONS_MAX);
+    key.put(rows, &counted).map(|()| true)
+}
+
+/// A row of an earlier build ends after the first part.
+fn join(early: EarlyUsage, later: Option<[u64; 3]>) -> Usage {
+    let [request_bytes, response_bytes, key_value_operations] = later.unwrap_or_default();
+    Usage { request_bytes, response_bytes, key_value_operations, ..early.into() }
+}
+
+fn decode_service(row: &[u8]) -> Result<ServiceUsage, DiskError> {
+    let ((service, early), later) = rows::decode_extended(row)?;
+    Ok(ServiceUsage { service, usage: join(early, later) })
+}
+
+pub(super) fn total(rows: &impl Rows, tenant: &Name) -> Result<Usage, DiskError> {
+    let (early, later) = usage_key(tenant).get_extended(rows)?.unwrap_or_default();
+    Ok(join(early, later))
+}
+
+pub(super) fn list(
+    rows: &impl Rows,
+    tenant: &Name,
+    after: Option<&Name>,
+    limit: usize,
+) -> Result<Vec<ServiceUsage>, DiskError> {
+    let start = usage_key(tenant).name(after.map_or("", Name::as_str)).end();
+    let page = rows.scan(&start.0, &usage_key(tenant).end().0, limit)?;
+    page.iter().map(|row| decode_service(&row.value)).collect()
+}
+
+pub(super) fn add(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    reported: &[(Name, impl Copy + Into<Usage>)],
+) -> Result<(), DiskError> {
+    let mut total = total(rows, tenant)?;
+    for (service, more) in reported {
+        let key = usage_key(tenant).name(service.as_str());
+        let earlier = rows.get(&key.0)?.map(|row| decode_service(&row)).transpose()?;
+        let mut usage = earlier.map_or(Usage::default(), |it| it.usage);
+        usage += (*more).into();
+        total += (*more).into();
+        store(rows, &key, service, usage)?;
+    }
+    store(rows, &usage_key(tenant), (), total)
+}
+
+/// An entry of an earlier build must leave the same row on a replica that applies it late.
+fn store(
+    rows: &mut impl RowsMut,
+    key: &Key,
+    name: impl serde::Serialize,
+    usage: Usage,
+) -> Result<(), DiskError> {
+    let early = [usage.calls, usage.cpu_us, usage.memory_mib_us];
+    if usage == early.into() {
+        key.put(rows, &(name, early))
+    } else {
+        key.put(rows, &(name, usage))
+    }
+}
