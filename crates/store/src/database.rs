@@ -5,7 +5,7 @@
 //! without a sync waits for no sync.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use torpor_state::disk::{LogPosition, Recovered};
 use torpor_state::map::GroupId;
@@ -37,6 +37,8 @@ pub(crate) struct Database {
     pub memory_bytes: usize,
     journal: Mutex<Journal>,
     upkeep: Mutex<Upkeep>,
+    /// Held while waiting for the state, so that whoever lets go of that cannot take it straight back.
+    turnstile: Mutex<()>,
     state: Mutex<State>,
     frozen: Mutex<Option<Arc<Frozen>>>,
     view: Mutex<Arc<View>>,
@@ -126,6 +128,7 @@ impl Database {
             journal: Mutex::new(journal),
             upkeep: Mutex::new(Upkeep::new(&volume, segment_bytes, saved)),
             view: Mutex::new(View::of(&mut state)),
+            turnstile: Mutex::default(),
             state: Mutex::new(state),
             frozen: Mutex::default(),
             volume,
@@ -141,8 +144,13 @@ impl Database {
         look(&lock(&self.view))
     }
 
+    fn state(&self) -> MutexGuard<'_, State> {
+        let _next_in_line = lock(&self.turnstile);
+        lock(&self.state)
+    }
+
     pub fn inspect<T>(&self, look: impl FnOnce(&State) -> T) -> T {
-        look(&lock(&self.state))
+        look(&self.state())
     }
 
     pub fn recovered(&self) -> Recovered {
@@ -174,7 +182,7 @@ impl Database {
         &self,
         change: impl FnOnce(&mut State) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let state = &mut *lock(&self.state);
+        let state = &mut *self.state();
         self.volume.check_running()?;
         let result = change(state).inspect_err(|error| self.volume.stop(error))?;
         let _dropped_unlocked = std::mem::replace(&mut *lock(&self.view), View::of(state));

@@ -28,6 +28,7 @@ mod released;
 mod room;
 mod root;
 mod scrub;
+mod slices;
 mod snapshot;
 mod space;
 mod split;

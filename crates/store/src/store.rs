@@ -13,6 +13,7 @@ use crate::database::Database;
 use crate::disk::{Disk, if_room, lock};
 use crate::handover;
 use crate::scrub::Scrub;
+use crate::slices::is_long_apply;
 use crate::snapshot::Pins;
 use crate::split;
 use crate::state::State;
@@ -46,7 +47,11 @@ impl Store {
 
     /// Commits all of `write` or none of it. One that needs no sync may overlap one that does.
     /// After [`DiskError::Full`] none of it is committed, and the same write may be tried again.
+    /// Readers may see the first entries of a long apply before its last.
     pub fn write(&self, write: &Write) -> Result<Written, DiskError> {
+        if is_long_apply(write) {
+            return self.guarded(|| self.apply_in_slices(write));
+        }
         for handover in &write.handovers {
             self.guarded(|| handover::stage_parts(&self.database, handover))?;
             self.pins.release_all(handover.parent);
