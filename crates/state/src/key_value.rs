@@ -180,12 +180,6 @@ impl KeyValueCommand {
         clock: &mut GroupClock,
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
-        if let Some(WriteClaim { key, carried: Some(token), .. }) = &self.claim {
-            let record = crate::ledger::call_key(&self.access.service, key).get(rows)?;
-            if record.is_none_or(|it: crate::CallRecord| it.token != *token) {
-                return Ok(found(Err(Code::LeaseLost.because("its run has not got the key"))));
-            }
-        }
         let mut has_written = false;
         let mut write =
             |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());

@@ -38,8 +38,6 @@ pub struct Wrote {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteClaim {
     pub key: CallKey,
-    /// The key lies in the same shard. So the write may leave with this claim, and counts only if that gets the key.
-    pub carried: Option<crate::Token>,
     /// Where the key's ledger had come to, once this run had claimed it.
     pub begun: Point,
     pub recovery_epoch: RecoveryEpoch,

@@ -133,19 +133,7 @@ impl Caller {
             let host = format!("s{}.t.localhost", number % CALLED_SERVICES);
             let mut request = Request::post(format!("http://{host}/")).header(HOST, host);
             if let Some(prefix) = &load.key_prefix {
-                // Of five shards, the second kind's keys lie in their service's, and the others' never do.
-                let shard = |key: &str| {
-                    let names = format!("t\0s{}\0{key}", number % CALLED_SERVICES);
-                    (u128::from(xxhash_rust::xxh3::xxh3_64(names.as_bytes())) * 5) >> 64
-                };
-                let fits = |key: &String| {
-                    (shard(&format!("{key}\0")) == shard("")) == prefix.ends_with("-1")
-                };
-                let key = (0..999)
-                    .map(|it| format!("{prefix}-{number}-{it}"))
-                    .find(fits)
-                    .expect("one fits");
-                request = request.header(header::IDEMPOTENCY_KEY, format!("\"{key}\""));
+                request = request.header(header::IDEMPOTENCY_KEY, format!("\"{prefix}-{number}\""));
             }
             let request = request.body(load.command.clone())?;
             let pool = self.pools[random.random_range(0..self.pools.len())].clone();

@@ -84,11 +84,10 @@ impl PinnedCall {
         let call_ends = match &mut self.accepted.lease {
             EffectLease::Succeeded { until } => *until,
             EffectLease::Claim { .. } if io.planted(Bug::ActWithoutClaim) => deadline.at(),
-            EffectLease::Claim { claim, is_durable: false, .. }
-                if io.claims.ends(*claim, io.now).is_none() =>
-            {
-                return Fence::Closed;
-            }
+            EffectLease::Claim { is_durable: false, .. } => match io.planted(Bug::ActTentatively) {
+                false => return Fence::Closed,
+                true => deadline.at(),
+            },
             EffectLease::Claim { claim, until, .. } => match io.claims.ends(*claim, io.now) {
                 Some(ends) => ends.min(*until).min(deadline.at()),
                 None => return Fence::Lost,

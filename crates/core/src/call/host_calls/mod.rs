@@ -155,10 +155,7 @@ impl HostCalls {
         self.check_bounds(id, pinned.accepted.tenant(), io)?;
         if pinned.is_tentative() && has_effect(&call) && !io.planted(Bug::ActTentatively) {
             io.signal(Signal::WantClaim(pinned.accepted.id));
-            let is_beside = pinned.write_claim.as_ref().is_some_and(|it| it.carried.is_some());
-            if !(is_beside && matches!(call, HostCall::KeyValue(_))) {
-                return Ok(Work::Withheld(Box::new(call)));
-            }
+            return Ok(Work::Withheld(Box::new(call)));
         }
         Ok(match call {
             HostCall::Outbound(mut outbound) => {
@@ -230,10 +227,6 @@ impl HostCalls {
                     (pending.waits, pending.tried) = (false, None);
                     due = pending.act(id, fence, pinned, io);
                     pinned.acts_until = pinned.acts_until.max(pending.acts_until());
-                }
-                // Its claim leaves later in this turn, and must be ahead of it.
-                Fence::Closed if pinned.is_tentative() && !pending.waits => {
-                    (pending.waits, due) = (true, io.now)
                 }
                 Fence::Until(_) | Fence::Closed => (pending.waits, due) = (true, io.now + TICK),
                 Fence::Lost => {

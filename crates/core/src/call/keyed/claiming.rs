@@ -75,9 +75,7 @@ impl Keyed {
         call.lease = Some((pinned.lease, pinned.record.clone()));
         let retention = write_retention(pinned.revision(), &io.config.bounds);
         let (key, begun, recovery_epoch) = (begin.key.clone(), Point::default(), io.recovery_epoch);
-        let carried = call.is_beside(io).then_some(call.token);
-        pinned.write_claim =
-            Some(Box::new(WriteClaim { key, carried, begun, recovery_epoch, retention }));
+        pinned.write_claim = Some(Box::new(WriteClaim { key, begun, recovery_epoch, retention }));
         let until = pinned.accepted.earliest_arrival + pinned.accepted.deadline.timeout;
         pinned.accepted.deadline = pinned.accepted.deadline.less(RECORD_MARGIN);
         pinned.accepted.lease =
@@ -107,7 +105,7 @@ impl Keyed {
             unreachable!("it starts once");
         };
         call.admit(*pinned, io);
-        if habit == Some(Habit::NeedsClaim) && !call.is_beside(io) {
+        if habit == Some(Habit::NeedsClaim) {
             return self.begin(call, claimant, leases, io);
         }
         call.stage = Stage::Tentative(claimant);
@@ -154,12 +152,6 @@ impl Keyed {
         io.claims.hold(call.claim(), call.ledger, io.now + LEASE);
         call.place = Some(self.backlog.join(io.config.map.shard_of(call.ledger), io.now));
         let (mut begin, mut guard) = (claimant.begin.clone(), Guard::None);
-        // So it waits for the same check of the clock as its write, and they share a proposal.
-        if let (Run::Running, Some(fence)) = (&claimant.run, call.lease_ends(leases, io.now))
-            && call.is_beside(io)
-        {
-            guard = Guard::Fence(fence);
-        }
         // No commit has shown yet that the generation is not stale, so even a failure needs the fence.
         if let (Run::Ended(ended), Some(fence)) = (&claimant.run, call.lease_ends(leases, io.now))
             && !is_bulky(&ended.reply)
@@ -279,10 +271,6 @@ impl Keyed {
 }
 
 impl KeyedCall {
-    fn is_beside(&self, io: &Io) -> bool {
-        io.config.map.shard_of(self.ledger) == io.shard_of(&self.request.service)
-    }
-
     /// Whether it may have a run that is yet to be confirmed. A withdrawal can find a carried outcome recorded.
     pub(super) fn is_tentative(&self) -> bool {
         match self.stage {
