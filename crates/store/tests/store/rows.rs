@@ -155,6 +155,36 @@ fn a_write_stops_applying_at_its_bound_and_a_restart_repeats_only_that_much() {
 }
 
 #[test]
+fn a_long_apply_beside_commits_keeps_its_bound_its_results_and_its_rows() {
+    let (disk, mut model) = (FaultyDisk::default(), MapRows::default());
+    let options = Options { memory_bytes: 64 << 10, ..options() };
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let log = batch(1, (0..3000).map(|_| any_command(&mut random))).apply;
+    store.write(&to(SHARD, GroupWrite { append: log.clone(), ..Default::default() })).unwrap();
+    let (mut results, bound) = (Vec::new(), 300_000);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (2..200).for_each(|term| _ = store.write(&vote(term)).unwrap()));
+        while results.len() < log.len() {
+            let (apply, work_bytes_max) = (log[results.len()..].to_vec(), Some(bound));
+            let write = to(SHARD, GroupWrite { apply, work_bytes_max, ..Default::default() });
+            let applied = store.write(&write).unwrap().applied.remove(&SHARD).unwrap();
+            let work: usize = applied.iter().map(|it| it.work_bytes).sum();
+            assert!(work - applied.last().unwrap().work_bytes < bound);
+            results.extend(applied);
+            assert!(work >= bound || results.len() == log.len());
+        }
+    });
+    let apply = |entry| state::apply(&mut model, entry, Default::default()).unwrap();
+    assert_eq!(results, log.iter().map(apply).collect::<Vec<_>>());
+
+    store.write(&vote(200)).unwrap();
+    disk.power_cycle(Unsynced::Lost);
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    assert_eq!(rows_of(&store, SHARD).unwrap(), model);
+}
+
+#[test]
 fn a_brief_read_gives_up_over_many_deletions_and_never_answers_with_less() {
     let store = Store::open(
         FaultyDisk::default().shared(),
