@@ -113,7 +113,9 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         let layout = rounded(layout);
         count(layout.size() as i64);
-        chosen!(alloc_zeroed(layout))
+        // SAFETY: the block is ours, and has that size.
+        let clear = |block: &*mut u8| unsafe { block.write_bytes(0, layout.size()) };
+        thread_cache::take(layout).inspect(clear).unwrap_or_else(|| chosen!(alloc_zeroed(layout)))
     }
 
     #[inline]
@@ -123,6 +125,9 @@ unsafe impl GlobalAlloc for Heap {
         if !thread_cache::is_kept(layout) && !thread_cache::is_kept(wanted) {
             count(bytes as i64 - layout.size() as i64);
             return chosen!(realloc(old, layout, bytes));
+        }
+        if rounded(layout) == rounded(wanted) {
+            return old;
         }
         // SAFETY: both blocks are ours, and hold what is copied.
         unsafe {
@@ -152,6 +157,15 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_size_is_rounded_up_once_and_by_a_quarter_at_most() {
+        for bytes in 1..40_000 {
+            let layout = rounded(Layout::from_size_align(bytes, 1).unwrap());
+            assert!((bytes..bytes + (bytes / 4).max(16)).contains(&layout.size()), "{bytes}");
+            assert_eq!(rounded(layout), layout);
+        }
+    }
 
     /// Each live block is filled with a byte of its own, which any overlap would spoil.
     #[test]

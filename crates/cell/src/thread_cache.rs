@@ -8,12 +8,17 @@ use std::cell::Cell;
 use std::ptr::null_mut;
 
 const STEP_BYTES: usize = 16;
-const BLOCK_BYTES_MAX: usize = 2048;
-const SMALL_SIZES: usize = BLOCK_BYTES_MAX / STEP_BYTES;
-/// Beyond those, only powers of two are kept, up to 32 KiB. Hyper takes three for each request.
-const BUFFER_SIZES: usize = 4;
+/// Up to here, sizes are a step apart.
+const SMALL_BYTES_MAX: usize = 128;
+const SMALL_SIZES: usize = SMALL_BYTES_MAX / STEP_BYTES;
+/// Beyond that they are mimalloc's, so rounding wastes nothing. With few sizes, a call reuses its own blocks.
+const SIZES_PER_DOUBLING: usize = 4;
+/// Hyper takes two of these for each HTTP/1 request.
+const BLOCK_BYTES_MAX: usize = 32 << 10;
+const SIZES: usize =
+    SMALL_SIZES + SIZES_PER_DOUBLING * (BLOCK_BYTES_MAX / SMALL_BYTES_MAX).ilog2() as usize;
 /// For each size, but at least two blocks. A thread that has all sizes keeps about 2 MiB.
-const KEPT_BYTES_MAX: usize = 16 << 10;
+const KEPT_BYTES_MAX: usize = 48 << 10;
 
 /// Free blocks of one size, each of which starts with the address of the next.
 struct Stack {
@@ -32,7 +37,7 @@ impl Drop for Enabled {
 }
 
 thread_local! {
-    static STACKS: [Stack; SMALL_SIZES + BUFFER_SIZES] = const {
+    static STACKS: [Stack; SIZES] = const {
         [const { Stack { top: Cell::new(null_mut()), free_bytes: Cell::new(0) } }; _]
     };
     static ENABLED: Enabled = STACKS.with(|stacks| {
@@ -63,22 +68,17 @@ pub(crate) fn is_kept(layout: Layout) -> bool {
 
 #[inline]
 fn index(layout: Layout) -> Option<usize> {
-    let index = match layout.size() {
-        bytes @ 1..=BLOCK_BYTES_MAX => (bytes - 1) / STEP_BYTES,
-        bytes if bytes.is_power_of_two() => {
-            SMALL_SIZES + (bytes / BLOCK_BYTES_MAX / 2).ilog2() as usize
-        }
-        _ => return None,
-    };
-    (index < SMALL_SIZES + BUFFER_SIZES && layout.align() <= STEP_BYTES).then_some(index)
+    let last_byte = layout.size().wrapping_sub(1);
+    (last_byte < BLOCK_BYTES_MAX && layout.align() <= STEP_BYTES).then(|| {
+        let doublings = ((last_byte / (SMALL_BYTES_MAX / 2)) | 1).ilog2() as usize;
+        SIZES_PER_DOUBLING * doublings + ((last_byte / STEP_BYTES) >> doublings)
+    })
 }
 
 #[inline]
 fn bytes_of(index: usize) -> usize {
-    match index.checked_sub(SMALL_SIZES) {
-        None => (index + 1) * STEP_BYTES,
-        Some(doublings) => (2 * BLOCK_BYTES_MAX) << doublings,
-    }
+    let doublings = (index / SIZES_PER_DOUBLING).saturating_sub(1);
+    ((index + 1 - SIZES_PER_DOUBLING * doublings) * STEP_BYTES) << doublings
 }
 
 #[inline]
@@ -96,7 +96,7 @@ pub(crate) fn take(layout: Layout) -> Option<*mut u8> {
 
 /// All that this thread has. Each would otherwise keep a page of the allocator's in use.
 pub(crate) fn drain() -> impl Iterator<Item = (*mut u8, Layout)> {
-    (0..SMALL_SIZES + BUFFER_SIZES).map(bytes_of).flat_map(|bytes| {
+    (0..SIZES).map(bytes_of).flat_map(|bytes| {
         let layout = Layout::from_size_align(bytes, STEP_BYTES).expect("it is small");
         std::iter::from_fn(move || Some((take(layout)?, layout)))
     })
