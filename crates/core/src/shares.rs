@@ -65,10 +65,12 @@ impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
     }
 
     pub fn remove(&mut self, key: K) -> Option<V> {
-        self.table.remove(key).inspect(|value| self.tally.remove(value.tenant()))
+        self.tally.remove(self.table.get(key)?.tenant());
+        self.table.remove(key)
     }
 
     pub fn pop_due(&mut self, now: Instant) -> Option<(K, V)> {
-        self.table.pop_due(now).inspect(|(_, value)| self.tally.remove(value.tenant()))
+        let key = self.table.first_due(now)?;
+        Some((key, self.remove(key)?))
     }
 }

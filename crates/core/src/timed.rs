@@ -21,7 +21,8 @@ pub(crate) type NameTable<K, V> = indexmap::IndexMap<K, V, RandomState>;
 const STALE_DEADLINES_MIN: usize = 256;
 
 pub(crate) struct Timed<K, V> {
-    entries: Table<K, (Instant, V)>,
+    /// Boxed, as a removal moves another entry, which some other core is likely to have written.
+    entries: Table<K, (Instant, Box<V>)>,
     deadlines: BinaryHeap<Reverse<(Instant, K)>>,
 }
 
@@ -37,7 +38,7 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
     }
 
     pub fn insert(&mut self, key: K, due: Instant, value: V) {
-        let earlier = self.entries.insert(key, (due, value));
+        let earlier = self.entries.insert(key, (due, Box::new(value)));
         assert!(earlier.is_none(), "a key is in a table once");
         self.deadlines.push(Reverse((due, key)));
         if self.deadlines.len() > 2 * self.entries.len() + STALE_DEADLINES_MIN {
@@ -46,11 +47,11 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
     }
 
     pub fn get(&self, key: K) -> Option<&V> {
-        self.entries.get(&key).map(|(_, value)| value)
+        self.entries.get(&key).map(|(_, value)| &**value)
     }
 
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        self.entries.get_mut(&key).map(|(_, value)| value)
+        self.entries.get_mut(&key).map(|(_, value)| &mut **value)
     }
 
     pub fn remove(&mut self, key: K) -> Option<V> {
@@ -63,20 +64,24 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
                 self.deadlines.pop();
             }
         }
-        Some(value)
+        Some(*value)
     }
 
     pub fn next_due(&self) -> Instant {
         self.deadlines.peek().map_or(Instant::NEVER, |Reverse((due, _))| *due)
     }
 
+    pub fn first_due(&self, now: Instant) -> Option<K> {
+        self.deadlines.peek().and_then(|Reverse((due, key))| (*due <= now).then_some(*key))
+    }
+
     pub fn pop_due(&mut self, now: Instant) -> Option<(K, V)> {
-        let Reverse((_, key)) = *self.deadlines.peek().filter(|Reverse((due, _))| *due <= now)?;
+        let key = self.first_due(now)?;
         Some((key, self.remove(key).expect("the first deadline has its entry")))
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
-        self.entries.values_mut().map(|(_, value)| value)
+        self.entries.values_mut().map(|(_, value)| &mut **value)
     }
 
     /// The entries that match are due this much later.

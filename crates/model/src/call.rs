@@ -130,8 +130,7 @@ impl Request {
 
     /// For a firing, the expression of its schedule. No client's request has this header.
     pub fn schedule(&self) -> Option<&[u8]> {
-        let (_, cron) = self.headers.iter().next().filter(|(name, _)| *name == header::SCHEDULE)?;
-        Some(cron)
+        self.header(header::SCHEDULE)
     }
 }
 

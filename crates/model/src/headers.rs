@@ -10,6 +10,8 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::call::header::PREFIX;
+
 const LENGTH_BYTES: usize = size_of::<u32>();
 const FRAMING_BYTES: usize = 2 * LENGTH_BYTES;
 /// Where the size is not known, most headers fit in this.
@@ -22,12 +24,15 @@ pub struct Headers {
     buffer: Option<Arc<[u8]>>,
     bytes: u32,
     count: u32,
+    /// Whether any name is one of Torpor's. The core asks each call for several, and need not read the buffer.
+    has_reserved: bool,
 }
 
 #[derive(Default)]
 pub struct HeadersBuilder {
     fields: Vec<u8>,
     count: u32,
+    has_reserved: bool,
 }
 
 impl Headers {
@@ -49,7 +54,11 @@ impl Headers {
     }
 
     /// The first value with this name.
+    #[inline]
     pub fn get(&self, name: &str) -> Option<&[u8]> {
+        if name.starts_with(PREFIX) && !self.has_reserved {
+            return None;
+        }
         self.get_all(name).next()
     }
 
@@ -70,6 +79,7 @@ impl Headers {
             room.split_off_mut(..part.len()).expect("it has room").copy_from_slice(part);
         }
         (self.bytes, self.count) = (length(new), self.count + 1);
+        self.has_reserved |= name.starts_with(PREFIX);
     }
 
     pub fn retain(&mut self, keeps: impl Fn(&str) -> bool) {
@@ -97,7 +107,8 @@ impl Headers {
 
 impl HeadersBuilder {
     pub fn with_capacity(fields: usize, text_bytes: usize) -> HeadersBuilder {
-        HeadersBuilder { fields: Vec::with_capacity(fields * FRAMING_BYTES + text_bytes), count: 0 }
+        let fields = Vec::with_capacity(fields * FRAMING_BYTES + text_bytes);
+        HeadersBuilder { fields, count: 0, has_reserved: false }
     }
 
     pub fn push(&mut self, name: &str, value: &[u8]) {
@@ -105,11 +116,13 @@ impl HeadersBuilder {
         self.fields.extend_from_slice(name.as_bytes());
         self.fields.extend_from_slice(value);
         self.count += 1;
+        self.has_reserved |= name.starts_with(PREFIX);
     }
 
     pub fn build(self) -> Headers {
-        let (bytes, count) = (length(self.fields.len()), self.count);
-        Headers { buffer: (count > 0).then(|| self.fields.into()), bytes, count }
+        let (bytes, HeadersBuilder { fields, count, has_reserved }) =
+            (length(self.fields.len()), self);
+        Headers { buffer: (count > 0).then(|| fields.into()), bytes, count, has_reserved }
     }
 }
 

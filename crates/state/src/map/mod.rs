@@ -18,7 +18,7 @@ use std::ops::{Deref, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Membership;
 use torpor_model::{CallKey, Name, ServiceId};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::founding::FoundingMap;
 pub use self::homes::Home;
@@ -82,12 +82,12 @@ impl Hash {
     }
 
     fn of(parts: &[&str]) -> Hash {
-        let mut hasher = Xxh3Default::new();
+        let mut joined = Vec::with_capacity(parts.iter().map(|part| part.len() + 1).sum());
         for part in parts {
-            hasher.update(part.as_bytes());
-            hasher.update(&[0]);
+            joined.extend_from_slice(part.as_bytes());
+            joined.push(0);
         }
-        Hash(hasher.digest())
+        Hash(xxh3_64(&joined))
     }
 
     /// An unrelated hash for each `salt`.
