@@ -23,4 +23,4 @@ pub use stalls::Stalls;
 pub type Tenant = Option<torpor_model::Name>;
 
 /// Tenants choose their names, so nobody may know the hash. Only insertions and removals order it.
-type Table<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
+pub type Table<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use torpor_fair::Table;
 use torpor_model::Digest;
 
 const PROBATION_DIVISOR: u64 = 10;
@@ -16,7 +17,7 @@ const HITS_MAX: u8 = 3;
 
 pub struct Cache<T> {
     weight_max: u64,
-    entries: BTreeMap<Digest, Entry<T>>,
+    entries: Table<Digest, Entry<T>>,
     probation: Queue,
     proven: Queue,
     /// The latest to fail probation, as much as the cache could hold.
@@ -86,7 +87,7 @@ impl<T> Cache<T> {
 
     /// It looks through the whole cache, so it is for rare occasions.
     pub fn remove(&mut self, digest: Digest) {
-        self.entries.remove(&digest);
+        self.entries.swap_remove(&digest);
         self.unqueue(|other| *other == digest);
     }
 
@@ -113,7 +114,7 @@ impl<T> Cache<T> {
         if self.entries[&digest].hits >= HITS_TO_PROVE {
             return self.proven.push(digest, weight);
         }
-        self.entries.remove(&digest);
+        self.entries.swap_remove(&digest);
         self.ghosts.push(digest, weight);
         self.ghost_set.insert(digest);
         while self.ghosts.weight > self.weight_max {
@@ -125,7 +126,7 @@ impl<T> Cache<T> {
         let (digest, weight) = self.proven.pop().expect("it is not empty");
         let entry = self.entries.get_mut(&digest).expect("it was queued");
         if entry.hits == 0 {
-            self.entries.remove(&digest);
+            self.entries.swap_remove(&digest);
         } else {
             entry.hits -= 1;
             self.proven.push(digest, weight);

@@ -4,11 +4,12 @@
 //! the busy members by [`CREDIT`]. So a member that takes less than its share goes first, and
 //! idleness cannot be saved up. Turns taken from the floor raise it, so a crowd starves nobody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use slab::Slab;
+use torpor_fair::Table;
 use torpor_model::Name;
 
 /// Lets a short call have all its turns in a row, however many rivals there are.
@@ -39,7 +40,7 @@ impl Want {
 }
 
 pub(crate) struct Fair<T> {
-    seats: BTreeMap<Name, Seat>,
+    seats: Table<Name, Seat>,
     members: Slab<Member<T>>,
     queue: BTreeSet<(Place, Seat)>,
     tickets: u64,

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use torpor_fair::Table;
 use torpor_model::activation::ActivationId;
 use torpor_model::{Instant, Name, ServiceId};
 
@@ -82,7 +83,7 @@ impl Holding {
 struct Tally {
     total_bytes: u64,
     /// Only those that have something.
-    tenants: BTreeMap<Name, u64>,
+    tenants: Table<Name, u64>,
 }
 
 impl Tally {
@@ -101,10 +102,14 @@ impl Tally {
 
     fn change(&mut self, tenant: &Name, from: u64, to: u64) {
         self.total_bytes = self.total_bytes - from + to;
-        match self.of(tenant) - from + to {
-            0 => self.tenants.remove(tenant),
-            bytes => self.tenants.insert(tenant.clone(), bytes),
-        };
+        match self.tenants.get_full_mut(tenant) {
+            Some((index, _, bytes)) if *bytes + to == from => {
+                _ = self.tenants.swap_remove_index(index)
+            }
+            Some((_, _, bytes)) => *bytes = *bytes - from + to,
+            None if to > 0 => _ = self.tenants.insert(tenant.clone(), to),
+            None => {}
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 //! does, from loading its code to resetting its cell, waits for its tenant's turn and is charged to
 //! it. A call is reported as finished only after its future is dropped, so its cell is free by then.
 
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::atomic::AtomicBool;
@@ -13,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use torpor_fair::Table;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
 use torpor_model::call::Response;
 use torpor_model::overload::Overload;
@@ -34,8 +34,8 @@ pub(super) struct Calls {
     host: Arc<Host>,
     scheduler: Scheduler,
     /// Since when, and with their code if that was loaded.
-    waiting: HashMap<ActivationId, (Box<Activation>, Instant, Option<Handler>)>,
-    started: HashMap<ActivationId, Started>,
+    waiting: Table<ActivationId, (Box<Activation>, Instant, Option<Handler>)>,
+    started: Table<ActivationId, Started>,
     woken: Arc<Woken>,
     reports: Vec<Report>,
 }
@@ -117,8 +117,8 @@ impl Calls {
             cells: settings.cells as usize,
             host,
             scheduler: Scheduler::default(),
-            waiting: HashMap::new(),
-            started: HashMap::new(),
+            waiting: Table::default(),
+            started: Table::default(),
             woken,
             reports: Vec::new(),
         })
@@ -192,15 +192,18 @@ impl Calls {
 
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
-        if let Some((mut activation, arrived, handler)) = self.waiting.remove(&id) {
+        if let Some((mut activation, arrived, handler)) = self.waiting.swap_remove(&id) {
             // Its load may have to wait too.
             activation.lease.turn_by =
                 activation.lease.turn_by.max(self.scheduler.respite(start, id));
             let handler = handler.or_else(|| self.host.code.loaded(activation.component));
             let (woken, is_cancelled) = (self.woken.clone(), AtomicBool::new(false));
             let signals = Arc::new(Signals { id, woken, is_cancelled });
+            // In this order it is made in its box. Otherwise its 8 KB are copied there.
+            let (place, host) = (Box::new_uninit(), self.host.clone());
+            let future = Box::write(place, call(host, activation, handler, signals.clone()));
             let started = Started {
-                future: Box::pin(call(self.host.clone(), activation, handler, signals.clone())),
+                future: Box::into_pin(future),
                 waker: signals.clone().into(),
                 signals,
                 waited: start - arrived,
@@ -239,7 +242,7 @@ impl Calls {
     }
 
     fn end_waiting(&mut self, id: ActivationId, ending: Ending) {
-        let (_, arrived, _) = self.waiting.remove(&id).expect("it has had no turn");
+        let (_, arrived, _) = self.waiting.swap_remove(&id).expect("it has had no turn");
         self.report_unstarted(id, ending, now() - arrived);
     }
 
@@ -262,7 +265,7 @@ impl Calls {
         wake: Option<Duration>,
         now: Instant,
     ) {
-        let started = self.started.remove(&id).expect("it has had a turn");
+        let started = self.started.swap_remove(&id).expect("it has had a turn");
         let (waited, run, cpu) = (started.waited, started.run(wake, now), started.cpu);
         drop(started);
         self.scheduler.leave(now, id);

@@ -3,9 +3,9 @@
 //! A report has left the memory budget. So while many bytes are unsent, the tenants that they belong to
 //! get no turn in which to make more.
 
-use std::collections::HashMap;
 use std::io;
 
+use torpor_fair::Table;
 use torpor_model::Name;
 use torpor_model::activation::ActivationId;
 
@@ -19,12 +19,12 @@ const UNSENT_BYTES_MAX: usize = 48 << 20;
 pub(super) struct Reporter {
     pub rings: Rings,
     /// Of each call that is not reported as finished.
-    tenants: HashMap<ActivationId, Name>,
+    tenants: Table<ActivationId, Name>,
 }
 
 impl Reporter {
     pub fn new(rings: Rings) -> Reporter {
-        Reporter { rings, tenants: HashMap::new() }
+        Reporter { rings, tenants: Table::default() }
     }
 
     pub fn next_order(&mut self) -> io::Result<Option<Order>> {
@@ -43,7 +43,7 @@ impl Reporter {
             outbox.wait(id, self.tenants.get(&id).cloned(), Record::of(report));
         }
         if let Report::Finished(finished) = report {
-            self.tenants.remove(&finished.id);
+            self.tenants.swap_remove(&finished.id);
         }
     }
 
