@@ -133,6 +133,7 @@ pub enum Stop {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "every call has the largest")]
 pub enum Effect {
     /// If it is the head of a stream, a success or a reset follows as the last of its frames.
     Reply {

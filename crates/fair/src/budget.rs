@@ -76,7 +76,17 @@ impl Budget {
     /// Waits its turn. It takes at most half of the bound, so that a permit of any size can be had in the end.
     pub async fn acquire(&self, tenant: Tenant, units: usize, now: Instant) -> Permit {
         let mut permit = self.open(tenant);
-        permit.grow(units.min(self.bound().div_ceil(2)), now).await;
+        let units = {
+            let mut state = self.lock();
+            let units = units.min(state.bound.div_ceil(2));
+            if state.queue.is_empty() && units <= state.room(&permit.tenant, 0, Limit::Share) {
+                state.queue.hold(&permit.tenant, units);
+                permit.units = units;
+                return permit;
+            }
+            units
+        };
+        permit.grow(units, now).await;
         permit
     }
 

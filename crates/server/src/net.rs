@@ -1,8 +1,11 @@
 //! Listening and dialling, the same way for every kind of connection.
 
 use std::fs::File;
+use std::future::poll_fn;
 use std::io::{self, BufRead, BufReader};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -100,6 +103,11 @@ pub(crate) async fn within<T>(
     limit: Duration,
     work: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
+    // Most work is done at once, and is not worth a timer.
+    let mut work = pin!(work);
+    if let Poll::Ready(done) = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+        return done;
+    }
     let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
     tokio::time::timeout(limit, work).await.map_err(late)?
 }

@@ -6,8 +6,8 @@
 //!
 //! One more thread keeps the core's time, and takes over from a thread that has done its share.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tokio::sync::{Notify, mpsc};
@@ -32,8 +32,8 @@ pub(super) struct Executor {
     driver: CombiningLock<Option<Driver>>,
     /// New calls, and what calls that the core has taken lead to, so its bounds are theirs.
     posted: Mutex<Vec<Input>>,
-    /// The queues of the `Inbox` may hold something.
-    inbox_filled: AtomicBool,
+    /// A bit for each queue of the `Inbox` that may hold something.
+    inbox_filled: AtomicU8,
     /// The last turn left something in them.
     inbox_behind: AtomicBool,
     keeper: Notify,
@@ -90,7 +90,12 @@ impl Executor {
 
     /// For whoever has put something in a queue of the `Inbox`.
     pub fn nudge(&self) {
-        self.inbox_filled.store(true, SeqCst);
+        self.nudge_for(u8::MAX);
+    }
+
+    /// The same, with a bit for each of those queues. The turn then looks into no other.
+    pub fn nudge_for(&self, queues: u8) {
+        self.inbox_filled.fetch_or(queues, SeqCst);
         self.driver.want();
         self.work();
     }
@@ -114,15 +119,15 @@ impl Executor {
     /// Fills the empty `batch` for one turn. What renews leases comes before new calls.
     pub fn take_inputs(&self, inbox: &mut Inbox, batch: &mut Vec<Input>) {
         std::mem::swap(&mut *self.posted(), batch);
-        if !(self.inbox_filled.load(SeqCst) && self.inbox_filled.swap(false, SeqCst)) {
+        if self.inbox_filled.load(SeqCst) == 0 {
             return;
         }
         let posted = batch.len();
         let first_call = batch.iter().position(|input| matches!(input, Input::Call { .. }));
-        let is_left = inbox.take(batch);
-        self.inbox_behind.store(is_left, SeqCst);
-        if is_left {
-            self.inbox_filled.store(true, SeqCst);
+        let left = inbox.take(self.inbox_filled.swap(0, SeqCst), batch);
+        self.inbox_behind.store(left != 0, SeqCst);
+        if left != 0 {
+            self.inbox_filled.fetch_or(left, SeqCst);
             self.driver.want();
         }
         let taken = batch.len() - posted;

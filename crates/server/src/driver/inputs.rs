@@ -87,6 +87,8 @@ pub(crate) struct Inputs {
 #[derive(Clone)]
 pub(crate) struct LaneInput {
     sender: mpsc::Sender<Input>,
+    /// Its queue's place in the `Inbox`.
+    place: usize,
     executor: Arc<Executor>,
     /// For the envelopes in the queue.
     pub budget: Budget,
@@ -94,7 +96,7 @@ pub(crate) struct LaneInput {
 }
 
 pub(crate) struct Inbox {
-    /// Completions come first.
+    /// Completions come first, and then the lanes.
     queues: Vec<mpsc::Receiver<Input>>,
 }
 
@@ -118,7 +120,8 @@ pub(crate) fn inputs(
     let reserved_seats = bounds.control_requests / 32;
     let inputs = Inputs {
         completions: queue(COMPLETIONS_MAX),
-        lanes: Lane::ALL.map(|_| LaneInput {
+        lanes: Lane::ALL.map(|lane| LaneInput {
+            place: 1 + lane as usize,
             sender: queue(BATCH_INPUTS_MAX),
             executor: executor.clone(),
             budget: Budget::unshared(peer_bytes / Lane::ALL.len()),
@@ -137,13 +140,15 @@ pub(crate) fn inputs(
 }
 
 impl Inbox {
-    /// Adds one turn's inputs to `batch`, and says whether more may be left.
-    pub fn take(&mut self, batch: &mut Vec<Input>) -> bool {
-        let (completions, others) = self.queues.split_first_mut().expect("it has its queues");
-        let is_left = take_batch(completions, COMPLETIONS_MAX, batch);
-        others
-            .iter_mut()
-            .fold(is_left, |is_left, it| take_batch(it, BATCH_INPUTS_MAX, batch) | is_left)
+    /// Adds one turn's inputs to `batch`, from the queues whose bits are `filled`. Returns the bits of
+    /// those in which more may be left.
+    pub fn take(&mut self, filled: u8, batch: &mut Vec<Input>) -> u8 {
+        let queues =
+            self.queues.iter_mut().enumerate().filter(|(place, _)| filled >> place & 1 == 1);
+        queues.fold(0, |left, (place, queue)| {
+            let most = if place == 0 { COMPLETIONS_MAX } else { BATCH_INPUTS_MAX };
+            left | u8::from(take_batch(queue, most, batch)) << place
+        })
     }
 }
 
@@ -191,7 +196,7 @@ impl LaneInput {
         poll_fn(move |context| {
             let progress = reader.as_mut().poll(context);
             if self.sender.capacity() < self.sender.max_capacity() {
-                self.executor.nudge();
+                self.executor.nudge_for(1 << self.place);
             }
             progress
         })

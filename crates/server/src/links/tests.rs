@@ -204,7 +204,7 @@ impl End {
         if self.taken.is_empty() {
             let mut batch = Vec::new();
             let filled = async {
-                while !self.inbox.take(&mut batch) && batch.is_empty() {
+                while self.inbox.take(u8::MAX, &mut batch) == 0 && batch.is_empty() {
                     tokio::time::sleep(Duration::from_millis(1)).await;
                 }
             };
