@@ -46,12 +46,15 @@ pub async fn time_streams(flow: &Service, node: Option<&Process>) -> Result<()> 
     Ok(())
 }
 
-pub async fn time_whole(service: &Service, sizes: &[u32]) -> Result<()> {
+pub async fn time_echoes(service: &Service, sizes: &[u32]) -> Result<()> {
     let mut connection = service.http1().await?;
     for bytes in sizes.iter().map(|it| *it as usize) {
         let (body, mut times) = (Bytes::from(vec![b'x'; bytes]), Vec::new());
         for _ in 0..(BYTES / 2 / bytes.max(1)).min(2000) {
-            connection.ready().await?;
+            // An answer that begins before its request has ended is the last on its connection.
+            if connection.ready().await.is_err() {
+                connection = service.http1().await?;
+            }
             let (request, began) =
                 (service.request("/", Full::new(body.clone()).boxed()), clock::now());
             let echoed = length_of(connection.send_request(request).await?).await?;

@@ -8,8 +8,8 @@ use hyper::body::Incoming;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::Usage;
 use super::service::{Service, body_of, length_of};
+use super::{Usage, on_one_thread};
 use crate::figures::{Ms, show};
 use crate::process::Process;
 
@@ -25,11 +25,7 @@ pub async fn hold(
     node: Option<&Process>,
 ) -> Result<()> {
     let (idle, bystander) = (Usage::of(node)?, bystander.clone());
-    // On a thread of its own, or the crowd's client would delay it.
-    let beside = tokio::task::spawn_blocking(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(time_small_calls(&bystander))
-    });
+    let beside = tokio::task::spawn_blocking(move || on_one_thread(time_small_calls(&bystander)));
     // Reading its memory holds a node up, so that is over before the bystander is timed.
     let watch = async {
         tokio::time::sleep(PHASE).await;

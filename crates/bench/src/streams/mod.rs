@@ -56,8 +56,11 @@ enum Measure {
     },
     /// Download, upload and echo 1 GiB
     Bulk,
-    /// Echo whole bodies of these sizes at the bystander, one at a time
-    Whole {
+    /// Echo bodies of these sizes, one at a time
+    Echo {
+        /// At the service that streams, and not at the bystander
+        #[arg(long)]
+        streaming: bool,
         #[arg(default_values_t = [32 << 10, 1 << 20, 16 << 20], value_parser = clap::value_parser!(u32).range(..=16 << 20))]
         bytes: Vec<u32>,
     },
@@ -86,8 +89,10 @@ pub fn run(options: &Options) -> Result<()> {
             [&options.host, &options.bystander].map(|it| Service { address, host: it.clone() });
         match options.measure {
             Measure::Events { origin } => events::time(&flow, origin).await,
-            Measure::Bulk => bulk::time_streams(&flow, node).await,
-            Measure::Whole { ref bytes } => bulk::time_whole(&bystander, bytes).await,
+            Measure::Bulk => on_one_thread(bulk::time_streams(&flow, node)),
+            Measure::Echo { ref bytes, streaming } => {
+                on_one_thread(bulk::time_echoes(if streaming { &flow } else { &bystander }, bytes))
+            }
             Measure::Crowd { calls, waiting } => {
                 crowd::hold(&flow, &bystander, (calls, waiting), node).await
             }
@@ -110,7 +115,7 @@ impl Options {
         let uploads = ids.iter().map(|id| (id.clone(), || FLOW.to_vec()));
         fleet::deploy(&control, uploads, own_cores).await?;
         // Whole bodies can also be timed on a release that has no streams.
-        if !matches!(self.measure, Measure::Whole { .. }) {
+        if !matches!(self.measure, Measure::Echo { streaming: false, .. }) {
             let limits = serde_json::json!({"cpu": "30s"});
             let body = serde_json::json!({"component": Digest::of(FLOW), "streaming": true, "limits": limits});
             let change = Ask::about(Method::POST, &ids[0], "/generations");
@@ -118,6 +123,13 @@ impl Options {
         }
         Ok((cluster, address))
     }
+}
+
+/// Otherwise each piece crosses threads, and the client is slower than the node.
+fn on_one_thread(client: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::task::block_in_place(|| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(client)
+    })
 }
 
 /// What a node of our own has used so far, and holds now.
