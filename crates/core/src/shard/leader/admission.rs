@@ -85,6 +85,7 @@ impl Leader {
             }
             self.allowance = self.allowance.saturating_sub(bytes);
             io.rpcs.express.open(io.now);
+            io.rpcs.log_window.note(tenant, io.now);
         }
         if !self.has_room(&rpc.op, io) {
             // An earlier attempt of any other command may have taken effect, so it cannot be refused.
