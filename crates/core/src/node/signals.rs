@@ -1,8 +1,5 @@
 //! Hands each signal to the protocol that it is for.
 
-use torpor_model::host_call::HostReply;
-use torpor_model::tenant::Usage;
-
 use super::Node;
 use crate::control::ControlRequest;
 use crate::io::Signal;
@@ -63,10 +60,6 @@ impl Node {
                 Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
                 Signal::HangUp(id) => self.entry.hung_up(id, io),
                 Signal::Answer(id, result) => {
-                    if let Ok(HostReply::KeyValue(_)) = result {
-                        let usage = Usage { key_value_operations: 1, ..Usage::default() };
-                        self.cells.bill(id.activation, usage, io);
-                    }
                     self.host_calls.answer(id, result, &mut self.cells, io)
                 }
                 Signal::Recount(tenant) => self.control.recount(tenant, io),

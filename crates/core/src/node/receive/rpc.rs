@@ -1,5 +1,6 @@
 //! Leaders' answers, each for the protocol that asked.
 
+use torpor_model::tenant::Usage;
 use torpor_model::{Instant, Name};
 use torpor_state::{Point, ShardResponse};
 
@@ -72,6 +73,8 @@ impl Node {
             (found, self.io.accounts.host_call_of(rpc))
         {
             self.host_calls.done_at(id, at, &mut self.cells);
+            let usage = Usage { key_value_operations: 1, ..Usage::default() };
+            self.cells.bill(id.activation, usage, &mut self.io);
         }
     }
 
