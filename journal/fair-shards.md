@@ -17,8 +17,7 @@ A small RPC waits for the bytes ahead of it, so the only cure is to have few the
 | A node's commands share one window for all leaders | The same | 1 failed | 1 failed |
 | A tenant whose outcomes wait 2 s may make no more | The same, on a later build | 1 failed | None fails, perhaps by chance |
 
-That test has little margin: its slowest call took 833 of its 1,000 ms. Over 20 seeds, 3 calls of 4,000 failed, in two seeds. An outcome takes 125 ms on such a link and
-cannot be passed, so more would need entries that travel in pieces. [Real processes](one-fair-queue.md#the-bystander) show the gain too.
+That test had little margin, until [small commits could pass](#passing-large-entries). [Real processes](one-fair-queue.md#the-bystander) show the gain too.
 
 - **The sender's window alone is too wide.** Every node has one, so a leader would have as many entries in its log as there are nodes.
 - **The leader's alone comes too late.** The requests have filled the lane by then.
@@ -30,7 +29,24 @@ cannot be passed, so more would need entries that travel in pieces. [Real proces
 The price is that large entries no longer overlap: a node commits about one window in the time of one commit. With syncs of 250 ms that is 2 to 4 MB/s. A window that
 adapts would suit such disks, and would be one more controller. We did not build it.
 
-An outcome that is cut off from its ledger for over 30 s is [still lost](bugs/keyed-burst-loses-results.md).
+## Passing large entries
+
+An outcome takes 120 ms on that test's links. A leader's wire could hold four: both copies of an entry, the second copy of the last one, and an outcome for another leader. A small commit
+crosses such a wire four times. Two changes shorten that. An applied entry *rests* in the window while other tenants use the node's logs, so the next finds the wire empty. And a commit's last two messages take the control lane.
+
+| Rest, in commits | Control lane | Seeds | Calls that failed | Slowest call in ms: mean of the seeds, worst | Large outcomes recorded |
+|---|---|---|---|---|---|
+| None | No | 40 | 7 | 885, 1,010 | 16 |
+| 1 | No | 40 | Not counted | 789, 1,004 | 15 |
+| 3 | No | 40 | Not counted | 764, 978 | 12 |
+| 1 | Yes | 40 | 1 | 604, 990 | 24 |
+| 3 | Yes | 100 | 0 | 616, 979 | 15 |
+| **3, once outcomes count as use of the log** | **Yes** | 100 | 0 | 482, 649 | 14 |
+
+We first took the rest for nearly useless. A trace showed that it stopped after a second: only claims counted as use of the log, and the heavy tenant's were being refused. So the rows between understate it.
+
+Requests cannot take the control lane, as only the others drop duplicates. Entries in pieces would remove the remaining 120 ms, and were not built.
+The price of the rest is that large entries get a quarter of a shared node's commit time.
 
 ## Followers
 

@@ -4,6 +4,8 @@
 //! tenant begins only a few requests in each pass. Its others wait, and their connections send nothing more meanwhile.
 //! So passes stay short. A thread that serves one tenant alone holds nothing back.
 
+mod pace;
+
 use std::cell::RefCell;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use torpor_cell::now;
 use torpor_fair::{FairQueue, Tally, Tenant};
 use torpor_model::Name;
 
+pub(super) use self::pace::Pace;
 use crate::workers;
 
 /// So many requests of a pass are not counted, and each tenant then begins as many.
@@ -45,6 +48,7 @@ pub(super) fn note(tenant: Option<&Name>) {
             && turns.last_tenant.replace(tenant.cloned()).is_some()
         {
             turns.requests_until_alone = ALONE_AFTER_REQUESTS;
+            pace::note_shared();
         }
     });
 }

@@ -42,6 +42,7 @@ pub(crate) use self::logs::LOG_LINES_MAX;
 use self::recovery::RecoveryRoute;
 use self::route::Route;
 pub(crate) use self::watch::Watched;
+use super::turns::Pace;
 use super::{Answer, Body, ConnectionSlot, Edge, headers, problem_answer};
 use crate::budget::{no_room_for, tie};
 use crate::code::CodeService;
@@ -51,6 +52,8 @@ use crate::responses::Wanted;
 use crate::setup::keyring::Keyring;
 
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
+/// Every replica decodes, hashes and stores each of these bytes too.
+const CHANGES: Pace = Pace { bytes_per_second: 2 << 20, wait_max: Duration::from_secs(5) };
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 const COMPONENT_TIME_MAX: Duration = Duration::from_secs(600);
 /// How long a body may stand still while its tenant lacks memory.
@@ -267,6 +270,10 @@ impl ControlEdge {
     }
 
     async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
+        let length = body.declared_length().filter(|it| *it <= CHANGE_BYTES_MAX as u64);
+        if let Some((tenant, bytes)) = seat.tenant().zip(length) {
+            CHANGES.admit(&tenant, bytes).await?;
+        }
         self.read(seat, body, CHANGE_BYTES_MAX, JSON_TIME_MAX).await
     }
 
