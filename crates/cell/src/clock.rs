@@ -34,31 +34,39 @@ pub(crate) fn cpu_time_of(pid: u32) -> Option<Duration> {
 
 /// Times a step of one thread in CPU time, so that a busy or paused machine costs them nothing.
 ///
-/// The CPU clock takes a system call, so short steps are timed by the wall. Both clocks can only
-/// overstate: one has the machine's other work, and the other up to [`STALE`] of the thread's.
+/// The CPU clock takes a system call, so short steps are timed by the wall, as are the short gaps between them.
+/// A step that is charged too much costs its service that time again for each rival: see `journal/one-gate.md`.
 pub(crate) struct Stopwatch {
     start: Instant,
     cpu: Duration,
 }
 
-const SHORT: Duration = Duration::from_micros(200);
+const SHORT_STEP: Duration = Duration::from_micros(60);
+const SHORT_GAP: Duration = Duration::from_micros(20);
 const STALE: Duration = Duration::from_micros(500);
 
 thread_local! {
     /// When the CPU clock was last read, and what it said. A step inside a step shares the reading.
     static READING: Cell<(Instant, Duration)> = const { Cell::new((Instant(0), Duration::ZERO)) };
+    static STOPPED_AT: Cell<Instant> = const { Cell::new(Instant(0)) };
 }
 
 impl Stopwatch {
     pub fn start(now: Instant) -> Stopwatch {
         let (read_at, cpu) = READING.get();
-        Stopwatch { start: now, cpu: if now - read_at > STALE { read_cpu(now) } else { cpu } }
+        let has_run_since =
+            now - read_at <= STALE && now - read_at.max(STOPPED_AT.get()) < SHORT_GAP;
+        Stopwatch {
+            start: now,
+            cpu: if has_run_since { cpu + (now - read_at) } else { read_cpu(now) },
+        }
     }
 
     /// On the thread that started it.
     pub fn stop(self, now: Instant) -> Duration {
+        STOPPED_AT.set(now);
         let wall = now - self.start;
-        if wall < SHORT { wall } else { wall.min(read_cpu(now) - self.cpu) }
+        if wall < SHORT_STEP { wall } else { wall.min(read_cpu(now).saturating_sub(self.cpu)) }
     }
 }
 
