@@ -3,7 +3,6 @@
 //! The table lasts as long as the connection, so every block must be decoded whole and in order.
 
 use httlib_hpack::table::Table;
-use httlib_huffman::DecoderSpeed;
 
 /// The protocol's default, which the node does not change.
 const TABLE_BYTES_MAX: u32 = 4096;
@@ -78,7 +77,7 @@ fn string<'a, 'b: 'a>(block: &mut &'b [u8], buffer: &'a mut Vec<u8>) -> Option<&
     buffer.clear();
     // The shortest code has five bits.
     buffer.reserve(length * 8 / 5);
-    httlib_huffman::decode(bytes, buffer, DecoderSpeed::FiveBits).ok()?;
+    super::huffman::decode(bytes, buffer)?;
     Some(buffer)
 }
 

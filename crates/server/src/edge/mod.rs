@@ -14,6 +14,7 @@ mod eviction;
 mod frames;
 mod gathering;
 mod hpack;
+mod huffman;
 mod linger;
 mod listener;
 mod padding;
