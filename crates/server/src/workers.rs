@@ -19,7 +19,10 @@ use torpor_cell::now;
 use torpor_model::Instant;
 
 /// While a thread refuses calls, its passes begin this far apart at the least.
-const REFUSING_PASS: Duration = Duration::from_millis(1);
+const REFUSING_PASS_MIN: Duration = Duration::from_millis(1);
+const REFUSING_PASS_MAX: Duration = Duration::from_millis(3);
+/// So passes grow to the longest at over 20,000 refusals a second.
+const PASS_PER_REFUSAL: Duration = Duration::from_micros(50);
 /// Spare threads work for this long after the last late read.
 const FLOOD_LASTS: Duration = Duration::from_secs(1);
 
@@ -27,14 +30,15 @@ static FLOODED_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static INDEX: Cell<Option<usize>> = const { Cell::new(None) };
-    static HAS_REFUSED: Cell<bool> = const { Cell::new(false) };
+    static MAIN_INDEX: Cell<usize> = const { Cell::new(0) };
+    static REFUSALS: Cell<u32> = const { Cell::new(0) };
     static REFUSING_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
     static PAUSED_UNTIL: Cell<Instant> = const { Cell::new(Instant(0)) };
 }
 
 /// This thread has turned a call away unread.
 pub(crate) fn note_refusal(now: Instant) {
-    HAS_REFUSED.set(true);
+    REFUSALS.set(REFUSALS.get().saturating_add(1));
     REFUSING_UNTIL.set(Some(now + FLOOD_LASTS));
 }
 
@@ -55,10 +59,20 @@ pub(crate) fn is_flooded() -> bool {
 
 /// Runs when no task is ready. A lone refusal causes no pause, nor does a pass that was long anyway.
 fn pause_if_refusing() {
-    if HAS_REFUSED.take() {
-        std::thread::sleep(PAUSED_UNTIL.get() + REFUSING_PASS - now());
+    if let refusals @ 1.. = REFUSALS.take() {
+        let pass = (PASS_PER_REFUSAL * refusals).clamp(REFUSING_PASS_MIN, REFUSING_PASS_MAX);
+        // Without the spare threads, requests would soon lie unread again.
+        if pass > REFUSING_PASS_MIN && is_flooded() {
+            note_late_read(now());
+        }
+        std::thread::sleep(PAUSED_UNTIL.get() + pass - now());
         PAUSED_UNTIL.set(now());
     }
+}
+
+/// The thread whose door and lines this one uses. A spare thread's own would know nothing of the flood that wakes it.
+pub(crate) fn main_index() -> usize {
+    MAIN_INDEX.get()
 }
 
 /// Which call thread this is, if it is one.
@@ -102,6 +116,7 @@ impl Workers {
             runtimes.push(runtime.handle().clone());
             let thread = std::thread::Builder::new().name("calls".into()).spawn(move || {
                 INDEX.set(Some(index));
+                MAIN_INDEX.set(index % main);
                 torpor_cell::Heap::enable_thread_cache();
                 let _dropped = runtime.block_on(stopped);
             })?;

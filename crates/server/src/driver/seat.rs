@@ -52,7 +52,7 @@ impl Inputs {
     }
 
     fn call_thread(&self) -> &CallThread {
-        &self.executor.call_threads[workers::index().unwrap_or(0)]
+        &self.executor.call_threads[workers::main_index()]
     }
 
     pub fn control_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
