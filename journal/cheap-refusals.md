@@ -34,3 +34,18 @@ An answer's body needs the connection's window, which hyper believes to be all i
 reading the update, once it owes a pong. So the screen keeps the window and lends it to hyper (`edge/send_window.rs`).
 
 These are left to hyper: requests of unknown length or over 64 KiB, `HEAD`, and connections whose window is under about 1 MiB.
+
+## Figures
+
+`torpor-bench scenario overload --nodes 1 --loads trivial --times 3,10` on an idle machine of 32 cores, of which the node has two. No LTO, and three runs in turn.
+
+| | Before (`b656cc0c`) | With both changes (`15b283f5`) |
+|---|---|---|
+| Capacity | 20,600; 22,100; 16,500 | 22,700; 16,900; 15,100 |
+| Ten times: no answer | 18,346; 94,354; 6,537 | 0; 0; 0 |
+| Late answers | 830,000; 776,000; 642,000 | 4,103; 0; 5,331 |
+| Worst second | 1%; 5%; 1% | 41%; 50%; 33% |
+| Median refusal | 1,881; 2,138; 2,329 ms | 3; 3; 44 ms |
+| Three times: worst second | 42%; 41%; 69% | 54%; 59%; 50% |
+
+The load tool was at most 23 ms behind at p99, so it was not the cause.

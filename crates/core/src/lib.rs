@@ -8,6 +8,7 @@ pub mod code;
 pub mod config;
 pub mod control;
 pub mod event;
+pub mod gate;
 mod io;
 mod membership;
 mod node;

@@ -24,6 +24,8 @@ rare! {
     AcknowledgedPastFrozen,
     /// A change whose result was unknown was acknowledged when it was repeated.
     UnknownChangeResolved,
+    /// An edge refused a call that the core never heard of.
+    RefusedAtDoor,
     /// A machine was so far behind with its packets that it lost one.
     BacklogOverflowed,
     /// A link had no room for a large request or response.

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use torpor_cell::{EVENT_FDS_MAX, EventFdListener, now};
 use torpor_core::config::Bounds;
 use torpor_core::event::{FencedReply, RequestId};
+use torpor_core::gate::Door;
 use torpor_fair::Budget;
 use torpor_model::call::Call;
 use torpor_model::overload::Overload;
@@ -23,7 +24,6 @@ use super::Input;
 use super::executor::Executor;
 use super::lines::{Lines, STANDING_PARTS};
 use super::warmth::Warmth;
-use super::windows::Windows;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
 
@@ -65,7 +65,7 @@ struct State {
     /// Each call whose client still waits.
     clients: HashMap<RequestId, Client>,
     lines: Lines,
-    windows: Windows,
+    door: Door,
     hangups: Vec<RequestId>,
     task: Option<Waker>,
 }
@@ -87,35 +87,28 @@ impl CallThread {
         warmth: Warmth,
     ) -> CallThread {
         let lines = Lines::new(QUEUED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
-        let (clients, windows, hangups, task) = Default::default();
+        let (clients, door, hangups, task) = Default::default();
         CallThread {
             seats: Budget::new(
                 (bounds.calls / call_threads).max(SEATS_MIN).min(room.seats / call_threads),
             ),
             room,
             warmth,
-            state: Mutex::new(State {
-                next_id: index as u64,
-                clients,
-                lines,
-                windows,
-                hangups,
-                task,
-            }),
+            state: Mutex::new(State { next_id: index as u64, clients, lines, door, hangups, task }),
             mail: Mutex::default(),
         }
     }
 
     pub fn may_join(&self, call: &Call, now: Instant) -> bool {
-        let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
-        windows.admits(call, || self.open_calls(tenant), now)
+        let (State { lines, door, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
+        door.admits(call, || self.open_calls(tenant), now)
             && lines.may_join(tenant, now - call.uncertainty, now)
     }
 
     pub fn turns_away(&self, call: (&ServiceId, bool), arrived: Instant, now: Instant) -> bool {
-        let (State { lines, windows, .. }, tenant) = (&mut *self.state(), &call.0.tenant);
+        let (State { lines, door, .. }, tenant) = (&mut *self.state(), &call.0.tenant);
         lines.turns_away(tenant, arrived, now)
-            || !windows.expects(call, || self.open_calls(tenant), now)
+            || !door.expects(call, || self.open_calls(tenant), now)
     }
 
     fn open_calls(&self, tenant: &Name) -> usize {
@@ -156,10 +149,7 @@ impl CallThread {
         let mut state = self.state();
         let Some(Client { service, answer, .. }) = state.clients.remove(&id) else { return };
         let now = now();
-        match reply.overload() {
-            Some(it) => state.windows.refused(&service, it, self.open_calls(&service.tenant), now),
-            None => state.windows.answered(&service.tenant, now),
-        }
+        state.door.observe(&service, &reply, || self.open_calls(&service.tenant), now);
         drop(state);
         if reply.ran_warm() {
             self.warmth.ran_warm(&service, now);

@@ -14,7 +14,6 @@ mod reads;
 mod seat;
 mod usage;
 mod warmth;
-mod windows;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;

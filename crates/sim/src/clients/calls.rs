@@ -6,6 +6,7 @@ use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_model::call::{Call, LedgerStatus, Reply, Request, Scheme};
+use torpor_model::overload::Overload;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
 
@@ -15,6 +16,9 @@ use crate::observer::node_index;
 use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::{Then, World};
+
+/// Or a client that repeats each refused call would keep time from passing.
+const DOOR_REFUSAL_TIME: Duration = Duration::from_micros(200);
 
 /// All of a call but its entry.
 #[derive(Clone, Debug)]
@@ -79,7 +83,18 @@ impl World {
         then: Then<Option<Answer>>,
     ) -> RequestId {
         let (id, call) = self.open_call(entry, draft, then);
-        self.tell(entry, Event::Call { id, call, arrived: self.clock(entry) });
+        let (arrived, is_awake) = (self.clock(entry), self.machines[entry].is_awake());
+        if !is_awake || self.clients.doors.admits(entry, id, &call, arrived) {
+            self.tell(entry, Event::Call { id, call, arrived });
+        } else {
+            self.reach(Rare::RefusedAtDoor);
+            let refusal = Reply::unrecorded(Overload::CoreQueue.into(), call.key.is_some());
+            self.after(DOOR_REFUSAL_TIME, move |world| {
+                if world.clients.calls.contains_key(&id) {
+                    world.take_reply(id, refusal, None);
+                }
+            });
+        }
         id
     }
 
@@ -148,9 +163,11 @@ impl World {
     }
 
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
-        if self.clients.calls.contains_key(&id) {
+        if let Some(open) = self.clients.calls.get(&id) {
+            let now = self.clock(entry);
+            self.clients.doors.observe(entry, &open.record.service, &fenced, now);
             let confirmed = fenced.is_confirmed.then_some(entry);
-            self.take_reply(id, fenced.release(self.clock(entry)), confirmed);
+            self.take_reply(id, fenced.release(now), confirmed);
         } else if !self.clients.hung_up.remove(&id) {
             self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
         }
@@ -182,11 +199,13 @@ impl World {
         for id in on_node.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.end_call(id, Ending::Unanswered);
         }
+        self.clients.doors.end_process(node);
     }
 
     pub(super) fn end_call(&mut self, id: RequestId, ending: Ending) {
         let OpenCall { mut record, asked, deployed, then } =
             self.clients.calls.remove(&id).expect("it is open");
+        self.clients.doors.end_call(NodeId(record.entry as u16 + 1), id, &record.service);
         // A key is looked up even while there is no service, and so no timeout of a service.
         if record.key.is_some() && (!deployed || self.clients.deleted.contains_key(&record.service))
         {

@@ -5,6 +5,7 @@
 mod calls;
 mod control;
 mod data;
+mod doors;
 mod errands;
 mod noise;
 mod quotas;
@@ -45,6 +46,7 @@ pub struct Clients {
     pub deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
     pub keyed: Vec<CallDraft>,
+    doors: doors::Doors,
     tokens: Vec<tenants::Token>,
     data: data::Data,
     limited: quotas::Limited,

@@ -1,0 +1,41 @@
+//! An estimator: whether one tenant's calls stand in a queue, wherever that is.
+//!
+//! Each answer says how long its call waited before its guest began, and the least such wait is the length of the way.
+//! Each service has its own line at each host, so some calls are always prompt. A queue stands if most are not.
+
+use std::time::Duration;
+
+/// A queue of this length is wanted, so that nothing idles between two batches.
+pub(super) const QUEUE_TARGET: Duration = Duration::from_millis(10);
+const LEAD_MAX: i8 = 8;
+
+/// Whether most of the latest answers say yes.
+#[derive(Default)]
+pub(super) struct Majority(i8);
+
+impl Majority {
+    pub fn vote(&mut self, yes: bool) -> bool {
+        self.0 = (self.0 + if yes { 1 } else { -1 }).clamp(0, LEAD_MAX);
+        self.0 > LEAD_MAX / 2
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Waits {
+    least: Option<Duration>,
+    /// The way of most calls, if that has turned out to be longer.
+    distance: Duration,
+    long: Majority,
+}
+
+impl Waits {
+    /// Says whether a queue stands.
+    pub fn observe(&mut self, wait: Duration) -> bool {
+        let least = *self.least.insert(self.least.map_or(wait, |it| it.min(wait)));
+        self.long.vote(wait > least.max(self.distance) + QUEUE_TARGET)
+    }
+
+    pub fn take_as_distance(&mut self, wait: Duration) {
+        (self.distance, self.long) = (self.distance.max(wait), Majority::default());
+    }
+}

@@ -1,0 +1,37 @@
+# The door: windows that follow the calls' waits
+
+## The problem
+
+The [windows](admission.md#refusing-at-the-edge) at the edge were not simulated, and [rates](door.md) in their place served fewer calls. They also learned of an overload only from refusals.
+So they grew until calls had waited 100 ms in vain, and 2% of all refusals were that slow.
+
+## The choice
+
+The window stays the controller, and moves into the core with no I/O (`gate/door.rs`). Call threads and the simulator ask it alike. It has two more estimators.
+
+| Estimator | Says | Then |
+|---|---|---|
+| `waits.rs` | Most of a tenant's calls wait 10 ms longer than its quickest | Each answer takes a quarter of a place |
+| `surge.rs` | Calls queue, come twice as fast as answers, and 50 ms of work has piled up | Windows start, without waiting for refusals |
+
+One node on two cores of a busy machine, offered 90,000 trivial calls a second. Its speed varied by two times, so one process changed the setting each second, six or seven times over.
+
+| Queue target | Pause of a refusing thread | Served a second: mean, and worst | Refusals over 50 ms |
+|---|---|---|---|
+| None | 1 ms | 20,200; 14,400 | 1.6% |
+| 10 ms | None | 18,000; 12,400 | 0.6% |
+| 10 ms | 1 ms | 21,900; 18,700 | 1.3% |
+| 10 ms | 2 ms | 23,200; 20,400 | 1.5% |
+| 10 ms | 4 ms | 25,900; 21,200 | 1.1% |
+| None, with true charges | 3 ms | 27,500; 20,600 | 2.3% |
+| **10 ms, with true charges** | **3 ms** | 31,000; 23,200 | 0.4% |
+| 20 ms, with true charges | 3 ms | 30,100; 25,100 | 0.9% |
+
+The last three rows are from a later run. A thread pauses for over 1 ms only beyond 20,000 refusals a second, since others' calls wait too.
+With calls of 1 ms, the surge cut the hosts' refusals in a flood's first second from 603 and 644 to 382 and 339. With trivial calls its gain was within the noise.
+
+## Wrong guesses
+
+- **That the least wait shows a queue,** as in CoDel. Each service has its own line at each host, so some calls are always prompt. Slow refusals did not fall at all.
+- **That the slow refusals came from the window.** A host charged a preempted call of 20 µs up to 500 µs of earlier work. Its service then waited until 63 others had used as much.
+- **That a spare call thread could have its own door.** It knew nothing of the flood that woke it, and took its sleep for a stall. It now shares a main thread's. We could not tell the gain from noise.
