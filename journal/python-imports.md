@@ -17,6 +17,10 @@ Sizes are those of hello's component after `gzip -1`.
 
 The graph of the library's imports is dense, so the two short lists of exceptions matter more than the method. Compiling also leaves garbage, which a snapshot keeps.
 
+That garbage was first overwritten by allocating a guessed amount, and freeing it again. `heap.py` now fills each hole with zeros and keeps it filled,
+so a call's objects lie together. For `guests/apps/receipts`, the pages that a call dirties fell from 852 to 578, its memory from 27.8 to 23.9 MB,
+and that after `gzip -1` from 7.8 to 7.2 MB.
+
 `zoneinfo` reads files, so it gets the zones of `tzdata` from memory. That is done only for an app that imports it.
 
 **Cost.** A warm call of hello takes 3.0 ms of CPU against 2.9, which is within the noise. A call pays for what it imports: about 10 ms for `strptime`, and 30 ms for `email`'s parser.

@@ -2,7 +2,7 @@
 
 import os
 
-from torpor_runtime import client, generators, imports, warm_up, wsgi
+from torpor_runtime import client, generators, heap, imports, warm_up, wsgi
 from wit_world import exports
 from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
@@ -35,9 +35,10 @@ class WitWorld:
 
     def warm_up(self, requests: str, is_traced: bool) -> str:
         log = warm_up.run(app.app, requests, is_traced)
-        imports.wipe_garbage()
+        heap.seal()
         return log
 
 
 imports.adapt(client.ADAPTERS)
 imports.keep()
+heap.seal()

@@ -7,7 +7,6 @@ bytecode. A call unpacks only what it imports.
 
 import dis
 import encodings
-import gc
 import importlib
 import marshal
 import os
@@ -154,18 +153,6 @@ def keep_time_zones() -> None:
             names["available_timezones"] = lambda: set(zones)
 
 
-def wipe_garbage() -> None:
-    """The component is a snapshot of memory, in which zeros take no room."""
-    gc.collect()
-    # A call's collections then leave the snapshot's pages alone.
-    gc.freeze()
-    # There is more of it the more was compiled.
-    rounds = 1 + sum(len(packed) for _, _, packed in modules.values()) // 700_000
-    sizes = [65536] * 40 + [4096] * 200 + [600] * 500
-    _ = [bytearray(size) for size in sizes for _ in range(rounds)]
-
-
 def keep() -> None:
     keep_modules()
     keep_time_zones()
-    wipe_garbage()

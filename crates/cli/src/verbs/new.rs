@@ -59,6 +59,7 @@ const PYTHON: &[(&str, &str)] = &python!(
     "torpor_runtime/__init__.py",
     "torpor_runtime/client.py",
     "torpor_runtime/generators.py",
+    "torpor_runtime/heap.py",
     "torpor_runtime/imports.py",
     "torpor_runtime/messages.py",
     "torpor_runtime/warm_up.py",
