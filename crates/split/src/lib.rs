@@ -18,6 +18,7 @@ mod base;
 mod blocks;
 pub mod bulk;
 mod dispatch;
+pub mod fuse;
 pub mod glue;
 mod image;
 pub mod lazy;

@@ -28,23 +28,33 @@ pub fn is_shim(shim: &[u8]) -> bool {
             }
         }
         let mut functions = (0..).zip(types.drain(..).zip(bodies.drain(..)));
-        functions.try_for_each(|(place, (ty, body))| forwards(&body.ok()?, ty.ok()?, place))
+        functions.try_for_each(|(element, (ty, body))| {
+            (forwarded(&body.ok()?)? == Forward { ty: ty.ok()?, table: 0, element }).then_some(())
+        })
     };
     read().is_some()
 }
 
-fn forwards(body: &FunctionBody, ty: u32, place: i32) -> Option<()> {
-    let operators = body.get_operators_reader().ok()?.into_iter();
-    let operators = operators.collect::<Result<Vec<_>, _>>().ok()?;
-    let (arguments, call) = operators.split_last_chunk()?;
-    let in_order = (0..).map(|local_index| Operator::LocalGet { local_index });
-    let expected = [
-        Operator::I32Const { value: place },
-        Operator::CallIndirect { type_index: ty, table_index: 0 },
-        Operator::End,
-    ];
-    let forwards = arguments.iter().cloned().eq(in_order.take(arguments.len()));
-    (forwards && *call == expected && body.get_locals_reader().ok()?.get_count() == 0).then_some(())
+/// An indirect call of one element.
+#[derive(PartialEq)]
+pub(crate) struct Forward {
+    pub ty: u32,
+    pub table: u32,
+    pub element: u32,
+}
+
+/// None unless all it does is to pass its arguments on.
+pub(crate) fn forwarded(body: &FunctionBody) -> Option<Forward> {
+    use Operator::{CallIndirect, End, I32Const, LocalGet};
+    let mut rest = (0..).zip(body.get_operators_reader().ok()?).map(|(place, it)| (place, it.ok()));
+    let first = rest.find(|(place, it)| *it != Some(LocalGet { local_index: *place }))?;
+    let [I32Const { value }, CallIndirect { type_index, table_index }, End] =
+        [first.1?, rest.next()?.1?, rest.next()?.1?]
+    else {
+        return None;
+    };
+    let forward = Forward { ty: type_index, table: table_index, element: value as u32 };
+    (body.get_locals_reader().ok()?.get_count() == 0).then_some(forward)
 }
 
 /// Whether all it does is to put its first `count` functions, in order, into its first table.
@@ -74,12 +84,12 @@ pub fn is_fixup(fixup: &[u8], count: usize) -> bool {
     read().unwrap_or(false)
 }
 
-/// The component with no instructions in `module`, which is a slice of it. That compiles quickly,
-/// and links exactly if the component does.
-pub fn hollow(component: &[u8], module: &[u8]) -> Option<Vec<u8>> {
+/// The component with no instructions in the chosen modules. That compiles quickly, and links exactly if the
+/// component does.
+pub fn hollow(component: &[u8], is_chosen: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     let mut trap = Function::new([]);
     trap.instructions().unreachable().end();
-    let hollow = rebuild(module, |section, out| {
+    let hollow = |section: sections::Section, out: &mut Vec<u8>| {
         if section.id != module::CODE {
             out.extend(section.bytes);
             return Some(());
@@ -90,11 +100,11 @@ pub fn hollow(component: &[u8], module: &[u8]) -> Option<Vec<u8>> {
         }
         code.append_to(out);
         Some(())
-    })?;
+    };
     rebuild(component, |section, out| {
-        if section.id == component::MODULE && std::ptr::eq(section.content, module) {
+        if section.id == component::MODULE && is_chosen(section.content) {
             out.push(component::MODULE);
-            hollow.encode(out);
+            rebuild(section.content, hollow)?.encode(out);
         } else {
             out.extend(section.bytes);
         }

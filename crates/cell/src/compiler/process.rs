@@ -78,16 +78,19 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
     let whole = |built: build::Built| {
         (Executable::Component(built.component), built.handler, built.facts, profile)
     };
-    let (loaded, handler, facts, profile) =
-        match (direct::compile(&linker, for_module, bytes), source) {
-            (Some((module, facts)), _) => {
-                let handler = for_module.link_module(&module).map_err(build::invalid)?;
-                let profile = if plain.is_some() { Profile::Plain } else { profile };
-                (Executable::Module(module), handler, facts, profile)
-            }
-            (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
-            (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),
-        };
+    let module = direct::compile(&linker, for_module, bytes).or_else(|| match source {
+        Source::Skeleton(_) => direct::compile_engine(&linker, for_module, bytes),
+        Source::Component(_) => None,
+    });
+    let (loaded, handler, facts, profile) = match (module, source) {
+        (Some((module, facts)), _) => {
+            let handler = for_module.link_module(&module).map_err(build::invalid)?;
+            let profile = if plain.is_some() { Profile::Plain } else { profile };
+            (Executable::Module(module), handler, facts, profile)
+        }
+        (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
+        (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),
+    };
     let mut code = loaded.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);
     if artifact::HEADER_BYTES + code.len() > artifact::BYTES_MAX {

@@ -2,20 +2,13 @@
 
 use torpor_split::lazy::{self, Instance};
 use wasmtime::{Engine, Result};
-use wasmtime_environ::component::{
-    CoreDef, CoreExport, ExportItem, GlobalInitializer, InstantiateModule,
-};
+use wasmtime_environ::component::{GlobalInitializer, InstantiateModule};
 
 use super::build::{self, Translated};
+use super::direct::exported;
 
 /// None if the component stays as it is.
 pub(super) fn made_lazy(engine: &Engine, component: &[u8]) -> Result<Option<Vec<u8>>> {
-    let source = |import: &CoreDef| match import {
-        CoreDef::Export(CoreExport { instance, item: ExportItem::Index(index) }) => {
-            Some((instance.as_u32() as usize, number(*index)))
-        }
-        _ => None,
-    };
     build::translate(engine, component, |Translated { translation, modules, .. }| {
         let mut instances = Vec::new();
         for initializer in &translation.component.initializers {
@@ -23,23 +16,12 @@ pub(super) fn made_lazy(engine: &Engine, component: &[u8]) -> Result<Option<Vec<
                 let InstantiateModule::Static(index, imports) = module else { return None };
                 instances.push(Instance {
                     module: modules[*index].wasm,
-                    imports: imports.iter().map(source).collect(),
+                    imports: imports.iter().map(exported).collect(),
                 });
             }
         }
         lazy::with_lazy_table(component, &instances, engine.get_wasm_features())
     })
-}
-
-fn number(index: wasmtime_environ::EntityIndex) -> u32 {
-    use wasmtime_environ::EntityIndex::*;
-    match index {
-        Function(it) => it.as_u32(),
-        Table(it) => it.as_u32(),
-        Memory(it) => it.as_u32(),
-        Global(it) => it.as_u32(),
-        Tag(it) => it.as_u32(),
-    }
 }
 
 #[cfg(test)]

@@ -27,6 +27,12 @@ impl Splitting {
         Splitting { node, packs, packer: Packer::default(), compiler, compiles: 0 }
     }
 
+    fn runs_directly(&self, needs: Needs) -> bool {
+        let code = self.packs.get(needs.engine).unwrap().run().unwrap();
+        let kind = wasmtime::Engine::detect_precompiled(&code[artifact::HEADER_BYTES..]);
+        kind == Some(wasmtime::Precompiled::Module)
+    }
+
     /// None if it is to be compiled whole.
     async fn upload(&mut self, tenant: &str, upload: &[u8]) -> Option<Needs> {
         let (tenant, digest) = (tenant.parse().unwrap(), Digest::of(upload));
@@ -69,7 +75,8 @@ fn marked(component: &[u8], mark: &str, letter: u8) -> Vec<u8> {
 }
 
 /// `paths` come with the failure that each must give under a memory limit of 40 MiB.
-async fn compare(builds: [&[u8]; 2], mark: &str, paths: &[(&str, Option<Code>)]) {
+/// Says whether the engine runs directly.
+async fn compare(builds: [&[u8]; 2], mark: &str, paths: &[(&str, Option<Code>)]) -> bool {
     let mut split = Splitting::start().await;
     split.upload("first", &marked(builds[0], mark, b'0')).await;
     let uploads =
@@ -103,6 +110,7 @@ async fn compare(builds: [&[u8]; 2], mark: &str, paths: &[(&str, Option<Code>)])
             keep_their_own_marks(&mut split.node, &calls, mark).await;
         }
     }
+    split.runs_directly(needs[2])
 }
 
 /// Each service has many instances at once, in slots that the others have just left.
@@ -186,29 +194,29 @@ async fn an_upload_that_imports_what_an_engine_does_is_refused() {
     assert_eq!(split.compiles, 2, "each engine is tried once");
 }
 
-async fn compare_large(names: [&str; 2]) {
+async fn compare_large(names: [&str; 2]) -> bool {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests/target/large");
     let builds = names.map(|name| std::fs::read(format!("{folder}/{name}.wasm")).unwrap());
     let paths = [("/counter", None), ("/grow/9", None), ("/grow/99", HOGS), ("/trap", TRAPS)];
-    compare([&builds[0], &builds[1]], "mark:_", &paths).await;
+    compare([&builds[0], &builds[1]], "mark:_", &paths).await
 }
 
 #[tokio::test]
 #[ignore = "needs `guests/build.sh large`"]
 async fn plain_javascript() {
-    compare_large(["hono", "plain"]).await;
+    assert!(compare_large(["hono", "plain"]).await);
 }
 
 #[tokio::test]
 #[ignore = "needs `guests/build.sh large`"]
 async fn hono() {
-    compare_large(["plain", "hono"]).await;
+    assert!(compare_large(["plain", "hono"]).await);
 }
 
 #[tokio::test]
 #[ignore = "needs `guests/build.sh large`"]
 async fn python_on_wasi_0_2() {
-    compare_large(["python-p2", "python-p2-again"]).await;
+    assert!(compare_large(["python-p2", "python-p2-again"]).await);
 }
 
 #[tokio::test]
@@ -231,9 +239,7 @@ async fn an_engine_that_runs_directly_gives_each_service_its_own_image() {
         split.upload(tenant, upload).await;
     }
     let engine = Needs::of(split.packs.get(Digest::of(&uploads[1])).unwrap().header()).unwrap();
-    let code = split.packs.get(engine.engine).unwrap().run().unwrap();
-    let kind = wasmtime::Engine::detect_precompiled(&code[artifact::HEADER_BYTES..]);
-    assert_eq!(kind, Some(wasmtime::Precompiled::Module));
+    assert!(split.runs_directly(engine));
     for (upload, letter) in uploads.iter().zip('A'..).skip(1).cycle().take(9) {
         let answer = text(split.node.call(get(upload, "/with-trailers")).await);
         assert_eq!(answer, format!("accepte{letter}"));

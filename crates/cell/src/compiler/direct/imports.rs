@@ -1,28 +1,32 @@
 //! Finds the host's function for each of a module's imports: one of WASI's, or one that is built into
 //! the component model.
 
-use torpor_split::rewire::Import;
+use torpor_split::glue;
+use torpor_split::rewire::{HOST, Import};
 use wasmtime_environ::component::{
-    CoreDef, GlobalInitializer, InterfaceType, OptionsIndex, RuntimeImportIndex, Trampoline,
-    TypeFutureTableIndex, TypeStreamTableIndex, TypeTupleIndex, UnsafeIntrinsic,
+    ComponentTranslation, ComponentTypes, CoreDef, GlobalInitializer, InterfaceType, OptionsIndex,
+    RuntimeImportIndex, Trampoline, TypeFutureTableIndex, TypeStreamTableIndex, TypeTupleIndex,
+    UnsafeIntrinsic,
 };
 
-use super::Core;
 use crate::guest::direct::{find, names};
 
 /// Those of `error-code` in `wasi:http`.
 const ERROR_CASES: usize = 39;
 
 pub(super) struct Namer<'a> {
-    pub core: &'a Core<'a>,
+    pub translation: &'a ComponentTranslation,
+    pub types: &'a ComponentTypes,
     /// The results of a 0.3 handler. Any other has no task, and so no built-in functions.
     pub returned: Option<TypeTupleIndex>,
     pub has_older_batch: bool,
+    /// Interpreters import sockets whether they use them or not.
+    pub is_engine: bool,
 }
 
 impl Namer<'_> {
     pub fn import(&self, definition: &CoreDef) -> Option<Import> {
-        let Core { translation, types, .. } = self.core;
+        let Namer { translation, types, .. } = self;
         let component = &translation.component;
         let trampoline = match definition {
             CoreDef::Trampoline(index) => &translation.trampolines[*index],
@@ -47,6 +51,9 @@ impl Namer<'_> {
                     }
                     _ => None,
                 });
+                if component.import_types[component.imports[import?].0].0 == glue::GLOBAL {
+                    return find(HOST, "global").filter(|_| self.is_engine);
+                }
                 let (interface, name) = self.path(import?)?;
                 let (resource, function) = match name.split_once(']') {
                     None => (None, name),
@@ -64,7 +71,7 @@ impl Namer<'_> {
 
     /// An interface, and a name in it.
     fn path(&self, import: RuntimeImportIndex) -> Option<(&str, &str)> {
-        let component = &self.core.translation.component;
+        let component = &self.translation.component;
         let (interface, path) = &component.imports[import];
         let [name] = &path[..] else { return None };
         Some((&component.import_types[*interface].0, name))
@@ -79,6 +86,7 @@ impl Namer<'_> {
             other => other,
         };
         let (bare, version) = interface.split_once('@').filter(|it| it.0.starts_with("wasi:"))?;
+        (self.is_engine || !bare.starts_with("wasi:sockets/")).then_some(())?;
         let series = &interface[..bare.len() + 1 + version.match_indices('.').nth(1)?.0];
         let resource = resource.map(|it| format!(".{it}")).unwrap_or_default();
         [interface, series, bare]
@@ -87,7 +95,7 @@ impl Namer<'_> {
     }
 
     fn is_async(&self, options: &OptionsIndex) -> bool {
-        self.core.translation.component.options[*options].async_
+        self.translation.component.options[*options].async_
     }
 
     /// Reads and writes must be those that do not block.
@@ -125,7 +133,7 @@ impl Namer<'_> {
     }
 
     fn stream(&self, ty: &TypeStreamTableIndex) -> Option<&'static str> {
-        let types = &self.core.types;
+        let types = &self.types;
         match types[types[*ty].ty].payload {
             Some(InterfaceType::U8) => Some(names::BYTES),
             None => Some(names::SIGNALS),
@@ -137,7 +145,7 @@ impl Namer<'_> {
     /// host checks each value that it reads.
     fn future(&self, ty: &TypeFutureTableIndex) -> Option<&'static str> {
         use InterfaceType::{Enum, Option, Result, Variant};
-        let types = &self.core.types;
+        let types = &self.types;
         let Some(Result(result)) = types[types[*ty].ty].payload else { return None };
         let is_code =
             |variant| matches!(variant, Variant(it) if types[it].cases.len() == ERROR_CASES);

@@ -3,6 +3,7 @@
 //! Wasmtime's own reading of the component says what each import leads to. Whatever is unusual or
 //! wrong gives None, and the component then takes the general way, which also explains refusals.
 
+mod fused;
 mod imports;
 
 use torpor_model::activation::ComponentFacts;
@@ -15,6 +16,7 @@ use wasmtime_environ::component::{
 };
 use wasmtime_environ::{EntityIndex, StaticModuleIndex};
 
+pub(super) use self::fused::{compile_engine, exported};
 use self::imports::Namer;
 use super::build::{self, Translated};
 use crate::guest::{Linker, has_older_batch};
@@ -52,14 +54,18 @@ pub(super) fn compile(
         // Before any compile is spent on it.
         core.wiring(false)?;
         // Only a component's own linker knows whether its imports have the right types.
-        let hollow = build::build(whole, &peel::hollow(bytes, core.module)?).ok()?;
+        let hollow =
+            build::build(whole, &peel::hollow(bytes, |it| std::ptr::eq(it, core.module))?).ok()?;
         let wiring = core.wiring(has_older_batch(&hollow.component))?;
         Some((rewire(core.module, &wiring, features)?, hollow.facts))
     });
     let (module, facts) = peeled.ok()??;
-    let module = Module::from_binary(direct.engine(), &bulk::in_steps(&module, features)).ok()?;
-    direct.link_module(&module).ok()?;
-    Some((module, ComponentFacts { size_bytes: bytes.len() as u64, ..facts }))
+    Some((linked(direct, &module)?, ComponentFacts { size_bytes: bytes.len() as u64, ..facts }))
+}
+
+fn linked(direct: &Linker, rewired: &[u8]) -> Option<Module> {
+    let rewired = bulk::in_steps(rewired, direct.engine().get_wasm_features());
+    Module::from_binary(direct.engine(), &rewired).ok().filter(|it| direct.link_module(it).is_ok())
 }
 
 impl<'a> Core<'a> {
@@ -120,7 +126,13 @@ impl<'a> Core<'a> {
                 )
             }
         };
-        let namer = Namer { core: self, returned, has_older_batch };
+        let namer = Namer {
+            translation: self.translation,
+            types: &self.types,
+            returned,
+            has_older_batch,
+            is_engine: false,
+        };
         Some(Wiring {
             imports: self.imports.iter().map(|it| namer.import(it)).collect::<Option<_>>()?,
             memory: self.memory,

@@ -17,15 +17,20 @@ use wasmtime::{Caller, Engine, FuncType, Linker, Result, ValRaw, ValType};
 use super::abi::{
     Exports, Lift, Lower, Parcel, Place, Reader, SLOTS_MAX, Shape, Slots, Value, Writer,
 };
-use super::{Wasi, fields, key_value, outbound, p2, p3, system};
+use super::{Wasi, fields, key_value, outbound, p2, p3, sockets, system};
 use crate::guest::State;
 
 /// Resources that no import gives a guest, so that any use of one is a trap.
-const UNOBTAINABLE: [&str; 4] = [
+const UNOBTAINABLE: [&str; 9] = [
     "wasi:cli/terminal-input.terminal-input",
     "wasi:cli/terminal-output.terminal-output",
     "wasi:filesystem/types.descriptor",
     "wasi:filesystem/types.directory-entry-stream",
+    "wasi:sockets/tcp.tcp-socket",
+    "wasi:sockets/udp.udp-socket",
+    "wasi:sockets/udp.incoming-datagram-stream",
+    "wasi:sockets/udp.outgoing-datagram-stream",
+    "wasi:sockets/ip-name-lookup.resolve-address-stream",
 ];
 
 pub(super) struct Import {
@@ -39,7 +44,8 @@ pub(super) struct Import {
 }
 
 fn all() -> impl Iterator<Item = &'static Import> {
-    let common = [system::IMPORTS, fields::IMPORTS, outbound::IMPORTS, key_value::IMPORTS];
+    let common =
+        [system::IMPORTS, fields::IMPORTS, outbound::IMPORTS, key_value::IMPORTS, sockets::IMPORTS];
     common.into_iter().chain(p2::IMPORTS).chain(p3::IMPORTS).flatten()
 }
 

@@ -15,6 +15,7 @@ mod key_value;
 mod outbound;
 mod p2;
 mod p3;
+mod sockets;
 mod system;
 mod table;
 mod types;
@@ -41,6 +42,7 @@ use super::State;
 use super::clocks::Clocks;
 use super::collector::Collector;
 use super::host_link::HostLink;
+use crate::engine::Start;
 
 /// A module that is ready to be instantiated any number of times.
 pub(super) struct Linked {
@@ -88,7 +90,8 @@ impl Linked {
         else {
             bail!("an export of the module is of the wrong kind")
         };
-        let wasi = &mut store.data_mut().direct;
+        let State { direct: wasi, start, .. } = store.data_mut();
+        wasi.start = start.take();
         (wasi.exports, wasi.collector) = (Some(Exports { memory, allocate }), Some(collector));
         match self.is_p3 {
             true => p3::run(store, handle, request).await,
@@ -104,6 +107,7 @@ type Addressed = (u32, Box<dyn Parcel>);
 pub(super) struct Wasi {
     link: Arc<HostLink>,
     clocks: Clocks,
+    start: Option<Arc<dyn Start>>,
     exports: Option<Exports>,
     table: Table,
     /// Until the guest gives the head of its response.
@@ -128,6 +132,7 @@ impl Wasi {
         Wasi {
             link,
             clocks,
+            start: None,
             exports,
             table,
             collector,

@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt};
+use torpor_split::rewire::HOST;
+use wasmtime::error::Context;
 use wasmtime::{Result, ensure};
 use wasmtime_wasi::I32Exit;
 
@@ -46,6 +48,12 @@ fn datetime(time: Duration) -> (u64, u32) {
 }
 
 pub(super) const IMPORTS: &[Import] = imports! {
+    HOST => {
+        fn global(wasi, index: u32) -> u32 {
+            let globals = wasi.start.as_ref().map_or(&[][..], |it| it.globals());
+            globals.get(index as usize).copied().context("no such global")
+        }
+    }
     "wasi:cli/environment" => {
         fn get_environment(wasi) -> Settings { Ok(wasi.settings()) }
         fn get_arguments(_) -> Vec<String> { Ok(Vec::new()) }

@@ -12,6 +12,7 @@ use wasmtime::{Result, ensure};
 use super::abi::{Lift, Lower, Place, Reader, Shape, Value, Writer};
 use super::fields::Fields;
 use super::outbound::Options;
+use super::sockets::Network;
 use super::{p2, p3};
 use crate::guest::key_value::{Bucket, Cas};
 
@@ -51,6 +52,7 @@ macro_rules! objects {
 objects! {
     Fields(Fields),
     Options(Box<Options>),
+    Network(Network),
     Bucket(Bucket),
     Cas(Box<Cas>),
     Input(p2::Input),
