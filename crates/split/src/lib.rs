@@ -22,7 +22,6 @@ pub mod fuse;
 pub mod glue;
 mod image;
 pub mod lazy;
-mod patch;
 pub mod peel;
 mod recipe;
 pub mod rewire;
@@ -32,8 +31,7 @@ mod sections;
 
 pub use base::{Base, BaseMemory, BaseNotes};
 pub use blocks::{BLOCK_BYTES, Blocks};
-pub use image::Image;
-pub use patch::{Expander, PIECE_BYTES, Patch};
+pub use image::{Image, Patch};
 pub use recipe::Recipe;
 pub use rewrite::engine;
 pub use scan::{Split, packing_bytes};
@@ -79,12 +77,20 @@ pub struct Damaged;
 /// The stored form: a format version, then the fields in order.
 pub trait Stored: serde::Serialize + serde::de::DeserializeOwned {
     fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector has room")
+        encode(self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
-        postcard::from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(Damaged)?).map_err(|_| Damaged)
+        Ok(decode_front(bytes)?.0)
     }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("a vector has room")
+}
+
+fn decode_front<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
+    postcard::take_from_bytes(bytes.strip_prefix(&[FORMAT]).ok_or(Damaged)?).map_err(|_| Damaged)
 }
 
 const FORMAT: u8 = 1;

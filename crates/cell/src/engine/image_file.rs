@@ -1,4 +1,7 @@
 //! The contents of a memory, in a file without a name that instances map copy-on-write.
+//!
+//! Fresh pages and fresh mappings cost more than the bytes in them. So a file can be written again
+//! for another service while idle slots go on mapping it.
 
 use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,8 +13,13 @@ use super::mapping::Mapping;
 pub(crate) struct ImageFile {
     pub(super) file: File,
     view: Mapping,
-    /// No other file has had it.
-    pub(super) number: u64,
+    pub(super) version: Version,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Version {
+    pub file: u64,
+    writes: u64,
 }
 
 impl ImageFile {
@@ -21,8 +29,8 @@ impl ImageFile {
         let bytes = bytes.max(1).next_multiple_of(rustix::param::page_size());
         let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
         file.set_len(bytes as u64)?;
-        let number = FILES.fetch_add(1, Ordering::Relaxed);
-        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, number })
+        let version = Version { file: FILES.fetch_add(1, Ordering::Relaxed), writes: 0 };
+        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, version })
     }
 
     pub fn contents(&self) -> &[u8] {
@@ -30,9 +38,9 @@ impl ImageFile {
         unsafe { std::slice::from_raw_parts(self.view.at(0), self.view.bytes()) }
     }
 
-    /// Only before its first use.
     pub fn contents_mut(&mut self) -> &mut [u8] {
-        // SAFETY: a memory that is in use borrows its file, so nothing else reads this one.
+        self.version.writes += 1;
+        // SAFETY: a memory that is in use borrows its file, so only idle slots map this one.
         unsafe { std::slice::from_raw_parts_mut(self.view.at(0), self.view.bytes()) }
     }
 }

@@ -3,7 +3,7 @@
 //! Wasmtime's pool maps an image into a slot, so each change of component costs mappings and page
 //! faults. A slot here lies over zeros or over one [`ImageFile`] for all its life.
 //!
-//! Invariant: every page of an idle slot is what lies under it. A page is either
+//! Invariant: every page of an idle slot is what lay under it at the slot's version. A page is either
 //! listed as kept, and then written again after each call that could reach it, or it is not the slot's
 //! own, and writing to it takes a page fault. So the list is made again only after the process has had
 //! a fault. Over zeros, what the kernel then reports decides speed alone: each page that is not cleared
@@ -18,10 +18,10 @@ use rustix::mm::{Advice, MprotectFlags};
 use rustix::param::page_size;
 use wasmtime::{LinearMemory, MemoryCreator, MemoryType, Result};
 
+use super::image_file::{ImageFile, Version};
 use super::mapping::{Mapping, READ_WRITE};
 use super::start::{self, Start};
 use super::{Footprint, IDLE_CELLS_MAX};
-use super::{ImageFile, paged};
 
 /// All that 32 bits can address. Code has no bounds checks, and relies on this and the guard.
 pub(super) const RESERVATION_BYTES: usize = 4 << 30;
@@ -49,7 +49,7 @@ struct Shelf {
 /// A guard, the reservation, and another guard.
 struct Slot {
     mapping: Mapping,
-    file: Option<u64>,
+    version: Option<Version>,
     open_bytes: usize,
     /// A byte for each page.
     kept: Box<[u8]>,
@@ -77,12 +77,18 @@ impl Memories {
         Memories(Arc::new(Mutex::new(shelf)))
     }
 
-    fn take(&self, bytes: usize, start: Option<Arc<dyn Start>>) -> Result<Memory> {
+    fn take(&self, least_bytes: usize, start: Option<Arc<dyn Start>>) -> Result<Memory> {
+        let bytes = start.as_ref().map_or(0, |it| it.bytes()).max(least_bytes);
         let mut memory = Memory { slot: None, bytes, start, shelf: self.0.clone() };
         let file = memory.start.as_ref().and_then(|it| it.file());
         let idle = lock(&self.0).lend(file);
         let slot = idle.filter(|it| it.lies_over(file)).map_or_else(|| Slot::new(file), Ok)?;
         let slot = memory.slot.insert(slot);
+        if let Some(file) = file.filter(|it| Some(it.version) != slot.version) {
+            slot.open(file.contents().len().max(slot.open_bytes))?;
+            slot.restore(file.contents(), file.contents().len() / page_size(), false);
+            slot.version = Some(file.version);
+        }
         slot.open(bytes)?;
         Footprint::note_memory(memory.as_ptr());
         if let Some(start) = &memory.start {
@@ -109,15 +115,7 @@ unsafe impl MemoryCreator for Memories {
         guard_bytes: usize,
     ) -> Result<Box<dyn LinearMemory>, String> {
         assert_eq!((reserved_bytes, guard_bytes), (Some(RESERVATION_BYTES), GUARD_BYTES));
-        let start = start::take_wanted();
-        let bytes = start.as_ref().map_or(0, |it| it.bytes()).max(minimum);
-        let memory = match start.as_ref().and_then(|it| it.pieces()) {
-            Some((image, spares)) => {
-                paged::Memory::new(image, spares, bytes).map(|it| Box::new(it) as _)
-            }
-            None => self.take(bytes, start).map(|it| Box::new(it) as _),
-        };
-        memory.map_err(|error| error.to_string())
+        Ok(Box::new(self.take(minimum, start::take_wanted()).map_err(|error| error.to_string())?))
     }
 }
 
@@ -189,7 +187,7 @@ impl Shelf {
     /// give way, the coldest first, since their services may never be called again.
     fn exchange(&mut self, kept_pages: usize, wanted_pages: usize) -> (bool, Vec<Slot>) {
         self.spare_pages += kept_pages;
-        let mut over_files = self.idle.extract_if(.., |it| it.file.is_some());
+        let mut over_files = self.idle.extract_if(.., |it| it.version.is_some());
         let mut colder = Vec::new();
         while self.spare_pages < wanted_pages {
             let Some(slot) = over_files.next() else { return (false, colder) };
@@ -211,12 +209,12 @@ impl Slot {
         // The kernel could otherwise make pages writable with no fault. It fails where it cannot.
         let _ = mapping.advise(0..mapping.bytes(), Advice::LinuxNoHugepage);
         let kept = vec![0; (file_bytes + KEPT_BYTES_PER_SLOT_MAX) / page_size()].into();
-        let file = file.map(|it| it.number);
-        Ok(Slot { mapping, file, open_bytes: 0, kept, kept_pages: 0, faults: None, calls: 0 })
+        let version = file.map(|it| it.version);
+        Ok(Slot { mapping, version, open_bytes: 0, kept, kept_pages: 0, faults: None, calls: 0 })
     }
 
     fn lies_over(&self, file: Option<&ImageFile>) -> bool {
-        self.file == file.map(|it| it.number)
+        self.version.map(|it| it.file) == file.map(|it| it.version.file)
     }
 
     /// Only a slot that is cleared may shrink.

@@ -10,27 +10,18 @@ use std::sync::Arc;
 
 use wasmtime::Result;
 
-use super::{ImageFile, Pieces, Spares};
+use super::ImageFile;
 
 /// The state in which a service's instances start.
 pub(crate) trait Start: Send + Sync {
     /// The size of the memory.
     fn bytes(&self) -> usize;
 
-    /// If the memory gets its contents only as they are touched. It then has neither of the next two.
-    fn pieces(&self) -> Option<(Arc<dyn Pieces>, Arc<Spares>)> {
-        None
-    }
-
     /// What lies under the memory, if not zeros. It must hold only zeros beyond the memory's size.
-    fn file(&self) -> Option<&ImageFile> {
-        None
-    }
+    fn file(&self) -> Option<&ImageFile>;
 
     /// Writes all that the file lacks.
-    fn write(&self, _memory: &mut [u8]) -> Result<()> {
-        Ok(())
-    }
+    fn write(&self, memory: &mut [u8]) -> Result<()>;
 
     fn globals(&self) -> &[u32];
 }

@@ -13,18 +13,19 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
+use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use torpor_model::{Digest, Name};
 use torpor_packs::Reader;
 use torpor_sched::Cache;
-use torpor_split::{BaseMemory, Image, Stored};
+use torpor_split::{BaseMemory, Image, Patch, Stored};
 use wasmtime::Engine;
 
 use self::growth::Growth;
 use super::code_file::{Loader, Native, Read};
 use super::code_pages::CodePages;
-use super::images::{Base, Mapped, Service, Stem};
+use super::images::{Base, Expanded, Service, Stem};
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
 use crate::guest::{Handler, Linker};
@@ -71,7 +72,7 @@ enum Loaded {
     Woken(Arc<Service>, Handler),
     /// Keeps a service's own file in use, under the [`file_name`] of its digest.
     File {
-        _own: Arc<Mapped>,
+        _own: Arc<Expanded>,
     },
     Stem(Arc<Stem>),
     Engine(Handler),
@@ -190,19 +191,29 @@ impl CodeCache {
         loaded.get(file_name(digest));
         loaded.get(service.needs.engine);
         let Loaded::Stem(stem) = loaded.get(service.needs.base)? else { return None };
-        self.offer_file(digest, &service, &stem.base);
+        if let Some(patch) = &service.small_patch {
+            self.offer_file(digest, &service, patch, &stem.base);
+        }
         Some(stem.engine.with_start(service.start(&stem.base)?))
     }
 
-    /// Makes the service its own file, if that is due.
+    /// Makes the service its own file, or its base a spare one, if either is due.
     ///
     /// Calls go on meanwhile. If another is being made, a later call tries again.
-    fn offer_file(&self, digest: Digest, service: &Arc<Service>, base: &Arc<Base>) {
-        let Some(patch) = service.due_for_file() else { return };
+    fn offer_file(&self, digest: Digest, service: &Arc<Service>, patch: &Patch, base: &Arc<Base>) {
+        let is_earned = service.has_earned_file();
+        if !is_earned && (service.small_patch.is_some() || base.is_stocked()) {
+            return;
+        }
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        let (service, base) = (service.clone(), base.clone());
+        let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
+        if !is_earned {
+            // A wake that finds no spare makes one, and reports any failure.
+            spawn_blocking(move || (Handle::current().block_on(base.add_spare(&patch)), alone));
+            return;
+        }
         let (entries, bytes_min) = (self.entries.clone(), self.mapped_entry_bytes_min);
-        let make = move || service.make_file(&patch, &base);
+        let make = move || Handle::current().block_on(service.expand_afresh(&patch, &base));
         tokio::spawn(async move {
             match spawn_blocking(make).await.expect("a panic ends the host") {
                 Ok(own) => {
@@ -294,12 +305,16 @@ impl CodeCache {
             return self.link(keeps(read.plain_bytes() as u64), read).await;
         };
         let (stored_bytes, image) = (read.plain_bytes() as u64, Image::decode(read.run.expand()?)?);
-        let service = self.known(name, needs).unwrap_or_else(|| Service::new(needs, &image).into());
+        let service =
+            self.known(name, needs).unwrap_or_else(|| Service::new(name, needs, &image).into());
         let stem = self.once(needs.base, Box::pin(self.read_stem(needs))).await;
         let Some(Loaded::Stem(stem)) = stem else { bail!("it has no base") };
-        let start = Box::pin(service.wake(&image.patch, &stem.base)).await?;
-        self.offer_file(name, &service, &stem.base);
-        let bytes = if service.keeps_image() { stored_bytes } else { 0 };
+        let start = match service.start(&stem.base) {
+            Some(start) => start,
+            None => Box::pin(service.expand(&image.patch, &stem.base)).await?,
+        };
+        self.offer_file(name, &service, &image.patch, &stem.base);
+        let bytes = if service.small_patch.is_some() { stored_bytes } else { 0 };
         Ok((
             Loaded::Woken(service, stem.engine.with_start(start)),
             keeps(bytes).then_some(bytes.max(self.entry_bytes_min)),
@@ -381,7 +396,7 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
 }
 
 impl Entries {
-    /// A service's first few wakes earn it a file, after which the page cache would be wasted on it.
+    /// A service's first few expansions earn it a file, after which the page cache would be wasted on it.
     fn wakes_often(&mut self, name: Digest) -> bool {
         match self.loaded.get(name) {
             Some(Loaded::Service(service)) => service.has_had_file(),

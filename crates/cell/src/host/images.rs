@@ -1,53 +1,55 @@
 //! Split services in a cell host: an image of their own, on a base and an engine that they share.
 //!
-//! A wake keeps the image compressed, and a call [expands](crate::engine::Pieces) what it touches.
-//! An image that differs little from its base is written by each call instead. Once either has cost
-//! about as much as expanding all of it into a file, the service gets one, which its calls map.
+//! A wake expands the image into one of its base's few spare files, which instances map. Later calls
+//! use that file until another service takes it. An image that differs little from its base is written
+//! by each call instead. Once either has cost about as much as a fresh file, the service gets its own.
+//!
+//! Invariant: a file holds its base, but for the blocks that it lists as changed. So it can pass to
+//! another service, which writes its own blocks and puts the others back.
 
 mod turns;
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
-use torpor_split::{BaseMemory, Damaged, Expander, Image, PAGE_BYTES, Patch};
+use torpor_model::Digest;
+use torpor_split::{BLOCK_BYTES, BaseMemory, Damaged, Image, PAGE_BYTES, Patch};
 
 use self::turns::Turns;
-use crate::engine::{ImageFile, Piece, Pieces, SPARE_SLOTS_MAX, Spares, Start};
+use crate::engine::{ImageFile, Start};
 use crate::guest::Handler;
-use crate::heap;
 use crate::parts::Needs;
 
 /// Up to this, a base or a patch is copied faster than it is mapped.
 const COPIED_BYTES_MAX: usize = 512 << 10;
 /// Less is written faster than a cell changes its mapping.
 const MAPPED_BYTES_MIN: usize = 32 << 10;
-/// In what a call costs that copies its image.
-const FILE_COST: usize = 64;
-const WAKE_COST: usize = 7;
-/// After an eviction a file takes this many times as much, since the cache is full.
+/// A fresh file costs about as much as this many expansions, or as this many calls that write a patch.
+const EXPANSIONS_MAX: usize = 3;
+const WRITES_MAX: usize = 64;
+/// After an eviction it takes this many times as many, since the cache is full.
 const AGAIN_FACTOR: usize = 4;
-/// A spare slot with its image takes about this many times the data of its base.
-const SPARE_FACTOR: usize = 4;
-
-thread_local! {
-    /// It is left out of what the host holds for the guest that first needs it.
-    static EXPANDER: RefCell<Expander> = heap::weigh(RefCell::default).0;
-}
+const SPARE_FILES_MAX: usize = 3;
+/// A file's size is a multiple of this, so that it fits other images too.
+const FILE_STEP_BYTES: usize = 2 << 20;
+/// No larger file is kept as a spare.
+const SPARE_BYTES_MAX: usize = 32 << 20;
+/// What one word of a list of blocks covers.
+const SPAN_BYTES: usize = u64::BITS as usize * BLOCK_BYTES;
 
 pub(super) struct Service {
     pub needs: Needs,
+    name: Digest,
     bytes: usize,
     globals: Vec<u32>,
     /// A large one is read again, which costs less than the fresh memory to keep it.
-    small_patch: Option<Patch>,
-    /// Since it last earned a file.
+    pub small_patch: Option<Patch>,
+    /// Expansions or writes, since it last earned a file.
     costs: AtomicUsize,
     has_had_file: AtomicBool,
-    mapped: Mutex<Weak<Mapped>>,
-    paged: Mutex<Weak<Paged>>,
+    in_use: Mutex<Weak<Expanded>>,
 }
 
 /// An engine with a base.
@@ -58,92 +60,98 @@ pub(super) struct Stem {
 
 pub(super) struct Base {
     file: ImageFile,
-    /// In order. The rest is zero.
+    /// The rest is zero.
     stretches: Vec<Range<usize>>,
     is_mapped: bool,
-    spares: Arc<Spares>,
-    /// What held the last image that has left them.
-    spare_buffer: Mutex<Vec<u8>>,
+    spares: Mutex<Vec<ChangedFile>>,
+    files_made: AtomicUsize,
 }
 
-/// A service in its own file.
-pub(super) struct Mapped(Arc<Service>, ImageFile);
+struct ChangedFile {
+    file: ImageFile,
+    /// A bit for each block.
+    changed: Vec<u64>,
+    /// Whose image it holds.
+    service: Option<Digest>,
+}
+
+/// A service in a file, which becomes a spare when this is dropped.
+pub(super) struct Expanded {
+    own: Option<ChangedFile>,
+    service: Arc<Service>,
+    base: Arc<Base>,
+}
 
 /// A service that each call writes over its base.
 struct Written(Arc<Service>, Arc<Base>);
 
-/// A service whose calls expand what they touch.
-struct Touched(Arc<Paged>, Arc<Base>);
-
-/// It lives for as long as a call or a spare slot has it.
-struct Paged {
-    service: Arc<Service>,
-    patch: Patch,
-    /// The base has the spare slots, and each call has the base.
-    base: Weak<Base>,
-}
-
 impl Service {
-    pub fn new(needs: Needs, image: &Image) -> Service {
+    pub fn new(name: Digest, needs: Needs, image: &Image) -> Service {
         let (bytes, globals) = (image.pages as usize * PAGE_BYTES as usize, image.globals.clone());
         let small_patch =
             (image.patch.plain_bytes() <= COPIED_BYTES_MAX).then(|| image.patch.copied());
-        let (costs, has_had_file, mapped, paged) = Default::default();
-        Service { needs, bytes, globals, small_patch, costs, has_had_file, mapped, paged }
+        let (costs, has_had_file, in_use) = Default::default();
+        Service { needs, name, bytes, globals, small_patch, costs, has_had_file, in_use }
     }
 
-    pub fn keeps_image(&self) -> bool {
-        self.small_patch.is_some()
-    }
-
-    pub fn has_had_file(&self) -> bool {
-        self.has_had_file.load(Ordering::Relaxed)
-    }
-
-    /// For one call, unless the service must [wake](Service::wake) first.
+    /// For one call, unless the image must be expanded first.
     pub fn start(self: &Arc<Self>, base: &Arc<Base>) -> Option<Arc<dyn Start>> {
-        if let Some(mapped) = lock(&self.mapped).upgrade() {
-            return Some(mapped);
+        if let Some(expanded) = lock(&self.in_use).upgrade() {
+            return Some(expanded);
         }
         if let Some(patch) = &self.small_patch {
             let is_costly = base.is_mapped && patch.plain_bytes() >= MAPPED_BYTES_MIN;
             self.costs.fetch_add(is_costly.into(), Ordering::Relaxed);
             return Some(Arc::new(Written(self.clone(), base.clone())));
         }
-        let paged = lock(&self.paged).upgrade()?;
+        let left = base.take_spare(|it| it.service == Some(self.name))?;
+        Some(self.with_file(left, base))
+    }
+
+    pub fn has_earned_file(&self) -> bool {
+        let costs_max = if self.small_patch.is_some() { WRITES_MAX } else { EXPANSIONS_MAX };
+        self.costs.load(Ordering::Relaxed)
+            >= costs_max * if self.has_had_file() { AGAIN_FACTOR } else { 1 }
+    }
+
+    pub fn has_had_file(&self) -> bool {
+        self.has_had_file.load(Ordering::Relaxed)
+    }
+
+    pub async fn expand(
+        self: &Arc<Self>,
+        patch: &Patch,
+        base: &Arc<Base>,
+    ) -> Result<Arc<Expanded>> {
         self.costs.fetch_add(1, Ordering::Relaxed);
-        Some(Arc::new(Touched(paged.clone(), paged.base.upgrade()?)))
+        let file = match base.take_spare(|it| it.file.contents().len() >= patch.end()) {
+            Some(spare) => spare,
+            None => base.fresh_file(patch.end()).await?,
+        };
+        Ok(self.with_file(base.fill(file, patch).await?, base))
     }
 
-    pub async fn wake(self: &Arc<Self>, patch: &Patch, base: &Arc<Base>) -> Result<Arc<dyn Start>> {
-        if let Some(start) = self.start(base) {
-            return Ok(start);
-        }
-        self.costs.fetch_add(WAKE_COST, Ordering::Relaxed);
-        base.spares.make_room();
-        let (buffer, mut turns) = (std::mem::take(&mut *lock(&base.spare_buffer)), Turns::start());
-        let patch = patch.in_pieces(buffer, async || turns.give_way().await).await?;
-        let paged = Arc::new(Paged { service: self.clone(), patch, base: Arc::downgrade(base) });
-        *lock(&self.paged) = Arc::downgrade(&paged);
-        Ok(Arc::new(Touched(paged, base.clone())))
-    }
-
-    /// Its patch, if it has earned a file.
-    pub fn due_for_file(&self) -> Option<Patch> {
-        let price = FILE_COST * if self.has_had_file() { AGAIN_FACTOR } else { 1 };
-        (self.costs.load(Ordering::Relaxed) >= price).then_some(())?;
-        self.small_patch.clone().or_else(|| Some(lock(&self.paged).upgrade()?.patch.clone()))
-    }
-
-    /// Calls use the file for as long as it is kept. Blocks.
-    pub fn make_file(self: &Arc<Self>, patch: &Patch, base: &Base) -> Result<Arc<Mapped>> {
-        let file = base.file_with(patch);
+    /// It leaves the spares to the wakes.
+    pub async fn expand_afresh(
+        self: &Arc<Self>,
+        patch: &Patch,
+        base: &Arc<Base>,
+    ) -> Result<Arc<Expanded>> {
+        let file = async { base.fill(base.fresh_file(patch.end()).await?, patch).await }.await;
         // If the file is evicted, it must be earned again.
         self.costs.store(0, Ordering::Relaxed);
         self.has_had_file.store(true, Ordering::Relaxed);
-        let mapped = Arc::new(Mapped(self.clone(), file?));
-        *lock(&self.mapped) = Arc::downgrade(&mapped);
-        Ok(mapped)
+        Ok(self.with_file(file?, base))
+    }
+
+    fn with_file(self: &Arc<Self>, file: ChangedFile, base: &Arc<Base>) -> Arc<Expanded> {
+        let expanded = Arc::new(Expanded {
+            own: Some(ChangedFile { service: Some(self.name), ..file }),
+            service: self.clone(),
+            base: base.clone(),
+        });
+        *lock(&self.in_use) = Arc::downgrade(&expanded);
+        expanded
     }
 }
 
@@ -152,34 +160,75 @@ impl Base {
     pub fn new(memory: &BaseMemory) -> Result<Base> {
         let mut file = ImageFile::new(memory.blocks.end())?;
         memory.blocks.copy_to(0, file.contents_mut());
-        let (stretches, (spares, spare_buffer)) = (memory.blocks.stretches(), Default::default());
+        let stretches = memory.blocks.stretches();
         let is_mapped = stretches.iter().map(Range::len).sum::<usize>() > COPIED_BYTES_MAX;
-        Ok(Base { file, stretches, is_mapped, spares, spare_buffer })
+        Ok(Base { file, stretches, is_mapped, spares: Mutex::default(), files_made: 0.into() })
     }
 
-    /// With its spare slots.
+    /// With spare files of its own size.
     pub fn bytes(&self) -> u64 {
-        let copies = 1 + if self.is_mapped { SPARE_SLOTS_MAX * SPARE_FACTOR } else { 0 };
-        (copies * self.stretches.iter().map(Range::len).sum::<usize>()) as u64
+        let spares = if self.is_mapped { SPARE_FILES_MAX } else { 0 };
+        let own_bytes: usize = self.stretches.iter().map(Range::len).sum();
+        (own_bytes + spares * self.file.contents().len().min(SPARE_BYTES_MAX)) as u64
     }
 
-    /// `out` stands for the memory from `start` on. Says whether the base has any data there.
-    fn copy_to(&self, start: usize, out: &mut [u8]) -> bool {
-        let (first, end) =
-            (self.stretches.partition_point(|it| it.end <= start), start + out.len());
-        let stretches = &self.stretches[first..self.stretches.partition_point(|it| it.start < end)];
-        for stretch in stretches {
-            let (from, to) = (stretch.start.max(start), stretch.end.min(end));
-            out[from - start..to - start].copy_from_slice(&self.file.contents()[from..to]);
+    /// Whether it has been given all its spares. With those, a few wakes can pass between two calls.
+    pub fn is_stocked(&self) -> bool {
+        !self.is_mapped || self.files_made.load(Ordering::Relaxed) >= SPARE_FILES_MAX
+    }
+
+    /// It then has the pages that a patch like this one needs.
+    pub async fn add_spare(&self, patch: &Patch) -> Result<()> {
+        let spare = self.fill(self.fresh_file(patch.end()).await?, patch).await?;
+        let mut spares = lock(&self.spares);
+        if spares.len() < SPARE_FILES_MAX && spare.file.contents().len() <= SPARE_BYTES_MAX {
+            spares.insert(0, spare);
         }
-        !stretches.is_empty()
+        Ok(())
     }
 
-    fn file_with(&self, patch: &Patch) -> Result<ImageFile> {
-        let mut file = ImageFile::new(patch.end().max(self.file.contents().len()))?;
-        self.copy_to(0, file.contents_mut());
-        patch.write(file.contents_mut(), &mut Expander::default())?;
-        Ok(file)
+    async fn fill(&self, file: ChangedFile, patch: &Patch) -> Result<ChangedFile> {
+        let (ChangedFile { mut file, changed: stale, .. }, mut turns) = (file, Turns::start());
+        let (mut changed, scratch) = (vec![0_u64; stale.len()], &mut Vec::new());
+        let blocks = file.contents_mut().as_chunks_mut::<BLOCK_BYTES>().0;
+        for chunk in 0..patch.chunks() {
+            for (number, block) in patch.read(chunk, scratch)? {
+                *blocks.get_mut(number).ok_or(Damaged)? = *block;
+                changed[number / 64] |= 1 << (number % 64);
+            }
+            turns.give_way().await;
+        }
+        let originals = self.file.contents().as_chunks().0;
+        for (word, (stale, changed)) in stale.iter().zip(&changed).enumerate() {
+            let mut left = stale & !changed;
+            while left != 0 {
+                let number = word * 64 + left.trailing_zeros() as usize;
+                blocks[number] = *originals.get(number).unwrap_or(&[0; BLOCK_BYTES]);
+                left &= left - 1;
+            }
+            if word % 64 == 0 {
+                turns.give_way().await;
+            }
+        }
+        Ok(ChangedFile { file, changed, service: None })
+    }
+
+    /// The one that has been idle for longest.
+    fn take_spare(&self, fits: impl Fn(&mut ChangedFile) -> bool) -> Option<ChangedFile> {
+        lock(&self.spares).extract_if(.., fits).next()
+    }
+
+    async fn fresh_file(&self, bytes: usize) -> Result<ChangedFile> {
+        self.files_made.fetch_add(1, Ordering::Relaxed);
+        let (bytes, mut turns) = (bytes.max(self.file.contents().len()), Turns::start());
+        let mut file = ImageFile::new(bytes.next_multiple_of(FILE_STEP_BYTES))?;
+        for start in self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES)) {
+            let span = start..start + SPAN_BYTES;
+            file.contents_mut()[span.clone()].copy_from_slice(&self.file.contents()[span]);
+            turns.give_way().await;
+        }
+        let changed = vec![0; file.contents().len() / SPAN_BYTES];
+        Ok(ChangedFile { file, changed, service: None })
     }
 }
 
@@ -187,23 +236,38 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the host")
 }
 
-impl Mapped {
+impl Expanded {
     pub fn file_bytes(&self) -> usize {
-        self.1.contents().len()
+        self.file().map_or(0, |file| file.contents().len())
     }
 }
 
-impl Start for Mapped {
+impl Drop for Expanded {
+    fn drop(&mut self) {
+        if self.base.is_mapped && self.file_bytes() <= SPARE_BYTES_MAX {
+            let mut spares = lock(&self.base.spares);
+            spares.extend(self.own.take());
+            let _oldest = (spares.len() > SPARE_FILES_MAX).then(|| spares.remove(0));
+            drop(spares);
+        }
+    }
+}
+
+impl Start for Expanded {
     fn bytes(&self) -> usize {
-        self.0.bytes
+        self.service.bytes
     }
 
     fn file(&self) -> Option<&ImageFile> {
-        Some(&self.1)
+        self.own.as_ref().map(|own| &own.file)
+    }
+
+    fn write(&self, _: &mut [u8]) -> wasmtime::Result<()> {
+        Ok(())
     }
 
     fn globals(&self) -> &[u32] {
-        &self.0.globals
+        &self.service.globals
     }
 }
 
@@ -218,46 +282,15 @@ impl Start for Written {
 
     fn write(&self, memory: &mut [u8]) -> wasmtime::Result<()> {
         let Written(service, base) = self;
-        if !base.is_mapped {
-            base.copy_to(0, memory);
+        for stretch in base.stretches.iter().filter(|_| !base.is_mapped) {
+            let place = memory.get_mut(stretch.clone()).ok_or(Damaged)?;
+            place.copy_from_slice(&base.file.contents()[stretch.clone()]);
         }
-        let patch = service.small_patch.as_ref().ok_or(Damaged)?;
-        Ok(EXPANDER.with_borrow_mut(|expander| patch.write(memory, expander))?)
+        Ok(service.small_patch.as_ref().ok_or(Damaged)?.write(memory)?)
     }
 
     fn globals(&self) -> &[u32] {
         &self.0.globals
-    }
-}
-
-impl Start for Touched {
-    fn bytes(&self) -> usize {
-        self.0.service.bytes
-    }
-
-    fn pieces(&self) -> Option<(Arc<dyn Pieces>, Arc<Spares>)> {
-        Some((self.0.clone(), self.1.spares.clone()))
-    }
-
-    fn globals(&self) -> &[u32] {
-        &self.0.service.globals
-    }
-}
-
-impl Pieces for Paged {
-    fn write(&self, address: usize, piece: &mut Piece, expander: &mut Expander) -> bool {
-        piece.fill(0);
-        let has_base = self.base.upgrade().expect("the call has it").copy_to(address, piece);
-        let written = self.patch.write_piece(address, piece, expander);
-        written.expect("it was read back as it was made, and has its checksum") || has_base
-    }
-}
-
-impl Drop for Paged {
-    fn drop(&mut self) {
-        if let Some((base, buffer)) = self.base.upgrade().zip(self.patch.take_buffer()) {
-            let _older = std::mem::replace(&mut *lock(&base.spare_buffer), buffer);
-        }
     }
 }
 

@@ -40,7 +40,7 @@ fn read_back(split: &Split, base: &Base) -> Vec<u8> {
     for stretch in memory.blocks.stretches() {
         memory.blocks.copy_to(stretch.start, &mut expanded[stretch]);
     }
-    image.patch.write(&mut expanded, &mut Default::default()).unwrap();
+    image.patch.write(&mut expanded).unwrap();
     let mut layered = vec![0; expanded.len()];
     layers.iter().for_each(|blocks| blocks.copy_to(0, &mut layered));
     assert!(layered == expanded, "a host would run other data");

@@ -35,7 +35,7 @@ async fn a_generated_component_has_the_same_state_split_as_whole() {
     }
 }
 
-/// Three uploads take turns in a few slots, on each base that one of them could have left.
+/// Three uploads take turns in one slot and one file, on each base that one of them could have left.
 async fn compare(wasmtime: &Engine, seed: u64) {
     let (uploads, mut whole) = ([1, 2, 3].map(|data| generate::component(seed, data)), Vec::new());
     for upload in &uploads {
@@ -53,16 +53,22 @@ async fn compare(wasmtime: &Engine, seed: u64) {
         let fitting = splits.iter().zip(&whole).filter(|it| it.0.pages >= stored.pages);
         for (split, whole) in fitting.clone().chain(fitting) {
             let image = Image::new(split, stored);
-            let needs = Needs { engine: name, base: name };
-            let small = Arc::new(Written(Service::new(needs, &image).into(), base.clone()));
-            let large = Arc::new(Service { small_patch: None, ..Service::new(needs, &image) });
-            let touched = large.wake(&image.patch, &base).await.unwrap();
-            assert_eq!(state(&engine, Some(touched)).await, *whole, "seed {seed}");
-            let again = large.start(&base).expect("a spare slot has it");
-            let mapped = large.make_file(&image.patch, &base).unwrap();
-            for start in [again, mapped.clone(), mapped, small] {
+            let (own, needs) =
+                (Digest::of(&whole.to_le_bytes()), Needs { engine: name, base: name });
+            let service = Arc::new(Service::new(own, needs, &image));
+            let large = Arc::new(Service { small_patch: None, ..Service::new(own, needs, &image) });
+            drop(large.expand(&image.patch, &base).await.unwrap());
+            let expanded = match large.start(&base) {
+                Some(left) => left,
+                None => {
+                    assert!(!base.is_mapped);
+                    large.expand_afresh(&image.patch, &base).await.unwrap()
+                }
+            };
+            for start in [expanded.clone(), expanded, Arc::new(Written(service, base.clone()))] {
                 assert_eq!(state(&engine, Some(start)).await, *whole, "seed {seed}");
             }
+            assert_eq!(lock(&base.spares).len(), usize::from(base.is_mapped));
         }
     }
 }
