@@ -7,15 +7,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use lz4::block::CompressionMode;
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::{BLOCK_BYTES, Block, Blocks};
 use crate::{BaseMemory, Damaged, IMAGE_BYTES_MAX, Split, decode_front, encode};
 
 const BLOCKS_PER_CHUNK: usize = 1024;
-/// Longer matches take less disk, and expand faster at every wake.
-const LZ4_LEVEL: i32 = 3;
 const STEP_BYTES: usize = size_of::<u32>();
 /// A block, and the step from the number of the one before it.
 const ENTRY_BYTES: usize = BLOCK_BYTES + STEP_BYTES;
@@ -73,14 +70,7 @@ impl Patch {
             }
             blocks.iter().for_each(|(_, block)| plain.extend_from_slice(*block));
             let start = compressed.len();
-            compressed.extend(
-                lz4::block::compress(
-                    &plain,
-                    Some(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
-                    false,
-                )
-                .expect("a chunk is small"),
-            );
+            compressed.extend(lz4::block::compress(&plain, None, false).expect("a chunk is small"));
             Chunk { blocks: blocks.len() as u16, place: start..compressed.len() }
         });
         Patch { chunks: chunks.collect(), end, compressed: compressed.into() }

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::MemfdFlags;
+use rustix::mm::Advice;
 
 use super::mapping::Mapping;
 
@@ -22,15 +23,34 @@ pub(super) struct Version {
     writes: u64,
 }
 
+impl Version {
+    fn first() -> Version {
+        static FILES: AtomicU64 = AtomicU64::new(0);
+        Version { file: FILES.fetch_add(1, Ordering::Relaxed), writes: 0 }
+    }
+}
+
 impl ImageFile {
     /// At least so many zeros, which take no memory until they are touched.
     pub fn new(bytes: usize) -> std::io::Result<ImageFile> {
-        static FILES: AtomicU64 = AtomicU64::new(0);
         let bytes = bytes.max(1).next_multiple_of(rustix::param::page_size());
         let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
         file.set_len(bytes as u64)?;
-        let version = Version { file: FILES.fetch_add(1, Ordering::Relaxed), writes: 0 };
-        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, version })
+        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, version: Version::first() })
+    }
+
+    /// By whole pages of zeros. Its slots map too little of it, so to them it is another file.
+    pub fn grown_by(mut self, more_bytes: usize) -> std::io::Result<ImageFile> {
+        let bytes = self.view.bytes() + more_bytes;
+        self.file.set_len(bytes as u64)?;
+        self.version = Version::first();
+        self.view = std::mem::replace(&mut self.view, Mapping::reserve(1)?).resize(bytes)?;
+        Ok(self)
+    }
+
+    /// It only saves faults, and older kernels lack it.
+    pub fn populate(&mut self) {
+        let _ = self.view.advise(0..self.view.bytes(), Advice::LinuxPopulateWrite);
     }
 
     pub fn contents(&self) -> &[u8] {

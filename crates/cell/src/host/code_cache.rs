@@ -162,7 +162,9 @@ impl CodeCache {
                 && let Ok(found) = self.loader.large_engines().await
             {
                 for needs in found.iter().rev().filter(|it| !seen.contains(*it) && has_room()) {
-                    if self.once(needs.base, Box::pin(self.read_stem(*needs))).await.is_some() {
+                    let stem = self.once(needs.base, Box::pin(self.read_stem(*needs))).await;
+                    if let Some(Loaded::Stem(stem)) = stem {
+                        add_spare(stem.base.clone(), 0).await;
                         tracing::info!(event = "EngineReady", name = %needs.engine, "loaded an engine");
                     }
                 }
@@ -206,14 +208,19 @@ impl CodeCache {
             return;
         }
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
         if !is_earned {
-            // A wake that finds no spare makes one, and reports any failure.
-            spawn_blocking(move || (Handle::current().block_on(base.add_spare(&patch)), alone));
+            let adding = add_spare(base.clone(), patch.end());
+            tokio::spawn(async { (adding.await, alone) });
             return;
         }
+        let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
         let (entries, bytes_min) = (self.entries.clone(), self.mapped_entry_bytes_min);
-        let make = move || Handle::current().block_on(service.expand_afresh(&patch, &base));
+        let make = move || {
+            // The next wake needs the buffer in which it lies.
+            let copy = patch.copied();
+            drop(patch);
+            Handle::current().block_on(service.expand_afresh(&copy, &base))
+        };
         tokio::spawn(async move {
             match spawn_blocking(make).await.expect("a panic ends the host") {
                 Ok(own) => {
@@ -369,6 +376,13 @@ impl CodeCache {
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("a panic ends the host")
+    }
+}
+
+/// A wake that finds no spare makes one, and reports any failure.
+async fn add_spare(base: Arc<Base>, bytes: usize) {
+    if !base.is_stocked() {
+        let _ = spawn_blocking(move || Handle::current().block_on(base.add_spare(bytes))).await;
     }
 }
 

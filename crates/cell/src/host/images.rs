@@ -26,16 +26,17 @@ use crate::parts::Needs;
 const COPIED_BYTES_MAX: usize = 512 << 10;
 /// Less is written faster than a cell changes its mapping.
 const MAPPED_BYTES_MIN: usize = 32 << 10;
-/// A fresh file costs about as much as this many expansions, or as this many calls that write a patch.
-const EXPANSIONS_MAX: usize = 3;
+/// A fresh file, with its first slot and its room in the cache, costs about as much as this many
+/// expansions, or as this many calls that write a patch.
+const EXPANSIONS_MAX: usize = 8;
 const WRITES_MAX: usize = 64;
 /// After an eviction it takes this many times as many, since the cache is full.
 const AGAIN_FACTOR: usize = 4;
 const SPARE_FILES_MAX: usize = 3;
-/// A file's size is a multiple of this, so that it fits other images too.
-const FILE_STEP_BYTES: usize = 2 << 20;
+/// A file's size is a multiple of this, and it grows by this much in a turn.
+const FILE_STEP_BYTES: usize = 512 << 10;
 /// No larger file is kept as a spare.
-const SPARE_BYTES_MAX: usize = 32 << 20;
+const SPARE_BYTES_MAX: usize = 40 << 20;
 /// What one word of a list of blocks covers.
 const SPAN_BYTES: usize = u64::BITS as usize * BLOCK_BYTES;
 
@@ -63,6 +64,8 @@ pub(super) struct Base {
     /// The rest is zero.
     stretches: Vec<Range<usize>>,
     is_mapped: bool,
+    /// No service on it has less memory.
+    memory_bytes: usize,
     spares: Mutex<Vec<ChangedFile>>,
     files_made: AtomicUsize,
 }
@@ -124,8 +127,8 @@ impl Service {
         base: &Arc<Base>,
     ) -> Result<Arc<Expanded>> {
         self.costs.fetch_add(1, Ordering::Relaxed);
-        let file = match base.take_spare(|it| it.file.contents().len() >= patch.end()) {
-            Some(spare) => spare,
+        let file = match base.take_spare(|_| patch.end() <= SPARE_BYTES_MAX) {
+            Some(spare) => spare.grown_to(patch.end()).await?,
             None => base.fresh_file(patch.end()).await?,
         };
         Ok(self.with_file(base.fill(file, patch).await?, base))
@@ -162,14 +165,22 @@ impl Base {
         memory.blocks.copy_to(0, file.contents_mut());
         let stretches = memory.blocks.stretches();
         let is_mapped = stretches.iter().map(Range::len).sum::<usize>() > COPIED_BYTES_MAX;
-        Ok(Base { file, stretches, is_mapped, spares: Mutex::default(), files_made: 0.into() })
+        let memory_bytes = memory.pages as usize * PAGE_BYTES as usize;
+        Ok(Base {
+            file,
+            stretches,
+            is_mapped,
+            memory_bytes,
+            spares: Mutex::default(),
+            files_made: 0.into(),
+        })
     }
 
     /// With spare files of its own size.
     pub fn bytes(&self) -> u64 {
         let spares = if self.is_mapped { SPARE_FILES_MAX } else { 0 };
         let own_bytes: usize = self.stretches.iter().map(Range::len).sum();
-        (own_bytes + spares * self.file.contents().len().min(SPARE_BYTES_MAX)) as u64
+        (own_bytes + spares * self.memory_bytes.min(SPARE_BYTES_MAX)) as u64
     }
 
     /// Whether it has been given all its spares. With those, a few wakes can pass between two calls.
@@ -177,9 +188,10 @@ impl Base {
         !self.is_mapped || self.files_made.load(Ordering::Relaxed) >= SPARE_FILES_MAX
     }
 
-    /// It then has the pages that a patch like this one needs.
-    pub async fn add_spare(&self, patch: &Patch) -> Result<()> {
-        let spare = self.fill(self.fresh_file(patch.end()).await?, patch).await?;
+    /// It has all its pages, for an image that ends at `bytes` or for the smallest. Blocks.
+    pub async fn add_spare(&self, bytes: usize) -> Result<()> {
+        let mut spare = self.fresh_file(bytes.max(self.memory_bytes).min(SPARE_BYTES_MAX)).await?;
+        spare.file.populate();
         let mut spares = lock(&self.spares);
         if spares.len() < SPARE_FILES_MAX && spare.file.contents().len() <= SPARE_BYTES_MAX {
             spares.insert(0, spare);
@@ -229,6 +241,18 @@ impl Base {
         }
         let changed = vec![0; file.contents().len() / SPAN_BYTES];
         Ok(ChangedFile { file, changed, service: None })
+    }
+}
+
+impl ChangedFile {
+    async fn grown_to(mut self, bytes: usize) -> Result<ChangedFile> {
+        let mut turns = Turns::start();
+        while self.file.contents().len() < bytes {
+            self.file = self.file.grown_by(FILE_STEP_BYTES)?;
+            turns.give_way().await;
+        }
+        self.changed.resize(self.file.contents().len() / SPAN_BYTES, 0);
+        Ok(self)
     }
 }
 

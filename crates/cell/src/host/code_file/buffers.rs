@@ -11,7 +11,7 @@ use rustix::mm::Advice;
 use crate::engine::{Mapping, READ_WRITE};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-const UNIT_BYTES: usize = 128 << 10;
+const UNIT_BYTES: usize = 256 << 10;
 pub(super) const BYTES_MAX: usize = u64::BITS as usize * UNIT_BYTES;
 
 pub(super) struct Buffers {

@@ -35,6 +35,24 @@ async fn a_generated_component_has_the_same_state_split_as_whole() {
     }
 }
 
+#[tokio::test]
+async fn a_spare_file_grows_for_a_larger_image_and_keeps_nothing_of_it() {
+    let uploads = [0, 3 << 20].map(|address| {
+        let module = format!(r#"(core module (memory 64) (data (i32.const {address}) "x"))"#);
+        (address, wat::parse_str(format!("(component {module})")).unwrap())
+    });
+    let (name, first) = (Digest([0; 32]), Split::of(&uploads[0].1).unwrap());
+    let stored = torpor_split::Base::new(None, &first, name, &"a".parse().unwrap()).memory;
+    let base = Arc::new(Base { is_mapped: true, ..Base::new(&stored).unwrap() });
+    for (address, upload) in uploads.iter().cycle().take(3) {
+        let image = Image::new(&Split::of(upload).unwrap(), &stored);
+        let service = Arc::new(Service::new(name, Needs { engine: name, base: name }, &image));
+        let expanded = service.expand(&image.patch, &base).await.unwrap();
+        assert!(memchr::memchr_iter(b'x', expanded.file().unwrap().contents()).eq([*address]));
+    }
+    assert_eq!(base.files_made.load(Ordering::Relaxed), 1);
+}
+
 /// Three uploads take turns in one slot and one file, on each base that one of them could have left.
 async fn compare(wasmtime: &Engine, seed: u64) {
     let (uploads, mut whole) = ([1, 2, 3].map(|data| generate::component(seed, data)), Vec::new());
