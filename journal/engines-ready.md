@@ -26,4 +26,14 @@ CPython is a library that imports its table, and Wasmtime fills an imported tabl
 into a function that fills one element, and checks before each indirect call.
 
 In one profile of warm calls each, `func_loc` and `get_func_ref` fell from 18% of the host's samples to 11%. The first was of a development build.
-We think that the rest is for the 2,400 imports between its 14 modules. Only linking those into one module would remove that, which we did not build.
+The rest was for the 2,400 imports between its 14 modules.
+
+## One module
+
+So the compiler now links an engine's modules into one (`split/src/fuse/`). Calls between them become direct, also through the toolchains' stubs and shims.
+Globals that nothing sets become constants, and the table becomes branches. That module then [runs directly](direct-modules.md), as do those of componentize-js.
+
+In profiles of warm Python calls, Torpor's and Wasmtime's own code fell from 35% of the samples to 19%, and the guest's rose from 43% to 49%.
+An engine with a 0.3 handler is not linked so, and keeps the lazy table.
+
+The first attempt left Python as it was, with no error: CPython's globals start as sums, and we took only constants. A test now asserts which engines run directly.
