@@ -59,7 +59,7 @@ as over a second old. So the queue was in our own lanes for calls, and nothing b
   up to 29 messages in place of two. We take that for the reason why the collapse outlasted its cause.
 
 Thirty nodes at 2,400 calls a second each did not collapse, as a busy pair puts many messages into one packet. Four nodes on each of those machines did.
-So the cause is many peers, and not many machines. [Performance](../docs/performance.md#400-machines-at-the-targets-rate) has that load.
+So the cause is many peers, and not many machines. [The run's figures](#the-run-that-collapsed) have that load.
 
 | Option | Successes a second | Ran out their deadline |
 |---|---|---|
@@ -76,6 +76,42 @@ A network that is slow but not full now costs calls too: with 150 ms added to ev
 
 The last 3% are still not refused in time. A node whose own sending is slow sees no late peer. And the simulator could not have found any of this, because its
 lanes are no slower for being full.
+
+### The run that collapsed
+
+```sh
+# On each of 40 machines, with its own N. Calls were then dropped from the trace at random, to make the lower rates.
+torpor-bench generate --prefix cNt --seed N --size-kb 72 --services 50000 --tenants 1000 --rate 7500 --seconds 140 \
+  --changes 1 --keyed 0.1 --active 0.02 --storm 1250 --storm-at 62 >trace.jsonl
+torpor-bench replay trace.jsonl --cluster cluster.json --protocol http2 --outside-faults --hold --timeline N.json \
+  --own-code-every 40 --language echo-js.wasm:110 --language echo-py.wasm:550
+```
+
+**The target of 300,000 calls a second is missed: these machines carry about 100,000.** There were 40,000 tenants and 2 million services. About 50,000 had their own
+code, 0.5% were JavaScript and 0.1% Python. After a cold restart they got 33 million calls and 6,707 changes. Three nodes did not come up from that restart, which
+left 0.7% of the calls unanswered at every rate. The audit read every acknowledged generation and called every service. Promises 1 and 2 held. Deadlines were not judged.
+
+| Calls a second | Success | Ran out their deadline | Wake overhead in ms, p50 |
+|---|---|---|---|
+| 40,000 | 99.3% | 0 | 6.0 |
+| 100,000 | 99.0% | 0 | 7.9 |
+| 150,000 | 86% | 1.8% | 84 |
+| 200,000 | 55% | 26% | 330 |
+| 300,000 | 7% | 90% | ∞ |
+| The same with a storm of 50,000; with a node frozen for 15 s | 4%; 3% | 94%; 96% | ∞ |
+| The same with 199 machines without power for 10 s; after their start | 7%; 7% | 19%; 76% | ∞ |
+| 100,000 again, for 10 s | 10% | 89% | ∞ |
+
+At 100,000 calls a second a node used 122% of a core: 34% in the front, 14% in cell hosts and compilers, and the rest in the tunnel and the system.
+It had 113 MiB after the restart, and up to 396 MiB under load. A service took 35 KiB of disk for its five replicas.
+
+That build (`df907c3`) collapsed where it should have refused. On 120 nodes
+that share 30 machines, and can answer about 5,000 calls a second, 42,000 a second for 20 s give this in three runs each:
+
+| | That build | `0985576`, whose entries shed calls |
+|---|---|---|
+| Successes a second | 2,540; 2,420; 2,000 | 6,170; 5,290; 5,480 |
+| Calls that ran out their deadline | 74%; 75%; 77% | 2.7%; 3.1%; 2.9% |
 
 ## What else broke at 400
 
@@ -125,6 +161,33 @@ A call took 765 µs, and 586 with no keys. So a key adds about 1,600 µs. By the
 One machine cannot run 400 nodes at that rate, the simulator has no sockets, and the last collapse did not show on 30 machines. The target names this size, so no smaller cluster answers it.
 Six machines first try the scripts, and the JavaScript and Python services that the run on 60 lacked.
 
+**Six** found that the first JavaScript and Python uploads did not end in 120 s beside an import. The compile ran out of its first allowance of memory and began again, and the nodes that waited for it
+gave up and compiled too. So we gave each of the 400 both interpreters first, which took 40 to 53 s.
+
+**The steady rate** is in [performance](../docs/performance.md#400-machines-at-the-targets-rate). A call costs what it does on 60. Of the refusals at 300,000 a second, 95% were for a standing line before the core, and half of the nodes had none.
+Two load tools saw 2,838 late answers there, and all saw 206,231 while the rate by the map rose to 900,000.
+
+**The run with faults collapsed twice.** It is one run of `b656cc0c`, from cold. Its 50 load tools also probed each node 200 times a second.
+
+| During | Success, % |
+|---|---|
+| The steady rate | 99.16 |
+| A storm of 50,000 services with their own code | 96.1 |
+| One service with 15% of all calls | 85.4 |
+| Rollouts with one node frozen, after that service had gone quiet | 95.3 |
+| Three times the rate, for 10 s | 9 |
+| The 15 s after that | 4 |
+| 199 machines without power for 10 s | 15 |
+| The 55 s after they started | 31 to 39 |
+
+- The hot service's 45,000 calls a second all went to its five replicas. Their leases lapsed, so they gave no sublease, and they stayed down after those calls had stopped.
+- We repeated the threefold rate without probes, and counted segments by socket 5 to 13 s after it. A node sent 7,100 to 8,800 a second with data to strangers, against 1,500 to 2,300 when well.
+  Few were sent again. So what keeps the network full is our own asking: a call with no holder hails each replica, again and again. We gave the machines back before that run's audit ended, so it has no share of successes.
+- Nothing that was acknowledged was lost, and 427,836 answers were late. The cluster was well again once the load had stopped.
+- 48 of the load tools that followed the hot service gave up waiting for a rollout of it. Five of them then met its generation 3, with the right version, and reported that no change of theirs had made it.
+
+On 60 machines the same script passed, since a pool there meets a seventh of the hot calls and of the hails. The simulator passed it at 400 because its network had no limit on packets.
+
 ## Earlier runs on fewer machines
 
 ### 39 machines beyond their means
@@ -147,7 +210,7 @@ normal a second later.
 
 ### 20 machines
 
-A rehearsal had a twentieth of the services and calls of the [run at the target's rate](../docs/performance.md#400-machines-at-the-targets-rate), with own code for one service in 20. It ran on the build before [followers in reserve](keyed-speed.md#followers-in-reserve), with no faults. At 15,000
+A rehearsal had a twentieth of the services and calls of the [run at the target's rate](#the-run-that-collapsed), with own code for one service in 20. It ran on the build before [followers in reserve](keyed-speed.md#followers-in-reserve), with no faults. At 15,000
 calls a second, which is the target's rate for each machine, 99.97% succeeded. Wakes had a p50 of 5 ms and a p99 of 41 ms, and the storm raised that to 47.
 
 ### 10 and 50 machines
