@@ -26,11 +26,10 @@ use crate::engine::Executable;
 use crate::guest::{Missing, Work};
 use crate::text;
 
-/// A miss brings this much into the page cache, which takes hardly longer than its own piece.
-const NEAR_BYTES: usize = 64 << 10;
-/// After so many reads from the disk, a guest is likely to want much more.
-const NEAR_READS_MAX: usize = 24;
-const FAR_BYTES: usize = 512 << 10;
+/// How much a miss brings into the page cache, once the code has had so many reads from the disk. A guest
+/// that keeps missing is likely to want much more.
+const WINDOWS: [(usize, usize); 3] = [(0, 1), (2, 64 << 10), (24, STRETCH_BYTES)];
+const STRETCH_BYTES: usize = 512 << 10;
 /// After so many misses, each brings its whole piece.
 const SINGLE_MISSES_MAX: usize = 1024;
 /// Functions that run together often lie together.
@@ -143,9 +142,8 @@ impl Partial {
         if turn.is_none() || !is_uncached() {
             return self.disk.read(found.part(wanted), true).await;
         }
-        let is_near = self.reads.fetch_add(1, Relaxed) < NEAR_READS_MAX;
-        let (bytes, cold) =
-            (if is_near { NEAR_BYTES } else { FAR_BYTES }, Stretch(self.pieces.cold()));
+        let (reads, cold) = (self.reads.fetch_add(1, Relaxed), Stretch(self.pieces.cold()));
+        let (_, bytes) = WINDOWS[WINDOWS.partition_point(|(after, _)| *after <= reads) - 1];
         let start = wanted.start - (wanted.start - cold.place().start) % bytes;
         let end = (start + bytes).clamp(wanted.end, cold.place().end);
         let around = self.disk.read(found.part(start..end), true).await?;
@@ -169,7 +167,7 @@ impl Partial {
     /// Calls get a turn after each piece.
     async fn complete(&self) -> Result<()> {
         let mut spans = Spans::default();
-        for stretch in Stretch::all(self.pieces.cold(), FAR_BYTES) {
+        for stretch in Stretch::all(self.pieces.cold(), STRETCH_BYTES) {
             let stored = stretch.read(&self.disk, self.name).await?;
             for (piece, stored) in stretch.within(&stored) {
                 piece.expand(stored, &mut spans)?;
