@@ -313,6 +313,20 @@ fn a_candidate_grants_no_pre_vote_while_its_voters_may_still_be_syncing() {
 }
 
 #[test]
+fn a_log_keeps_few_entries_that_all_have_and_all_that_one_lacks() {
+    let kept = [None, Some(1)].map(|frozen| {
+        let mut five = Five { frozen, ..Five::new() };
+        five.leader().propose_quietly(vec![vec![0].into(); 2000]).unwrap();
+        (0..4).for_each(|_| five.tick());
+        let (leader, io) = &mut five.replicas[0];
+        leader.applied = leader.last();
+        leader.start_write(Track::Apply, io);
+        leader.raft.store().bytes()
+    });
+    assert_eq!(kept, [512, 2000]);
+}
+
+#[test]
 fn the_logs_that_a_node_follows_share_the_room_that_it_keeps_for_lagging_peers() {
     const USUAL: usize = 100 << 10;
     let mut five = Five::new();

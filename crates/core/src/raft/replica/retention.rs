@@ -17,6 +17,9 @@ const SNAPSHOT_STRETCH: Length = Length { entries: 64, bytes: 8 };
 /// The same while a follower is away or behind, and the log would still spare it a snapshot. A restart
 /// reads the whole log, so this is less.
 const ABSENCE_STRETCH: Length = Length { entries: 16, bytes: 4 };
+/// Of entries that every voter has, a log keeps no more than this. They serve
+/// only a disk that is put back a little in time, and are most of the memory of a node with little to do.
+const COMMON_ENTRIES_MAX: usize = 1024;
 
 /// The usual bounds, times `stretch`.
 fn bounds(stretch: Length, io: &Io) -> Length {
@@ -52,9 +55,15 @@ impl Replica {
         let unsent =
             self.raft.raft.prs().iter().map(|(_, it)| it.next_idx).filter(|it| *it >= first);
         let sent = unsent.filter(|_| self.leads()).fold(applied, |sent, next| sent.min(next - 1));
+        // A leader says nothing about a follower that is away.
+        let is_linked = |(id, _): (&u64, _)| io.peers.is_linked(node_of(*id), io.now);
+        let mut most = usual_bounds(io);
+        if followed != u64::MAX && self.raft.raft.prs().iter().all(is_linked) {
+            most.entries = most.entries.min(COMMON_ENTRIES_MAX);
+        }
         let log = self.raft.mut_store();
         self.writer.start_applying(|| {
-            let usual = log.compact(unneeded, usual_bounds(io));
+            let usual = log.compact(unneeded, most);
             // What is on its way to a follower is missed least.
             let spared = log.compact(sent, bounds(stretch, io));
             log.compact(applied, bounds(stretch, io)).or(spared).or(usual)
