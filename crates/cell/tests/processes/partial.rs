@@ -8,7 +8,7 @@ use torpor_cell::artifact::fingerprint;
 use torpor_cell::{Compiler, Missed};
 use torpor_model::activation::Ending;
 use torpor_model::{Code, Digest};
-use torpor_packs::{Options, Packs, Reader, Wait};
+use torpor_packs::{Options, Packs, Piece, Pieces, Reader, Wait};
 use wasmtime_environ::wasmparser::{Parser, Payload};
 
 use crate::fixture::*;
@@ -38,10 +38,14 @@ fn with_another_instance(component: &[u8]) -> Vec<u8> {
 
 /// Only its cold pieces.
 fn damage(node: &Node, component: &[u8]) {
+    damage_some(node, component, Pieces::cold);
+}
+
+fn damage_some(node: &Node, component: &[u8], which: fn(&Pieces) -> &[Piece]) {
     let reader = Reader::new(node.code_dir());
     let found = reader.find(Digest::of(component), Wait::Yes).unwrap();
     let pack = std::fs::File::options().write(true).open(reader.pack_path(found.pack)).unwrap();
-    for piece in found.read(Wait::Yes).unwrap().pieces().unwrap().unwrap().cold() {
+    for piece in which(&found.read(Wait::Yes).unwrap().pieces().unwrap().unwrap()) {
         pack.write_all_at(b"damage", found.part(piece.place()).offset).unwrap();
     }
 }
@@ -101,6 +105,42 @@ async fn what_a_call_has_missed_is_loaded_by_the_next_wake() {
     packs.put_supplements(&[packs.supplement(Digest::of(PROBE), &offsets).unwrap()]).unwrap();
     damage(&next, PROBE);
     text(next.call(get(PROBE, RARE)).await);
+}
+
+#[tokio::test]
+async fn code_that_is_called_often_gets_all_its_functions() {
+    let (mut node, compiled) = (Node::start(&[PROBE]).await, compiled(PROBE).await);
+    let pid = node.pid;
+    let cold = compiled.cold[0].start..compiled.cold[compiled.cold.len() - 1].end;
+    let is_whole = || {
+        let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+        let first = maps.lines().find(|it| it.contains("torpor-breakpoints")).unwrap();
+        let start = u64::from_str_radix(first.split('-').next().unwrap(), 16).unwrap();
+        let mut loaded = vec![0; cold.len() + rustix::param::page_size()];
+        let memory = std::fs::File::open(format!("/proc/{pid}/mem")).unwrap();
+        memory.read_exact_at(&mut loaded, start).unwrap();
+        memchr::memmem::find(&loaded, &compiled.artifact[cold.clone()])
+    };
+    text(node.call(get(PROBE, "/counter")).await);
+    assert_eq!(is_whole(), None);
+    for _ in 0..256 {
+        text(node.call(get(PROBE, "/counter")).await);
+    }
+    eventually(is_whole).await;
+}
+
+#[tokio::test]
+async fn hot_pieces_beyond_the_first_read_are_verified_before_a_guest_runs() {
+    let noise =
+        String::from_iter((0..1_u32 << 16).map(|at| Digest::of(&at.to_le_bytes()).to_string()));
+    let text_of =
+        format!(r#"(component (core module (memory 80) (data (i32.const 0) "{noise}")))"#);
+    let large = with_another_instance(&[PROBE, &wat::parse_str(text_of).unwrap()[8..]].concat());
+    let mut node = Node::start(&[&large]).await;
+    damage_some(&node, &large, |pieces| &pieces.hot()[pieces.hot().len() - 3..][..1]);
+    assert_eq!(node.call(get(&large, RARE)).await, Ending::CodeUnusable);
+    store_compiled(node.code_dir(), &large, &compiled(&large).await);
+    text(node.call(get(&large, RARE)).await);
 }
 
 #[tokio::test]

@@ -1,9 +1,10 @@
 //! Code is read back exactly, only by its service, and is collected once nothing names it.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use torpor_model::Digest;
-use torpor_packs::{Reader, Wait};
+use torpor_packs::{Reader, Wait, supplement_name};
 
 use crate::harness::{Cluster, HELLO, HELLO_P3, PROBE, repo, wait_until};
 
@@ -100,6 +101,28 @@ fn code_that_a_node_finds_lost_is_fetched_without_a_call_or_a_collection() {
     fs::remove_dir_all(aside).unwrap();
     wait_until("the code to be fetched", || copies(&cluster, digest) == 3);
     cluster.wait_ready(2);
+}
+
+#[test]
+fn a_guest_that_comes_to_a_damaged_function_goes_on_after_the_repair_and_the_node_keeps_that_function()
+ {
+    // A node alone compiles it again.
+    for nodes in [1, 3] {
+        let (cluster, digest) = (Cluster::start(nodes), component(PROBE).0);
+        cluster.deploy("probe", PROBE, "");
+        wait_until("code to reach every replica", || copies(&cluster, digest) == nodes);
+        let reader = Reader::new(cluster.data(0).join("code"));
+        let found = reader.find(digest, Wait::Yes).unwrap();
+        let pack = fs::File::options().write(true).open(reader.pack_path(found.pack)).unwrap();
+        for piece in found.read(Wait::Yes).unwrap().pieces().unwrap().unwrap().cold() {
+            pack.write_all_at(b"damage", found.part(piece.place()).offset).unwrap();
+        }
+        wait_until("that node to run it", || {
+            assert_eq!(cluster.call(0, "probe", "/echo").send().status, 200);
+            reader.find(supplement_name(digest), Wait::Yes).is_ok()
+        });
+        reader.record(digest).unwrap();
+    }
 }
 
 #[test]
