@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
 
-use rustix::mm::Advice;
 use wasmtime::component::Component;
 use wasmtime::{CustomCodeMemory, Engine, Result};
 
@@ -26,6 +25,16 @@ const FREE_BYTES_EACH_MAX: usize = 2 << 20;
 pub(super) struct Pages {
     mapping: Mapping,
     artifact_bytes: usize,
+}
+
+impl Pages {
+    /// # Safety
+    ///
+    /// As for [`Mapping::write`].
+    pub unsafe fn write(&self, offset: usize, bytes: &[u8]) {
+        // SAFETY: the caller's promise.
+        unsafe { self.mapping.write(rustix::param::page_size() - HEADER_BYTES + offset, bytes) }
+    }
 }
 
 impl AsMut<[u8]> for Pages {
@@ -87,9 +96,9 @@ impl CodePages {
         let (mut mapping, gapped) =
             (Mapping::reserve(bytes)?, page_bytes + gapped.start..page_bytes + gapped.end);
         mapping.protect(0..bytes, READ_WRITE)?;
-        // It only saves faults, and would keep the host's thread from its mappings if it took long.
+        // More at once would keep the host's other threads from their mappings.
         let after = gapped.end..bytes.min(gapped.end + FREE_BYTES_EACH_MAX);
-        let _ = mapping.advise(after, Advice::LinuxPopulateWrite);
+        mapping.fault_in(after);
         let [start, end] = [gapped.start, gapped.end].map(|it| mapping.at(it).expose_provenance());
         // SAFETY: they lie in the new mapping.
         unsafe { text::cover(start..end) }?;
