@@ -65,26 +65,10 @@ impl Mapping {
         let start = unsafe { rustix::mm::mremap(start, old, bytes, MremapFlags::MAYMOVE) }?;
         (self.start, self.bytes) = (NonNull::new(start.cast()).expect("it was mapped"), bytes);
         if bytes > old {
-            self.fault_in(old..bytes);
+            // It only saves faults, and older kernels lack it.
+            let _ = self.advise(old..bytes, Advice::LinuxPopulateWrite);
         }
         Ok(self)
-    }
-
-    /// It only saves faults, and older kernels do nothing.
-    pub fn fault_in(&self, range: Range<usize>) {
-        // SAFETY: it changes no byte.
-        _ = unsafe {
-            rustix::mm::madvise(self.start_of(&range), range.len(), Advice::LinuxPopulateWrite)
-        };
-    }
-
-    /// # Safety
-    ///
-    /// The place must be writable, and nothing else may use it meanwhile.
-    pub unsafe fn write(&self, offset: usize, bytes: &[u8]) {
-        let place = self.start_of(&(offset..offset + bytes.len()));
-        // SAFETY: the caller's promise.
-        unsafe { place.cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) }
     }
 
     pub fn bytes(&self) -> usize {

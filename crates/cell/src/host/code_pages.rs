@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Mutex, MutexGuard};
 
+use rustix::mm::Advice;
 use wasmtime::component::Component;
 use wasmtime::{CustomCodeMemory, Engine, Result};
 
@@ -25,16 +26,6 @@ const FREE_BYTES_EACH_MAX: usize = 2 << 20;
 pub(super) struct Pages {
     mapping: Mapping,
     artifact_bytes: usize,
-}
-
-impl Pages {
-    /// # Safety
-    ///
-    /// As for [`Mapping::write`].
-    pub unsafe fn write(&self, offset: usize, bytes: &[u8]) {
-        // SAFETY: the caller's promise.
-        unsafe { self.mapping.write(rustix::param::page_size() - HEADER_BYTES + offset, bytes) }
-    }
 }
 
 impl AsMut<[u8]> for Pages {
@@ -96,9 +87,9 @@ impl CodePages {
         let (mut mapping, gapped) =
             (Mapping::reserve(bytes)?, page_bytes + gapped.start..page_bytes + gapped.end);
         mapping.protect(0..bytes, READ_WRITE)?;
-        // More at once would keep the host's other threads from their mappings.
+        // It only saves faults, and would keep the host's thread from its mappings if it took long.
         let after = gapped.end..bytes.min(gapped.end + FREE_BYTES_EACH_MAX);
-        mapping.fault_in(after);
+        let _ = mapping.advise(after, Advice::LinuxPopulateWrite);
         let [start, end] = [gapped.start, gapped.end].map(|it| mapping.at(it).expose_provenance());
         // SAFETY: they lie in the new mapping.
         unsafe { text::cover(start..end) }?;

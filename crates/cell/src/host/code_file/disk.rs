@@ -32,7 +32,7 @@ impl Disk {
         let ring = Ring::start(buffer_bytes).inspect_err(|error| {
             tracing::info!(event = "NoIoUring", cause = %error, "threads read code instead");
         });
-        Disk { reader, ring: ring.ok(), large_reads: LargeSteps::new(1) }
+        Disk { reader, ring: ring.ok(), large_reads: LargeSteps::new() }
     }
 
     pub async fn run(&self, name: Digest, again: bool) -> Result<Run> {

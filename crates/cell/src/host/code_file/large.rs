@@ -1,6 +1,6 @@
 //! Steps of a load that are too long for the host's thread, and so run outside its fair turns.
 //!
-//! A host takes only so many of each kind at a time, and tenants share it by the time that theirs take. So large code
+//! A host takes one of each kind at a time, and tenants share it by the time that theirs take. So large code
 //! cannot put more busy threads beside each host's guests than that, nor take all the threads that small loads need.
 
 use tokio::task::{JoinError, spawn_blocking};
@@ -14,21 +14,18 @@ tokio::task_local! {
     pub(in crate::host) static PAYER: Name;
 }
 
-pub(super) struct LargeSteps {
-    pub threads: usize,
-    turns: Budget,
-}
+pub(super) struct LargeSteps(Budget);
 
 impl LargeSteps {
-    pub fn new(threads: usize) -> LargeSteps {
-        LargeSteps { threads, turns: Budget::unshared(threads) }
+    pub fn new() -> LargeSteps {
+        LargeSteps(Budget::unshared(1))
     }
 
     pub async fn run<T: Send + 'static>(
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JoinError> {
-        let turn = self.turns.acquire(PAYER.try_with(Name::clone).ok(), 1, now()).await;
+        let turn = self.0.acquire(PAYER.try_with(Name::clone).ok(), 1, now()).await;
         spawn_blocking(move || turn.spend(now, step)).await
     }
 }

@@ -14,19 +14,16 @@ mod ring;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use torpor_model::{Digest, Instant};
+use torpor_model::Digest;
 use torpor_packs::{Damaged, Piece, Pieces, Run, supplement_name};
 use wasmtime::Engine;
 
-use self::disk::Disk;
+use self::disk::{Disk, STORED_BYTES_PER_TURN};
 use self::large::LargeSteps;
 pub(super) use self::large::PAYER;
 pub use self::partial::Missed;
@@ -36,24 +33,16 @@ use super::code_pages::CodePages;
 use crate::artifact::{self, HEADER_BYTES};
 use crate::engine::{Executable, Profile};
 use crate::guest::Missing;
-use crate::now;
 use crate::parts::{LARGE_ENGINES, Needs};
 
 /// Expanding this much takes about a slice.
 const PLAIN_BYTES_PER_TURN: usize = 2 << 20;
-/// Pieces are read in stretches of about this size.
-const STRETCH_BYTES: usize = 512 << 10;
-const RARE_PAUSE: Duration = Duration::from_millis(200);
-const RARE_THREADS: usize = 3;
 /// Buffers for reading take at most one part in this many of a host's cache.
 const BUFFER_PARTS: u64 = 16;
 
 pub(super) struct Loader {
     disk: Arc<Disk>,
     large_expansions: LargeSteps,
-    /// For a large load that comes long after the last. So no flood of them gets more than one thread.
-    rare_expansions: LargeSteps,
-    rare_from: Mutex<Instant>,
     pages: Arc<CodePages>,
     /// In the order of [`Profile::ALL`].
     engines: Arc<[Engine]>,
@@ -87,9 +76,7 @@ impl Loader {
         buffer_bytes: u64,
     ) -> Loader {
         let disk = Arc::new(Disk::new(code_dir, buffer_bytes as usize));
-        let [large_expansions, rare_expansions] = [1, RARE_THREADS].map(LargeSteps::new);
-        let rare_from = Instant(0).into();
-        Loader { disk, large_expansions, rare_expansions, rare_from, pages, engines }
+        Loader { disk, large_expansions: LargeSteps::new(), pages, engines }
     }
 
     /// The page cache keeps what may be wanted `again`.
@@ -129,7 +116,7 @@ impl Loader {
             }
             Ok(native)
         };
-        step(is_large.then_some(&self.large_expansions), load).await
+        self.step(is_large, load).await
     }
 
     async fn partial(
@@ -139,82 +126,68 @@ impl Loader {
         supplement: Option<Run>,
         is_kept: bool,
     ) -> Result<Native> {
-        let (name, pieces) = (run.header().name, Arc::new(pieces));
-        let steps = self.steps_for(pieces.hot().iter().map(Piece::plain_bytes).sum());
+        let (name, pages) = (run.header().name, self.pages.clone());
+        let is_large =
+            pieces.hot().iter().map(Piece::plain_bytes).sum::<usize>() > PLAIN_BYTES_PER_TURN;
         let had = pieces.hot().partition_point(|piece| run.stored(piece).is_some());
-        let first = pieces.hot().first().and_then(|piece| run.stored(piece)).ok_or(Damaged)?;
-        let placing = Arc::new(Placing::begin(name, &pieces, first, &self.pages, is_kept)?);
-        let shared = (placing.clone(), pieces.clone());
-        let place_read = step(steps, move || {
-            let (placing, pieces) = shared;
-            let add = |run: &Run, piece| placing.add(piece, run.stored(piece).ok_or(Damaged)?);
-            pieces.hot()[1..had].iter().try_for_each(|piece| add(&run, piece))?;
+        let begin = move || {
+            let stored = |piece| run.stored(piece).ok_or(Damaged);
+            let (first, others) = pieces.hot()[..had].split_first().ok_or(Damaged)?;
+            let mut placing = Placing::begin(name, &pieces, stored(first)?, &pages, is_kept)?;
+            others.iter().try_for_each(|piece| placing.add(piece, stored(piece)?))?;
             // What a supplement fails to give is missed, and so learned again.
-            let own = supplement.as_ref().and_then(|run| Some((run, run.supplement_to(&pieces)?)));
-            own.iter().for_each(|(run, own)| _ = own.hot().iter().try_for_each(|it| add(run, it)));
-            Ok(())
-        });
-        match &pieces.hot()[had..] {
-            [] => place_read.await?,
-            rest => {
-                _ = tokio::try_join!(Box::pin(self.place(name, rest, &placing, steps)), place_read)?
-            }
+            supplement.and_then(|run| {
+                let own = run.supplement_to(&pieces)?;
+                own.hot().iter().try_for_each(|it| placing.add(it, run.stored(it)?).ok())
+            });
+            Ok((placing, pieces))
+        };
+        let (mut placing, pieces) = self.step(is_large, begin).await?;
+        if had < pieces.hot().len() {
+            placing = Box::pin(self.place_rest(name, &pieces.hot()[had..], placing)).await?;
         }
-        let placing = Arc::into_inner(placing).expect("all steps have ended");
         let (profile, pages) = (placing.profile, self.pages.clone());
         let engine = self.engines[profile as usize].clone();
         // SAFETY: those were all the hot pieces.
-        let code = step(steps, move || unsafe { placing.finish(&engine, &pages) }).await?;
+        let code = self.step(is_large, move || unsafe { placing.finish(&engine, &pages) }).await?;
         let bytes = pieces.plain_bytes as u64;
         let missing = Partial::new(name, pieces, code.clone(), self.disk.clone());
         Ok(Native { code, profile, bytes, missing: Some(Arc::new(missing)) })
     }
 
-    /// The disk reads some stretches while others are expanded.
-    async fn place(
+    /// The disk reads one stretch while a thread expands the one before it.
+    async fn place_rest(
         &self,
         name: Digest,
         hot: &[Piece],
-        placing: &Arc<Placing>,
-        steps: Option<&LargeSteps>,
-    ) -> Result<()> {
-        let (stretches, next) = (Stretch::all(hot, STRETCH_BYTES), AtomicUsize::new(0));
-        let work = async |worker: usize| {
-            while worker < 2 * steps.map_or(1, |it| it.threads)
-                && let Some(stretch) = stretches.get(next.fetch_add(1, Relaxed))
-            {
-                let stored = stretch.read(&self.disk, name).await?;
-                let (pieces, placing) = (stretch.0.to_vec(), placing.clone());
-                let add = move || {
-                    Stretch(&pieces)
-                        .within(&stored)
-                        .iter()
-                        .try_for_each(|it| placing.add(it.0, it.1))
-                };
-                step(steps, add).await?;
-            }
-            anyhow::Ok(())
+        mut placing: Placing,
+    ) -> Result<Placing> {
+        let stretches = Stretch::all(hot, STORED_BYTES_PER_TURN);
+        let read = async |index: usize| match stretches.get(index) {
+            Some(stretch) => stretch.read(&self.disk, name).await,
+            None => Ok(Bytes::new()),
         };
-        tokio::try_join!(work(0), work(1), work(2), work(3), work(4), work(5)).map(drop)
+        let mut stored = read(0).await?;
+        for (index, stretch) in stretches.iter().enumerate() {
+            let pieces = stretch.0.to_vec();
+            let add = move || {
+                Stretch(&pieces)
+                    .within(&stored)
+                    .iter()
+                    .try_for_each(|it| placing.add(it.0, it.1))?;
+                Ok(placing)
+            };
+            (placing, stored) = tokio::try_join!(self.step(true, add), read(index + 1))?;
+        }
+        Ok(placing)
     }
 
-    /// None for so little that the host's own thread can expand it.
-    fn steps_for(&self, plain_bytes: usize) -> Option<&LargeSteps> {
-        (plain_bytes > PLAIN_BYTES_PER_TURN).then(|| {
-            let rare_from = &mut *self.rare_from.lock().expect("a panic ends the host");
-            let is_rare = std::mem::replace(rare_from, now() + RARE_PAUSE) <= now();
-            if is_rare { &self.rare_expansions } else { &self.large_expansions }
-        })
-    }
-}
-
-async fn step<T: Send + 'static>(
-    steps: Option<&LargeSteps>,
-    step: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
-    match steps {
-        Some(steps) => Box::pin(steps.run(step)).await?,
-        None => step(),
+    async fn step<T: Send + 'static>(
+        &self,
+        is_large: bool,
+        step: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if is_large { Box::pin(self.large_expansions.run(step)).await? } else { step() }
     }
 }
 

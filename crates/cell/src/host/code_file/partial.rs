@@ -20,7 +20,7 @@ use torpor_model::Digest;
 use torpor_packs::{Piece, Pieces, Span, Spans};
 
 use super::disk::Disk;
-use super::{PLAIN_BYTES_PER_TURN, STRETCH_BYTES, Stretch, ring};
+use super::{PLAIN_BYTES_PER_TURN, Stretch, ring};
 use crate::artifact::HEADER_BYTES;
 use crate::engine::Executable;
 use crate::guest::{Missing, Work};
@@ -29,6 +29,7 @@ use crate::text;
 /// How much a miss brings into the page cache, once the code has had so many reads from the disk. A guest
 /// that keeps missing is likely to want much more.
 const WINDOWS: [(usize, usize); 3] = [(0, 1), (2, 64 << 10), (24, STRETCH_BYTES)];
+const STRETCH_BYTES: usize = 512 << 10;
 /// After so many misses, each brings its whole piece.
 const SINGLE_MISSES_MAX: usize = 1024;
 /// Functions that run together often lie together.
@@ -82,7 +83,7 @@ impl Missed {
 
 pub(super) struct Partial {
     name: Digest,
-    pieces: Arc<Pieces>,
+    pieces: Pieces,
     disk: Arc<Disk>,
     runtime: Handle,
     code: Option<Executable>,
@@ -94,7 +95,7 @@ pub(super) struct Partial {
 }
 
 impl Partial {
-    pub fn new(name: Digest, pieces: Arc<Pieces>, code: Executable, disk: Arc<Disk>) -> Partial {
+    pub fn new(name: Digest, pieces: Pieces, code: Executable, disk: Arc<Disk>) -> Partial {
         let (calls, misses, reads, is_complete, is_lost) = Default::default();
         let (code, runtime) = (Some(code), Handle::current());
         Partial { name, pieces, disk, runtime, code, calls, misses, reads, is_complete, is_lost }

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 use torpor_model::Digest;
@@ -14,7 +14,7 @@ use torpor_packs::{Damaged, Piece, Pieces, Span, Spans};
 use wasmtime::Engine;
 
 use crate::artifact::{self, HEADER_BYTES};
-use crate::engine::{Executable, Mapping, Profile};
+use crate::engine::{Executable, Profile};
 use crate::host::code_pages::{CodePages, Pages};
 use crate::text;
 
@@ -32,7 +32,7 @@ pub(super) struct Placing {
 enum Place {
     Pages(Pages),
     /// With the spans of the gapped pages, which the file does not get.
-    File(File, Mapping, Mutex<Vec<(usize, Vec<u8>)>>),
+    File(File, Vec<(usize, Vec<u8>)>),
 }
 
 impl Placing {
@@ -55,49 +55,39 @@ impl Placing {
                 start.saturating_sub(HEADER_BYTES)..end.saturating_sub(HEADER_BYTES),
             );
             let place = match profile {
-                Profile::Mapped => {
-                    let (file, bytes) =
-                        (text::unsealed_file("torpor-code")?, pieces.plain_bytes - HEADER_BYTES);
-                    file.set_len(bytes as u64)?;
-                    // Writes to a file would wait for each other.
-                    let view = Mapping::share(&file, text::pages_of(0..bytes).end)?;
-                    Place::File(file, view, Mutex::default())
-                }
+                Profile::Mapped => Place::File(text::unsealed_file("torpor-code")?, Vec::new()),
                 Profile::Copied | Profile::Plain => {
                     Place::Pages(stock.take_gapped(pieces.plain_bytes, gapped.clone(), is_kept)?)
                 }
             };
-            let placing = Placing { profile, gapped, place };
-            spans.iter().for_each(|span| placing.write(span));
+            let mut placing = Placing { profile, gapped, place };
+            spans.iter().try_for_each(|span| placing.write(span))?;
             Ok(placing)
         })
     }
 
-    /// Each only once. A damaged piece changes nothing.
-    pub fn add(&self, piece: &Piece, stored: &[u8]) -> Result<()> {
+    /// A damaged piece changes nothing.
+    pub fn add(&mut self, piece: &Piece, stored: &[u8]) -> Result<()> {
         EXPANDED.with_borrow_mut(|spans| {
             piece.expand(stored, spans)?;
-            spans.iter().for_each(|span| self.write(span));
-            Ok(())
+            spans.iter().try_for_each(|span| self.write(span))
         })
     }
 
-    fn write(&self, (offset, bytes): Span) {
-        let (view, gapped) = match &self.place {
-            // SAFETY: no two spans of a record and its supplement overlap, and nothing reads them yet.
-            Place::Pages(pages) => return unsafe { pages.write(offset, bytes) },
-            Place::File(_, view, gapped) => (view, gapped),
-        };
-        let at = |place: usize| (HEADER_BYTES + place).saturating_sub(offset).min(bytes.len());
-        let place = |at: usize| (offset + at).saturating_sub(HEADER_BYTES);
-        let [code, start, end] = [0, self.gapped.start, self.gapped.end].map(at);
-        for part in [code..start, end..bytes.len()].into_iter().filter(|it| !it.is_empty()) {
-            view.fault_in(text::pages_of(place(part.start)..place(part.end)));
-            // SAFETY: likewise.
-            unsafe { view.write(place(part.start), &bytes[part]) };
+    fn write(&mut self, (offset, bytes): Span) -> Result<()> {
+        match &mut self.place {
+            Place::Pages(pages) => pages.as_mut()[offset..][..bytes.len()].copy_from_slice(bytes),
+            Place::File(file, gapped) => {
+                let at =
+                    |place: usize| (HEADER_BYTES + place).saturating_sub(offset).min(bytes.len());
+                let place = |at: usize| (offset + at).saturating_sub(HEADER_BYTES);
+                let [code, start, end] = [0, self.gapped.start, self.gapped.end].map(at);
+                file.write_all_at(&bytes[code..start], place(code) as u64)?;
+                gapped.extend((start < end).then(|| (place(start), bytes[start..end].to_vec())));
+                file.write_all_at(&bytes[end..], place(end) as u64)?;
+            }
         }
-        let within = (start < end).then(|| (place(start), bytes[start..end].to_vec()));
-        gapped.lock().expect("a panic ends the host").extend(within);
+        Ok(())
     }
 
     /// # Safety
@@ -107,9 +97,7 @@ impl Placing {
         let (file, spans) = match self.place {
             // SAFETY: the pieces' checksums show that these are the bytes which a compiler made.
             Place::Pages(pages) => return Ok(unsafe { stock.deserialize(engine, pages) }?),
-            Place::File(file, _view, spans) => {
-                (file, spans.into_inner().expect("a panic ends the host"))
-            }
+            Place::File(file, spans) => (file, spans),
         };
         text::seal(&file)?;
         // SAFETY: likewise, and nothing runs the code before it has all its hot functions.
