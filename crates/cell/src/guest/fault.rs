@@ -11,13 +11,14 @@ use std::pin::{Pin, pin};
 use std::ptr::{null, null_mut};
 use std::sync::{Arc, Mutex, Once};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use libc::{siginfo_t, ucontext_t};
 use torpor_model::Code;
 use wasmtime::{Func, Result, Store};
 
 use super::{Handler, State};
-use crate::{heap, text};
+use crate::{heap, now, text};
 
 pub(crate) type Work = Pin<Box<dyn Future<Output = Result<()>> + Send>>;
 
@@ -48,6 +49,13 @@ type Running = (Lent, *const Option<Arc<dyn Missing>>);
 
 thread_local! {
     static RUNNING: Cell<Option<Running>> = const { Cell::new(None) };
+    static LOADING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// How long this thread has worked on misses since it was last asked. That is part of a wake, and so does not
+/// count toward a guest's limit.
+pub(super) fn take_loading_time() -> Duration {
+    LOADING.take()
 }
 
 /// Runs a `guest` that has all its code on fibers of this store.
@@ -117,7 +125,9 @@ unsafe fn wait(store: Lent, work: Work) -> Result<()> {
             work.take_if(|_| progress.is_ready());
             progress
         };
-        heap::weigh(step).0
+        let (start, (progress, _)) = (now(), heap::weigh(step));
+        LOADING.set(LOADING.get() + (now() - start));
+        progress
     };
     if let Poll::Ready(result) = poll(&mut Context::from_waker(Waker::noop())) {
         return result;

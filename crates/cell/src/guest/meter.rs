@@ -11,7 +11,7 @@ use std::time::Duration;
 use torpor_model::{Code, Problem, Span};
 
 use super::memory::Rest;
-use super::{HostLink, Machine};
+use super::{HostLink, Machine, fault};
 use crate::engine::Footprint;
 
 pub(super) async fn run<T>(
@@ -38,7 +38,9 @@ pub(super) async fn run<T>(
             Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),
             progress => progress.map(Ok),
         };
-        used += footprint.follow(|| machine.charge(&mut || progress = holding.counting(&mut step)));
+        let cost =
+            footprint.follow(|| machine.charge(&mut || progress = holding.counting(&mut step)));
+        used += cost.saturating_sub(fault::take_loading_time());
         if progress.is_pending() && used >= cpu_max.0 {
             let cause = format!("the guest used up its CPU limit of {cpu_max}");
             return Poll::Ready(Err(Code::CpuExceeded.because(cause)));

@@ -21,6 +21,8 @@ const SLACK_BYTES_MAX: usize = 32 << 10;
 const FREE_MAX: usize = 16;
 /// Larger mappings are given back at once.
 const FREE_BYTES_EACH_MAX: usize = 2 << 20;
+/// Leaving gaps takes two more mappings, of which a cache full of small code would have too many.
+const FILLED_BYTES_MAX: usize = 512 << 10;
 
 /// Holds one artifact, placed so that its code starts on the second page.
 pub(super) struct Pages {
@@ -79,7 +81,8 @@ impl CodePages {
         is_kept: bool,
     ) -> Result<Pages> {
         let (bytes, page_bytes) = (mapped_bytes(artifact_bytes), rustix::param::page_size());
-        if bytes <= FREE_BYTES_EACH_MAX && !(is_kept && self.stock().free.is_empty()) {
+        let would_be_fresh = is_kept && self.stock().free.is_empty();
+        if bytes <= if would_be_fresh { FILLED_BYTES_MAX } else { FREE_BYTES_EACH_MAX } {
             let mut pages = self.take(artifact_bytes, is_kept)?;
             text::fill(&mut pages.as_mut()[HEADER_BYTES..][gapped]);
             return Ok(pages);
