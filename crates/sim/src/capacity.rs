@@ -2,7 +2,7 @@
 //!
 //! Each machine has one processor, which takes packets and its core's events in order. A packet waits
 //! for it on the way out and on the way in. The control lane pays but does not wait, because a real node
-//! gives it a thread of its own.
+//! gives it a thread of its own, unless the machine has one queue for all packets.
 
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub struct Capacity {
     pub event: Duration,
     /// A packet that would wait for longer is lost.
     pub backlog_max: Duration,
+    pub has_one_queue: bool,
 }
 
 impl Capacity {
@@ -30,11 +31,17 @@ impl Capacity {
         kib: Duration::ZERO,
         event: Duration::ZERO,
         backlog_max: Duration::MAX,
+        has_one_queue: false,
     };
 
     /// About a two-core machine whose traffic passes through a tunnel.
-    pub const SMALL: Capacity =
-        Capacity { packet: us(230), kib: us(10), event: us(10), backlog_max: secs(10) };
+    pub const SMALL: Capacity = Capacity {
+        packet: us(230),
+        kib: us(10),
+        event: us(10),
+        backlog_max: secs(10),
+        has_one_queue: false,
+    };
 
     pub fn draw(dice: &mut Dice) -> Capacity {
         let backlog_max = dice.pick(&[ms(20), ms(300), secs(10)]);
@@ -49,16 +56,18 @@ impl World {
 
     /// Returns how long the packet waits, or none if it is lost.
     pub fn pay_for_packet(&mut self, node: NodeId, lane: Lane, bytes: usize) -> Option<Duration> {
-        let Capacity { packet, kib, backlog_max, .. } = self.setup.capacity;
-        if lane != Lane::Control && self.machines[node].busy_until - self.now > backlog_max {
+        let Capacity { packet, kib, backlog_max, has_one_queue, .. } = self.setup.capacity;
+        let waits = has_one_queue || lane != Lane::Control;
+        if waits && self.machines[node].busy_until - self.now > backlog_max {
             self.reach(Rare::BacklogOverflowed);
             return None;
         }
         let wait = self.occupy(node, packet + kib * bytes as u32 / 1024);
-        Some(if lane == Lane::Control { Duration::ZERO } else { wait })
+        Some(if waits { wait } else { Duration::ZERO })
     }
 
     fn occupy(&mut self, node: NodeId, cost: Duration) -> Duration {
+        let cost = cost + cost * self.machines[node].slower_percent / 100;
         let busy_until = &mut self.machines[node].busy_until;
         *busy_until = self.now.max(*busy_until) + cost;
         *busy_until - self.now

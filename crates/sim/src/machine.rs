@@ -45,6 +45,8 @@ pub struct Machine {
     pub reads_done_at: Instant,
     /// When it has paid for all the packets and events so far.
     pub busy_until: Instant,
+    /// Than the others, for each packet and event.
+    pub slower_percent: u32,
     /// It lies in memory, so it outlasts a process.
     pub usage_journal: Vec<u8>,
     pub process: Option<Process>,
@@ -101,6 +103,7 @@ impl Machine {
             read_cost: Duration::ZERO,
             reads_done_at: Instant(0),
             busy_until: Instant(0),
+            slower_percent: 0,
             usage_journal: Vec::new(),
             process: None,
             starts: 0,

@@ -124,6 +124,8 @@ scenarios! {
     Fleet           "fleet"             10 "10 services per node squared; idle costs are counted, and then nodes join and drain",
     Traffic         "traffic"           15 "Machines pay for each packet, and forward calls within their means, beyond them, and far apart",
     Envelopes       "envelopes"        20 "Counts what nodes send beside their calls, and the calls that a frozen or a killed node costs",
+    SuddenHeat      "sudden-heat"       5 "A service jumps from no calls to 15% of all, which is more than its home can take",
+    WeakMachines    "weak-machines"     5 "One machine in eleven is too slow for its packets, and the others take over its services",
     QuietPairs      "quiet-pairs"      20 "Calls go between nodes that have long been quiet: long ones, short ones, through a cut and after a hidden pause",
     Activity        "activity"          3 "One node sums up the recent calls of all, and names a frozen one as silent",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",

@@ -77,4 +77,6 @@ pub struct Load {
     pub free_cells: u32,
     /// The share of its calls that should go to other replicas, if any is better off.
     pub spare_percent: u8,
+    /// The median of the calls that it forwards itself, if there are enough.
+    pub transit_ms: Option<u8>,
 }

@@ -41,6 +41,7 @@ mod slowness;
 mod streams;
 mod traffic;
 mod unaware;
+mod uneven;
 
 use std::time::Duration;
 
@@ -123,6 +124,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Activity => calm(&[25]),
         Scenario::Traffic => traffic::setup(calm(&[20])),
         Scenario::Envelopes => envelopes::setup(calm(&[20])),
+        Scenario::SuddenHeat => uneven::heat_setup(calm(&[40])),
+        Scenario::WeakMachines => uneven::weak_setup(calm(&[30])),
         Scenario::QuietPairs => hot::without(calm(&[30])),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
@@ -141,6 +144,7 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Fleet | Scenario::Traffic => fleet::found(world),
         Scenario::Envelopes => envelopes::found(world),
+        Scenario::SuddenHeat | Scenario::WeakMachines => uneven::found(world),
         _ => {}
     }
     world.nodes().for_each(|node| world.start(node));
@@ -164,6 +168,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Fleet => return fleet::play(world),
         Scenario::Traffic => return traffic::play(world),
         Scenario::Envelopes => return envelopes::play(world),
+        Scenario::SuddenHeat => return uneven::sudden_heat(world),
+        Scenario::WeakMachines => return uneven::weak_machines(world),
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,
         Scenario::Activity => activity::play(world)?,

@@ -22,6 +22,7 @@ const CEILINGS: [(Duration, u8); 3] = [
     (Duration::from_millis(10), 75),
     (Duration::from_millis(4), 50),
 ];
+const BURST_CALLS_MIN: u32 = 16;
 /// Calls that mostly sleep do not wait at all until the cells run out, and by then it is too late.
 const CROWDED_PERCENT: u64 = 66;
 const CROWDED_CEILING: u8 = 75;
@@ -51,6 +52,7 @@ const WEAR_PARTS: u32 = 48;
 pub(in crate::call) struct Pressure {
     waited: Duration,
     calls: u32,
+    calls_before: u32,
     spare_percent: u8,
 }
 
@@ -59,19 +61,29 @@ impl Pressure {
         (self.waited, self.calls) = (self.waited + waited, self.calls + 1);
     }
 
+    fn ceiling(&self, calls: u32) -> u8 {
+        let exceeded = CEILINGS.iter().find(|(wait, _)| self.waited > *wait * calls);
+        exceeded.map_or(0, |(_, ceiling)| *ceiling)
+    }
+
+    /// A burst cannot wait for the next tick. Its waits are spread over at least the calls of the last,
+    /// so that a few slow ones move nothing.
+    pub fn spare_percent(&self) -> u8 {
+        self.spare_percent.max(self.ceiling(self.calls.max(self.calls_before).max(BURST_CALLS_MIN)))
+    }
+
     pub fn tick(&mut self, busy_cells_percent: u64) -> u8 {
         let crowded = busy_cells_percent > CROWDED_PERCENT;
         let at_ease =
             busy_cells_percent <= AT_EASE_PERCENT && self.waited <= AT_EASE_WAIT * self.calls;
-        let exceeded = CEILINGS.iter().find(|(wait, _)| self.waited > *wait * self.calls);
-        let ceiling = exceeded.map_or(0, |(_, ceiling)| *ceiling);
+        let ceiling = self.ceiling(self.calls);
         let ceiling = if crowded { ceiling.max(CROWDED_CEILING) } else { ceiling };
         let spare_percent = match ceiling.checked_sub(self.spare_percent) {
             Some(gap) => self.spare_percent + gap.div_ceil(2),
             None if at_ease => self.spare_percent.saturating_sub(SINK_PERCENT_PER_TICK),
             None => self.spare_percent,
         };
-        *self = Pressure { spare_percent, ..Pressure::default() };
+        *self = Pressure { spare_percent, calls_before: self.calls, ..Pressure::default() };
         spare_percent
     }
 }
@@ -237,7 +249,7 @@ mod tests {
 
     #[test]
     fn calls_that_an_peer_status_shows_are_not_counted_again() {
-        let (load, now) = (Load { free_cells: 20, spare_percent: 0 }, Instant(0));
+        let (load, now) = (Load { free_cells: 20, ..Load::default() }, Instant(0));
         let mut given = Given { calls: 30, ..Given::default() };
         assert!(given.leaves_cell(load, now));
         given.calls += 20;

@@ -23,6 +23,7 @@ use torpor_state::map::NodeId;
 use torpor_state::planted::{Bug, Planted};
 
 use super::Peers;
+use super::free_checks::FreeChecks;
 use crate::config::{Config, LEASE, TICK};
 use crate::wire::{ClockBound, Envelope, MembershipMessage};
 
@@ -60,6 +61,16 @@ pub(crate) struct Clock {
     /// Who answered the last question first.
     witness: Option<NodeId>,
     round_trip: Duration,
+    free_checks: FreeChecks,
+}
+
+/// The sender of an envelope.
+pub(super) struct Witness {
+    pub peer: NodeId,
+    pub is_mate: bool,
+    pub is_in_other_zone: bool,
+    /// It is outside the pool, in a cluster so large that few calls need a check.
+    pub is_of_crowd: bool,
 }
 
 /// There is one at a time, so all that begins to wait meanwhile shares the next.
@@ -67,6 +78,8 @@ struct Question {
     sent: Instant,
     asked: Vec<NodeId>,
     ask_next_at: Instant,
+    /// It has yet to be sent, as a free check may make that needless.
+    is_put_off: bool,
 }
 
 /// How one incarnation of a peer follows this node's clock.
@@ -166,7 +179,7 @@ impl Clock {
     /// Takes a peer's envelope, once any leap is made. Returns whether the clock is now checked further.
     pub(super) fn hear(
         &mut self,
-        (peer, is_in_other_zone): (NodeId, bool),
+        Witness { peer, is_mate, is_in_other_zone, is_of_crowd }: Witness,
         watch: &mut Watch,
         echo: Option<(Instant, ClockBound)>,
         now: Instant,
@@ -195,13 +208,21 @@ impl Clock {
         }
         let before = (self.watched, self.checked);
         self.watched = self.watched.max(echoed);
-        if is_in_other_zone && is_news {
+        // Only pool mates are asked, so no check waits for any other peer's zone.
+        if is_mate && is_in_other_zone && is_news {
             self.other_zone_heard_at = now;
         }
         if is_in_other_zone || now - self.other_zone_heard_at >= ZONES_SILENT_AFTER {
             self.checked = self.checked.max(echoed);
+            if is_of_crowd {
+                // While no question is asked, nothing else would show that the network is quick again.
+                self.round_trip = self.round_trip.min(4 * (now - echoed));
+                self.free_checks.hear(echoed, self.round_trip, now);
+            }
         }
-        if let Some(question) = self.question.take_if(|it| it.sent <= self.checked) {
+        if let Some(question) = self.question.take_if(|it| it.sent <= self.checked)
+            && !question.is_put_off
+        {
             self.witness = question.asked.contains(&peer).then_some(peer).or(self.witness);
             self.round_trip = (3 * self.round_trip + (now - question.sent).min(TICK)) / 4;
         }
@@ -259,9 +280,13 @@ impl Peers {
         if clock.needs_no_check() || clock.wanted <= clock.checked {
             return self.clock.question = None;
         }
-        let fresh = || Question { sent: now, asked: Vec::new(), ask_next_at: now };
+        let ask_next_at = now + clock.free_checks.wait(clock.round_trip, now);
+        let fresh = || Question { sent: now, asked: Vec::new(), ask_next_at, is_put_off: true };
         let mut question = self.clock.question.take().unwrap_or_else(fresh);
         if now >= question.ask_next_at {
+            if std::mem::take(&mut question.is_put_off) {
+                question.sent = now;
+            }
             let usual = self.clock.witness.filter(|_| question.sent == now);
             let witness = usual.or_else(|| self.next_witness(&question.asked, now));
             witness.into_iter().for_each(|it| self.send(it, MembershipMessage::CheckClock));

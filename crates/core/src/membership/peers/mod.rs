@@ -8,8 +8,10 @@
 //! that the map spreads. All other pairs send only their work, and each keeps the other's last status as a
 //! hint. A node tells those that it is in touch with when that changes, and an older hint is not relied on.
 
+mod behind;
 mod clock;
 mod contact;
+mod free_checks;
 mod neighbours;
 mod questions;
 mod reports;
@@ -24,7 +26,9 @@ use torpor_model::api::Membership;
 use torpor_state::Incarnation;
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 
+use self::behind::Behind;
 pub(crate) use self::clock::Clock;
+use self::clock::Witness;
 use self::contact::{Contact, HAIL_WAIT, NEEDED_FOR};
 use self::neighbours::neighbours;
 use self::reports::Reports;
@@ -50,11 +54,14 @@ const SILENCE_MAX: Duration = Duration::from_millis(250);
 /// A node that gives work to no more peers outside its pool holds them to that silence too, by a hail
 /// before the work. That costs at most four hails a second for each.
 const FEW_STRANGERS_MAX: usize = 25;
+/// With so many peers, what each may send to one node adds up to more than a small machine can take.
+const CROWD_PEERS_MIN: usize = 40;
 
 pub(crate) struct Peers {
     /// What envelopes say of this node's map.
     pub recovery_epoch: RecoveryEpoch,
     pub load: Load,
+    behind: Behind,
     node: NodeId,
     incarnation: Incarnation,
     pub clock: Clock,
@@ -109,6 +116,7 @@ impl Peers {
         let mut peers = Peers {
             recovery_epoch: config.map.recovery_epoch(),
             load: Load::default(),
+            behind: Behind::default(),
             node: config.node,
             incarnation: config.incarnation,
             clock: Clock::new(config),
@@ -182,6 +190,7 @@ impl Peers {
                 self.suspect(*node, now);
             }
         }
+        let is_crowd = self.is_crowd();
         let peer = self.peers.entry(from).or_default();
         let Envelope { sent, echo, to, hails, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.incarnation != sent.incarnation || last.at < sent.at)
@@ -210,16 +219,22 @@ impl Peers {
         let is_witness = (peer.shares_group || peer.is_neighbour) && session.is_present(now);
         session.hear(sent.at, echoed, now);
         let echo = echoed.zip(envelope.bound).filter(|_| to == Some(self.incarnation));
-        // Only pool mates are asked, so no check waits for any other peer's zone.
-        let is_far_mate = peer.shares_group && peer.is_in_other_zone;
-        received.checked = self.clock.hear((from, is_far_mate), &mut session.watch, echo, now);
+        let Peer { shares_group: is_mate, is_in_other_zone, .. } = *peer;
+        let witness =
+            Witness { peer: from, is_mate, is_in_other_zone, is_of_crowd: is_crowd && !is_mate };
+        received.checked = self.clock.hear(witness, &mut session.watch, echo, now);
         if to == Some(self.incarnation) {
+            self.behind.hear(&envelope, now);
             session.receive(envelope, now, &mut received);
         }
         if is_witness && self.peers.len() > self.reports.wards.len() {
             self.report_silence(now - lag, now);
         }
         received
+    }
+
+    pub fn is_crowd(&self) -> bool {
+        self.peers.len() >= CROWD_PEERS_MIN
     }
 
     pub fn link_broke(&mut self, node: NodeId, now: Instant) {
@@ -352,6 +367,11 @@ impl Peers {
     pub fn heartbeat(&mut self, now: Instant) {
         self.ticks += 1;
         self.reports.tick(now);
+        if self.is_crowd() {
+            self.behind.tick(now);
+        } else {
+            self.behind = Behind::default();
+        }
         self.strangers = 0;
         for &node in &self.in_touch {
             let peer = self.peers.get_mut(&node).expect("it is in touch");
@@ -376,6 +396,7 @@ impl Peers {
     pub fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.ask_for_check(now);
         let sent = Stamp { incarnation: self.incarnation, at: now };
+        let load = self.behind.add_to(self.load);
         for to in self.unsent.drain(..) {
             let peer = self.peers.get_mut(&to).expect("it has something to be sent");
             peer.has_unsent = false;
@@ -399,7 +420,7 @@ impl Peers {
             for lane in Lane::ALL {
                 let mut queued = std::mem::take(&mut peer.outbox[lane as usize]).into_iter();
                 while queued.len() > 0 {
-                    let about_sender = (sent, self.recovery_epoch, self.load);
+                    let about_sender = (sent, self.recovery_epoch, load);
                     let envelope = peer.seal(about_sender, lane, &mut queued);
                     effects.push(Effect::Send { to, lane, envelope });
                 }

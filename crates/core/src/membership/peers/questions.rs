@@ -16,7 +16,8 @@ use crate::wire::{Load, PeerStatus};
 
 /// A peer outside the pool would get no call, and so never say otherwise, while it seemed busy.
 const LOAD_LASTS: Duration = Duration::from_millis(500);
-const IDLE: Load = Load { free_cells: u16::MAX as u32, spare_percent: 0 };
+/// The share that it asks to be spared then fades over this time, as it may be heard only once a second.
+const SHARE_FADES: Duration = Duration::from_secs(2);
 
 impl Peers {
     pub(super) fn session(&self, node: NodeId) -> Option<&Session> {
@@ -167,7 +168,10 @@ impl Peers {
     /// The node's load, if it takes the calls of `group` just now.
     pub fn offer(&self, node: NodeId, group: GroupId, now: Instant) -> Option<Load> {
         let load = |Session { load: (load, _), heard_at, .. }: &Session| {
-            if now - *heard_at < LOAD_LASTS { *load } else { IDLE }
+            let Some(stale_for) = (now - *heard_at).checked_sub(LOAD_LASTS) else { return *load };
+            let faded = (100 * stale_for.as_millis() / SHARE_FADES.as_millis()).min(100) as u8;
+            let spare_percent = load.spare_percent.saturating_sub(faded);
+            Load { free_cells: u16::MAX.into(), spare_percent, ..*load }
         };
         (self.hint(node)?.serves.contains(&group) && self.is_responsive(node, now))
             .then(|| self.session(node).map_or(self.load, load))

@@ -141,7 +141,7 @@ impl Cells {
     }
 
     pub fn load(&self) -> Load {
-        self.load
+        Load { spare_percent: self.pressure.spare_percent(), ..self.load }
     }
 
     /// The call that an activation runs, unless that has been ended.
@@ -324,7 +324,8 @@ impl Cells {
         );
         let free_cells = self.hosts.free_cells() as u32;
         let CellCounts { busy, total } = self.counts();
-        self.load = Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total) };
+        self.load =
+            Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total), ..self.load };
     }
 
     /// Until when a call whose wait for a cell is over goes on waiting, because of a stall.
