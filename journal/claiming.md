@@ -82,7 +82,7 @@ its service's shard, with keys that hash to any shard, and then with keys that h
 Ten nodes were noisier, and showed no more. We had expected to save a round trip. But a holder that leads the ledger itself needs a peer's clock for
 its result's fence, which is a round trip too. So the move alone does not pay for two places to look, a way to spread a large service, and a migration.
 
-What it would allow is a first write that carries the claim, so two commits in place of three. We did not build that, and bounded its gain instead.
+What it would allow is a first write that carries the claim, so two commits in place of three. We first bounded its gain.
 Five nodes shared four cores of a very busy machine, at 375 calls a second, in three alternating runs. Segments count at both ends, and idle work is included.
 
 | For each call | The release: CPU, µs | Segments | `0c6c7110`: CPU, µs | Segments |
@@ -93,12 +93,30 @@ Five nodes shared four cores of a very busy machine, at 375 calls a second, in t
 | A key and a write | 6,787 to 7,307 | 67 to 70 | 5,067 to 5,680 | 47 to 49 |
 
 So the two further commits of the last row cost about 1,150 µs and 12 segments each. Without one of them it would take three fifths of the release's CPU, and just over half its segments.
-That is a fifth less CPU than now, and it is the largest gain left for such calls. It would need all of this:
+We took that fifth for the largest gain left for such calls.
+
+### A first write that carries the claim
+
+`ad04d192` builds it for keys that happen to lie in their service's shard, and the next commit removes it. The claim and the write leave together, as two entries of one proposal,
+and the write counts only if the claim has got the key. Its load tool picks keys that always lie there, or never. Five nodes on four cores, an increment with a key, three alternating runs:
+
+| | CPU, µs | Segments | p50, ms |
+|---|---|---|---|
+| 375 a second, another shard: three commits | 4,596, 5,627, 5,324 | 48.4, 48.6, 50.2 | 5.3, 7.2, 6.6 |
+| Its own shard: two commits | 4,427, 4,969, 4,400 | 34.8, 34.9, 36.9 | 5.2, 6.0, 4.8 |
+| 2,000 a second, which fills the cores, another shard | 1,567, 1,595, 1,623 | 14.2, 13.5, 13.7 | 109, 121, 121 |
+| Its own shard | 1,663, 1,577, 1,687 | 12.6, 12.3, 13.2 | 86, 97, 89 |
+
+So it saves 4 to 17% of the CPU and 28% of the segments at the low rate. On full cores it saves a fifth of the time and no CPU: entries share their commits there anyway, and there are still three.
+That would bring such a call to about three fifths of the release's CPU, where the aim is a third.
+
+It never ran in the simulator, and it is not safe. Its write names no point of the claim for a recovery, and a rejected write reaches its guest before the run is discarded.
+Those could be mended. We removed it because most keys would first have to move, which needs all of this:
 
 - A row in the service's shard that says that its keys lie there. Only a new service could start so, as no shard can tell that the others have no key of an old one.
 - A way out for a large service: one entry closes that row, after which a key that is absent there goes by its hash. A recovery would close it too. There is no cheap way back,
   so the services with the most keys would lose the gain first.
 - Two places to ask for each lookup, and for a key whose service is deleted.
-- One command that is both a claim and a write, for the leader's quotas, fences and withdrawals.
+- A way for a holder with a sublease to learn that a key is absent there, as it has no rows.
 
 A claim in the service's shard alone, with the outcome left in the ledger, fails for a second run that makes no write: it would never meet that claim.

@@ -42,6 +42,12 @@ Giving up at every row that is not in a memtable would have been simpler, but a 
 Batching at the followers showed no gain of its own at this rate, once small applies needed no thread: 40 wakeups without it. Under load it was not measured alone.
 Sending at once on every lane gave no result that the noise let us read.
 
+**The store's threads are woken after the core's turn.** That system call was 3% of the time in turns, and the woken thread could take the CPU from the one that held the core.
+At 6,000 calls a second on four full cores, 3, 175 and 38 of 54,000 calls failed, against 81, 490 and 1,036. CPU did not change. That build had [two more changes](keyed-speed.md#what-limits-the-rate), so this is not its gain alone.
+
+**The edge hashes a request of 4 KiB or more,** and the digest travels with it. The holder's core used to, for up to 16 MiB, while all the node's other calls waited. We did not time that.
+A guest's call with a key passes no edge, and is still hashed in the core.
+
 ## Against the release
 
 The same five nodes, in three alternating runs each. `5e69d28e` also has one commit for such a call in place of two, and a quicker front, so this is not the path's gain alone.

@@ -36,6 +36,16 @@ On real processes, five nodes shared three cores, which 1,500 calls a second wit
 
 That build also has cheaper commits, as the last row shows.
 
+`torpor-bench scenario keyed --nodes 5` kills a leader at 70% and at 100% of the rate that it has reached. On a quiet 32-core machine, three runs of `d8ba4220`, two of them with
+[the variants](keyed-speed.md#what-limits-the-rate) that changed nothing else:
+
+| Calls a second | 26,250 | 35,000 | 37,500 | 50,000 | 35,000 with ten million keys | 50,000 with those |
+|---|---|---|---|---|---|---|
+| p99 in the second after the kill, ms | 53 | 59 | 76 | 119 | 128 | ∞ |
+| p99 before it | 21 | 31 | 32 | 59 | 35 | ∞ |
+
+The last is beyond that cluster's capacity. Each kill took one or two elections, counted until the node had started again.
+
 ## A split vote on slow disks
 
 With syncs of 300 ms, a replica whose vote was still on its way to the disk granted a pre-vote for the next term. Its own candidate then won, and was deposed before its first commit.

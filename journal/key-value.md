@@ -92,7 +92,7 @@ In an earlier run beside other tests, gets showed no gain: 13.8 against 14.2, an
 
 ### Where a call runs
 
-Sending a call to its shard's leader was not built. For one write it would save nothing: the hop to the leader goes, but a command to a node's own leader needs a check of
+A forwarded call goes to its service's [home](homes.md), which mostly leads the shard. An entry that is a replica runs the call itself: sending it on to the leader was not built. For one write it would save nothing: the hop to the leader goes, but a command to a node's own leader needs a check of
 the clock first. It would pay for calls with several operations, and needs entries to learn which services make them.
 
 The write's own quorum round cannot be that check. Once an entry is in the log, followers can only take it or depose its leader, and a pause of 300 ms deposes nobody.

@@ -144,7 +144,51 @@ They took 2.1 GB. Five replicas would add about 75 µs to a call of 450, which b
 We suspected the ordered maps of recent changes, which had 10% of that profile. `7f6cded5` finds changes by hash and sorts them only for a scan. Applying a key took 10.0 and 12.9 µs
 with it, against 7.8 and 13.6 without, so we removed it. The rest of the profile is flat.
 
+## What limits the rate
+
+On those 32 cores, `d8ba4220` took 50,000 calls a second and refused 7% of 62,500. The machine was then a fifth idle, and the last 12,500 calls that succeeded had cost only 150 µs each.
+So the limit was a queue, and not the CPU. The median doubled with each step, while the threads that write the journal did next to nothing and those that apply were busy 70% of the time.
+
+| Tried | Result |
+|---|---|
+| Lazy followers are called on after 50 ms in place of 8, as every commit is late under load | Nothing. At 37,500 a second 518 µs and a median of 11 ms, against 521 and 13. One run each. |
+| That, and each follower has one append under way at a time | 810 µs against 891 at 12,500 a second, and no gain above that. One run. Neither was committed. |
+| A memtable keeps small values in shared chunks, and the store drops a follower's results (`c08f35f7`) | Applying took 50, 55 and 55 µs for a call on five nodes, against 51, 48 and 49. Removed. |
+| **A long apply runs in slices of 32 entries** (`store/slices.rs`) | An append needs the store's lock twice, and waited out a whole batch each time. Batches grew while it waited. |
+| A segment's filter stays in memory longer than its index (`0a0cee6b`). We had guessed that both overfill their cache near ten million keys. | With the cache cut to 512 KiB and 320,000 keys, applying a key took 13.6 and 14.8 µs, against 14.5 and 13.6. Removed. |
+
+We timed the slices in one store, on busy cores: small commits beside applies of 2,000 entries. In four pairs of runs their p90 was 8 to 13 ms, against 16 to 41. Checkpoints and merges took about a quarter more CPU there,
+probably as each slice leaves its own version of a row. **The gain for a whole cluster is not measured.** All figures below are from before the slices.
+
+| Three runs, two of them with the first two variants | Reached with 99.9% success | Success at the next step |
+|---|---|---|
+| 200 services alike | 37,500, 50,000, 50,000 | 99.7%, 93.8%, 92.8% |
+| Half for one service | 50,000, 50,000 | 95.6%, 96.2% |
+| The same, with ten million keys stored | 37,500 | 88.6% |
+
+**The aim of 100,000 is missed,** and one busy service makes no difference. With `--keys 10000000`, the best second at 62,500 had 58,439 good calls with 920,000 keys, and 43,114 with ten million.
+**That is 26% less, where the aim is under 10%.** It is one run, and its worst phase: at 7.5 million keys the loss was 3%, and at 5 million 20%. The load stores 100,000 keys in two seconds, so there is no figure for so few.
+The nodes' CPU did not rise, so the same queue is the limit. We think that the swings follow the merges, since applying seeks each new key in every run.
+
+## At 75 calls a second for each node
+
+`torpor-bench tenancy --nodes 5 --rates 375 --only plain,set,keyed-increment,keyed,replay`, on four cores of a busy machine, without LTO. Three alternating runs, with idle work included:
+
+| For each call | The release: CPU, µs | Segments | p50, ms | `0a0cee6b`: CPU, µs | Segments | p50, ms | CPU, and the aim |
+|---|---|---|---|---|---|---|---|
+| A key and no effect | 4,916 to 5,458 | 38 | 9.5 to 10.7 | 3,404 to 3,822 | 26 | 5.1 to 6.2 | -33%, -67% |
+| A key and a write | 6,453 to 7,876 | 72 | 18 to 23 | 4,933 to 5,084 | 49 | 8.7 to 14 | -29%, -67% |
+| A write | 4,578 to 5,244 | 49 | 6.6 to 11.7 | 3,404 to 3,591 | 24 | 4.9 to 6.8 | -31%, -50% |
+| A replay | 3,120 to 3,342 | 25 | 3.8 to 5.7 | 1,271 to 1,396 | 12 | 1.3 to 1.4 | -59%, -80% |
+| None of those | 1,396 to 1,493 | 8.4 | 1.5 to 1.7 | 1,449 to 1,893 | 12 | 2.0 | |
+
+In the first row, about an eighth of the calls took a second commit, as their service's last run on that node had written.
+
+**All four aims are missed.** A replay costs no more than a plain call, and both wait for a [second clock](second-clock.md), which the release did not. A plain call alone takes nine tenths of what the aim allows a call with a key.
+The rest is one commit: six messages and three syncs, which wake threads 19 times. Each wakeup costs 80 to 150 µs here, and but for the allocator no function of ours has 1% of that profile.
+Only waiting for more entries would share them.
+
 ## What is left
 
-- One thread applies for all of a node's groups, at about 15 µs per call, and holds a lock that appends need. A lock for each group would let several.
+- One thread applies for all of a node's groups, at about 15 µs per call and more as the ledger grows. 100,000 calls a second leave it 10. A lock for each group would let several apply.
 - A call that writes stores its record and a row in the index of expiry times, twice. The stored format fixes that.
