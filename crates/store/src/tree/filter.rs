@@ -56,10 +56,6 @@ impl Filter {
         Filter { has_keys, lines: lines.into() }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.lines.len()
-    }
-
     pub fn passes(&self, probe: Probe) -> bool {
         let hash = probe.key.filter(|_| self.has_keys).unwrap_or(probe.prefix);
         bits(hash, self.lines.len()).all(|bit| self.lines[bit / 8] & (1 << (bit % 8)) != 0)

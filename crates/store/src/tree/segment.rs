@@ -1,18 +1,17 @@
 //! A stretch of a run, in one blob: compressed blocks of entries, and then their summary.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use torpor_state::DiskError;
 
-use super::cache::{Half, Slot};
 use super::filter::{Filter, Probe};
-use super::summary::{Index, IndexWriter, Summary};
+use super::summary::{IndexWriter, Summary};
 use super::{Entry, Keys};
 use crate::codec::{compress, decode, encode, encode_onto, expand, unreadable};
-use crate::disk::failed;
+use crate::disk::{failed, lock};
 use crate::space::Span;
 use crate::volume::{Address, Blob, Source, Volume};
 
@@ -37,52 +36,45 @@ pub(super) struct Outline {
 pub(crate) struct Segment {
     pub(super) outline: Outline,
     pub blob: Arc<Blob>,
-    filter: Slot<Filter>,
-    index: Slot<Arc<Index>>,
+    /// With whether it was used since the cache last asked.
+    summary: Mutex<(Option<Arc<Summary>>, bool)>,
 }
 
 impl Segment {
-    fn new(outline: Outline, blob: Arc<Blob>) -> Arc<Segment> {
-        Arc::new(Segment { outline, blob, filter: Slot::empty(), index: Slot::empty() })
-    }
-
     pub(super) fn claim(volume: &Arc<Volume>, outline: Outline) -> Result<Arc<Self>, DiskError> {
         let blob = Blob::claim(volume, outline.whole)?;
-        Ok(Segment::new(outline, blob))
+        Ok(Arc::new(Segment { outline, blob, summary: Mutex::default() }))
     }
 
     pub fn load_summary(self: &Arc<Self>) -> Result<(), DiskError> {
-        self.index(Source::Cache).map(drop)
+        self.summary(Source::Cache).map(drop)
     }
 
-    fn read_summary(&self, source: Source) -> Result<Summary, DiskError> {
+    fn summary(self: &Arc<Self>, source: Source) -> Result<Arc<Summary>, DiskError> {
+        if let (Some(summary), used) = &mut *lock(&self.summary) {
+            *used = true;
+            return Ok(summary.clone());
+        }
         match source {
             Source::Memory => Err(failed("a summary is not in memory")),
-            _ => decode(&self.blob.volume().read(source, self.outline.summary)?),
+            _ => Ok(self.keep(decode(&self.blob.volume().read(source, self.outline.summary)?)?)),
         }
     }
 
-    fn index(self: &Arc<Self>, source: Source) -> Result<Arc<Index>, DiskError> {
-        self.index.read(Arc::clone).map_or_else(|| Ok(self.keep(self.read_summary(source)?)), Ok)
+    fn keep(self: &Arc<Self>, summary: Summary) -> Arc<Summary> {
+        let summary = Arc::new(summary);
+        let is_new = lock(&self.summary).0.replace(summary.clone()).is_none();
+        if is_new {
+            let bytes = size_of::<Summary>() + self.outline.summary.span.bytes as usize;
+            self.blob.volume().summaries.add(self, bytes);
+        }
+        summary
     }
 
-    fn keep(self: &Arc<Self>, Summary { filter, index }: Summary) -> Arc<Index> {
-        let (cache, index) = (&self.blob.volume().summaries, Arc::new(index));
-        let (bytes, filter_bytes) = (self.outline.summary.span.bytes as usize, filter.bytes());
-        if self.filter.fill(filter) {
-            cache.add(self, Half::Filter, filter_bytes);
-        }
-        if self.index.fill(index.clone()) {
-            cache.add(self, Half::Index, size_of::<Index>() + bytes - filter_bytes);
-        }
-        index
-    }
-
-    pub(super) fn spare(&self, half: Half) -> bool {
-        match half {
-            Half::Filter => self.filter.spare(),
-            Half::Index => self.index.spare(),
-        }
+    /// Drops the summary unless it was used lately, and returns whether it stays.
+    pub(super) fn spare_summary(&self) -> bool {
+        let (summary, used) = &mut *lock(&self.summary);
+        summary.take_if(|_| !std::mem::take(used)).is_none()
     }
 
     pub(super) fn may_hold(
@@ -90,13 +82,7 @@ impl Segment {
         probe: Probe,
         source: Source,
     ) -> Result<bool, DiskError> {
-        if let Some(passes) = self.filter.read(|filter| filter.passes(probe)) {
-            return Ok(passes);
-        }
-        let summary = self.read_summary(source)?;
-        let passes = summary.filter.passes(probe);
-        self.keep(summary);
-        Ok(passes)
+        Ok(self.summary(source)?.filter.passes(probe))
     }
 
     pub(super) fn get(
@@ -104,7 +90,7 @@ impl Segment {
         key: &[u8],
         source: Source,
     ) -> Result<Option<Option<Bytes>>, DiskError> {
-        let index = self.index(source)?;
+        let index = &self.summary(source)?.index;
         let address = index.address(index.block_of(key), self.outline.whole.span.offset);
         let block = expand(&self.blob.volume().read(source, address)?)?;
         let mut rest = &block[..];
@@ -131,7 +117,7 @@ fn take_entry<'a>(block: &mut &'a [u8]) -> Result<Option<RawEntry<'a>>, DiskErro
 /// A segment's entries among some keys.
 pub(super) struct Cursor {
     segment: Arc<Segment>,
-    index: Arc<Index>,
+    summary: Arc<Summary>,
     source: Source,
     next_block: usize,
     blocks_per_read: usize,
@@ -148,14 +134,12 @@ impl Cursor {
         keys: &Keys,
         source: Source,
     ) -> Result<Option<Cursor>, DiskError> {
-        if !Probe::of_keys(keys).map_or(Ok(true), |probe| segment.may_hold(probe, source))? {
-            return Ok(None);
-        }
-        let index = segment.index(source)?;
-        Ok(Some(Cursor {
+        let summary = segment.summary(source)?;
+        let passes = Probe::of_keys(keys).is_none_or(|probe| summary.filter.passes(probe));
+        Ok(passes.then(|| Cursor {
             segment: segment.clone(),
-            next_block: index.block_of(&keys.start),
-            index,
+            next_block: summary.index.block_of(&keys.start),
+            summary,
             source,
             blocks_per_read: if keys.start.is_empty() { usize::MAX } else { 1 },
             blocks: VecDeque::new(),
@@ -187,7 +171,7 @@ impl Cursor {
     }
 
     fn read_blocks(&mut self, keys: &Keys) -> Result<(), DiskError> {
-        let (index, blob) = (&self.index, &self.segment.blob);
+        let (index, blob) = (&self.summary.index, &self.segment.blob);
         let numbers = (self.next_block..index.len()).take(self.blocks_per_read);
         let numbers = numbers.take_while(|number| !keys.ends_by(index.divider(*number)));
         let blocks: Vec<_> =
@@ -260,7 +244,7 @@ impl SegmentWriter {
         address.span.offset += blob.address.span.offset;
         let last = Bytes::copy_from_slice(&self.last);
         let outline = Outline { first: self.first, last, whole: blob.address, summary: address };
-        let segment = Segment::new(outline, blob);
+        let segment = Arc::new(Segment { outline, blob, summary: Mutex::default() });
         segment.keep(summary);
         Ok(segment)
     }
