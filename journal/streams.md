@@ -36,8 +36,7 @@ A client takes the last byte of a declared length for the end, so that byte wait
 
 A whole response of over 128 KiB is now announced by its length, and stays in its cell until the entry has room. That removed the guess and the lost responses.
 
-We did not do the same for whole requests. A call's message would have to follow its body, which costs two more round trips, and a retry on another holder
-would send both again. So whole requests, and the bodies of calls with keys, are still single messages. Links still queue and shed those by tenant.
+Whole requests, and the bodies of calls with keys, use [the credit of their link](large-bodies.md).
 
 ## Measurements
 

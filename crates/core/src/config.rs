@@ -56,6 +56,8 @@ pub struct Bounds {
     pub queue_wait: Duration,
     /// How long a call may last whose streams keep moving. Beyond it: `deadline_exceeded`.
     pub stream_time: Duration,
+    /// Large bodies that wait for their links. Beyond it, peers' calls of their tenants get `overloaded`.
+    pub unsent_body_bytes: usize,
     /// Beyond it, routes that were not used lately are read from disk again.
     pub route_cache_bytes: usize,
     /// Guests' latest output. Beyond it, the oldest lines go.
@@ -118,6 +120,7 @@ impl Bounds {
             queue_calls: 16_384,
             queue_wait: Duration::from_millis(100),
             stream_time: TIMEOUT_MAX.0,
+            unsent_body_bytes: 256 << 20,
             route_cache_bytes: 32 << 20,
             guest_log_bytes: 32 << 20,
             control_requests: 1024,

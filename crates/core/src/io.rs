@@ -16,7 +16,9 @@ use torpor_state::planted::Bug;
 use torpor_state::room::DiskSpace;
 use torpor_state::{Point, Token, Wrote};
 
-use crate::call::{AcceptedCall, CallId, Client, FencedResult, PinnedCall, UncheckedResults};
+use crate::call::{
+    AcceptedCall, Bodies, CallId, Client, FencedResult, PinnedCall, UncheckedResults,
+};
 use crate::config::Config;
 use crate::control::ControlRequest;
 use crate::event::{Effect, FencedReply, RequestId};
@@ -153,8 +155,7 @@ pub(crate) struct Io {
     pub accounts: Accounts,
     pub exports: Exports,
     pub stopping: Stopping,
-    /// Until when an entry may ask for a later fence for a large response from here.
-    pub slow_results_until: Instant,
+    pub bodies: Bodies,
     pub unchecked_results: UncheckedResults,
     pub waiters: BTreeSet<Waiter>,
     pub effects: Vec<Effect>,
@@ -173,6 +174,7 @@ impl Io {
             peers: Peers::new(&config),
             gossip: Gossip::new(config.map.clone()),
             rpcs: Rpcs::default(),
+            bodies: Bodies::new(config.bounds.unsent_body_bytes),
             config,
             wall_clocks: WallClocks::default(),
             disk: DiskSpace::AMPLE,
@@ -181,7 +183,6 @@ impl Io {
             accounts: Accounts::default(),
             exports: Exports::default(),
             stopping: Stopping::default(),
-            slow_results_until: Instant(0),
             unchecked_results: UncheckedResults::default(),
             waiters: BTreeSet::new(),
             effects: Vec::new(),

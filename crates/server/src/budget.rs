@@ -1,24 +1,10 @@
 //! What the server adds to a [`torpor_fair::Budget`]: its refusal, and bytes that keep their permit.
 
-use bytes::Bytes;
+pub(crate) use torpor_model::stream::tie;
 use torpor_model::{Code, Problem};
 
 pub(crate) fn no_room_for(what: &str) -> Problem {
     Code::Overloaded.because(format_args!("this node has no room for more {what} of this tenant"))
-}
-
-/// The same bytes, which keep `permit` until their last reference is gone.
-pub(crate) fn tie(bytes: impl AsRef<[u8]> + Send + 'static, permit: impl Send + 'static) -> Bytes {
-    struct Tied<B, C> {
-        bytes: B,
-        _permit: C,
-    }
-    impl<B: AsRef<[u8]>, C> AsRef<[u8]> for Tied<B, C> {
-        fn as_ref(&self) -> &[u8] {
-            self.bytes.as_ref()
-        }
-    }
-    Bytes::from_owner(Tied { bytes, _permit: permit })
 }
 
 #[cfg(test)]

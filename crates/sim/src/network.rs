@@ -17,7 +17,6 @@ use crate::dice::{ms, secs, us};
 use crate::machine::Lag;
 use crate::observer::Heard;
 use crate::process::Input;
-use crate::rare::Rare;
 use crate::trace::trace;
 use crate::world::World;
 
@@ -95,8 +94,7 @@ impl Network {
 
 impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, envelope: &Envelope) {
-        let shed = self.shed(lane, envelope);
-        let bytes = wire::encode(shed.as_ref().unwrap_or(envelope));
+        let bytes = wire::encode(envelope);
         let heard = self.process(from).heard.clone();
         assert!(bytes.len() <= wire::ENVELOPE_BYTES_MAX, "an envelope of {} bytes", bytes.len());
         let sent = self.observer.sent.entry(from).or_default();
@@ -124,18 +122,6 @@ impl World {
         *last = arrival.max(*last);
         let arrival = *last;
         self.at(arrival, |world| world.arrive(packet));
-    }
-
-    /// What is left of an envelope if its link has no room for its body.
-    fn shed(&mut self, lane: Lane, envelope: &Envelope) -> Option<Envelope> {
-        let has_body = lane == Lane::Bodies && envelope.messages[0].tenant().is_some();
-        let percent = self.setup.weather.shed_percent;
-        (has_body && percent > 0 && self.dice.percent(percent)).then(|| {
-            self.reach(Rare::BodyShed);
-            let mut shed = envelope.clone();
-            shed.messages[0].shed_body();
-            shed
-        })
     }
 
     pub fn link_delay(&mut self) -> Duration {

@@ -28,8 +28,8 @@ rare! {
     RefusedAtDoor,
     /// A machine was so far behind with its packets that it lost one.
     BacklogOverflowed,
-    /// A link had no room for a large request or response.
-    BodyShed,
+    /// A node had no room for a large body, or forgot it.
+    BodyRefused,
     OutcomeReplayed,
     RefusalRecorded,
     KeyReused,

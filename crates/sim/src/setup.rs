@@ -56,8 +56,6 @@ pub struct Weather {
     pub duplicate_percent: u32,
     /// Envelopes that are held up for as long as seconds, and overtaken.
     pub straggler_percent: u32,
-    /// Large requests and responses for which their link has no room.
-    pub shed_percent: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -84,13 +82,8 @@ pub struct Workload {
 }
 
 impl Weather {
-    pub const FAIR: Weather = Weather {
-        delay_max: ms(1),
-        loss_percent: 0,
-        duplicate_percent: 0,
-        straggler_percent: 0,
-        shed_percent: 0,
-    };
+    pub const FAIR: Weather =
+        Weather { delay_max: ms(1), loss_percent: 0, duplicate_percent: 0, straggler_percent: 0 };
 
     fn draw(dice: &mut Dice) -> Weather {
         Weather {
@@ -98,7 +91,6 @@ impl Weather {
             loss_percent: dice.pick(&[0, 0, 0, 0, 1, 3, 10]),
             duplicate_percent: dice.pick(&[0, 0, 0, 2, 20]),
             straggler_percent: dice.pick(&[0, 0, 0, 1, 10]),
-            shed_percent: dice.pick(&[0, 0, 10, 40]),
         }
     }
 }
@@ -227,6 +219,7 @@ fn draw_bounds(dice: &mut Dice) -> Bounds {
         calls: [1, 3, 8],
         queue_calls: [1, 2, 4],
         queue_wait: [ms(20), ms(500), secs(3)],
+        unsent_body_bytes: [30_000, 60_000],
         route_cache_bytes: [1, 1000],
         control_requests: [1, 2, 4],
         leader_requests: [1, 2, 8],

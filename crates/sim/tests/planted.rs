@@ -18,7 +18,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
             Scenario::GivenUp
         }
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
-        Bug::ConfirmShedResult => Scenario::GivenUp,
+        Bug::ForgottenBody => Scenario::GivenUp,
         Bug::NoLeap | Bug::LeapToBound | Bug::LeapEndsWaits | Bug::ReadPastLeap => {
             Scenario::HiddenPause
         }

@@ -56,8 +56,8 @@ bugs! {
     Impatient,
     /// A holder reports a failure while a write or a callee may still take effect.
     HastyVerdict,
-    /// An entry lets a guest go on whose response was shed, and gives its client that failure.
-    ConfirmShedResult,
+    /// A node takes a message although it has forgotten the body that went ahead of it.
+    ForgottenBody,
     /// A read passes a write that is still in the log, although its call may have failed.
     ReadPastWrite,
     /// A keyed call is answered before its outcome is recorded.

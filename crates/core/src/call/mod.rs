@@ -7,6 +7,7 @@
 //! The entry is the node with the client's socket, and the holder is the node that runs the guest.
 //! They are often the same node, and then the same messages pass between them without a wire.
 
+mod bodies;
 mod entry;
 mod holder;
 mod host_calls;
@@ -25,6 +26,9 @@ use torpor_model::{Digest, GenerationRecord, Instant, Name, Outcome, Problem, Re
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, WriteClaim, Written, Wrote};
 
+pub use self::bodies::BodyMessage;
+use self::bodies::Parcel;
+pub(crate) use self::bodies::{Bodies, BodyId, Sequel};
 pub(crate) use self::entry::Client;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::entry::TRANSIT_MAX;
@@ -42,7 +46,7 @@ use crate::event::RequestId;
 use crate::io::Io;
 use crate::shard::lease::LeaseRun;
 use crate::shares::OfTenant;
-use crate::wire::{CallMessage, CallTiming, Lane};
+use crate::wire::{CallMessage, CallTiming, is_large};
 
 /// The longest that a call waits for a holder, or for its route to be read.
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
@@ -125,6 +129,8 @@ struct Arrival {
     tenant: Hash,
     sent: Instant,
     received: Instant,
+    /// Its client waits no longer.
+    wanted_until: Instant,
     /// The service's, once the call is pinned.
     timeout: Option<Duration>,
     /// What that allows this call, if it is less than its client does.
@@ -222,7 +228,7 @@ impl CallId {
     /// Whether the reply takes the lane for bodies to its entry.
     fn may_be_slow(self, reply: &Reply, io: &Io) -> bool {
         self.entry != io.config.node
-            && matches!(&reply.outcome, Outcome::Success(it) if Lane::for_body(&it.body) == Lane::Bodies)
+            && matches!(&reply.outcome, Outcome::Success(it) if is_large(&it.body))
     }
 
     /// Tells the entry that no result will come, in case it has not given up itself.
@@ -232,9 +238,24 @@ impl CallId {
 
     /// Sends a message to the entry, unless that is gone.
     pub fn tell(self, message: CallMessage, io: &mut Io) {
-        if io.peers.incarnation(self.entry) == Some(self.incarnation) {
+        if self.has_entry(io) {
             io.send(self.entry, message);
         }
+    }
+
+    /// The same for a large body.
+    fn send_ahead(self, parcel: Parcel, io: &mut Io) {
+        if self.has_entry(io) {
+            io.bodies.send_ahead(self.entry, parcel, &mut io.peers, io.now);
+        }
+    }
+
+    fn has_entry(self, io: &Io) -> bool {
+        io.peers.incarnation(self.entry) == Some(self.incarnation)
+    }
+
+    pub fn tell_returned(self, call: Call, body_is_ahead: bool, io: &mut Io) {
+        self.tell(CallMessage::Return { id: self.request, call, body_is_ahead }, io);
     }
 
     /// Concludes with a reply that no lease limits.
@@ -257,7 +278,9 @@ impl AcceptedCall {
             (Deadline::new(&call, now - waited), EffectLease::first(call_lease));
         let tenant = Hash::of_tenant(&call.service.tenant);
         let (timeout, allowed, route_ends) = Default::default();
-        let arrival = Arrival { tenant, sent, received: now, timeout, allowed, route_ends };
+        let (received, wanted_until) = (now, deadline.latest());
+        let arrival =
+            Arrival { tenant, sent, received, wanted_until, timeout, allowed, route_ends };
         AcceptedCall {
             id,
             call,
@@ -272,7 +295,12 @@ impl AcceptedCall {
 
     /// This node may not answer for the call's service, but another may.
     fn send_back(self, io: &mut Io) {
-        self.id.tell(CallMessage::Return { id: self.id.request, call: self.call }, io);
+        let AcceptedCall { id, mut call, arrival: Arrival { wanted_until, .. }, .. } = self;
+        if id.entry == io.config.node || !is_large(&call.request.body) {
+            return id.tell_returned(call, false, io);
+        }
+        let (body, sequel) = (std::mem::take(&mut call.request.body), Sequel::Return(id, call));
+        id.send_ahead(Parcel { sequel, body, start_by: wanted_until, expires: wanted_until }, io);
     }
 
     pub fn refuse_for_room(&self, io: &mut Io) {

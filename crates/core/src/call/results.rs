@@ -9,10 +9,11 @@ use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
 use torpor_state::Written;
 use torpor_state::planted::Bug;
 
+use super::bodies::{Parcel, Sequel};
 use super::{Arrival, CallId, Deadline, FencedResult, ROUTE_WAIT, is_nested};
-use crate::config::{CHECK_LASTS, LEASE};
+use crate::config::{CHECK_LASTS, LEASE, TICK};
 use crate::io::{Io, Waiter};
-use crate::shard::lease::LeaseRun;
+use crate::shard::lease::{LeaseRun, RouteLeases};
 use crate::telemetry::note::Note;
 use crate::timed::Timed;
 use crate::wire::CallMessage;
@@ -31,12 +32,12 @@ impl UncheckedResults {
     }
 }
 
-pub(super) struct LastWord {
+pub(crate) struct LastWord {
     pub id: CallId,
     pub fenced: FencedResult,
     pub lease: Option<LeaseRun>,
     pub written: Written,
-    pub arrival: Arrival,
+    pub(super) arrival: Arrival,
 }
 
 impl LastWord {
@@ -98,6 +99,32 @@ impl LastWord {
 
     /// Nothing is sent to an entry that is gone.
     fn send(mut self, io: &mut Io) {
+        let (call, Arrival { allowed, wanted_until, .. }) = (self.id, self.arrival);
+        if call.may_be_slow(&self.fenced.reply, io)
+            && let Outcome::Success(response) = &mut self.fenced.reply.outcome
+            && !io.bodies.may_ride(call.entry, response.body.len(), &mut io.peers, io.now)
+        {
+            if let Some(timeout) = allowed {
+                call.tell(CallMessage::Timeout { id: call.request, timeout, likely: None }, io);
+            }
+            // The entry reports the deadline before that.
+            let expires = allowed.map_or(wanted_until, |it| wanted_until.min(io.now + it)) + TICK;
+            let (body, sequel) = (std::mem::take(&mut response.body), Sequel::Result(self));
+            return call.send_ahead(Parcel { sequel, body, start_by: expires, expires }, io);
+        }
+        self.tell(false, io);
+    }
+
+    /// Its response has arrived. Its lease may end later by now, unless it has had a gap.
+    pub fn follow_body(mut self, leases: &RouteLeases, io: &mut Io) {
+        let ends = self.lease.and_then(|it| leases.ends(it, io.now));
+        // A stranger's stamp may be from after a pause that this node's clock has missed.
+        let ends = ends.filter(|it| io.peers.translate(self.id.entry, *it, io.now) > Instant(0));
+        self.fenced.valid_until = self.fenced.valid_until.max(ends.unwrap_or_default());
+        self.tell(true, io);
+    }
+
+    fn tell(mut self, body_is_ahead: bool, io: &mut Io) {
         let is_stale = |ends| io.peers.clock.was_misled(self.arrival.received, ends);
         if self.shows_route()
             && self.arrival.route_ends.is_some_and(is_stale)
@@ -105,23 +132,17 @@ impl LastWord {
         {
             self.withhold(io);
         }
-        let LastWord { id: call, fenced, lease, written, arrival } = self;
+        let LastWord { id: call, fenced, written, arrival, .. } = self;
         let FencedResult { reply, valid_until, still_running } = fenced;
-        let Arrival { tenant, sent, received, timeout, allowed, .. } = arrival;
-        let (id, may_be_slow) = (call.request, call.may_be_slow(&reply, io));
-        if let Some(timeout) = allowed.filter(|_| may_be_slow) {
-            call.tell(CallMessage::Timeout { id, timeout, likely: None }, io);
-        }
         let result = CallMessage::Result {
-            id,
+            id: call.request,
             reply,
             valid_until: io.peers.translate_proven(call.entry, valid_until, io.now),
-            lease: lease.filter(|_| may_be_slow),
+            body_is_ahead,
             still_running,
-            sent,
-            held: io.now - received,
-            tenant: Some(tenant),
-            timeout,
+            sent: arrival.sent,
+            held: io.now - arrival.received,
+            timeout: arrival.timeout,
             written,
         };
         call.tell(result, io);

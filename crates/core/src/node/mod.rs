@@ -225,6 +225,7 @@ impl Node {
         }
         self.groups.touch_due(now);
         let mut has_polled = false;
+        self.poll_bodies();
         loop {
             let (io, leases) = (&mut self.io, &self.leases);
             self.cells.poll(leases, io);
@@ -273,6 +274,7 @@ impl Node {
             self.activities.next_due(),
             self.control.next_due(),
             self.io.unchecked_results.next_due(),
+            self.io.bodies.next_due(),
             self.io.peers.clock.next_due(),
         ];
         let soonest = self.next_tick.min(self.groups.next_due());
@@ -318,6 +320,7 @@ impl Node {
         let is_catching_up = self.is_catching_up();
         let io = &mut self.io;
         self.entry.tick(io);
+        io.bodies.tick(&mut io.peers, io.now);
         self.groups.values_mut().for_each(|group| group.tick(stalled, &mut self.leases, io));
         Replica::share_stretch(self.groups.values_mut().map(|group| &mut group.replica), io);
         self.leases.sublessor.tick(io);

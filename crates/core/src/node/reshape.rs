@@ -87,7 +87,7 @@ impl Node {
         if seat.is_some_and(|it| matches!(it.membership, Membership::Joining | Membership::Dead)) {
             io.want(io.config.map.root.group);
         }
-        let has_calls = self.cells.len() + self.keyed.len() > 0 || io.now < io.slow_results_until;
+        let has_calls = self.cells.len() + self.keyed.len() + io.bodies.len() > 0;
         self.leases.linger(has_calls, io);
         self.leases.tick_interim(io);
     }

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::call::{Call, Reply};
 use torpor_model::{Digest, Instant, Outcome, ServiceId};
 use torpor_state::Written;
-use torpor_state::map::Hash;
 
-use super::{Lane, LateBody};
-use crate::call::StreamMessage;
+use super::{Lane, is_large};
+use crate::call::{BodyMessage, StreamMessage};
 use crate::event::RequestId;
-use crate::shard::lease::LeaseRun;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CallMessage {
@@ -25,15 +24,11 @@ pub enum CallMessage {
         id: RequestId,
         reply: Reply,
         valid_until: Instant,
-        /// Only with a large response, which may outlast that on its way.
-        lease: Option<LeaseRun>,
+        body_is_ahead: bool,
         still_running: bool,
         /// The dispatch's own `sent`, and how long the call was at its holder.
         sent: Instant,
         held: Duration,
-        /// Known only to the sender.
-        #[serde(skip)]
-        tenant: Option<Hash>,
         /// The `timeout` of the revision that it was given to.
         timeout: Option<Duration>,
         /// Only with a response to a guest.
@@ -43,11 +38,10 @@ pub enum CallMessage {
     Return {
         id: RequestId,
         call: Call,
+        body_is_ahead: bool,
     },
-    /// Takes the `lane` of its dispatch, so that it cannot overtake that unnoticed.
     Abandon {
         id: RequestId,
-        lane: Lane,
     },
     /// The holder took its entry for gone, and dropped the call.
     Disown {
@@ -67,11 +61,10 @@ pub enum CallMessage {
     Succeeded {
         id: RequestId,
     },
-    /// A guest's call has this `timeout` now. It takes the `lane` of its dispatch too.
+    /// A guest's call has this `timeout` now.
     Extend {
         id: RequestId,
         timeout: Duration,
-        lane: Lane,
     },
     /// A firing's guest has responded, and its result follows when it ends. The `reply` has no headers
     /// and no body. `valid_until` is on the receiver's clock.
@@ -93,32 +86,39 @@ pub enum CallMessage {
         timeout: Duration,
         likely: Option<Duration>,
     },
-    LateBody(RequestId, LateBody),
+    Body(BodyMessage),
     /// These services will soon fire at the receiver, each with this component.
     ReadAhead(Vec<(ServiceId, Digest)>),
     Stream {
         id: RequestId,
         message: StreamMessage,
-        /// Known only to the sender.
-        #[serde(skip)]
-        tenant: Option<Hash>,
     },
 }
 
 impl CallMessage {
     pub(super) fn lane(&self) -> Lane {
         match self {
-            Self::Dispatch { call, .. } | Self::Return { call, .. } => {
-                Lane::for_body(&call.request.body)
+            Self::Result { reply: Reply { outcome: Outcome::Success(response), .. }, .. }
+                if is_large(&response.body) =>
+            {
+                Lane::Bodies
             }
-            Self::Result { reply: Reply { outcome: Outcome::Success(response), .. }, .. } => {
-                Lane::for_body(&response.body)
-            }
-            Self::Abandon { lane, .. } | Self::Extend { lane, .. } => *lane,
+            Self::Body(message) => message.lane(),
             Self::Stream { message, .. } => message.lane(),
             Self::ReadAhead(_) => Lane::Log,
-            Self::LateBody(..) => Lane::Control,
             _ => Lane::Calls,
+        }
+    }
+
+    /// What may make it large.
+    pub(super) fn bytes_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Result { reply: Reply { outcome: Outcome::Success(response), .. }, .. } => {
+                Some(&mut response.body)
+            }
+            Self::Body(BodyMessage::Piece(piece)) => Some(&mut piece.bytes),
+            Self::Stream { message, .. } => message.frame_mut()?.data_mut(),
+            _ => None,
         }
     }
 }
@@ -135,6 +135,6 @@ pub struct CallTiming {
     pub stamp_age: Duration,
     pub accept_by: Instant,
     pub call_lease: Instant,
-    /// Set by either node's driver, if it cannot keep the call's body.
-    pub lacks_room: bool,
+    /// The holder has the body already, and the time that it took is part of `waited`.
+    pub body_is_ahead: bool,
 }

@@ -33,12 +33,12 @@ pub fn encode(envelope: &Envelope) -> Vec<u8> {
 
 /// The same bytes in two parts, of which the second is a large body or empty.
 pub fn encode_apart(envelope: &Envelope) -> (Vec<u8>, Bytes) {
-    let (Lane::Bodies, [message]) = (envelope.lane, &envelope.messages[..]) else {
+    let (Lane::Bodies, [Message::Call(message)]) = (envelope.lane, &envelope.messages[..]) else {
         return (encode_with(envelope, &envelope.messages), Bytes::new());
     };
     let mut message = message.clone();
-    let body = message.body_mut().map(std::mem::take).unwrap_or_default();
-    (encode_with(envelope, &[message]), body)
+    let body = message.bytes_mut().map(std::mem::take).unwrap_or_default();
+    (encode_with(envelope, &[message.into()]), body)
 }
 
 fn encode_with(envelope: &Envelope, messages: &[Message]) -> Vec<u8> {
@@ -72,8 +72,8 @@ pub fn decode(bytes: impl Into<Bytes>) -> Result<Envelope, WireError> {
             decoded => envelope.messages.push(decoded?),
         }
     }
-    if let (Lane::Bodies, [message]) = (envelope.lane, &mut envelope.messages[..])
-        && let Some(body) = message.body_mut().filter(|_| !rest.is_empty())
+    if let (Lane::Bodies, [Message::Call(message)]) = (envelope.lane, &mut envelope.messages[..])
+        && let Some(body) = message.bytes_mut().filter(|_| !rest.is_empty())
     {
         *body = bytes.slice_ref(rest);
     }
@@ -93,11 +93,12 @@ fn is_unknown_kind(message: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::call::{Call, Request};
-    use torpor_model::{Instant, ServiceId};
+    use torpor_model::Instant;
+    use torpor_model::stream::Frame;
     use torpor_state::Incarnation;
 
     use super::*;
+    use crate::call::StreamMessage;
     use crate::event::RequestId;
     use crate::wire::{CallMessage, Stamp};
 
@@ -140,19 +141,17 @@ mod tests {
 
     #[test]
     fn a_large_body_is_copied_at_neither_end() {
-        let request = Request { body: vec![7; 1 << 20].into(), ..Request::default() };
-        let service = ServiceId::from_host("s.t.d", "d").unwrap();
-        let call =
-            Call { service, key: None, timeout: None, uncertainty: Default::default(), request };
-        let place = call.request.body.as_ptr();
-        let message = CallMessage::Return { id: RequestId(1), call }.into();
+        let body = Bytes::from(vec![7; 1 << 20]);
+        let (place, message) = (body.as_ptr(), StreamMessage::ToEntry(1, Frame::Data(body)));
+        let message = CallMessage::Stream { id: RequestId(1), message }.into();
         let sent = Envelope { lane: Lane::Bodies, ..envelope(vec![message]) };
         assert_eq!(encode_apart(&sent).1.as_ptr(), place);
 
         let frame = Bytes::from(encode(&sent));
         let mut received = decode(frame.clone()).unwrap();
         assert_eq!(received, sent);
-        assert!(frame.as_ptr_range().contains(&received.messages[0].body_mut().unwrap().as_ptr()));
+        let Message::Call(message) = &mut received.messages[0] else { panic!("another kind") };
+        assert!(frame.as_ptr_range().contains(&message.bytes_mut().unwrap().as_ptr()));
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! What nodes say to each other. Each protocol has its messages in a file here, and its handler in
 //! `node/receive/`.
 
-mod bodies;
 mod call;
 mod codec;
 mod group;
@@ -21,7 +20,6 @@ use torpor_model::{Instant, limits};
 use torpor_state::Incarnation;
 use torpor_state::map::{GroupId, RecoveryEpoch};
 
-pub use self::bodies::LateBody;
 pub use self::call::{CallMessage, CallTiming};
 pub use self::codec::{VERSION, WireError, decode, encode, encode_apart};
 pub use self::group::{GroupMessage, Present};
@@ -33,6 +31,7 @@ pub(crate) use self::raft::conf_state;
 pub use self::recovery::RecoveryMessage;
 pub use self::rpc::{Attempt, Guard, Op, Rpc, RpcId, RpcMessage};
 pub use self::telemetry::TelemetryMessage;
+pub use crate::call::BodyMessage;
 pub use crate::raft::{PieceRequest, SnapshotMessage};
 
 /// An envelope is closed once it holds this much.
@@ -49,7 +48,7 @@ pub enum Lane {
     Calls,
     /// Log entries, requests to leaders, and snapshots.
     Log,
-    /// Calls and results with large bodies, which would hold up the small ones of other tenants.
+    /// Pieces of large bodies, which would hold up small calls. The core bounds them, and a driver drops none.
     Bodies,
 }
 
@@ -58,10 +57,10 @@ pub const SMALL_BODY_BYTES_MAX: usize = 16 << 10;
 
 impl Lane {
     pub const ALL: [Lane; 4] = [Lane::Control, Lane::Calls, Lane::Log, Lane::Bodies];
+}
 
-    pub(crate) fn for_body(body: &Bytes) -> Lane {
-        if body.len() > SMALL_BODY_BYTES_MAX { Lane::Bodies } else { Lane::Calls }
-    }
+pub(crate) fn is_large(body: &Bytes) -> bool {
+    body.len() > SMALL_BODY_BYTES_MAX
 }
 
 /// A reading of one incarnation's clock.

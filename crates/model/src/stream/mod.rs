@@ -133,3 +133,17 @@ impl Duplex {
         self.reader.transmit().or_else(|| self.writer.transmit())
     }
 }
+
+/// The same bytes, which keep `permit` until their last reference is gone.
+pub fn tie(bytes: impl AsRef<[u8]> + Send + 'static, permit: impl Send + 'static) -> Bytes {
+    struct Tied<B, C> {
+        bytes: B,
+        _permit: C,
+    }
+    impl<B: AsRef<[u8]>, C> AsRef<[u8]> for Tied<B, C> {
+        fn as_ref(&self) -> &[u8] {
+            self.bytes.as_ref()
+        }
+    }
+    Bytes::from_owner(Tied { bytes, _permit: permit })
+}

@@ -13,7 +13,7 @@ use torpor_cell::HostEvent;
 use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest, GREETING_WAIT};
 use torpor_core::event::{Event, RequestId};
-use torpor_core::wire::{CallMessage, Envelope, Lane, Message};
+use torpor_core::wire::Lane;
 use torpor_fair::{Budget, Permit};
 use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
@@ -23,10 +23,9 @@ use super::call_thread::{CallThread, control_id};
 use super::executor::Executor;
 use super::reads::Reads;
 use super::warmth::Warmth;
-use crate::budget::tie;
 use crate::code::Bundle;
 use crate::metrics::Level;
-use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
+use crate::responses::Room;
 
 /// From one source in one turn, except for completions.
 const BATCH_INPUTS_MAX: usize = 256;
@@ -92,7 +91,6 @@ pub(crate) struct LaneInput {
     executor: Arc<Executor>,
     /// For the envelopes in the queue.
     pub budget: Budget,
-    bodies: Budget,
 }
 
 pub(crate) struct Inbox {
@@ -125,7 +123,6 @@ pub(crate) fn inputs(
             sender: queue(BATCH_INPUTS_MAX),
             executor: executor.clone(),
             budget: Budget::unshared(peer_bytes / Lane::ALL.len()),
-            bodies: room.bodies.clone(),
         }),
         controls: queue(bounds.control_requests),
         inspections: queue(1),
@@ -169,21 +166,6 @@ fn take_batch(queue: &mut mpsc::Receiver<Input>, most: usize, batch: &mut Vec<In
 impl LaneInput {
     pub async fn deliver(&self, event: Event, claim: Option<Permit>) {
         self.feed(pin!(self.queue(event, claim))).await;
-    }
-
-    /// The body of a peer's call takes memory as a client's does. The core refuses one that finds none.
-    pub fn charge(&self, envelope: &mut Envelope) {
-        for message in &mut envelope.messages {
-            if let Message::Call(CallMessage::Dispatch { call, timing, .. }) = message
-                && call.request.body.len() > UNCOUNTED_BYTES_MAX
-            {
-                let body = call.request.body.clone();
-                match self.bodies.try_acquire(Some(call.service.tenant.clone()), body.len()) {
-                    Some(claim) => call.request.body = tie(body, claim),
-                    None => timing.lacks_room = true,
-                }
-            }
-        }
     }
 
     /// Only for what runs within [`LaneInput::feed`].

@@ -104,6 +104,7 @@ pub(crate) fn start(
     let (usage, usage_left) = UsageJournal::open(cluster, config.node);
     let (bounds, mut node) = (config.bounds, Node::new(config, recovered, now()));
     node.resume_usage(&usage_left);
+    node.share_body_budget(outputs.room.bodies.clone());
     node.handle(now(), Event::Notices(outputs.links.notices.known().notices.clone()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (alarm, alarm_listener) = {

@@ -135,11 +135,10 @@ async fn read(
             length => {
                 // Room is claimed only for a whole frame, so a stalled peer holds up no other.
                 let frame = read_frame(&mut reader, length as usize, silence_max).await?;
-                let mut envelope = wire::decode(frame).map_err(io::Error::other)?;
+                let envelope = wire::decode(frame).map_err(io::Error::other)?;
                 queues.count(envelope.lane, length as usize);
                 let (input, has_ridden) = (&lanes[envelope.lane as usize], envelope.lane != lane);
                 let claim = Some(input.budget.acquire(None, length as usize, now()).await);
-                input.charge(&mut envelope);
                 let event = Event::Envelope { from: *peer, envelope };
                 match has_ridden {
                     true => input.deliver(event, claim).await,

@@ -9,7 +9,6 @@ mod handshake;
 mod inquiry;
 mod knock;
 mod lane;
-mod lines;
 mod outbox;
 mod proof;
 mod redial;

@@ -4,6 +4,7 @@
 //! log *ride* on it while their lanes have none, so they can be overtaken when one opens or closes.
 //! A large envelope never rides: it waits for its lane's own connection.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -18,7 +19,6 @@ use torpor_fair::may_take;
 use torpor_model::Instant;
 
 use super::handshake::{CHANNELS, Channel};
-use super::lines::{Lines, Waiting};
 use super::writer::Writer;
 use super::{Demand, lock};
 
@@ -30,8 +30,6 @@ const PONG_WAIT: Duration = LEASE.saturating_sub(PING_AFTER);
 const BUSY_BYTES: usize = 64 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
 const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
-/// A tenant's bodies leave this part of their size free, for other tenants' and for its own that are shed.
-const SPARED_PARTS: usize = 8;
 
 /// So little is sent by the thread that queued it, as a call or a commit is a chain of such steps.
 const SENT_AT_ONCE_BYTES_MAX: usize = 16 << 10;
@@ -40,7 +38,7 @@ const SENT_AT_ONCE_BYTES_MAX: usize = 16 << 10;
 pub(crate) type Wakes = Vec<Arc<Queue>>;
 
 /// The memory that the queues of all lanes and peers share, by the rule for tenants. So a peer that
-/// takes nothing leaves room for the others, and bodies leave room for heartbeats.
+/// takes nothing leaves room for the others, and logs leave room for heartbeats.
 pub(super) struct Unsent {
     bytes: AtomicUsize,
     bytes_max: usize,
@@ -76,11 +74,17 @@ pub(crate) struct Queue {
 #[derive(Default)]
 struct Contents {
     /// They are encoded by the writer, to spare the core.
-    envelopes: Lines,
+    envelopes: VecDeque<Waiting>,
     /// Includes the envelope that is being written.
     bytes: usize,
     signals: Signals,
     is_connected: bool,
+}
+
+struct Waiting {
+    envelope: Envelope,
+    bytes: usize,
+    since: Instant,
 }
 
 /// What a connection has to say beside envelopes.
@@ -105,20 +109,25 @@ impl Unsent {
         self.bytes_max.min(QUEUE_BYTES_MAX)
     }
 
-    /// For a queue that will then hold `held`, and must have room for `spare` more.
-    fn take(&self, bytes: usize, held: usize, spare: usize) -> bool {
-        let held = held + spare;
+    /// For a queue that will then hold `held`. The core bounds the lane for bodies by its credit.
+    fn take(&self, lane: Lane, bytes: usize, held: usize) -> bool {
         let more = |total: usize| {
-            may_take(held, self.bytes_max.saturating_sub(total + bytes + spare))
-                .then_some(total + bytes)
+            may_take(held, self.bytes_max.saturating_sub(total + bytes)).then_some(total + bytes)
         };
-        held <= QUEUE_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, more).is_ok()
+        lane == Lane::Bodies
+            || (held <= QUEUE_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, more).is_ok())
+    }
+
+    fn release(&self, lane: Lane, bytes: usize) {
+        if lane != Lane::Bodies {
+            self.bytes.fetch_sub(bytes, Relaxed);
+        }
     }
 }
 
 impl Drop for Queue {
     fn drop(&mut self) {
-        self.unsent.bytes.fetch_sub(lock(&self.contents).bytes, Relaxed);
+        self.unsent.release(self.lane, lock(&self.contents).bytes);
     }
 }
 
@@ -142,7 +151,7 @@ impl Queue {
 
     pub(super) fn has_backlog(&self) -> bool {
         let contents = lock(&self.contents);
-        contents.envelopes.len() > 0 || contents.signals.overflowed
+        !contents.envelopes.is_empty() || contents.signals.overflowed
     }
 
     /// For one pass of the writer: how many envelopes wait, and the signals that are due.
@@ -154,33 +163,24 @@ impl Queue {
     /// The next envelope of a pass, and the bytes to `release` once it is written.
     pub(super) fn pop(&self) -> (Envelope, usize) {
         let Waiting { envelope, bytes, .. } =
-            lock(&self.contents).envelopes.pop(now()).expect("it was counted");
-        let bytes = if has_credit(&envelope) { 0 } else { bytes };
+            lock(&self.contents).envelopes.pop_front().expect("it was counted");
         (envelope, bytes)
     }
 
     pub(super) fn release(&self, bytes: usize) {
         lock(&self.contents).bytes -= bytes;
-        self.unsent.bytes.fetch_sub(bytes, Relaxed);
+        self.unsent.release(self.lane, bytes);
     }
 
-    fn push(&self, mut envelope: Envelope, mut bytes: usize) -> bool {
+    fn push(&self, envelope: Envelope, bytes: usize) -> bool {
         if envelope.hails {
             self.doubt();
         }
         let mut contents = lock(&self.contents);
-        let of_tenant = contents.envelopes.bytes_of_tenant(&envelope);
-        let for_others = of_tenant.unwrap_or(0) / SPARED_PARTS;
-        let mut fits =
-            has_credit(&envelope) || self.unsent.take(bytes, contents.bytes + bytes, for_others);
-        if !fits && of_tenant.is_some() {
-            envelope.messages[0].shed_body();
-            bytes = torpor_state::size_of(&envelope);
-            fits = self.unsent.take(bytes, contents.bytes + bytes, 0);
-        }
+        let fits = self.unsent.take(self.lane, bytes, contents.bytes + bytes);
         if fits {
-            contents.bytes += if has_credit(&envelope) { 0 } else { bytes };
-            contents.envelopes.push(Waiting { envelope, bytes, since: now() });
+            contents.bytes += bytes;
+            contents.envelopes.push_back(Waiting { envelope, bytes, since: now() });
         } else {
             contents.signals.overflowed = true;
         }
@@ -282,17 +282,13 @@ impl Outbox {
     pub fn backlog(&self, lane: Lane) -> (usize, Option<Instant>) {
         let Some(queues) = lock(&self.0).clone() else { return (0, None) };
         let contents = lock(&queues.of(lane).contents);
-        (contents.bytes, contents.envelopes.oldest())
+        (contents.bytes, contents.envelopes.front().map(|it| it.since))
     }
 
     pub fn push(&self, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
         let queues = lock(&self.0).clone();
         queues.is_some_and(|queues| queues.push(lane, envelope, wakes))
     }
-}
-
-fn has_credit(envelope: &Envelope) -> bool {
-    envelope.lane == Lane::Bodies && envelope.messages.iter().all(|it| it.has_credit())
 }
 
 impl Drop for OpenOutbox<'_> {

@@ -1,6 +1,5 @@
 //! Real links over loopback, with the test in the place of the core.
 
-mod bodies;
 mod channels;
 
 use std::collections::VecDeque;
@@ -301,12 +300,13 @@ async fn an_overflow_is_reported_at_both_ends() {
     // Nothing drains the queue until this task waits.
     let queued = (0..).take_while(|_| dialer.send(ANSWERER, Lane::Log, large.clone())).count();
     assert_eq!(queued, 14);
-    assert!(!dialer.send(ANSWERER, Lane::Bodies, envelope(1, PEER_BYTES / 8)), "lanes share it");
+    assert!(dialer.send(ANSWERER, Lane::Bodies, envelope(1, PEER_BYTES / 8)), "it has credit");
+    assert!(!dialer.send(ANSWERER, Lane::Calls, envelope(1, PEER_BYTES / 8)), "lanes share it");
     assert!(dialer.send(ANSWERER, Lane::Control, envelope(1, 0)));
-    for _lane in [Lane::Log, Lane::Bodies] {
+    for _lane in [Lane::Log, Lane::Calls] {
         while answerer.next(DIALER).await.is_some() {}
     }
-    assert!(dialer.send(ANSWERER, Lane::Bodies, envelope(1, PEER_BYTES / 4)), "it is free again");
+    assert!(dialer.send(ANSWERER, Lane::Calls, envelope(1, PEER_BYTES / 4)), "it is free again");
 }
 
 #[tokio::test]

@@ -77,6 +77,7 @@ impl Sizing {
             hosts_short,
             calls: calls.max(2 * self.cells as usize),
             queue_calls: calls / 4,
+            unsent_body_bytes: self.memory.to_peers / 2,
             route_cache_bytes: self.memory.caches / 4,
             guest_log_bytes: self.memory.caches / 4,
             log_bytes: most.log_bytes.min(self.memory.logs / FULL_LOGS),

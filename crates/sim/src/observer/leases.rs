@@ -9,9 +9,10 @@ use std::rc::Rc;
 use torpor_check::history::Record;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
-use torpor_core::wire::{CallMessage, Guard, LeaderMessage, Message, Op, Rpc};
+use torpor_core::wire::{
+    CallMessage, Guard, LeaderMessage, Message, Op, Rpc, SMALL_BODY_BYTES_MAX,
+};
 use torpor_model::activation::{Activation, Ending, Finished, Responded};
-use torpor_model::call::Reply;
 use torpor_model::host_call::FromGuest;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{CallKey, Generation, Instant, Outcome, ServiceId};
@@ -32,6 +33,10 @@ pub struct Heard(Vec<Instant>);
 /// What is known of a run's lease.
 pub(super) struct Fenced {
     holder: NodeId,
+    /// None for a firing.
+    call: Option<u64>,
+    /// Unless it streams.
+    response_bytes: Option<usize>,
     /// When its call was sent, and when its holder took the result.
     called: Instant,
     taken: Instant,
@@ -140,9 +145,12 @@ impl World {
         {
             run.unwarned = true;
         }
-        let called = if let Record::Run(run) = &run { self.start_of_call(run.call) } else { None };
+        let call = if let Record::Run(run) = &run { Some(run.call) } else { None };
+        let called = call.and_then(|call| self.start_of_call(call));
         let fenced = Fenced {
             holder,
+            call,
+            response_bytes: None,
             called: called.unwrap_or_default(),
             taken: Instant(0),
             good_until: Instant(0),
@@ -172,7 +180,9 @@ impl World {
                 let checked = self.last_check(node, self.observer.runs[&guest.nonce].called, now);
                 let run = self.fenced(guest.nonce);
                 (run.taken, run.good_until, run.taken_in_time) = (now, bound, checked <= bound);
-                if run.is_keyed {
+                run.response_bytes = Some(response.body.len());
+                let large = run.call.filter(|_| response.body.len() > SMALL_BODY_BYTES_MAX);
+                if run.is_keyed || large.is_some_and(|call| self.was_forwarded_to(node, call)) {
                     self.offer(node, guest.nonce, guest.service);
                 }
             }
@@ -203,12 +213,8 @@ impl World {
         }
     }
 
-    pub(super) fn observe_large_result(&mut self, holder: NodeId, reply: &Reply) {
-        let Outcome::Success(response) = &reply.outcome else { return };
-        let guest = guests::reply_of(response).expect("every response names its run");
-        if !self.fenced(guest.nonce).is_keyed {
-            self.offer(holder, guest.nonce, guest.service);
-        }
+    fn was_forwarded_to(&self, holder: NodeId, call: u64) -> bool {
+        self.observer.dispatches.iter().rev().any(|it| (it.call, it.holder) == (call, holder))
     }
 
     fn offer(&mut self, holder: NodeId, nonce: u64, service: ServiceId) {
@@ -298,7 +304,11 @@ impl World {
                 || leaders.any(|(_, node)| *node == run.holder);
             run.offered_in_time || (local && run.taken_in_time)
         });
-        if !in_time {
+        let given =
+            run.call.filter(|_| key.is_none()).and_then(|it| self.observer.reply_bytes.remove(&it));
+        if given.zip(run.response_bytes).is_some_and(|(given, made)| given != made) {
+            self.fail("BodyChanged", format_args!("a client got {given:?} bytes of run {nonce}"));
+        } else if !in_time {
             let detail = format!("run {nonce} of n{} reached a client", run.holder.0);
             self.fail("ReleasedWithoutLease", detail);
         }

@@ -19,7 +19,7 @@ use torpor_core::code::repair::CodeEffect;
 use torpor_core::event::{Effect, RequestId};
 use torpor_core::telemetry::note::Note;
 use torpor_core::wire::{
-    CallMessage, Lane, LeaseMessage, MembershipMessage, Message, SubleaseMessage,
+    BodyMessage, CallMessage, Lane, LeaseMessage, MembershipMessage, Message, SubleaseMessage,
 };
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, Name, ServiceId};
@@ -71,6 +71,8 @@ pub struct Observer {
     /// The envelopes and the bytes that each node has sent.
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub sent_kinds: BTreeMap<EnvelopeKind, u64>,
+    /// The size of the body that each client was given, by its call.
+    reply_bytes: BTreeMap<u64, usize>,
     pub dispatches: Vec<Dispatch>,
     pub effects: effects::Effects,
     recovery_epochs: recovery_epochs::RecoveryEpochs,
@@ -213,6 +215,9 @@ impl World {
                 work.writes += 1;
                 self.observe_write(node, write);
             }
+            Effect::Reply { id, reply } => {
+                _ = self.observer.reply_bytes.insert(id.0, reply.body_bytes())
+            }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
             Effect::Map(map) => {
                 self.observer.recovery_epochs.in_force.insert(node, map.recovery_epoch());
@@ -274,8 +279,8 @@ impl World {
                     dispatch.returned = Some(self.now);
                 }
             }
-            Message::Call(CallMessage::Result { reply, lease: Some(_), .. }) => {
-                self.observe_large_result(from, reply)
+            Message::Call(CallMessage::Body(BodyMessage::Refused(_))) => {
+                self.reach(Rare::BodyRefused)
             }
             Message::Call(CallMessage::Abandon { id, .. }) => {
                 self.observer.abandoning.insert(self.observer.call_of(from, *id), from);

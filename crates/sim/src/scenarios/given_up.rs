@@ -62,7 +62,10 @@ pub fn play(world: &mut World) -> Script {
         &replicas,
         CallDraft { target: writer.clone(), ..CallDraft::plain(&service) },
     );
-    shed_responses(world, entry, &service);
+    forget_responses(world, entry);
+    let target = format!("/sleep/{}/after/large/data", LIFE.as_millis());
+    call_all(world, entry, CallDraft { target, ..CallDraft::plain(&service) });
+    world.run_for(LIFE + LEASE);
     commit_slowly(world, &replicas, &service);
     lose_ledger(world, &service, &writer)?;
     lose_leader(world, &service)
@@ -101,13 +104,13 @@ fn lose_hosts(world: &mut World, holders: &[NodeId], draft: CallDraft) {
     world.run_for(LIFE);
 }
 
-/// Guests give large responses and write on, while no link has room for those.
-fn shed_responses(world: &mut World, entry: NodeId, service: &ServiceId) {
-    world.setup.weather.shed_percent = 100;
-    let target = format!("/sleep/{}/after/large/data", LIFE.as_millis());
-    call_all(world, entry, CallDraft { target, ..CallDraft::plain(service) });
-    world.run_for(LIFE + LEASE);
-    world.setup.weather.shed_percent = 0;
+/// For the calls that `entry` forwards now, its links break between a large response and its result.
+pub(super) fn forget_responses(world: &mut World, entry: NodeId) {
+    const WAY: Duration = ms(100);
+    world.network.lags.insert((entry, Lane::Calls), Lag { by: WAY, until: world.now + LEASE });
+    world.after(WAY * 5 / 2, move |world| {
+        world.nodes().filter(|it| *it != entry).for_each(|peer| world.break_link(entry, peer));
+    });
 }
 
 /// Calls run out of time while their writes are in the log, and others read at once.

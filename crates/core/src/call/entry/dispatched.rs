@@ -20,13 +20,13 @@ use crate::call::holder::lease::FIRST_CALL_LEASE;
 use crate::call::host_calls::is_nested;
 use crate::call::stream::{Sequence, last_frame};
 use crate::call::timeouts::LastTimeouts;
-use crate::call::{Deadline, FencedResult, never_started, rejection};
+use crate::call::{BodyId, Deadline, never_started, rejection};
 use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, Port, RequestId};
 use crate::io::{Io, Signal};
 use crate::schedule::is_firing;
 use crate::shares::OfTenant;
-use crate::wire::{CallMessage, Lane};
+use crate::wire::CallMessage;
 
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
 const DEADLINE_GRACE: Duration = Duration::from_millis(20);
@@ -105,7 +105,8 @@ pub(in crate::call) struct Dispatched {
     pub client: Client,
     pub service: ServiceId,
     pub holder: NodeId,
-    pub lane: Lane,
+    /// Its large body is on its way, and its dispatch has yet to follow.
+    pub awaits_body: bool,
     sent: Instant,
     /// What its holder adds to the `timeout`, as the call lay unread. Other replicas do not know of it.
     unread: Duration,
@@ -122,8 +123,6 @@ pub(in crate::call) struct Dispatched {
     postponed_to: Instant,
     /// Its result may never come, so its call lease is not renewed.
     pub is_lost: bool,
-    /// A large result, while its holder is asked for a later fence.
-    pub late: Option<Box<FencedResult>>,
     stream: Option<Box<Sequence>>,
 }
 
@@ -147,7 +146,7 @@ impl Dispatched {
             client,
             service: call.service.clone(),
             holder,
-            lane: Lane::for_body(&call.request.body),
+            awaits_body: false,
             sent: io.now,
             unread: call.time_allowed(Duration::ZERO).unwrap_or_default(),
             timeout: None,
@@ -157,7 +156,6 @@ impl Dispatched {
             call_lease: if client.keyed { Instant(0) } else { call_lease },
             postponed_to: Instant(0),
             is_lost: false,
-            late: None,
             stream: None,
         }
     }
@@ -206,7 +204,7 @@ impl Dispatched {
         let Some(pause) = self.pause else { return };
         // A silent holder gets no new call, so the questions about those that it has come to an end.
         let is_silent = !io.peers.is_responsive(self.holder, io.now);
-        let is_free = self.lane == Lane::Bodies && self.timeout.is_none() && pause == TICK;
+        let is_free = self.awaits_body && self.timeout.is_none() && pause == TICK;
         self.pause = Some(match self.questions {
             0 => ASK_OTHERS_AFTER,
             1 => ASK_AGAIN_AFTER,
@@ -252,14 +250,22 @@ impl Dispatched {
         }
     }
 
+    pub fn abandon(&self, io: &mut Io) {
+        let (holder, id) = (self.holder, self.client.id);
+        match self.awaits_body {
+            true => _ = io.bodies.cancel((holder, BodyId::Request(id)), &mut io.peers, io.now),
+            false => io.send(holder, CallMessage::Abandon { id }),
+        }
+    }
+
     pub fn give_up(self, io: &mut Io) {
         let problem = match self.is_lost {
             true => Code::LeaseLost.because("contact with the call's holder was lost"),
             false => Code::DeadlineExceeded.because("no result came before the deadline"),
         };
         // The holder keeps to the deadline by itself.
-        if self.is_lost {
-            io.send(self.holder, CallMessage::Abandon { id: self.client.id, lane: self.lane });
+        if self.is_lost || self.awaits_body {
+            self.abandon(io);
         }
         self.capped().reply(Reply::unrecorded(problem, self.client.keyed), Instant::NEVER, io);
     }

@@ -2,6 +2,7 @@
 //!
 //! A call that was dispatched may have run. So it goes nowhere else, unless its holder sends it back.
 
+mod bodies;
 mod dispatched;
 mod gate;
 mod heat;
@@ -28,18 +29,16 @@ use crate::config::max_elapsed;
 use crate::event::RequestId;
 use crate::io::{Io, Signal};
 use crate::schedule::is_firing;
-use crate::shard::lease::{LeaseRun, RouteLeases};
+use crate::shard::lease::RouteLeases;
 use crate::shares::{OfTenant, Shared};
 use crate::telemetry::note::Note;
-use crate::wire::{CallMessage, CallTiming, LateBody, Load};
+use crate::wire::{CallMessage, CallTiming, Load, is_large};
 
 /// A call without a holder looks again after half the time that it has waited, within these bounds.
 const PLACE_AFTER_MIN: Duration = Duration::from_micros(500);
 const PLACE_AFTER_MAX: Duration = Duration::from_millis(20);
 /// A dispatch older than this is not run. It is well below the time after which an entry gives up.
 pub(crate) const TRANSIT_MAX: Duration = Duration::from_secs(1);
-/// A large result whose fence is nearer than this might not reach its last check.
-const FENCE_LEFT_MIN: Duration = Duration::from_millis(250);
 /// With the pauses between them, enough for a successor to get its lease or a status to arrive.
 const REDIRECTS_MAX: u8 = 12;
 /// Clocks differ in rate, which would hide the transit of a call that was at its holder for longer.
@@ -103,11 +102,6 @@ fn fellow_in_stop(group: GroupId, draw: u64, io: &Io) -> Option<NodeId> {
         |it: &NodeId| io.peers.is_stopping(*it, io.now) && io.peers.is_responsive(*it, io.now);
     let replicas = io.stopping.has_begun().then(|| io.config.map.replicas(group))?;
     replicas.iter().copied().filter(stays).max_by_key(|it| Hash(draw).mix(it.0.into()))
-}
-
-/// On the holder's clock, for a call that its entry waits for just now.
-fn accept_by(deadline: Deadline, holder: NodeId, io: &Io) -> Instant {
-    io.peers.estimate(holder, deadline.at().min(io.now + TRANSIT_MAX), io.now)
 }
 
 impl Entry {
@@ -182,18 +176,31 @@ impl Entry {
     }
 
     /// A firing comes directly here, because its scheduler has bounded and placed it.
-    pub fn dispatch(&mut self, client: Client, mut call: Call, holder: NodeId, io: &mut Io) {
+    pub fn dispatch(&mut self, client: Client, call: Call, holder: NodeId, io: &mut Io) {
+        match holder != io.config.node && is_large(&call.request.body) {
+            true => self.send_body(client, call, holder, io),
+            false => self.send_dispatch(client, (call, false), holder, io),
+        }
+    }
+
+    fn send_dispatch(
+        &mut self,
+        client: Client,
+        (mut call, body_is_ahead): (Call, bool),
+        holder: NodeId,
+        io: &mut Io,
+    ) {
         let (id, deadline) = (client.id, client.deadline);
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let dispatched =
             Dispatched::new(client, &call, holder, self.questions.first_after(io.now), io);
-        let accept_by = accept_by(deadline, holder, io);
+        let accept_by = io.peers.estimate(holder, deadline.at().min(io.now + TRANSIT_MAX), io.now);
         let waited = io.now - deadline.arrived;
         let call_lease = io.peers.translate(holder, dispatched.call_lease, io.now);
         let arrived = io.peers.estimate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
-        let (sent, stamp_age, lacks_room) = (io.now, io.peers.stamp_age(holder, io.now), false);
+        let (sent, stamp_age) = (io.now, io.peers.stamp_age(holder, io.now));
         let timing =
-            CallTiming { sent, waited, arrived, stamp_age, accept_by, call_lease, lacks_room };
+            CallTiming { sent, waited, arrived, stamp_age, accept_by, call_lease, body_is_ahead };
         io.send(holder, CallMessage::Dispatch { id, call, timing });
         if holder != io.config.node {
             self.questions.earn();
@@ -273,50 +280,7 @@ impl Entry {
         self.dispatched.get_mut(id).filter(|it| it.holder == holder && !it.is_lost)
     }
 
-    /// The call's body has reached its holder late. The answer counts as a dispatch that is sent now.
-    pub fn renew_accept_by(&mut self, holder: NodeId, id: RequestId, io: &mut Io) {
-        if let Some(dispatched) = self.awaited_from(holder, id) {
-            let accept_by = accept_by(dispatched.client.deadline, holder, io);
-            io.send(holder, CallMessage::LateBody(id, LateBody::AcceptBy(accept_by)));
-        }
-    }
-
-    /// A result that names its `lease` may have a later fence by now. Until the holder has said so, it
-    /// counts as still on its way.
-    pub fn result(
-        &mut self,
-        from: NodeId,
-        id: RequestId,
-        fenced: FencedResult,
-        lease: Option<LeaseRun>,
-        io: &mut Io,
-    ) {
-        // Its response was shed on the way. Only a success lets a guest go on, and a failure says that
-        // it acts no more.
-        if fenced.still_running
-            && fenced.reply.kind() != OutcomeKind::Success
-            && !io.planted(Bug::ConfirmShedResult)
-        {
-            return self.lose(id, io);
-        }
-        let lease = lease.filter(|_| io.now + FENCE_LEFT_MIN >= fenced.valid_until);
-        let Some((lease, dispatched)) =
-            lease.and_then(|it| Some((it, self.awaited_from(from, id)?)))
-        else {
-            return self.fence(from, id, fenced, io);
-        };
-        dispatched.late = Some(Box::new(fenced));
-        io.send(from, CallMessage::LateBody(id, LateBody::AskValidUntil(lease)));
-    }
-
-    pub fn refence(&mut self, from: NodeId, id: RequestId, valid_until: Instant, io: &mut Io) {
-        if let Some(late) = self.awaited_from(from, id).and_then(|it| it.late.take()) {
-            let valid_until = valid_until.max(late.valid_until);
-            self.fence(from, id, FencedResult { valid_until, ..*late }, io);
-        }
-    }
-
-    fn fence(&mut self, from: NodeId, id: RequestId, fenced: FencedResult, io: &mut Io) {
+    pub fn result(&mut self, from: NodeId, id: RequestId, fenced: FencedResult, io: &mut Io) {
         let FencedResult { reply, valid_until, still_running } = fenced;
         let valid_until =
             if io.planted(Bug::NoReceiverFence) { Instant::NEVER } else { valid_until };
@@ -407,8 +371,8 @@ impl Entry {
             extend(&mut unplaced.client);
         } else if let Some(mut dispatched) = self.dispatched.remove(id) {
             extend(&mut dispatched.client);
-            let (timeout, lane) = (dispatched.client.deadline.timeout, dispatched.lane);
-            io.send(dispatched.holder, CallMessage::Extend { id, timeout, lane });
+            let timeout = dispatched.client.deadline.timeout;
+            io.send(dispatched.holder, CallMessage::Extend { id, timeout });
             self.wait(dispatched, io);
         }
     }
@@ -416,7 +380,7 @@ impl Entry {
     pub fn hung_up(&mut self, id: RequestId, io: &mut Io) {
         self.unplaced.remove(id);
         if let Some(dispatched) = self.take(id) {
-            io.send(dispatched.holder, CallMessage::Abandon { id, lane: dispatched.lane });
+            dispatched.abandon(io);
         }
     }
 

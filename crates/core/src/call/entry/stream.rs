@@ -11,7 +11,6 @@ use super::Entry;
 use crate::call::StreamMessage;
 use crate::event::RequestId;
 use crate::io::Io;
-use crate::wire::CallMessage;
 
 impl Entry {
     pub fn pass_head(&mut self, from: NodeId, id: RequestId, head: (Reply, Instant), io: &mut Io) {
@@ -42,8 +41,7 @@ impl Entry {
         };
         let is_hasty = io.planted(Bug::EndIsSuccess) && frame == Frame::Taken;
         let message = StreamMessage::ToHolder(dispatched.stream().number(&frame), frame);
-        let tenant = Some(Hash::of_tenant(&dispatched.service.tenant));
-        io.send(dispatched.holder, CallMessage::Stream { id, message, tenant });
+        message.send(dispatched.holder, id, Hash::of_tenant(&dispatched.service.tenant), io);
         is_hasty.then_some(Frame::Success(Instant::NEVER))
     }
 

@@ -19,14 +19,14 @@ use super::route_cache::{Route, RouteCache};
 use crate::call::StreamMessage;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
-use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT, TRANSIT_MAX};
+use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT};
 use crate::config::{LEASE, TICK, max_elapsed, min_elapsed};
 use crate::event::Effect;
 use crate::io::{Io, Signal};
 use crate::shard::lease::{LeaseRun, RouteLeases};
 use crate::shares::{OfTenant, Shared};
 use crate::telemetry::note::Note;
-use crate::wire::{CallMessage, Lane, LateBody};
+use crate::wire::CallMessage;
 
 /// A stamp that is older than so many of a service's timeouts takes over an eighth of one.
 const STAMP_AGES: u32 = 4;
@@ -37,56 +37,24 @@ pub(crate) struct Resolver {
     lookups: Lookups,
     changes: Changes,
     waiting: Shared<CallId, AcceptedCall>,
-    /// Calls whose large bodies came late, while their entries are asked whether they still wait.
-    late: Shared<CallId, AcceptedCall>,
     /// Calls of this tick whose entries do not know how soon they end.
     pub short_timeouts: Vec<CallId>,
 }
 
 impl Resolver {
     pub fn len(&self) -> usize {
-        self.waiting.len() + self.late.len()
+        self.waiting.len()
     }
 
     pub fn has_call_from_before(&self, time: Instant) -> bool {
-        [&self.waiting, &self.late]
-            .iter()
-            .any(|it| it.any(|accepted| accepted.deadline.arrived <= time))
+        self.waiting.any(|accepted| accepted.deadline.arrived <= time)
     }
 
     pub fn next_due(&self) -> Instant {
-        self.waiting.next_due().min(self.late.next_due())
+        self.waiting.next_due()
     }
 
     pub fn dispatch(&mut self, accepted: AcceptedCall, leases: &RouteLeases, io: &mut Io) {
-        let rpcs = io.now >= accepted.accept_by
-            && Lane::for_body(&accepted.call.request.body) == Lane::Bodies
-            && io.now < accepted.deadline.refuse_by()
-            && self.late.has_room(accepted.tenant(), io.config.bounds.calls);
-        if !rpcs {
-            return self.accept(accepted, leases, io);
-        }
-        accepted.id.tell(CallMessage::LateBody(accepted.id.request, LateBody::AskAcceptBy), io);
-        self.late.insert(
-            accepted.id,
-            accepted.deadline.refuse_by().min(io.now + TRANSIT_MAX),
-            accepted,
-        );
-    }
-
-    pub fn renew_accept_by(
-        &mut self,
-        id: CallId,
-        accept_by: Instant,
-        leases: &RouteLeases,
-        io: &mut Io,
-    ) {
-        if let Some(accepted) = self.late.remove(id) {
-            self.accept(AcceptedCall { accept_by, ..accepted }, leases, io);
-        }
-    }
-
-    fn accept(&mut self, accepted: AcceptedCall, leases: &RouteLeases, io: &mut Io) {
         let id = accepted.id;
         if io.now >= accepted.accept_by && !io.planted(Bug::RunAbandoned) {
             return too_late(accepted, io);
@@ -258,23 +226,19 @@ impl Resolver {
     }
 
     pub fn calls_from(&self, entry: NodeId) -> Vec<CallId> {
-        [&self.waiting, &self.late].map(|it| it.keys_where(|id, _| id.entry == entry)).concat()
+        self.waiting.keys_where(|id, _| id.entry == entry)
     }
 
     pub fn extend(&mut self, id: CallId, timeout: Duration) {
-        let accepted = self.waiting.get_mut(id).or(self.late.get_mut(id));
+        let accepted = self.waiting.get_mut(id);
         accepted.into_iter().for_each(|accepted| accepted.deadline.extend(timeout));
     }
 
     pub fn abandon(&mut self, id: CallId) {
         self.waiting.remove(id);
-        self.late.remove(id);
     }
 
     pub fn poll(&mut self, io: &mut Io) {
-        while let Some((_, accepted)) = self.late.pop_due(io.now) {
-            too_late(accepted, io);
-        }
         while let Some((_, accepted)) = self.waiting.pop_due(io.now) {
             // Calls keep coming while a read is stuck, and their IDs must not pile up behind it.
             if let Some(lookup) = self.lookups.get(&accepted.call.service)

@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 use torpor_model::Instant;
 use torpor_model::call::Reply;
 use torpor_model::stream::{FREE_BYTES, Frame};
+use torpor_state::map::{Hash, NodeId};
 
-use crate::wire::Lane;
+use crate::event::RequestId;
+use crate::io::Io;
+use crate::wire::{CallMessage, Lane};
 
 /// Instants are on the receiver's clock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +37,16 @@ impl StreamMessage {
                 Lane::Bodies
             }
             _ => Lane::Calls,
+        }
+    }
+
+    pub(in crate::call) fn send(mut self, to: NodeId, id: RequestId, tenant: Hash, io: &mut Io) {
+        let takes_turn = to != io.config.node && self.lane() == Lane::Bodies;
+        let bytes = self.frame_mut().map_or(0, |frame| frame.cost());
+        let message = CallMessage::Stream { id, message: self };
+        match takes_turn {
+            true => io.bodies.send_in_turn(to, (tenant, message, bytes), &mut io.peers, io.now),
+            false => io.send(to, message),
         }
     }
 

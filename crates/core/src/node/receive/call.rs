@@ -1,18 +1,20 @@
 //! Messages about a call, each for the stage that has it.
 
+mod bodies;
 mod stream;
 
 use std::collections::BTreeSet;
 
-use torpor_model::Instant;
+use torpor_model::{Instant, Outcome};
 use torpor_state::map::NodeId;
 
-use crate::call::{AcceptedCall, CallId, FencedResult, is_nested};
+use self::bodies::{admit, restore};
+use crate::call::{AcceptedCall, BodyId, CallId, FencedResult, is_nested};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::node::Node;
 use crate::schedule::{self, Firings, is_firing};
-use crate::wire::{CallMessage, LateBody};
+use crate::wire::CallMessage;
 
 impl Node {
     pub(super) fn receive_call(&mut self, from: NodeId, message: CallMessage) {
@@ -20,11 +22,13 @@ impl Node {
         let incarnation = io.peers.incarnation(from).expect("it was just heard");
         let call_id = |request| CallId { entry: from, incarnation, request };
         match message {
-            CallMessage::Dispatch { id, call, timing } => {
+            CallMessage::Dispatch { id, mut call, timing } => {
+                let has_room = from == io.config.node
+                    || admit(&mut call, (from, id), timing.body_is_ahead, io);
                 let accepted = AcceptedCall::new(call_id(id), call, timing, io.now);
-                match timing.lacks_room {
-                    true => accepted.refuse_for_room(io),
-                    false => self.resolver.dispatch(accepted, &self.leases, io),
+                match has_room {
+                    false => accepted.refuse_for_room(io),
+                    true => self.resolver.dispatch(accepted, &self.leases, io),
                 }
             }
             CallMessage::RenewCallLease { id, timeout } => {
@@ -38,15 +42,14 @@ impl Node {
             }
             CallMessage::Result {
                 id,
-                reply,
+                mut reply,
                 valid_until,
-                lease,
+                body_is_ahead,
                 still_running,
                 sent,
                 held,
                 timeout,
                 written,
-                ..
             } => {
                 if !written.0.is_empty() {
                     self.host_calls.callee_wrote(id, written, &mut self.cells);
@@ -55,31 +58,29 @@ impl Node {
                     self.entry.observe(from, &reply, sent, held, io.now);
                     timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));
                 }
-                self.entry.result(
-                    from,
-                    id,
-                    FencedResult { reply, valid_until, still_running },
-                    lease,
-                    io,
-                );
+                if body_is_ahead {
+                    let mut body = Default::default();
+                    let is_whole = restore(&mut body, (from, BodyId::Response(id)), io);
+                    match &mut reply.outcome {
+                        Outcome::Success(_) if !is_whole => return self.entry.lose(id, io),
+                        Outcome::Success(response) => response.body = body,
+                        Outcome::Problem(_) => {}
+                    }
+                }
+                self.entry.result(from, id, FencedResult { reply, valid_until, still_running }, io);
             }
-            CallMessage::LateBody(id, message) => match message {
-                LateBody::AskAcceptBy => self.entry.renew_accept_by(from, id, io),
-                LateBody::AcceptBy(at) => {
-                    self.resolver.renew_accept_by(call_id(id), at, &self.leases, io)
-                }
-                LateBody::AskValidUntil(lease) => {
-                    let ends = self.leases.ends(lease, io.now);
-                    let until = ends.map_or(Instant(0), |it| io.peers.translate(from, it, io.now));
-                    io.send(from, CallMessage::LateBody(id, LateBody::ValidUntil(until)));
-                }
-                LateBody::ValidUntil(until) => self.entry.refence(from, id, until, io),
-            },
+            CallMessage::Body(message) => self.receive_body(from, message),
             CallMessage::Responded { id, reply, valid_until } => {
                 self.with_firing(id, |firings, io| firings.responded(id, reply, valid_until, io))
             }
             CallMessage::Succeeded { id } => self.succeeded(call_id(id)),
-            CallMessage::Return { id, call } => self.entry.returned(id, call, io),
+            CallMessage::Return { id, mut call, body_is_ahead } => {
+                let ahead = (from, BodyId::Returned(id));
+                match !body_is_ahead || restore(&mut call.request.body, ahead, io) {
+                    true => self.entry.returned(id, call, io),
+                    false => self.entry.lose(id, io),
+                }
+            }
             CallMessage::AskTimeout { id, service, age } => {
                 let pinned =
                     self.keyed.timeout_of(call_id(id)).or(self.cells.timeout_of(call_id(id)));
@@ -103,7 +104,7 @@ impl Node {
                     self.host_calls.extend(activation, &mut self.cells, io);
                 }
             }
-            CallMessage::Stream { id, message, .. } => self.receive_stream(call_id(id), message),
+            CallMessage::Stream { id, message } => self.receive_stream(call_id(id), message),
             CallMessage::Disown { id } => self.entry.lose(id, io),
             CallMessage::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }
@@ -155,6 +156,8 @@ impl Node {
     }
 
     fn abandon(&mut self, id: CallId) {
+        let Io { bodies, peers, now, .. } = &mut self.io;
+        bodies.cancel((id.entry, BodyId::Response(id.request)), peers, *now);
         self.resolver.abandon(id);
         self.keyed.abandon(id, &mut self.io);
         self.cells.abandon(id, &mut self.io);
@@ -163,6 +166,9 @@ impl Node {
     /// Ends the calls between this node and a peer, whose messages may never arrive.
     pub(in crate::node) fn part_with(&mut self, peer: NodeId) {
         self.entry.holder_lost(peer, &mut self.io);
+        for sequel in self.io.bodies.part_with(peer, &mut self.io.peers, self.io.now) {
+            self.fail_body(sequel);
+        }
         let stages = [
             self.resolver.calls_from(peer),
             self.keyed.calls_from(peer),

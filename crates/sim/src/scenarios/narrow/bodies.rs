@@ -4,12 +4,14 @@ use torpor_check::history::{Answer, Record};
 use torpor_core::control::ControlRequest;
 use torpor_core::wire::Lane;
 use torpor_model::Code;
+use torpor_state::map::{Hash, home};
 
 use super::*;
 use crate::dice::Dice;
 use crate::network::Barrier;
 use crate::scenarios::calls;
 use crate::scenarios::far_faults::key_in;
+use crate::scenarios::given_up::forget_responses;
 use crate::scenarios::leaving::is_drained;
 use crate::scenarios::load::add_tenant;
 use crate::scenarios::placement::change_members;
@@ -159,13 +161,13 @@ fn far_callee(world: &mut World) -> Script<(ServiceId, ServiceId, NodeId)> {
 
 /// The observer fails a run in which a guest writes after its failure.
 #[test]
-fn a_guest_whose_response_is_shed_acts_no_more_once_its_client_or_caller_is_told() {
+fn a_guest_whose_response_is_forgotten_acts_no_more_once_its_client_or_caller_is_told() {
     const WRITER: &str = "/sleep/4000/after/large/data";
     for is_nested in [false, true] {
         run(10, |world| {
             let (caller, callee, entry) = far_callee(world)?;
             let since = world.now;
-            world.setup.weather.shed_percent = 100;
+            forget_responses(world, entry);
             let draft = match is_nested {
                 false => CallDraft { target: WRITER.into(), ..CallDraft::plain(&callee) },
                 true => {
@@ -202,7 +204,7 @@ fn a_callees_response_may_take_longer_than_a_lease() {
 fn a_slow_request_is_not_run_if_its_entry_has_given_it_up() {
     run(10, |world| {
         let (service, entry) = far_entry(world)?;
-        let before = runs(world).count();
+        let before = (runs(world).count(), world.observer.dispatches.len());
         // Its word of that follows the body, and is held up for longer.
         world.network.outlets.insert(entry, Narrows::new(RATE));
         world.after(secs(1), move |world| {
@@ -214,7 +216,7 @@ fn a_slow_request_is_not_run_if_its_entry_has_given_it_up() {
         });
         assert_eq!(answer(world, entry, upload(&service, 5))?.code, Some(Code::LeaseLost));
         world.run_for(secs(20));
-        assert_eq!((runs(world).count(), count(world, Note::DispatchTooOld)), (before, 1));
+        assert_eq!((runs(world).count(), world.observer.dispatches.len()), before);
         Ok(())
     });
 }
@@ -227,6 +229,60 @@ fn a_request_may_take_longer_than_a_second() {
         for key in [None, Some(world.new_key())] {
             assert_eq!(answer(world, entry, CallDraft { key, ..upload(&service, 5) })?.code, None);
         }
+        Ok(())
+    });
+}
+
+const MIB: u64 = 1 << 20;
+
+/// Makes a call for 1 MiB every 10 ms, through an entry that can take 16 of those in a second.
+fn flood(world: &mut World, entry: NodeId, service: &ServiceId) {
+    world.network.inlets.insert(entry, Narrows::new(16 * MIB));
+    for _ in 0..100 {
+        world.call(entry, download(service, MIB / RATE), Box::new(|_, _| {}));
+        world.run_for(ms(10));
+    }
+}
+
+#[test]
+fn a_tenant_that_fills_a_link_is_refused_and_loses_no_response() {
+    run_once(0, 10, |world| {
+        for node in world.nodes() {
+            world.setup.bounds[usize::from(node.0) - 1].unsent_body_bytes = 8 * MIB as usize;
+            world.stop(node, ms(1));
+        }
+        world.run_for(secs(1));
+        let (service, entry) = far_entry(world)?;
+        let (since, before) = (world.now, runs(world).count());
+        flood(world, entry, &service);
+        world.wait_for_answers()?;
+        let answers = calls(world).filter(|it| it.start >= since).filter_map(|it| it.answer());
+        let codes: Vec<_> = answers.filter_map(|it| it.code).collect();
+        assert!(!codes.is_empty() && codes.iter().all(|it| *it == Code::Overloaded), "{codes:?}");
+        assert_eq!(runs(world).count() - before, 100 - codes.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_body_passes_those_of_a_tenant_that_fills_its_link() {
+    run_once(0, 10, |world| {
+        let (service, entry) = far_entry(world)?;
+        let home_of = |world: &World, it| {
+            home(Hash::of_service(it), 0, world.map.replicas(world.shard_of(it)))
+        };
+        let names = world.name_services_of("modest", 100);
+        let modest = names.iter().find(|it| home_of(world, it) == home_of(world, &service));
+        let modest = modest.expect("one has the same home");
+        world.deploy(modest, None)?;
+        world.call_until_success(entry, modest)?;
+        flood(world, entry, &service);
+        let since = world.now;
+        assert_eq!(answer(world, entry, download(modest, 4))?.code, None);
+        let took = world.now - since;
+        world.wait_for_answers()?;
+        // Its credit, its pieces and its result each wait behind the windows of three holders.
+        assert!(took < ms(1500) && world.now - since > secs(4), "it took {took:?}");
         Ok(())
     });
 }

@@ -173,9 +173,6 @@ pub(super) fn conclude(
     match pinned.is_keyed() {
         true => io.signal(Signal::Record(pinned.accepted.id, fenced, pinned.wrote())),
         false => {
-            if pinned.accepted.id.may_be_slow(&fenced.reply, io) {
-                io.slow_results_until = io.slow_results_until.max(pinned.accepted.deadline.at());
-            }
             let AcceptedCall { id, arrival, deadline, .. } = pinned.accepted;
             let (lease, written) = (Some(pinned.lease), pinned.written.clone());
             LastWord { id, fenced, lease, written, arrival }.give(deadline, io);

@@ -26,7 +26,6 @@ use crate::event::Effect;
 use crate::io::{Io, Waiter};
 use crate::shard::lease::RouteLeases;
 use crate::tenancy::meter;
-use crate::wire::CallMessage;
 
 /// Callees are given their caller's new deadline once it has moved by this part of its `timeout`.
 const EXTENSION_PARTS: u32 = 8;
@@ -262,7 +261,8 @@ impl PinnedCall {
 
 impl AcceptedCall {
     pub(in crate::call) fn tell_stream(&self, message: StreamMessage, io: &mut Io) {
-        let (id, tenant) = (self.id.request, Some(self.arrival.tenant));
-        self.id.tell(CallMessage::Stream { id, message, tenant }, io);
+        if self.id.has_entry(io) {
+            message.send(self.id.entry, self.id.request, self.arrival.tenant, io);
+        }
     }
 }
