@@ -17,7 +17,7 @@ Expanding a page takes about 2 µs, so a miss costs as much as three or four pag
 
 ## What we built
 
-Commit `PAGED` has it, and the next removes it. An image is compressed in pieces. A memory starts inaccessible, and a handler of `SIGSEGV` expands
+Commit `57d32567` has it, and the next removes it. An image is compressed in pieces. A memory starts inaccessible, and a handler of `SIGSEGV` expands
 and opens each piece at its first touch. It needs no recording, so it serves every route, and stock builds too.
 
 | Median wake in ms, the range of the rounds | Python with Jinja2 | A Hono API |
