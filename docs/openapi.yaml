@@ -548,6 +548,88 @@ paths:
           description: The only page
           content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/stores/{store}/keys:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/store"
+    get:
+      operationId: listKeys
+      summary: List the keys of a key-value store
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, in the byte order of the keys
+          content: {application/json: {schema: {$ref: "#/components/schemas/KeyPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/stores/{store}/keys/{key}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/store"
+      - {name: key, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getValue
+      summary: Read a key's value
+      responses:
+        "200":
+          description: The value
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setValue
+      summary: Set a key to the body
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Most replicas have synced it
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteKey
+      summary: Delete a key, whether it is there or not
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: Most replicas have synced it
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/stores/{store}/entries:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/store"
+    get:
+      operationId: listEntries
+      summary: List the keys with their values
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, in the byte order of the keys
+          content: {application/json: {schema: {$ref: "#/components/schemas/EntryPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: setEntries
+      summary: Set up to 128 keys, whole or not at all
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Entries"}}}
+      responses:
+        "200":
+          description: Most replicas have synced it
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/secrets/{secret}:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -594,6 +676,7 @@ components:
     id: {name: id, in: path, required: true, schema: {type: string}}
     key: {name: key, in: path, required: true, schema: {type: string}}
     secret: {name: secret, in: path, required: true, schema: {type: string}}
+    store: {name: store, in: path, required: true, schema: {type: string}}
     after: {name: after, in: query, description: The `next` of the page before, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     stepSeconds: {name: step_seconds, in: query, schema: {type: integer, minimum: 5, maximum: 120, multipleOf: 5, default: 5}}
@@ -1128,6 +1211,30 @@ components:
         missed: {type: integer, minimum: 0}
         rewinds: {type: integer, minimum: 0}
         recent: {type: array, items: {$ref: "#/components/schemas/ScheduleEvent"}}
+    KeyPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {type: string}}
+        next: {type: [string, "null"]}
+    Entry:
+      type: object
+      required: [key]
+      properties:
+        key: {type: string}
+        value: {type: string}
+        value_base64: {type: string, description: "In place of `value`, for bytes that are not UTF-8"}
+    Entries:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Entry"}}
+    EntryPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        next: {type: [string, "null"]}
     SchedulePage:
       type: object
       required: [items, next]

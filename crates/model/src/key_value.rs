@@ -2,6 +2,8 @@
 //!
 //! Operations are stored in logs, and replies in receipts, by position.
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,38 @@ pub enum KeyValueReply {
     Flag(bool),
     Keys { keys: Vec<String>, cursor: Option<String> },
     Counter(i64),
+}
+
+/// An item of `S/stores/{store}/entries`, and a line of an export. It has its value in one of two forms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    pub key: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<String>,
+    /// For bytes that are not UTF-8.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value_base64: Option<String>,
+}
+
+impl Entry {
+    pub fn new(key: String, bytes: &[u8]) -> Entry {
+        let value = str::from_utf8(bytes).ok().map(String::from);
+        Entry { key, value_base64: value.is_none().then(|| BASE64_STANDARD.encode(bytes)), value }
+    }
+
+    pub fn pair(&self) -> Result<(String, Bytes), Problem> {
+        let value = match (&self.value, &self.value_base64) {
+            (Some(text), None) => Ok(text.clone().into_bytes()),
+            (None, Some(code)) => {
+                BASE64_STANDARD.decode(code).or(Err("has a value_base64 that is not Base64"))
+            }
+            _ => Err("needs either a value or a value_base64"),
+        };
+        let invalid =
+            |fault| Code::InvalidRequest.because(format!("the key {} {fault}", quote(&self.key)));
+        Ok((self.key.clone(), value.map_err(invalid)?.into()))
+    }
 }
 
 impl KeyValueCall {

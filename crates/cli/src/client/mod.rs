@@ -7,6 +7,7 @@ mod members;
 mod meter;
 mod proxy;
 mod rescue;
+mod stores;
 mod tenants;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -116,14 +117,27 @@ impl Client {
 
     /// Follows a list to its end.
     pub async fn list<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<Vec<T>> {
+        let mut items = Vec::new();
+        let keep = |page: Vec<T>| {
+            items.extend(page);
+            Ok(())
+        };
+        self.pages(path, keep).await.map(|()| items)
+    }
+
+    /// The same, for a list that need not fit in memory. It stops if nobody reads the output any more.
+    pub async fn pages<T: DeserializeOwned>(
+        &self,
+        path: String,
+        mut take: impl FnMut(Vec<T>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let mut page: Page<T> = self.get(path.clone()).await?;
-        let mut items = page.items;
-        while let Some(after) = page.next {
+        loop {
+            take(page.items)?;
+            let Some(after) = page.next.filter(|_| !output::reader_left()) else { return Ok(()) };
             page = self.get(format!("{path}?after={}", escape(&after))).await?;
             anyhow::ensure!(page.next != Some(after), "the server repeats a page of {path}");
-            items.append(&mut page.items);
         }
-        Ok(items)
     }
 
     /// The service's generation and what it runs, if it exists. It must then be at `expected`.

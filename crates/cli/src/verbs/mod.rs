@@ -11,6 +11,7 @@ pub mod deploy;
 pub mod dev;
 pub mod history;
 pub mod internal;
+pub mod kv;
 pub mod list;
 pub mod logs;
 pub mod new;

@@ -1,5 +1,7 @@
 //! Key-value data, as a real guest uses it.
 
+mod command;
+
 use std::collections::BTreeSet;
 
 use crate::harness::{Cluster, wait_for, wait_until};

@@ -113,6 +113,13 @@ impl Described {
         self.ok("post S/generations", json!({"rollout": 100}));
         self.ok("post S/generations", json!({"rollback": true}));
         self.ok("post S/generations", json!({"rollback_to": 1, "with_secrets": true}));
+        self.set("{store}", "default");
+        self.send("put S/stores/{store}/keys/{key}", [0xff]);
+        self.ok("post S/stores/{store}/entries", json!({"items": [{"key": "a", "value": "b"}]}));
+        for read in ["keys", "keys/{key}", "entries"] {
+            self.send(&format!("get S/stores/{{store}}/{read}"), "");
+        }
+        self.ok("delete S/stores/{store}/keys/{key}", Value::Null);
         self.send("put S/secrets/{secret}", "value");
         self.ok("delete S/secrets/{secret}", Value::Null);
         self.cluster.call(0, "a", "/").post("print\nline\n").send().text();

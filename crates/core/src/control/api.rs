@@ -10,13 +10,14 @@ use torpor_model::api::{
     TrustDisksBody,
 };
 use torpor_model::call::Reply;
+use torpor_model::key_value::KeyValueReply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
-use torpor_state::backup;
 use torpor_state::map::{ClusterMap, Hash};
+use torpor_state::{Access, backup};
 
 use super::{TenantReply, TenantRequest};
 
@@ -35,7 +36,6 @@ pub enum Bearer {
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "a request is kept only while it is in flight")]
 pub enum ControlRequest {
     /// `Stored`, if the tenant's quota and the disks have room for this upload. It comes before the compile.
     Room {
@@ -104,6 +104,18 @@ pub enum ControlRequest {
     Schedules {
         service: ServiceId,
     },
+    /// `KeyValue`. The operation is valid, and only reads.
+    ReadKeys(Access),
+    /// `KeyValueQuota`: that of each of its services, unless it is suspended.
+    KeyValueQuota {
+        tenant: Name,
+    },
+    /// `KeyValue`. The operation is valid, and writes.
+    WriteKeys {
+        access: Access,
+        quota_bytes: u64,
+        key: Option<CallKey>,
+    },
     Tenant(TenantRequest),
     /// `Authorized`, or `Scopes` if it has only those.
     CheckToken {
@@ -154,6 +166,7 @@ impl ControlRequest {
             ControlRequest::Upload { .. }
                 | ControlRequest::Change { .. }
                 | ControlRequest::Prune { .. }
+                | ControlRequest::WriteKeys { .. }
                 | ControlRequest::Member(_)
                 | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
         )
@@ -169,6 +182,8 @@ pub enum ControlReply {
     Services(Page<ServiceSummary>),
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
+    KeyValue(KeyValueReply),
+    KeyValueQuota { bytes: u64 },
     Authorized,
     Scopes(BTreeSet<Scope>),
     Component { size_bytes: u64, replicas: Vec<torpor_state::map::NodeId> },

@@ -31,6 +31,7 @@ use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
 use crate::shard::rpc::RpcCaller;
+use crate::tenancy::meter;
 use crate::timed::Timed;
 use crate::wire::{Guard, Op, RpcId};
 
@@ -51,6 +52,7 @@ pub(crate) struct Control {
 
 struct Asking {
     request: ControlRequest,
+    began: Instant,
     rpcs: Vec<RpcId>,
     /// The groups for which the RPCs were made.
     groups: Vec<GroupId>,
@@ -226,7 +228,7 @@ impl Control {
         self.asking.insert(
             id,
             expires,
-            Asking { request, rpcs, groups, changes, listing: Listing::default() },
+            Asking { request, began: io.now, rpcs, groups, changes, listing: Listing::default() },
         );
     }
 
@@ -265,6 +267,11 @@ impl Control {
         }
         let asking = self.asking.get_mut(id).expect("asks are cancelled with their request");
         asking.rpcs.retain(|other| *other != rpc);
+        if let (ControlRequest::WriteKeys { access, .. }, ShardResponse::KeyValue(done)) =
+            (&asking.request, &found)
+        {
+            meter::record_growth(&access.service.tenant, done.grown_bytes, asking.began, io);
+        }
         let result = match (&asking.request, found) {
             (ControlRequest::Logs { .. }, ShardResponse::Lifecycle(lifecycle)) => {
                 let request = self.asking.remove(id).expect("just found").request;

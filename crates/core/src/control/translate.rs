@@ -9,13 +9,14 @@ use torpor_model::api::{
 };
 use torpor_model::call::LedgerStatus;
 use torpor_model::limits::PAGE_BYTES_MAX;
+use torpor_model::tenant::{KEY_VALUE_BYTES_DEFAULT, Quota};
 use torpor_model::{CallKey, Code, Digest, Generation, Problem, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    self as state, ChangeCommand, Command, Incarnation, PruneCommand, Query, Receipt,
-    ShardResponse, TenantQuery, Token,
+    self as state, ChangeCommand, Command, Incarnation, KeyValueCommand, PruneCommand, Query,
+    Receipt, ShardResponse, Standing, TenantQuery, Token,
 };
 
 use super::listing::page;
@@ -28,6 +29,8 @@ use crate::wire::{Guard, Op};
 
 /// A change without a key is repeated only by this node, and only until it times out.
 const OWN_RECEIPT_RETENTION: Duration = CONTROL_TIMEOUT.saturating_mul(6);
+/// It holds the largest value, or a whole page of keys.
+const KEYS_ANSWER_BYTES_MAX: usize = 1 << 20;
 /// For a request that can do without its answer, and is needed most while a group is down.
 const OPTIONAL_WAIT: Duration = Duration::from_millis(500);
 
@@ -83,6 +86,19 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::Logs { service: ServiceId { tenant, .. }, .. } => {
             let query = TenantQuery::Lifecycle;
             (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
+        }
+        ControlRequest::ReadKeys(access) => {
+            (access.hash(), Op::Query(Query::KeyValue { access, bytes_max: KEYS_ANSWER_BYTES_MAX }))
+        }
+        ControlRequest::KeyValueQuota { tenant } => (
+            Hash::of_tenant(&tenant),
+            Op::Query(Query::Tenant { tenant, query: TenantQuery::Status }),
+        ),
+        ControlRequest::WriteKeys { access, quota_bytes, key } => {
+            let token = key.map_or_else(|| io.token(), |key| Token::of_client(&key, &access));
+            let (hash, write) =
+                (access.hash(), KeyValueCommand { access, token, quota_bytes, claim: None });
+            (hash, Op::Command(Command::KeyValue(write), Guard::None))
         }
         ControlRequest::Backup(cursor) => (cursor.start, Op::Query(Query::Page(cursor))),
         ControlRequest::CheckToken { tenant, token } => {
@@ -144,6 +160,16 @@ pub(super) fn reply(
             let map = &io.config.map;
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
+        }
+        (_, ShardResponse::KeyValue(accessed)) => Ok(ControlReply::KeyValue(accessed.reply)),
+        (ControlRequest::ReadKeys(_), ShardResponse::Larger { .. }) => {
+            Err(Code::ResponseTooLarge.because("these values are too large for one read"))
+        }
+        (ControlRequest::KeyValueQuota { tenant }, ShardResponse::Tenant { state, quotas, .. }) => {
+            let bytes =
+                quotas.get(&Quota::KeyValueBytes).copied().unwrap_or(KEY_VALUE_BYTES_DEFAULT);
+            let refusal = Standing { state, ..Standing::default() }.refusal(tenant);
+            refusal.map_or(Ok(ControlReply::KeyValueQuota { bytes }), Err)
         }
         (_, ShardResponse::Map(map)) => Ok(ControlReply::Map(map)),
         (_, ShardResponse::Page(page)) => Ok(ControlReply::Page(page)),

@@ -40,7 +40,7 @@ impl Standing {
         key(tenant).put(rows, &self)
     }
 
-    pub(crate) fn refusal(self, tenant: &Name) -> Option<Problem> {
+    pub fn refusal(self, tenant: &Name) -> Option<Problem> {
         let detail = format_args!("the tenant {tenant} is {}", self.state.describe());
         (self.state != TenantState::Active).then(|| Code::TenantSuspended.because(detail))
     }

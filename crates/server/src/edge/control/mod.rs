@@ -15,6 +15,7 @@ mod render;
 mod route;
 mod schedules;
 mod secrets;
+mod stores;
 mod tenants;
 mod terms;
 mod vitals;
@@ -198,6 +199,9 @@ impl ControlEdge {
             }
             Route::DeleteSecret(service, name) => {
                 change(head, &seat, service, Change::Secret { name, value: None })?
+            }
+            Route::Store(service, store, route) => {
+                return self.store((service, store, route), seat, head, body).await;
             }
             Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Activity(tenant) => {

@@ -10,6 +10,7 @@ use super::console::ConsoleRoute;
 use super::members::MemberRoute;
 use super::parse;
 use super::recovery::RecoveryRoute;
+use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
 use crate::edge::invalid;
 
@@ -43,6 +44,7 @@ pub(super) enum Route {
     Outcome(ServiceId, CallKey),
     Schedules(ServiceId),
     Logs(ServiceId),
+    Store(ServiceId, String, StoreRoute),
     SetSecret(ServiceId, String),
     DeleteSecret(ServiceId, String),
 }
@@ -70,6 +72,7 @@ impl Route {
             | Route::Change(service)
             | Route::Generation(service, _)
             | Route::Schedules(service)
+            | Route::Store(service, ..)
             | Route::SetSecret(service, _)
             | Route::DeleteSecret(service, _)
             | Route::Logs(service)
@@ -178,6 +181,13 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
                 ("PUT", ["secrets", name]) => Route::SetSecret(id()?, secret_name(name)?),
                 ("DELETE", ["secrets", name]) => Route::DeleteSecret(id()?, secret_name(name)?),
+                (_, ["stores", store, rest @ ..]) => {
+                    let Some(route) = StoreRoute::find(method, rest) else { return Ok(None) };
+                    percent_decode_str(path)
+                        .decode_utf8()
+                        .or(Err(Invalid("a key must be UTF-8".into())))?;
+                    Route::Store(id()?, store.to_string(), route)
+                }
                 // A key may hold slashes, and not every client encodes them.
                 ("GET", ["calls", key @ ..]) if !key.is_empty() => {
                     Route::Outcome(id()?, key.join("/").parse()?)

@@ -20,6 +20,7 @@ use torpor_model::{Code, Problem};
 
 use super::members::MemberRoute;
 use super::route::Route;
+use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
 use crate::edge::{Body, invalid};
 
@@ -45,6 +46,7 @@ impl Route {
                 | Route::List(_)
                 | Route::History(_)
                 | Route::Logs(_)
+                | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries)
                 | Route::Schedules(_)
                 | Route::Delete(_)
         )
@@ -62,6 +64,7 @@ impl Route {
             self,
             Route::Change(_)
                 | Route::SetSecret(..)
+                | Route::Store(_, _, StoreRoute::Put(_) | StoreRoute::SetEntries)
                 | Route::Upload(..)
                 | Route::Prune(_)
                 | Route::Tenant(_, TenantRoute::Put | TenantRoute::AddToken)

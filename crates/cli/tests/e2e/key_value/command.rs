@@ -1,0 +1,77 @@
+//! `torpor kv`, and the API behind it.
+
+use std::fs::{self, File};
+
+use serde_json::json;
+
+use super::{CAPABLE, STORES, guest};
+use crate::harness::{Cluster, Ran, run, wait_for};
+
+fn with_input(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Ran {
+    fs::write(cluster.path("input"), input).unwrap();
+    run(cluster.command(arguments).stdin(File::open(cluster.path("input")).unwrap()))
+}
+
+#[test]
+fn an_owner_sees_what_the_guest_sees_and_can_copy_it_to_another_service() {
+    let cluster = Cluster::start(3);
+    for service in ["a", "b"] {
+        cluster.deploy(service, CAPABLE, STORES);
+    }
+    guest(&cluster, 0, "a", "kv other set k\nhello");
+    assert_eq!(cluster.cli(&["kv", "get", "a", "k", "--store", "other"]).ok(), "hello");
+    cluster.cli(&["kv", "put", "a", "k", "--value", "-5"]).ok();
+    assert_eq!(guest(&cluster, 1, "a", "kv default increment k 1"), "-4");
+    cluster.cli(&["kv", "delete", "k", "--name", "a"]).ok();
+    cluster.cli(&["kv", "get", "a", "k"]).fails(1, "no such key");
+
+    let line = |key: &str, value: &str| format!("{}\n", json!({"key": key, "value": value}));
+    let odd_keys = ["", "..", "a/b?c=%41 é"];
+    let seed = odd_keys.map(|key| line(key, key)).concat()
+        + "{\"key\":\"bytes\",\"value_base64\":\"/wA=\"}\n"
+        + &String::from_iter((0..4).map(|it| line(&format!("large{it}"), &"\0".repeat(400_000))))
+        + &String::from_iter((0..1100).map(|it| line(&format!("small{it:04}"), "")));
+    assert_eq!(with_input(&cluster, &["kv", "import", "b"], &seed).ok(), "set 1108 keys\n");
+    with_input(&cluster, &["kv", "put", "b", "bytes"], [0xff, 0]).ok();
+    assert!(cluster.cli(&["kv", "export", "b"]).ok() == seed);
+    assert_eq!(cluster.cli(&["kv", "list", "b"]).ok().lines().count(), 1108);
+    for key in odd_keys {
+        assert_eq!(cluster.cli(&["kv", "get", "b", key]).ok(), key);
+    }
+    assert_eq!(cluster.cli(&["kv", "list", "a", "--json"]).json(), json!([]));
+}
+
+#[test]
+fn a_write_that_is_invalid_ungranted_or_over_the_quota_changes_nothing() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("a", CAPABLE, STORES);
+    let long_key = json!({"key": "k".repeat(513), "value": ""}).to_string();
+    for (line, cause) in [
+        (r#"{"key": "b"}"#, "needs either"),
+        (r#"{"key": "b", "value_base64": "!"}"#, "not Base64"),
+        (r#"{"key": "b", "value": 1}"#, "line 2"),
+        (&long_key, "over 512 bytes"),
+    ] {
+        let seed = format!("{{\"key\": \"a\", \"value\": \"\"}}\n{line}");
+        with_input(&cluster, &["kv", "import", "a"], seed).fails(1, cause);
+    }
+    cluster.cli(&["kv", "put", "a", "k", "--value=", "--store=third"]).fails(1, "key_value_stores");
+    cluster.cli(&["kv", "put", "b", "k", "--value="]).fails(1, "service_not_found");
+
+    let put = |key: &str, bytes: usize| {
+        let path = format!("/v1/tenants/default/services/a/stores/default/keys/{key}");
+        cluster.control(0, &path).post(vec![0; bytes]).method("PUT")
+    };
+    put("%FF", 1).send().problem(400, "invalid_request");
+    put("k", 512 << 10).send().problem(413, "body_too_large");
+    let quota = cluster.control(0, "/v1/tenants/default").post(r#"{"key_value_bytes": 1000}"#);
+    assert!(quota.method("PUT").send().status < 300);
+    let refusal =
+        wait_for("a verdict", || put("k", 1000).once().ok().filter(|it| it.status != 503));
+    refusal.problem(429, "quota_exceeded");
+    assert_eq!(guest(&cluster, 0, "a", "kv default keys"), "");
+    assert_eq!(put("k", 900).send().status, 200);
+    cluster.cli(&["tenant", "suspend", "default"]).ok();
+    put("k", 1).send().problem(403, "tenant_suspended");
+    assert_eq!(cluster.cli(&["kv", "get", "a", "k"]).ok().len(), 900);
+}

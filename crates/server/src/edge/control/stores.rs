@@ -1,0 +1,195 @@
+//! A service's key-value data, for its owner. Each request has a guest's operations, limits and quotas.
+
+use bytes::Bytes;
+use http::StatusCode;
+use http::request::Parts;
+use serde::Deserialize;
+use serde_json::json;
+use torpor_core::control::{Bearer, ControlReply, ControlRequest};
+use torpor_model::api::Page;
+use torpor_model::key_value::{
+    Entry, KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
+};
+use torpor_model::{Code, Generation, Problem, ServiceId};
+use torpor_state::Access;
+
+use super::{ControlEdge, JSON_TIME_MAX, parse, render};
+use crate::driver::{ControlSeat, Inputs};
+use crate::edge::{Answer, Body, answer_of, headers};
+
+/// JSON can take six bytes for one.
+const ENTRIES_BYTES_MAX: usize = 7 * OPERATION_BYTES_MAX;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum StoreRoute {
+    Keys,
+    Entries,
+    SetEntries,
+    Get(String),
+    Put(String),
+    Delete(String),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entries {
+    items: Vec<Entry>,
+}
+
+impl StoreRoute {
+    pub fn find(method: &str, segments: &[&str]) -> Option<StoreRoute> {
+        Some(match (method, segments) {
+            ("GET", ["keys"]) => StoreRoute::Keys,
+            ("GET", ["entries"]) => StoreRoute::Entries,
+            ("POST", ["entries"]) => StoreRoute::SetEntries,
+            (_, ["keys"]) => return None,
+            // A key may hold slashes, and not every client encodes them.
+            ("GET", ["keys", key @ ..]) => StoreRoute::Get(key.join("/")),
+            ("PUT", ["keys", key @ ..]) => StoreRoute::Put(key.join("/")),
+            ("DELETE", ["keys", key @ ..]) => StoreRoute::Delete(key.join("/")),
+            _ => return None,
+        })
+    }
+}
+
+/// One that the service's present generation is granted.
+struct Store<'a> {
+    inputs: &'a Inputs,
+    bearer: Option<Bearer>,
+    service: ServiceId,
+    generation: Generation,
+    name: String,
+}
+
+impl ControlEdge {
+    pub(super) async fn store(
+        &self,
+        (service, name, route): (ServiceId, String, StoreRoute),
+        seat: ControlSeat<'_>,
+        head: &Parts,
+        body: &mut Body,
+    ) -> Result<Answer, Problem> {
+        let bytes_max =
+            if route == StoreRoute::SetEntries { ENTRIES_BYTES_MAX } else { OPERATION_BYTES_MAX };
+        let body = match route {
+            StoreRoute::SetEntries | StoreRoute::Put(_) => {
+                self.read(&seat, body, bytes_max, JSON_TIME_MAX).await?
+            }
+            _ => Bytes::new(),
+        };
+        let store = Store::open(&self.inputs, seat, service, name).await?;
+        let page = || parse::page(head, |cursor| Some(cursor.to_owned()));
+        let op = match route {
+            StoreRoute::Keys => {
+                return Ok(render::json(StatusCode::OK, &store.keys(page()?).await?));
+            }
+            StoreRoute::Entries => {
+                return Ok(render::json(StatusCode::OK, &store.entries(page()?).await?));
+            }
+            StoreRoute::Get(key) => {
+                let value = store.values(&[key]).await?.remove(0);
+                let value =
+                    value.ok_or_else(|| Code::NotFound.because("the store has no such key"))?;
+                return Ok(answer_of(StatusCode::OK, "application/octet-stream", value));
+            }
+            StoreRoute::SetEntries => {
+                let Entries { items } = parse::object(&body)?;
+                KeyValueOp::Set(items.iter().map(Entry::pair).collect::<Result<_, _>>()?)
+            }
+            // The body holds a permit, and a log may keep its command for long.
+            StoreRoute::Put(key) => KeyValueOp::Set(vec![(key, Bytes::copy_from_slice(&body))]),
+            StoreRoute::Delete(key) => KeyValueOp::Delete(vec![key]),
+        };
+        store.write(op, head).await?;
+        Ok(render::json(StatusCode::OK, &json!({})))
+    }
+}
+
+impl<'a> Store<'a> {
+    async fn open(
+        inputs: &'a Inputs,
+        seat: ControlSeat<'_>,
+        service: ServiceId,
+        name: String,
+    ) -> Result<Store<'a>, Problem> {
+        let bearer = seat.bearer.clone();
+        let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
+        let ControlReply::Generation(record) = reply else {
+            unreachable!("{reply:?} for a service")
+        };
+        let mut revisions = record.release.iter().flat_map(|release| release.revisions());
+        if !revisions.any(|it| it.capabilities.key_value_stores.contains(&name)) {
+            let detail = format!("that store is not among the key_value_stores of {service}");
+            return Err(Code::NotFound.because(detail));
+        }
+        Ok(Store { inputs, bearer, service, generation: record.generation, name })
+    }
+
+    async fn keys(
+        &self,
+        (cursor, limit): (Option<String>, usize),
+    ) -> Result<Page<String>, Problem> {
+        let reply = self.read(KeyValueOp::Keys { cursor }).await?;
+        let KeyValueReply::Keys { mut keys, cursor } = reply else {
+            unreachable!("{reply:?} for keys")
+        };
+        let next = keys.drain(limit.min(keys.len())..).next().or(cursor);
+        Ok(Page { items: keys, next })
+    }
+
+    /// It has fewer if their values are large, and lacks any that is deleted meanwhile.
+    async fn entries(
+        &self,
+        (cursor, limit): (Option<String>, usize),
+    ) -> Result<Page<Entry>, Problem> {
+        let Page { items: mut keys, mut next } =
+            self.keys((cursor, limit.min(OPERATION_KEYS_MAX))).await?;
+        let values = loop {
+            match self.values(&keys).await {
+                Err(problem) if problem.code == Code::ResponseTooLarge && keys.len() > 1 => {
+                    next = keys.drain(keys.len().div_ceil(4)..).next();
+                }
+                values => break values?,
+            }
+        };
+        let items =
+            keys.into_iter().zip(values).filter_map(|(key, it)| Some(Entry::new(key, &it?)));
+        Ok(Page { items: items.collect(), next })
+    }
+
+    async fn values(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, Problem> {
+        match self.read(KeyValueOp::Get(keys.into())).await? {
+            KeyValueReply::Values(values) => Ok(values),
+            reply => unreachable!("{reply:?} for values"),
+        }
+    }
+
+    async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {
+        match self.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
+            ControlReply::KeyValue(reply) => Ok(reply),
+            reply => unreachable!("{reply:?} for a read"),
+        }
+    }
+
+    async fn write(&self, op: KeyValueOp, head: &Parts) -> Result<(), Problem> {
+        let (access, key) = (self.access(op)?, headers::key(&head.headers)?);
+        let reply =
+            self.ask(ControlRequest::KeyValueQuota { tenant: self.service.tenant.clone() }).await?;
+        let ControlReply::KeyValueQuota { bytes } = reply else {
+            unreachable!("{reply:?} for a quota")
+        };
+        self.ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key }).await.map(drop)
+    }
+
+    fn access(&self, op: KeyValueOp) -> Result<Access, Problem> {
+        let call = KeyValueCall { store: self.name.clone(), op };
+        call.validate()?;
+        Ok(Access { service: self.service.clone(), generation: self.generation, call })
+    }
+
+    async fn ask(&self, request: ControlRequest) -> Result<ControlReply, Problem> {
+        let seat =
+            self.inputs.bearers_seat(self.bearer.clone(), Some(self.service.tenant.clone()))?;
+        seat.ask(request, None).await
+    }
+}
