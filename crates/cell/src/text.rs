@@ -117,8 +117,13 @@ fn pointer(address: usize) -> *mut u8 {
 
 /// Of the breakpoint that has raised a signal.
 pub(crate) fn breakpoint_address(context: &ucontext_t) -> usize {
+    next_address(context) - usize::from(cfg!(target_arch = "x86_64"))
+}
+
+/// Of the instruction that runs when the signal's handler returns.
+pub(crate) fn next_address(context: &ucontext_t) -> usize {
     #[cfg(target_arch = "x86_64")]
-    return context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize - 1;
+    return context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
     #[cfg(target_arch = "aarch64")]
     return context.uc_mcontext.pc as usize;
 }

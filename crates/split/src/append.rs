@@ -3,7 +3,7 @@
 use wasm_encoder::{Encode, Function};
 
 use crate::peel::rebuild;
-use crate::sections::module;
+use crate::sections::{module, sections};
 
 /// The module has so many `types`, and `bodies` replace its own. Each new function comes with its encoded type.
 pub(crate) fn with_functions(
@@ -38,4 +38,20 @@ pub(crate) fn with_functions(
         [&head, items[0], items[1]].into_iter().for_each(|part| out.extend(part));
         Some(())
     })
+}
+
+/// Adds a function that nothing calls, with at least so many bytes of native code. The module must be
+/// [rewired](crate::rewire), so that its first function takes and gives nothing.
+pub fn with_padding(binary: &[u8], native_bytes: usize) -> Option<Vec<u8>> {
+    const CALL_BYTES_MIN: usize = 4;
+    let find = |id| sections(binary).map_while(Result::ok).find(|it| it.id == id);
+    let groups = wasmparser::TypeSectionReader::new(find(module::TYPES)?.reader()).ok()?;
+    let types = groups.into_iter().map(|it| Some(it.ok()?.types().len() as u32));
+    let mut code = find(module::CODE)?.reader();
+    code.read_var_u32().ok()?;
+    let bodies = code.read_bytes(code.bytes_remaining()).ok()?;
+    let mut padding = Function::new([]);
+    (0..native_bytes / CALL_BYTES_MIN).for_each(|_| _ = padding.instructions().call(0));
+    padding.instructions().unreachable().end();
+    with_functions(binary, types.sum::<Option<_>>()?, bodies.into(), &[(b"\x60\0\0", padding)])
 }

@@ -29,6 +29,7 @@ mod rewrite;
 mod scan;
 mod sections;
 
+pub use append::with_padding;
 pub use base::{Base, BaseMemory, BaseNotes};
 pub use blocks::{BLOCK_BYTES, Blocks};
 pub use image::{Image, Patch};

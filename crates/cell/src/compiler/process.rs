@@ -56,8 +56,8 @@ fn linker(profile: Profile, parallel: bool) -> wasmtime::Result<Linker> {
 }
 
 /// It has no pool, so it only compiles what another linker has checked.
-fn plain_linker(parallel: bool) -> Linker {
-    let engine = wasmtime::Engine::new(Profile::Plain.config().parallel_compilation(parallel));
+fn plain_linker(profile: Profile, parallel: bool) -> Linker {
+    let engine = wasmtime::Engine::new(profile.config().parallel_compilation(parallel));
     engine.and_then(|engine| Linker::new(&engine)).expect("there is room for a linker")
 }
 
@@ -72,8 +72,13 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         Source::Component(bytes) => (Digest::of(bytes), bytes),
         Source::Skeleton(bytes) => (parts::engine_name(bytes), bytes),
     };
-    // A module needs none of Wasmtime's concurrency.
-    let plain = (profile == Profile::Copied).then(|| plain_linker(parallel));
+    let of_module = match (source, profile) {
+        (Source::Skeleton(_), _) => Profile::Unchecked,
+        // A module needs none of Wasmtime's concurrency.
+        (_, Profile::Copied) => Profile::Plain,
+        _ => profile,
+    };
+    let plain = (of_module != profile).then(|| plain_linker(of_module, parallel));
     let for_module = plain.as_ref().unwrap_or(&linker);
     let whole = |built: build::Built| {
         (Executable::Component(built.component), built.handler, built.facts, profile)
@@ -85,8 +90,7 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
     let (loaded, handler, facts, profile) = match (module, source) {
         (Some((module, facts)), _) => {
             let handler = for_module.link_module(&module).map_err(build::invalid)?;
-            let profile = if plain.is_some() { Profile::Plain } else { profile };
-            (Executable::Module(module), handler, facts, profile)
+            (Executable::Module(module), handler, facts, of_module)
         }
         (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
         (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),

@@ -133,7 +133,7 @@ pub(crate) fn of_host(
         config.with_custom_code_memory(Some(code.clone()));
         match profile {
             Profile::Mapped => pooled(config, wide_cells, budget_bytes),
-            Profile::Copied | Profile::Plain => Engine::new(
+            Profile::Copied | Profile::Plain | Profile::Unchecked => Engine::new(
                 config.with_host_memory(memories.clone()).with_host_stack(stacks.clone()),
             ),
         }

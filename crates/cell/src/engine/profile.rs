@@ -24,11 +24,15 @@ pub(crate) enum Profile {
     Copied,
     /// As `Copied`, and without the bookkeeping for concurrent calls.
     Plain,
+    /// As `Plain`, and with no epoch checks. It is for the modules of shared engines, which signals
+    /// [preempt](crate::guest::preemption).
+    Unchecked,
 }
 
 impl Profile {
     /// In the order of their stamps.
-    pub const ALL: [Profile; 3] = [Profile::Mapped, Profile::Copied, Profile::Plain];
+    pub const ALL: [Profile; 4] =
+        [Profile::Mapped, Profile::Copied, Profile::Plain, Profile::Unchecked];
 
     /// The fastest that can run it. For bytes that are no valid component, any.
     pub fn for_component(bytes: &[u8]) -> Profile {
@@ -61,8 +65,8 @@ impl Profile {
     /// An engine's memory is never in the pool, because the host gives it its contents.
     pub fn for_engine(skeleton: &[u8]) -> Profile {
         match Profile::for_component(skeleton) {
-            Profile::Mapped | Profile::Copied => Profile::Copied,
-            Profile::Plain => Profile::Plain,
+            Profile::Mapped => Profile::Copied,
+            other => other,
         }
     }
 
@@ -72,7 +76,8 @@ impl Profile {
         if self != Profile::Mapped {
             config.memory_init_cow(false);
         }
-        if self == Profile::Plain {
+        config.epoch_interruption(self != Profile::Unchecked);
+        if matches!(self, Profile::Plain | Profile::Unchecked) {
             config.wasm_features(ASYNC, false).concurrency_support(false);
         }
         config

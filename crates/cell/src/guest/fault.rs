@@ -74,7 +74,11 @@ pub(super) async fn supplying(
     let mut guest = pin!(guest(unsafe { &mut *store.0 }));
     let turns = poll_fn(move |context| {
         RUNNING.set(Some((store, &handler.missing)));
-        let progress = guest.as_mut().poll(context);
+        let mut turn = || guest.as_mut().poll(context);
+        let progress = match &handler.unchecked {
+            Some(code) => code.during(turn),
+            None => turn(),
+        };
         RUNNING.set(None);
         progress
     });
@@ -84,7 +88,11 @@ pub(super) async fn supplying(
     })
 }
 
-type SignalHandler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
+pub(super) fn running_store() -> *mut Store<State> {
+    RUNNING.get().expect("a guest is running").0.0
+}
+
+pub(super) type SignalHandler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
 fn handle_breakpoints() {
     // SAFETY: zeros are a valid `sigaction`, and the handler has the type that its flags call for.
@@ -142,7 +150,7 @@ unsafe fn wait(store: Lent, work: Work) -> Result<()> {
 }
 
 /// Has Wasmtime unwind the guest, as if it had trapped at `address`.
-fn trap(address: usize, info: *mut siginfo_t, context: &mut ucontext_t) {
+pub(super) fn trap(address: usize, info: *mut siginfo_t, context: &mut ucontext_t) {
     text::resume_at(context, address);
     // SAFETY: Wasmtime's handler has this type, and only changes the context. A store may be freed on another
     // thread, and the return from a signal sets that thread's stack for signals to what the context says.

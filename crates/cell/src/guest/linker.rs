@@ -10,8 +10,9 @@ use wasmtime_wasi_http::p2::bindings::ProxyPre;
 use wasmtime_wasi_http::p3::bindings::ServicePre;
 
 use super::memory::Initial;
+use super::preemption::Unchecked;
 use super::{Missing, State, clocks, config, direct, exchange, image, key_value, outgoing};
-use crate::engine::Start;
+use crate::engine::{Executable, Start};
 
 pub(crate) struct Linker {
     components: ComponentLinker,
@@ -28,6 +29,7 @@ pub(crate) struct Handler {
     /// The size of its memory, if it has no image.
     pub(super) declared_bytes: usize,
     pub(super) start: Option<Arc<dyn Start>>,
+    pub(super) unchecked: Option<Unchecked>,
     /// It is dropped last, and so frees the code.
     pub(super) missing: Option<Arc<dyn Missing>>,
 }
@@ -69,7 +71,12 @@ impl Linker {
     pub fn link_module(&self, module: &Module) -> Result<Handler> {
         let export =
             Export::Direct(direct::Linked::new(self.modules.instantiate_pre(module)?)?.into());
-        Ok(Handler::new(export, module.resources_required()))
+        let mut handler = Handler::new(export, module.resources_required());
+        if !self.engine().get_epoch_interruption() {
+            let unchecked = Unchecked::of(&Executable::Module(module.clone()));
+            handler.unchecked = Some(unchecked.context("nothing could preempt the module")?);
+        }
+        Ok(handler)
     }
 
     /// What an engine imports goes into a copy of this linker, so no other component can import it.
@@ -105,7 +112,14 @@ fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
 impl Handler {
     fn new(export: Export, needs: ResourcesRequired) -> Handler {
         let declared_bytes = (needs.max_initial_memory_size.unwrap_or(0) * PAGE_BYTES) as usize;
-        Handler { export, initial: Initial::of(needs), declared_bytes, start: None, missing: None }
+        Handler {
+            export,
+            initial: Initial::of(needs),
+            declared_bytes,
+            start: None,
+            unchecked: None,
+            missing: None,
+        }
     }
 
     /// For an engine, whose tables have so many elements together.

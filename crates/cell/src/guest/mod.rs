@@ -19,6 +19,7 @@ mod mask;
 mod memory;
 mod meter;
 mod outgoing;
+pub(crate) mod preemption;
 mod sequel;
 mod state;
 mod stream;

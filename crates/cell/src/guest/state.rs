@@ -9,17 +9,17 @@ use http_body_util::combinators::UnsyncBoxBody;
 use rand::RngExt;
 use torpor_model::logs::Stream;
 use wasmtime::component::ResourceTable;
-use wasmtime::{CallHook, Engine, Result, Store, StoreContextMut};
+use wasmtime::{CallHook, Engine, Func, Result, Store, StoreContextMut};
 use wasmtime_wasi::{WasiCtx, WasiCtxView, WasiView};
 use wasmtime_wasi_http::{Error, WasiHttpCtx, WasiHttpCtxView, WasiHttpView};
 
 use super::Machine;
 use super::clocks::Clocks;
 use super::console::Printer;
-use super::direct;
 use super::host_link::HostLink;
 use super::memory::Limiter;
 use super::outgoing::Outgoing;
+use super::{direct, preemption};
 use crate::engine::Start;
 use crate::heap;
 
@@ -31,6 +31,8 @@ pub(crate) struct State {
     pub(super) limiter: Limiter,
     pub(super) start: Option<Arc<dyn Start>>,
     pub(super) direct: direct::Wasi,
+    /// Made when unchecked code is first [preempted](preemption).
+    pub(super) giving_way: Option<Func>,
     // The rest is for whole components.
     pub(super) clocks: Clocks,
     pub(super) table: ResourceTable,
@@ -58,6 +60,7 @@ impl State {
             link,
             limiter,
             start: None,
+            giving_way: None,
         };
         let mut store = Store::new(engine, state);
         store.limiter_async(|state| &mut state.limiter);
@@ -86,6 +89,7 @@ impl State {
         self.limiter.0.check()?;
         if self.link.must_pause() {
             engine.increment_epoch();
+            preemption::preempt_at_return();
         }
         Ok(())
     }

@@ -344,7 +344,7 @@ impl CodeCache {
         let Native { code, profile, bytes, missing } = self.loader.native(read, is_kept).await?;
         let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
-            Profile::Copied | Profile::Plain => self.entry_bytes_min,
+            Profile::Copied | Profile::Plain | Profile::Unchecked => self.entry_bytes_min,
         });
         let linker = &self.linkers[profile as usize];
         let handler = match code {

@@ -7,8 +7,6 @@
 //! Invariant: a file holds its base, but for the blocks that it lists as changed. So it can pass to
 //! another service, which writes its own blocks and puts the others back.
 
-mod turns;
-
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -17,7 +15,7 @@ use anyhow::Result;
 use torpor_model::Digest;
 use torpor_split::{BLOCK_BYTES, BaseMemory, Damaged, Image, PAGE_BYTES, Patch};
 
-use self::turns::Turns;
+use super::turns::Turns;
 use crate::engine::{ImageFile, Start};
 use crate::guest::Handler;
 use crate::parts::Needs;

@@ -17,6 +17,7 @@ mod process;
 mod reporter;
 mod router;
 mod streams;
+mod turns;
 
 use std::io;
 use std::path::PathBuf;
@@ -38,6 +39,7 @@ use self::process::Settings;
 pub use self::process::cell_host_main;
 use self::router::Answer;
 pub(crate) use self::router::HostCallRouter;
+pub(crate) use self::turns::end_turn;
 use crate::child::{ChildCommand, Place, Supervisor};
 use crate::engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE};
 use crate::now;

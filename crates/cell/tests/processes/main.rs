@@ -14,6 +14,7 @@ mod lifecycle;
 mod limits;
 mod memory;
 mod partial;
+mod preemption;
 mod purges;
 mod sandbox;
 mod sharing;

@@ -11,8 +11,8 @@ use torpor_packs::{Options, Packs};
 use crate::fixture::*;
 
 /// A host, and what a node does with uploads.
-struct Splitting {
-    node: Node,
+pub struct Splitting {
+    pub node: Node,
     packs: Packs,
     packer: Packer,
     compiler: Compiler,
@@ -20,21 +20,21 @@ struct Splitting {
 }
 
 impl Splitting {
-    async fn start() -> Splitting {
+    pub async fn start() -> Splitting {
         let (node, compiler) =
             (Node::start(&[]).await, Compiler::start(compiler_config()).unwrap());
         let packs = Packs::open(node.code_dir(), Options::new(artifact::fingerprint())).unwrap();
         Splitting { node, packs, packer: Packer::default(), compiler, compiles: 0 }
     }
 
-    fn runs_directly(&self, needs: Needs) -> bool {
+    pub fn runs_directly(&self, needs: Needs) -> bool {
         let code = self.packs.get(needs.engine).unwrap().run().unwrap();
         let kind = wasmtime::Engine::detect_precompiled(&code[artifact::HEADER_BYTES..]);
         kind == Some(wasmtime::Precompiled::Module)
     }
 
     /// None if it is to be compiled whole.
-    async fn upload(&mut self, tenant: &str, upload: &[u8]) -> Option<Needs> {
+    pub async fn upload(&mut self, tenant: &str, upload: &[u8]) -> Option<Needs> {
         let (tenant, digest) = (tenant.parse().unwrap(), Digest::of(upload));
         loop {
             match self.packer.plan(&self.packs, &tenant, digest, upload).unwrap() {

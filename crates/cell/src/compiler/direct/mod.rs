@@ -20,6 +20,7 @@ pub(super) use self::fused::{compile_engine, exported};
 use self::imports::Namer;
 use super::build::{self, Translated};
 use crate::guest::{Linker, has_older_batch};
+use crate::text;
 
 /// Core instances, in the order in which toolchains make them. The fixup comes last.
 const SHIM: u32 = 0;
@@ -64,7 +65,10 @@ pub(super) fn compile(
 }
 
 fn linked(direct: &Linker, rewired: &[u8]) -> Option<Module> {
-    let rewired = bulk::in_steps(rewired, direct.engine().get_wasm_features());
+    let mut rewired = bulk::in_steps(rewired, direct.engine().get_wasm_features());
+    if !direct.engine().get_epoch_interruption() {
+        rewired = torpor_split::with_padding(&rewired, text::PAGE_BYTES_MAX)?.into();
+    }
     Module::from_binary(direct.engine(), &rewired).ok().filter(|it| direct.link_module(it).is_ok())
 }
 

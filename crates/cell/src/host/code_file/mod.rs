@@ -235,7 +235,7 @@ fn whole(engines: &[Engine], stock: &CodePages, run: &Run, is_kept: bool) -> Res
     let profile = profile.context("it is for an unknown engine")?;
     let copy_bytes = match profile {
         Profile::Mapped => Executable::data_bytes(&pages.as_mut()[HEADER_BYTES..]),
-        Profile::Copied | Profile::Plain => 0,
+        Profile::Copied | Profile::Plain | Profile::Unchecked => 0,
     };
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
     let code = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;

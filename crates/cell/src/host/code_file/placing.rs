@@ -56,7 +56,7 @@ impl Placing {
             );
             let place = match profile {
                 Profile::Mapped => Place::File(text::unsealed_file("torpor-code")?, Vec::new()),
-                Profile::Copied | Profile::Plain => {
+                Profile::Copied | Profile::Plain | Profile::Unchecked => {
                     Place::Pages(stock.take_gapped(pieces.plain_bytes, gapped.clone(), is_kept)?)
                 }
             };

@@ -1,4 +1,4 @@
-//! Ends guests' slices: a timer's signal advances the epoch of every engine.
+//! Ends guests' slices: a timer's signal advances the epoch of every engine, and suspends code that has no checks.
 //!
 //! A thread would have to win a core from the very guest that it is to stop, and would have to be
 //! woken for most calls. The timer is set only while guests run, so an idle host has no ticks.
@@ -9,28 +9,36 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
+use libc::{c_int, c_void, siginfo_t};
 use wasmtime::Engine;
+
+use crate::guest::preemption;
 
 /// A tick costs tens of microseconds on a virtual machine, so there are few while all calls are short.
 const CALM_TICK_US: libc::suseconds_t = 2000;
 const BRISK_TICK_US: libc::suseconds_t = 500;
+/// By then the host has mostly returned to its guest.
+const RETRY_US: libc::suseconds_t = 100;
 /// A step that takes this long makes the next so many ticks brisk.
 const LONG_STEP: Duration = Duration::from_micros(400);
 const BRISK_TICKS: u32 = 16;
 
 static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
+static GUESTS_THREAD: OnceLock<libc::pthread_t> = OnceLock::new();
 static GUEST_RUNNING: AtomicBool = AtomicBool::new(false);
 static TIMER_SET: AtomicBool = AtomicBool::new(false);
 static BRISK_TICKS_LEFT: AtomicU32 = AtomicU32::new(0);
 
-/// Once in a process.
+/// Once in a process, on the thread that runs guests.
 pub(super) fn start(engines: Vec<Engine>) -> io::Result<()> {
     assert!(ENGINES.set(engines).is_ok());
+    preemption::handle_faults();
     // SAFETY: zeros are a valid `sigaction` and `sigset_t`, and `tick` is safe in a signal handler.
     let failed = unsafe {
+        GUESTS_THREAD.get_or_init(|| libc::pthread_self());
         let (mut action, mut alarm): (libc::sigaction, libc::sigset_t) = std::mem::zeroed();
-        action.sa_sigaction = tick as extern "C" fn(_) as usize;
-        action.sa_flags = libc::SA_RESTART | libc::SA_ONSTACK;
+        action.sa_sigaction = tick as extern "C" fn(_, _, _) as usize;
+        action.sa_flags = libc::SA_RESTART | libc::SA_SIGINFO | libc::SA_NODEFER;
         libc::sigaddset(&mut alarm, libc::SIGALRM);
         libc::sigaction(libc::SIGALRM, &action, std::ptr::null_mut()) != 0
             || libc::sigprocmask(libc::SIG_UNBLOCK, &alarm, std::ptr::null_mut()) != 0
@@ -61,11 +69,23 @@ pub(super) fn note_step(cost: Duration) {
     }
 }
 
-extern "C" fn tick(_signal: libc::c_int) {
+extern "C" fn tick(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    let thread = *GUESTS_THREAD.get().expect("it was set first");
+    // SAFETY: that thread lives as long as the process.
+    unsafe {
+        if libc::pthread_self() != thread {
+            libc::pthread_kill(thread, signal);
+            return;
+        }
+    }
     ENGINES.get().into_iter().flatten().for_each(Engine::increment_epoch);
     TIMER_SET.store(false, SeqCst);
     if GUEST_RUNNING.load(SeqCst) {
         set_timer();
+    }
+    // SAFETY: `start` has chosen the flags for that, and the kernel gives a context.
+    if !unsafe { preemption::preempt(info, &mut *context.cast()) } {
+        alarm_after(RETRY_US);
     }
 }
 

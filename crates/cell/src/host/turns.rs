@@ -23,15 +23,19 @@ impl Turns {
         if now() - self.0 < TURN {
             return;
         }
-        let mut has_waited = false;
-        poll_fn(|context| match std::mem::replace(&mut has_waited, true) {
-            true => Poll::Ready(()),
-            false => {
-                context.waker().wake_by_ref();
-                Poll::Pending
-            }
-        })
-        .await;
+        end_turn().await;
         self.0 = now();
     }
+}
+
+/// The call asks for its next turn at once.
+pub(crate) fn end_turn() -> impl Future<Output = ()> {
+    let mut has_waited = false;
+    poll_fn(move |context| match std::mem::replace(&mut has_waited, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
 }

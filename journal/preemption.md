@@ -1,0 +1,32 @@
+# Preempting with no epoch checks
+
+**The problem.** Wasmtime checks an epoch at each function's entry and in each loop. An interpreter does that for every instruction of its own, and a study put the cost at 18%.
+
+| Option | Verdict |
+|---|---|
+| Fuel, or a counter of our own | Not built. It writes where an epoch check only reads. |
+| Checks of our own, left out of short functions | Not built. The interpreter's own loop would keep its check. |
+| A thread for each call, which the kernel preempts | Not built. A host has thousands of calls, and shares its CPU by tenant. |
+| The tick's signal suspends the guest where it is (chosen, for shared engines) | Below |
+
+## How
+
+A signal's handler runs on the guest's own stack, where the kernel has saved all registers. So it can suspend the fiber as a host function would, which a
+function that is not loaded does already. That is safe only if the signal interrupted the guest's own code, since the host's may hold a lock.
+
+We first meant to just try again a little later. But a guest that loops over `memory.fill` is in its own code for about 0.2% of the time, so by our estimate it would
+have held its host for 25 ms. So a second miss takes away the right to execute the guest's functions. The return to them faults, and that ends the turn.
+The compiler appends a page of padding, so that no trampoline shares a page with them. The first miss only asks for a tick in 100 µs, since two `mprotect` calls over
+an interpreter cost more than that tick, and short calls are often in the host.
+
+`tests/processes/preemption.rs` has five such spinners. It also checks that a guest keeps its registers while others are cancelled inside their handlers.
+
+## What it gave
+
+On a busy machine, a Preact page took 6.5 to 7.9 ms of CPU with no checks, against 8.4 to 9.7 with them, in five rounds of 200 calls.
+
+## What it costs
+
+- About 200 lines, many of them `unsafe`, and a fourth Wasmtime engine in each host.
+- It relies on Wasmtime letting a host function be called, and a trap be raised, above any instruction of a guest's function. An upgrade may end that, and those tests would tell.
+- Only engines that run directly have it. Other code keeps its checks: the compiler's trial call counts them, and a whole component has more of Wasmtime's code in between.
