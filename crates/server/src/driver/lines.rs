@@ -16,10 +16,15 @@ use crate::metrics::Level;
 
 /// A line stands once its first call has waited this part of the longest wait.
 pub(super) const STANDING_PARTS: u32 = 4;
-/// Fewer late calls may have waited for their own connections, and cost little anyway.
-const STANDING_CALLS_MIN: usize = 64;
+/// A small machine that loses its core now and then falls behind by fewer calls, and catches up by itself.
+const STANDING_CALLS_MIN: usize = 512;
+/// One late call is forgotten in each such time, unless calls are later than [`FORGIVEN_WAIT_MAX`].
+const FORGIVEN_EVERY: Duration = Duration::from_millis(1);
+const FORGIVEN_WAIT_MAX: Duration = Duration::from_millis(300);
 /// A queue stands no longer once no call has been late for this long.
 const CALM: Duration = Duration::from_millis(100);
+/// A busy thread comes to each of its connections in about this time.
+const PASS: Duration = Duration::from_millis(10);
 /// The count of late calls then begins again, which bounds it and forgets tenants that have calmed down.
 const LATE_CALLS_MAX: usize = 8192;
 
@@ -78,12 +83,20 @@ impl Lines {
             self.stalls.drained();
             self.late_excess = self.late_excess.saturating_sub(1);
         }
-        !(is_late && self.count_late(tenant, now)) && self.has_room(tenant)
+        !(is_late && self.count_late(tenant, arrived, now)) && self.has_room(tenant)
     }
 
-    /// Whether a call that is not parsed yet is refused.
+    /// Whether a call that is not parsed yet is refused. Even a prompt one is, while its tenant's late ones are being refused.
+    /// Or the prompt connections would keep the thread busy, and the others would never catch up.
     pub fn turns_away(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        self.is_late(tenant, arrived, now) && self.count_late(tenant, now)
+        match self.is_late(tenant, arrived, now) {
+            true => self.count_late(tenant, arrived, now),
+            false => now - self.late_at < PASS && self.refuses(tenant),
+        }
+    }
+
+    fn refuses(&mut self, tenant: &Name) -> bool {
+        self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant)
     }
 
     fn is_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
@@ -93,7 +106,12 @@ impl Lines {
     }
 
     /// Returns whether the queue stands for that tenant.
-    fn count_late(&mut self, tenant: &Name, now: Instant) -> bool {
+    fn count_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
+        if now - arrived <= FORGIVEN_WAIT_MAX {
+            let period = |time: Instant| (time.0 / FORGIVEN_EVERY.as_nanos() as u64) as usize;
+            let forgiven = period(now).saturating_sub(period(self.late_at));
+            self.late_excess = self.late_excess.saturating_sub(forgiven);
+        }
         let was_calm = self.late_excess == 0 || now - self.late_at > CALM;
         if was_calm && self.stalls.is_catching_up(now) {
             return false;
@@ -104,7 +122,7 @@ impl Lines {
         self.late_at = now;
         self.late.add(tenant);
         self.late_excess = if was_calm { 1 } else { LATE_CALLS_MAX.min(self.late_excess + 1) };
-        self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant)
+        self.refuses(tenant)
     }
 
     fn has_room(&self, tenant: &Name) -> bool {
@@ -283,6 +301,30 @@ mod tests {
             let unread = if call % 100 < 70 { Duration::ZERO } else { 2 * PATIENCE };
             assert!(lines.may_join(&tenant, now - unread, now), "call {call}");
         }
+    }
+
+    #[test]
+    fn a_slow_thread_with_few_calls_refuses_only_once_they_are_very_late() {
+        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+        let mut now = Instant(1 << 40);
+        let mut all_pass = |unread| {
+            (0..3000).all(|_| {
+                now = now + FORGIVEN_EVERY * 4 / 3;
+                lines.may_join(&tenant, now - unread, now)
+            })
+        };
+        assert!(all_pass(FORGIVEN_WAIT_MAX) && !all_pass(2 * FORGIVEN_WAIT_MAX));
+    }
+
+    #[test]
+    fn a_floods_prompt_calls_give_way_to_its_late_connections() {
+        let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
+        let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(1 << 40));
+        (0..8).for_each(|step| lines.look(Instant::NEVER, start + step * PATIENCE / 2));
+        let now = start + 4 * PATIENCE;
+        assert_eq!(passing(&mut lines, &flooder, 2 * PATIENCE, now), STANDING_CALLS_MIN);
+        assert!(lines.turns_away(&flooder, now, now) && !lines.turns_away(&modest, now, now));
+        assert!(!lines.turns_away(&flooder, now + PASS, now + PASS));
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl Gate {
             None => Verdict::Admit,
         };
         if verdict == Verdict::Admit {
-            self.transits.count_call();
+            self.transits.count_calls(1);
         }
         verdict
     }
@@ -186,6 +186,7 @@ impl Limit {
             (None, None) => (draw as f64 / u64::MAX as f64) < part,
         };
         if admits {
+            self.shares.spend();
             return Verdict::Admit;
         }
         self.refused_at = now;

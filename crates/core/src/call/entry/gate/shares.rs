@@ -8,12 +8,18 @@ use crate::timed::NameTable;
 
 /// Names are being invented once one result in this many finds no service.
 const MISSING_PARTS: u32 = 4;
+/// Chance alone seldom admits this many times the calls that are shared out.
+const OVERDRAFT: f64 = 1.2;
 const FOUND_TENANTS_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Shares {
     /// The calls that one tenant may make in a tick. It may be below one.
     share: f64,
+    /// The calls that all may still make in this tick. The share is only as good as the last tick was like this one.
+    left: f64,
+    /// Of all tenants, in this tick.
+    calls: u32,
     /// Each tenant's calls in the last tick and in this one, so a tick's calls bound it.
     offered: BTreeMap<Option<Name>, [u32; 2]>,
     names: Names,
@@ -38,17 +44,24 @@ impl Names {
 impl Shares {
     /// Counts a tenant's new calls, and returns the part of its calls that its share covers.
     pub fn offer(&mut self, tenant: &Name, calls: u32) -> f64 {
+        self.calls += calls;
+        let tenants = self.offered.len() as u32;
         let [earlier, lately] = self.offered.entry(self.names.account(tenant)).or_default();
         *lately += calls;
-        match *earlier.max(lately) {
+        match u32::max(*earlier, *lately) {
             0 => 1.0,
+            _ if self.left <= 0.0 && *lately >= self.calls / (2 * tenants.max(1)) => 0.0,
             offered => self.share / f64::from(offered),
         }
     }
 
     /// The calls of all tenants in this tick.
     pub fn offered(&self) -> u32 {
-        self.offered.values().map(|[_, lately]| lately).sum()
+        self.calls
+    }
+
+    pub fn spend(&mut self) {
+        self.left -= 1.0;
     }
 
     pub fn learn(&mut self, tenant: &Name, exists: bool) {
@@ -72,7 +85,7 @@ impl Shares {
         let mut counts: Vec<u32> = self.offered.values().map(|counts| counts[0]).collect();
         counts.sort_unstable();
         let mut left = calls;
-        self.share = left;
+        (self.share, self.left, self.calls) = (left, OVERDRAFT * calls, 0);
         for (lighter, count) in counts.iter().enumerate() {
             self.share = left / (counts.len() - lighter) as f64;
             if f64::from(*count) > self.share {

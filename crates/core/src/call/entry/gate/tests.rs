@@ -1,5 +1,7 @@
 //! The gate, driven by modelled networks and queues.
 
+mod cluster;
+
 use std::collections::VecDeque;
 
 use torpor_state::map::Hash;

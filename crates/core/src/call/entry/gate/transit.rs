@@ -107,8 +107,8 @@ fn lower_quartile(mut transits: Vec<(NodeId, Duration)>) -> Option<Duration> {
 }
 
 impl Transits {
-    pub fn count_call(&mut self) {
-        self.round.admitted += 1;
+    pub fn count_calls(&mut self, calls: u32) {
+        self.round.admitted += calls;
     }
 
     /// Returns a reading if this result ends its round.
