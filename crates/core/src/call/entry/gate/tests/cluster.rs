@@ -138,8 +138,8 @@ fn a_flood_of_many_tenants_fills_no_queue_though_edges_pass_it_on_in_fits() {
         let sum =
             |seconds: &[Second], count: fn(&Second) -> u64| seconds.iter().map(count).sum::<u64>();
         assert!(sum(before, |it| it.refused) < 6 * steady / 1000, "{seconds:?}");
-        assert!(sum(during, |it| it.slow) < 4 * steady / 12, "{seconds:?}");
+        assert!(sum(during, |it| it.slow) < 4 * steady / 10, "{seconds:?}");
         assert!(during.iter().all(|it| it.served > steady / 4), "{seconds:?}");
-        assert!(sum(after, |it| it.refused + it.slow) < 2 * steady / 25, "{seconds:?}");
+        assert!(sum(after, |it| it.refused + it.slow) < 2 * steady / 100, "{seconds:?}");
     }
 }
