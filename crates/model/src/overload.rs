@@ -37,6 +37,7 @@ causes! {
     Seats             "seats"              "this node has no room for more calls of this tenant",
     Headers           "headers"            "this node has no room for more headers of this tenant",
     Bodies            "bodies"             "this node has no room for more bodies of this tenant",
+    KeyedBodies       "keyed_bodies"       "the tenant's large bodies with keys come faster than its share allows",
     Responses         "responses"          "this node has no room for more responses of this tenant",
     Undated           "undated"            "the call lay unread, and its deadline is in doubt",
     Unread            "unread"             "this node is behind with the connection",

@@ -64,6 +64,8 @@ pub(super) struct Activity {
     pub is_http2: bool,
     /// It is HTTP/1, and its last request was answered before the end of its body.
     pub is_draining: bool,
+    /// It has sent a body beyond its tenant's pace. No unread body is discarded before this.
+    pub discard_from: Option<Instant>,
     /// This is not HTTP/2, and all requests had their answers at the last flush.
     pub is_quiet: bool,
     pub output: Output,
@@ -129,6 +131,7 @@ impl Shared {
             tenant: None,
             is_http2: false,
             is_draining: false,
+            discard_from: None,
             is_quiet: true,
             output: Output::Flushed,
             was_clogged: false,

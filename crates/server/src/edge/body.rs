@@ -119,6 +119,7 @@ impl Body {
             exchange.activity().is_draining = upload.is_none();
         } else if !read {
             let lingering = exchange.linger();
+            let discard_from = exchange.activity().discard_from.take();
             spawn_unless_done(Box::pin(async move {
                 let mut _counted = Some(lingering);
                 if let Some(upload) = upload {
@@ -126,6 +127,9 @@ impl Body {
                     unread = upload.await.expect("a panic ends the process").ok()?;
                 }
                 let rest = &mut unread?.rest;
+                if let Some(from) = discard_from {
+                    tokio::time::sleep_until(from).await;
+                }
                 let discard = async { while let Some(Ok(_)) = rest.frame().await {} };
                 tokio::time::timeout(LINGER_MAX, discard).await.ok()
             }));

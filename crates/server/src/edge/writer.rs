@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep_until};
 use torpor_model::Problem;
 use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
@@ -36,6 +37,7 @@ pub(super) struct ConnectionWriter<S, A> {
     /// What is left to write of ours.
     replacement: Option<Bytes>,
     gathered: Gathered,
+    rest: Option<Pin<Box<Sleep>>>,
 }
 
 impl<S, A> ConnectionWriter<S, A> {
@@ -47,6 +49,7 @@ impl<S, A> ConnectionWriter<S, A> {
             frames: Frames::without_preface(),
             replacement: None,
             gathered: Gathered::default(),
+            rest: None,
         }
     }
 }
@@ -97,7 +100,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         cx: &mut Context,
         bufs: &[IoSlice],
     ) -> Polled<usize> {
-        let ConnectionWriter { stream, reader, answering, frames, replacement, gathered } =
+        let ConnectionWriter { stream, reader, answering, frames, replacement, gathered, .. } =
             self.get_mut();
         let mut activity = answering.slot().activity.lock();
         // Until the flush that follows every write.
@@ -156,8 +159,14 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
         // From here on, only input that is discarded wakes the connection, and its eviction.
         self.answering.slot().activity.lock().note_progress();
-        let ConnectionWriter { stream, gathered, .. } = self.get_mut();
+        let ConnectionWriter { stream, gathered, answering, rest, .. } = self.get_mut();
         ready!(gathered.poll_empty(stream, cx))?;
+        if let Some(from) = answering.slot().activity.lock().discard_from.take() {
+            *rest = Some(Box::pin(sleep_until(from)));
+        }
+        if let Some(rest) = rest {
+            ready!(rest.as_mut().poll(cx));
+        }
         Pin::new(stream).poll_shutdown(cx)
     }
 }

@@ -18,11 +18,16 @@ use super::response::{Ended, keep};
 use super::stream::Replied;
 use crate::budget::no_room_for;
 use crate::edge::activity::request_weight;
+use crate::edge::turns::Pace;
 use crate::edge::{Body, ConnectionSlot, Edge};
 use crate::responses::UNCOUNTED_BYTES_MAX;
 
 /// Whatever deadline a client asks for, its unfinished body holds memory no longer than this.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
+/// About a twentieth of what a thread can read and hash.
+const KEYED_PACE: Pace = Pace { bytes_per_second: 24 << 20, wait_max: Duration::from_millis(500) };
+/// A body beyond that pace is refused at once, and then lies unread for this long, which holds its sender back.
+const REST: Duration = Duration::from_millis(250);
 /// A head is held as hyper parsed it, and as the core got it.
 const HEAD_COPIES: usize = 2;
 const SEATED_HEAD_BYTES_MAX: usize = 3 << 10;
@@ -49,6 +54,13 @@ impl CallEdge {
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
         let claim = self.claim(tenant, head, body)?;
+        if call.key.is_some()
+            && let Some(bytes) = body.declared_length().filter(|it| *it <= BODY_BYTES_MAX as u64)
+        {
+            KEYED_PACE.admit_now(tenant, bytes).inspect_err(|_| {
+                slot.activity.lock().discard_from = Some(tokio::time::Instant::now() + REST);
+            })?;
+        }
         let dated =
             call.timeout.map_or(Ok(()), |timeout| call.check_arrival(read - arrived, timeout));
         let answer_by = torpor_core::refuse_by(&call, arrived);

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
+use torpor_model::overload::Overload;
 use torpor_model::{Name, Problem};
 
 use crate::budget::no_room_for;
 
 const FREE_BYTES: u64 = 16 << 10;
-/// So much of a tenant's pace may come at once.
+/// So much of a tenant's pace comes without a wait.
 const BURST: Duration = Duration::from_millis(25);
 const SHARED_FOR: Duration = Duration::from_secs(2);
 
@@ -40,11 +41,27 @@ pub(in crate::edge) struct Pace {
 impl Pace {
     /// A refusal takes as long as the longest wait, or its client would send the same bytes again at once.
     pub async fn admit(self, tenant: &Name, bytes: u64) -> Result<(), Problem> {
-        if bytes <= FREE_BYTES {
-            return Ok(());
+        let now = Instant::now();
+        let turn = self.book(tenant, bytes, now);
+        if turn.is_none_or(|turn| turn > now) {
+            Box::pin(sleep_until(turn.unwrap_or(now + self.wait_max))).await;
         }
-        let (now, cost) = (Instant::now(), Duration::from_secs(bytes) / self.bytes_per_second);
-        let turn = PACES.with_borrow_mut(|paces| {
+        turn.map(drop).ok_or_else(|| no_room_for("large requests"))
+    }
+
+    /// For a call, which may not wait here. What would have waited is let in at once.
+    pub fn admit_now(self, tenant: &Name, bytes: u64) -> Result<(), Problem> {
+        self.book(tenant, bytes, Instant::now())
+            .map(drop)
+            .ok_or_else(|| Overload::KeyedBodies.into())
+    }
+
+    fn book(&self, tenant: &Name, bytes: u64, now: Instant) -> Option<Instant> {
+        if bytes <= FREE_BYTES {
+            return Some(now);
+        }
+        let cost = Duration::from_secs(bytes) / self.bytes_per_second;
+        PACES.with_borrow_mut(|paces| {
             let Some(paces) = paces.as_mut().filter(|it| now < it.shared_until) else {
                 return Some(now);
             };
@@ -52,11 +69,7 @@ impl Pace {
             let paid_at = paces.paid_at.entry(tenant.clone()).or_insert(now);
             let turn = Some(*paid_at - BURST).filter(|turn| *turn <= now + self.wait_max);
             turn.inspect(|_| *paid_at += cost)
-        });
-        if turn.is_none_or(|turn| turn > now) {
-            Box::pin(sleep_until(turn.unwrap_or(now + self.wait_max))).await;
-        }
-        turn.map(drop).ok_or_else(|| no_room_for("large requests"))
+        })
     }
 }
 
@@ -79,5 +92,19 @@ mod tests {
         note_shared();
         let expected = [(true, 0), (true, 75), (true, 175), (false, 200), (true, 0), (true, 0)];
         assert_eq!(join_all(bodies.map(send)).await, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_beyond_the_pace_is_refused_and_costs_its_tenant_nothing() {
+        const PACE: Pace =
+            Pace { bytes_per_second: 10 << 20, wait_max: Duration::from_millis(200) };
+        let admitted = |tenant: &str| {
+            (0..10).filter(|_| PACE.admit_now(&tenant.parse().unwrap(), 1 << 20).is_ok()).count()
+        };
+        assert_eq!(admitted("a"), 10);
+        note_shared();
+        assert_eq!([admitted("a"), admitted("a"), admitted("b")], [3, 0, 3]);
+        tokio::time::advance(Duration::from_millis(100)).await;
+        assert_eq!(admitted("a"), 1);
     }
 }
