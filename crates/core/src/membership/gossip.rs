@@ -91,7 +91,9 @@ impl Io {
     /// Nobody answers for `group`, which may have been handed over. Its own replicas know that first,
     /// even while their maps are behind in other things, so it pulls from one that differs at all.
     pub fn chase(&mut self, group: GroupId) {
-        self.want(group);
+        for &replica in self.config.map.replicas(group) {
+            self.peers.miss(replica, self.now);
+        }
         let differs = |node: &NodeId| {
             let peer_status =
                 self.peers.peer_status(*node, self.now).filter(|_| *node != self.config.node);

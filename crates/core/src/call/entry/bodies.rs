@@ -18,7 +18,7 @@ impl Entry {
         holder: NodeId,
         io: &mut Io,
     ) {
-        let ask_after = self.questions.first_after(io.now);
+        let ask_after = self.questions.first_after(true, io.now);
         let mut dispatched = Dispatched::new(client, &call, holder, ask_after, io);
         (dispatched.awaits_body, dispatched.call_lease) = (true, Instant(0));
         let parcel = Parcel {

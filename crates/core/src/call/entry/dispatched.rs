@@ -4,6 +4,8 @@
 //! results come too soon for that to matter, and the holder says so unasked if the timeout is short. In case
 //! the holder has frozen, the entry also asks about slow calls: first the holder, and then the other
 //! replicas. On a slow network a call must be slower than the others, and questions have a budget too.
+//! In a large cluster, all budgets together would still swamp one holder that is behind. There a busy entry is
+//! in a hurry only where it has reason to expect a short timeout.
 //!
 //! A large body can take longer than the `timeout`, which its holder cannot enforce meanwhile. So the holder
 //! says it before a large result, and questions about a large request that stays slow need no budget.
@@ -71,9 +73,12 @@ impl Questions {
     }
 
     /// A call that is no later than the others is no evidence against its holder.
-    pub fn first_after(&self, now: Instant) -> Duration {
-        let usual = if now < self.usual.1 { self.usual.0 } else { Duration::ZERO };
-        (2 * usual).clamp(ASK_FIRST_AFTER, ASK_FIRST_AFTER_MAX)
+    pub fn first_after(&self, is_urgent: bool, now: Instant) -> Duration {
+        match now < self.usual.1 {
+            false => ASK_FIRST_AFTER,
+            true if is_urgent => (2 * self.usual.0).clamp(ASK_FIRST_AFTER, ASK_FIRST_AFTER_MAX),
+            true => ASK_FIRST_AFTER_MAX,
+        }
     }
 
     pub fn earn(&mut self) {

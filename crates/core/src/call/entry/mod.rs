@@ -137,6 +137,12 @@ impl Entry {
             return client.reject(problem, io);
         }
         self.place(Unplaced::new(client, call, io.now), cells, leases, io);
+        // Holders that all entries flood at once give each too few results to show the heat.
+        if io.peers.is_crowd()
+            && let Some(waiting) = self.unplaced.get(client.id)
+        {
+            self.heat.add(Hash::of_service(&waiting.call.service), 1, io.now);
+        }
     }
 
     fn place(&mut self, unplaced: Unplaced, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
@@ -166,6 +172,10 @@ impl Entry {
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
         let Unplaced { client, ref call, give_up, .. } = unplaced;
         if io.now >= give_up || client.redirects > REDIRECTS_MAX {
+            let holders = io.holders(io.shard_of(&call.service));
+            if holders.iter().any(|holder| !io.peers.has_room(*holder, io.now)) {
+                return client.reject(Overload::Network.into(), io);
+            }
             let detail = format_args!("no replica can answer for {} just now", call.service);
             let problem = Code::RouteUnavailable.because(detail);
             return client.reject(io.name_awaited(problem, &[io.shard_of(&call.service)]), io);
@@ -192,8 +202,15 @@ impl Entry {
     ) {
         let (id, deadline) = (client.id, client.deadline);
         call.timeout = call.timeout.and(Some(deadline.timeout));
-        let dispatched =
-            Dispatched::new(client, &call, holder, self.questions.first_after(io.now), io);
+        let is_urgent = !io.peers.is_crowd()
+            || self.last_timeouts.get(Hash::of_service(&call.service)).is_some();
+        let dispatched = Dispatched::new(
+            client,
+            &call,
+            holder,
+            self.questions.first_after(is_urgent, io.now),
+            io,
+        );
         let accept_by = io.peers.estimate(holder, deadline.at().min(io.now + TRANSIT_MAX), io.now);
         let waited = io.now - deadline.arrived;
         let call_lease = io.peers.translate(holder, dispatched.call_lease, io.now);

@@ -160,7 +160,7 @@ pub(in crate::call) fn choose_holder(
     let node = io.config.node;
     let offer = |replica: NodeId| {
         let load = if replica == node { own } else { io.peers.offer(replica, group, io.now) };
-        Some((replica, load?))
+        Some((replica, load.filter(|_| io.peers.has_room(replica, io.now))?))
     };
     let offers = || io.config.map.replicas(group).iter().copied().filter_map(offer);
     // This node comes first, as a hop costs more than a wake. The home follows, and the others in an

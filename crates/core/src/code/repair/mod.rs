@@ -472,7 +472,9 @@ fn sources(
 ) -> Vec<NodeId> {
     let (node, mut sources) = (io.config.node, holders(group, io));
     sources.retain(|peer| *peer != node && is_up(&io.peers, *peer, io.now));
-    let turn = component.prefix() % sources.len().max(1) as u64;
+    // All nodes of a large cluster fetch a hot service at once.
+    let own = if io.peers.is_crowd() { node.0.into() } else { 0 };
+    let turn = component.prefix().wrapping_add(own) % sources.len().max(1) as u64;
     sources.rotate_left(turn as usize);
     let (others, same): (Vec<_>, _) = sources.iter().partition(|peer| io.has_other_engine(**peer));
     [others, vec![node], same].concat()

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-use crate::wire::{CallMessage, Envelope, Load, Message};
+use crate::config::max_elapsed;
+use crate::wire::{CallMessage, Envelope, Lane, Load, Message};
 
 /// The transit is the median of the first results of a tick, or of several ticks if they have so few.
 const RESULTS: usize = 32;
 const RESULTS_WITHIN: Duration = Duration::from_millis(500);
-/// Clocks differ in rate, which would pass for transit if the call was at its holder for longer.
-const HELD_MAX: Duration = Duration::from_millis(50);
 /// A node is behind while its transit is this much longer than twice the usual.
 const BEHIND_MS: u16 = 4;
 /// So many envelopes move the usual transit by a millisecond towards theirs, which makes it their median.
@@ -32,19 +31,28 @@ pub(super) struct Behind {
     spare_percent: u8,
 }
 
+/// The least that the envelope's first call has spent on its way there and back, if that is a small result.
+pub(super) fn transit_of(envelope: &Envelope, now: Instant) -> Option<Duration> {
+    let Message::Call(CallMessage::Result { sent, held, .. }) = envelope.messages.first()? else {
+        return None;
+    };
+    (envelope.lane == Lane::Calls).then(|| (now - *sent).saturating_sub(max_elapsed(*held)))
+}
+
 impl Behind {
+    pub fn usual_transit(&self) -> Duration {
+        Duration::from_millis((self.usual / ENVELOPES_PER_MS).into())
+    }
+
     pub fn hear(&mut self, envelope: &Envelope, now: Instant) {
         if let Some(theirs) = envelope.load.transit_ms {
             let theirs = u16::from(theirs) * ENVELOPES_PER_MS;
             self.usual = theirs.clamp(self.usual.saturating_sub(1), self.usual + 1);
         }
         // One for each envelope, so that a holder which was stalled does not fill the sample.
-        if let Some(Message::Call(CallMessage::Result { sent, held, .. })) =
-            envelope.messages.first()
-            && *held <= HELD_MAX
+        if let Some(transit) = transit_of(envelope, now)
             && self.results_ms.len() < RESULTS
         {
-            let transit = (now - *sent).saturating_sub(*held);
             self.results_ms.push(transit.as_millis().try_into().unwrap_or(u8::MAX));
         }
     }

@@ -9,7 +9,9 @@ use torpor_model::Instant;
 
 use super::session::Session;
 use crate::config::{LEASE, TICK};
-use crate::wire::{CallMessage, LeaderMessage, LeaseMessage, Message, SubleaseMessage};
+use crate::wire::{
+    CallMessage, Envelope, Lane, LeaderMessage, LeaseMessage, Message, SubleaseMessage,
+};
 
 /// A peer that owes an answer is hailed after this much silence.
 const HAIL_AFTER: Duration = Duration::from_millis(300);
@@ -48,6 +50,8 @@ pub(super) struct Contact {
     /// The first hail that it has yet to answer.
     hailing_since: Option<Instant>,
     hailed_at: Option<Instant>,
+    /// The link has broken since.
+    pub is_hail_lost: bool,
     /// It is not usable until it has echoed a stamp from then or later.
     pub suspected_at: Instant,
 }
@@ -93,7 +97,23 @@ impl Contact {
 
     pub fn hail(&mut self, now: Instant) {
         self.hailing_since.get_or_insert(now);
-        self.hailed_at = Some(now);
+        (self.hailed_at, self.is_hail_lost) = (Some(now), false);
+    }
+
+    /// Whether the last hail is a `gap` ago. One that may be lost need not be as old.
+    pub fn may_repeat(&self, gap: Duration, now: Instant) -> bool {
+        !self.was_hailed(if self.is_hail_lost { gap.min(NEEDED_FOR) } else { gap }, now)
+    }
+
+    /// The round trip of the last hail, if this envelope answers it.
+    pub fn hail_transit(
+        &self,
+        answer: &Envelope,
+        echoed: Instant,
+        now: Instant,
+    ) -> Option<Duration> {
+        let hailed_at = self.hailing_since.and(self.hailed_at)?;
+        (echoed >= hailed_at && answer.lane == Lane::Control).then(|| now - hailed_at)
     }
 
     pub fn is_due_a_hail(&self, session: Option<&Session>, now: Instant) -> bool {

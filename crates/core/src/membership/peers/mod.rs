@@ -13,10 +13,12 @@ mod clock;
 mod contact;
 mod free_checks;
 mod neighbours;
+mod pacing;
 mod questions;
 mod reports;
 mod riders;
 mod session;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,13 +33,15 @@ pub(crate) use self::clock::Clock;
 use self::clock::Witness;
 use self::contact::{Contact, HAIL_WAIT, NEEDED_FOR};
 use self::neighbours::neighbours;
+use self::pacing::Repeats;
 use self::reports::Reports;
 use self::riders::Riders;
 use self::session::{Received, Session};
-use crate::config::{Config, TICK};
+use crate::config::{Config, LEASE, TICK};
 use crate::event::Effect;
 use crate::wire::{
-    ENVELOPE_BYTES_FULL, Envelope, Lane, Load, MembershipMessage, Message, PeerStatus, Stamp,
+    CallMessage, ENVELOPE_BYTES_FULL, Envelope, Lane, Load, MembershipMessage, Message, PeerStatus,
+    Stamp,
 };
 
 /// Ticks between the beats of neighbours. Several fit in a lease.
@@ -54,8 +58,6 @@ const SILENCE_MAX: Duration = Duration::from_millis(250);
 /// A node that gives work to no more peers outside its pool holds them to that silence too, by a hail
 /// before the work. That costs at most four hails a second for each.
 const FEW_STRANGERS_MAX: usize = 25;
-/// With so many peers, what each may send to one node adds up to more than a small machine can take.
-const CROWD_PEERS_MIN: usize = 40;
 
 pub(crate) struct Peers {
     /// What envelopes say of this node's map.
@@ -68,6 +70,9 @@ pub(crate) struct Peers {
     peer_status: PeerStatus,
     /// Rises with each change that cannot wait for a beat.
     status_version: u64,
+    /// Peers outside the pool have yet to be told the last change, and when those before are paid for.
+    owes_status: bool,
+    status_paid_at: Instant,
     peers: BTreeMap<NodeId, Peer>,
     /// Any other ID is of a member, although this node may have yet to hear of it.
     shut_out: BTreeSet<NodeId>,
@@ -109,6 +114,7 @@ struct Peer {
     asks: bool,
     outbox: [Vec<Message>; Lane::ALL.len()],
     riders: Riders,
+    repeats: Repeats,
 }
 
 impl Peers {
@@ -122,6 +128,8 @@ impl Peers {
             clock: Clock::new(config),
             peer_status: PeerStatus::default(),
             status_version: 1,
+            owes_status: false,
+            status_paid_at: Instant(0),
             peers: BTreeMap::new(),
             shut_out: BTreeSet::new(),
             inactive: Vec::new(),
@@ -190,7 +198,7 @@ impl Peers {
                 self.suspect(*node, now);
             }
         }
-        let is_crowd = self.is_crowd();
+        let (is_crowd, crowd) = (self.is_crowd(), self.crowd());
         let peer = self.peers.entry(from).or_default();
         let Envelope { sent, echo, to, hails, .. } = envelope;
         if peer.to_echo.is_none_or(|last| last.incarnation != sent.incarnation || last.at < sent.at)
@@ -213,6 +221,11 @@ impl Peers {
             peer.adopt(sent, now);
         }
         let session = peer.session.as_mut().expect("known or adopted");
+        if let Some((echoed, crowd)) = echoed.zip(crowd) {
+            let transit = behind::transit_of(&envelope, now)
+                .or_else(|| peer.contact.hail_transit(&envelope, echoed, now));
+            session.window.hear(echoed, transit, crowd, now);
+        }
         received.leaders_changed = echoed.is_some_and(|it| peer.contact.hear(session, it, now))
             || (peer.shares_group && !session.is_present(now));
         let lag = session.earliest(now) - sent.at;
@@ -233,21 +246,19 @@ impl Peers {
         received
     }
 
-    pub fn is_crowd(&self) -> bool {
-        self.peers.len() >= CROWD_PEERS_MIN
-    }
-
     pub fn link_broke(&mut self, node: NodeId, now: Instant) {
-        if let Some(peer) = self.peers.get_mut(&node)
-            && let Some(session) = &mut peer.session
-        {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.contact.is_hail_lost = true;
+        if let Some(session) = &mut peer.session {
             (session.broke_at, peer.told) = (Some(now), 0);
         }
     }
 
     /// Hails a peer outside the pool, if it is `due`.
     fn hail(&mut self, node: NodeId, now: Instant, due: impl FnOnce(&mut Contact) -> bool) {
+        let gap = self.repeat_gap();
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| !peer.shares_group)
+            && peer.may_hail(gap, now)
             && due(&mut peer.contact)
         {
             peer.hail(node, &mut self.unsent, now);
@@ -257,9 +268,10 @@ impl Peers {
     /// Keeps the node's status current, for as long as this is called on every tick. That costs two
     /// envelopes each time, so it is for trouble and for operators' work.
     pub fn want(&mut self, node: NodeId, now: Instant) {
+        let gap = self.repeat_gap().clamp(TICK * 3 / 4, LEASE / 2);
         self.hail(node, now, |contact| {
             contact.need(now);
-            !contact.was_hailed(TICK * 3 / 4, now)
+            !contact.was_hailed(gap, now)
         });
     }
 
@@ -271,7 +283,10 @@ impl Peers {
                     || session.status_at.is_some_and(|at| now - at < HINT_LASTS)
             });
             if !(is_known && self.is_responsive(node, now)) {
-                self.hail(node, now, |contact| !contact.is_hailing(NEEDED_FOR, now));
+                let gap = self.repeat_gap();
+                self.hail(node, now, |it| {
+                    !it.is_hailing(NEEDED_FOR, now) && it.may_repeat(gap, now)
+                });
             }
         }
     }
@@ -297,9 +312,19 @@ impl Peers {
 
     /// Like [`Peers::send`], but a peer that was never met is hailed, and what is routine waits for a beat.
     pub fn send_work(&mut self, to: NodeId, message: Message, now: Instant) {
+        let gap = self.repeat_gap();
+        let is_counted =
+            self.is_crowd() && matches!(message, Message::Call(CallMessage::Dispatch { .. }));
         let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.session.is_some()) else {
             return self.want(to, now);
         };
+        let session = peer.session.as_mut().expect("just seen");
+        if is_counted {
+            session.window.send(now);
+        }
+        if !peer.shares_group && !peer.repeats.admit(&message, session.echoed, gap, now) {
+            return;
+        }
         match peer.shares_group && peer.riders.admit(&message, now) {
             true => peer.riders.waiting.push(message),
             false => peer.queue(to, message, &mut self.unsent),
@@ -354,12 +379,7 @@ impl Peers {
         if peer_status != self.peer_status {
             self.peer_status = peer_status;
             self.status_version += 1;
-            for &node in &self.in_touch {
-                let peer = self.peers.get_mut(&node).expect("it is in touch");
-                if peer.is_in_touch(now) {
-                    peer.announce(node, &mut self.unsent);
-                }
-            }
+            self.tell_status(now);
         }
         leaders_changed
     }
@@ -372,6 +392,10 @@ impl Peers {
         } else {
             self.behind = Behind::default();
         }
+        if self.owes_status {
+            self.tell_status(now);
+        }
+        let gap = self.repeat_gap();
         self.strangers = 0;
         for &node in &self.in_touch {
             let peer = self.peers.get_mut(&node).expect("it is in touch");
@@ -384,7 +408,7 @@ impl Peers {
                 // By its own map, it may be no pool mate.
                 peer.hails = session.is_some_and(|it| now - it.heard_at > 2 * TICK);
                 peer.announce(node, &mut self.unsent);
-            } else if peer.contact.is_due_a_hail(session, now) {
+            } else if peer.contact.is_due_a_hail(session, now) && peer.may_hail(gap, now) {
                 peer.hail(node, &mut self.unsent, now);
             } else if peer.is_neighbour && has_turn {
                 peer.announce(node, &mut self.unsent);

@@ -7,6 +7,7 @@ use torpor_model::Instant;
 use torpor_state::Incarnation;
 
 use super::clock::Watch;
+use super::window::Window;
 use crate::config::{LEASE, min_elapsed};
 use crate::wire::{
     CallMessage, ClockBound, Envelope, Lane, Load, MembershipMessage, Message, PeerStatus, Stamp,
@@ -32,6 +33,7 @@ pub(super) struct Session {
     their_clock: Instant,
     their_clock_at: Instant,
     pub watch: Watch,
+    pub window: Window,
     pub peer_status: PeerStatus,
     pub status_at: Option<Instant>,
     peer_status_sequence: u64,
@@ -86,6 +88,7 @@ impl Session {
             their_clock: sent.at,
             their_clock_at: now,
             watch: Watch::new(now),
+            window: Window::default(),
             peer_status: PeerStatus::default(),
             status_at: None,
             peer_status_sequence: 0,

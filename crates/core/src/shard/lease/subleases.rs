@@ -173,7 +173,13 @@ impl HeldSubleases {
             hosted.advance(service, hosted.floor(), io);
             let newest = hosted.next.as_ref().or(hosted.serving.as_ref());
             let left = newest.map_or(Duration::ZERO, |it| it.until - io.now);
-            if hosted.run.is_some() && left <= SUBLEASE - OVERDUE_AFTER {
+            let is_overdue = hosted.run.is_some() && left <= SUBLEASE - OVERDUE_AFTER;
+            if io.peers.is_crowd() {
+                // Late replicas must not get more renewals from hundreds of nodes.
+                if is_due && !hosted.renew(service, io) {
+                    hosted.renew_with_next(service, io);
+                }
+            } else if is_overdue {
                 hosted.renew_with_all(service, io);
             } else if is_due || hosted.run.is_none() {
                 hosted.renew(service, io);
@@ -265,15 +271,32 @@ impl HeldSublease {
     }
 
     /// The service's home is sure to have its route at hand, so it gives the first sublease. Renewals go to
-    /// a replica of the node's own choice, which divides the sublease holders over all of them.
-    fn renew(&mut self, service: &ServiceId, io: &mut Io) {
+    /// a replica of the node's own choice, which divides the sublease holders over all of them. In a large
+    /// cluster the first does too. Returns whether any replica takes calls.
+    fn renew(&mut self, service: &ServiceId, io: &mut Io) -> bool {
         let (group, own) = (io.shard_of(service), Hash(io.config.node.0.into()));
-        let hash = if self.run.is_some() { Hash(own.mix(0)) } else { Hash::of_service(service) };
+        let hash = if self.run.is_some() || io.peers.is_crowd() {
+            Hash(own.mix(0))
+        } else {
+            Hash::of_service(service)
+        };
         io.peers.expect(group, io.config.map.replicas(group), io.now);
         // A move can make this node a replica, whose cache would keep a shared record in use.
         let mut replicas = io.holders(group);
         replicas.retain(|replica| *replica != io.config.node);
-        if let Some(replica) = home(hash, self.unanswered, &replicas) {
+        let Some(replica) = home(hash, self.unanswered, &replicas) else { return false };
+        io.send(replica, self.renewal(service));
+        self.unanswered += 1;
+        true
+    }
+
+    /// Like [`HeldSublease::renew_with_all`], but one at a time.
+    fn renew_with_next(&mut self, service: &ServiceId, io: &mut Io) {
+        let (group, node) = (io.shard_of(service), io.config.node);
+        io.chase(group);
+        let mut replicas = io.config.map.replicas(group).to_vec();
+        replicas.retain(|replica| *replica != node && self.run.is_some());
+        if let Some(replica) = home(Hash(Hash(node.0.into()).mix(0)), self.unanswered, &replicas) {
             io.send(replica, self.renewal(service));
             self.unanswered += 1;
         }
