@@ -54,14 +54,22 @@ impl ServiceId {
         [self.service.as_str(), self.tenant.as_str(), domain].join(".")
     }
 
-    /// Reads `<service>.<tenant>.<domain>` from a host without its port.
+    /// Reads `<service>.<tenant>.<domain>` or `<service>--<tenant>.<domain>` from a host without its port.
+    /// The second is only for names without `--`, so that no host can mean two services.
     pub fn from_host(host: &str, domain: &str) -> Result<Self, Invalid> {
-        let mut labels = host.strip_suffix('.').unwrap_or(host).splitn(3, '.');
-        match (labels.next(), labels.next(), labels.next()) {
-            (Some(service), Some(tenant), Some(rest)) if rest.eq_ignore_ascii_case(domain) => {
+        let labels = host.strip_suffix('.').unwrap_or(host).split_once('.');
+        let names = labels.and_then(|(first, rest)| match rest.split_once('.') {
+            Some((tenant, rest)) if rest.eq_ignore_ascii_case(domain) => Some((first, tenant)),
+            _ if rest.eq_ignore_ascii_case(domain) => {
+                first.split_once("--").filter(|(_, tenant)| !tenant.contains("--"))
+            }
+            _ => None,
+        });
+        match names {
+            Some((service, tenant)) => {
                 Ok(ServiceId { tenant: tenant.parse()?, service: service.parse()? })
             }
-            _ => Err(Invalid(format!(
+            None => Err(Invalid(format!(
                 "the host {} is not of the form <service>.<tenant>.{domain}",
                 quote(host)
             ))),
@@ -134,6 +142,23 @@ mod tests {
     fn a_host_needs_exactly_a_service_a_tenant_and_the_domain() {
         for host in ["localhost", "a.localhost", "a.b.c.localhost", "a..localhost", "a.b.other"] {
             assert!(ServiceId::from_host(host, "localhost").is_err(), "{host}");
+        }
+    }
+
+    #[test]
+    fn a_host_of_one_label_means_one_service_or_none() {
+        let read = |host| ServiceId::from_host(host, "apps.example").ok().map(|it| it.to_string());
+        assert_eq!(read("My-Shop--AC-me.Apps.Example.").unwrap(), "ac-me/my-shop");
+        assert_eq!(read("a--b.c.apps.example").unwrap(), "c/a--b");
+        for host in [
+            "a--b--c.apps.example",
+            "a---b.apps.example",
+            "--b.apps.example",
+            "a--.apps.example",
+            "a--b.example",
+            "a--b",
+        ] {
+            assert_eq!(read(host), None, "{host}");
         }
     }
 

@@ -8,7 +8,9 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, run, wait_for, wait_until};
+use crate::harness::{
+    Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, repo, run, wait_for, wait_until,
+};
 use crate::members::{invite, join};
 
 /// Counts over the whole test in place of a second, so that this machine's speed does not matter.
@@ -39,7 +41,9 @@ fn entered(
     curl.args(["--silent", "--insecure", "--noproxy", "*", "--http1.1", "--fail-early"]);
     curl.args(["--max-time", "5", "-H", "Connection: close"]);
     curl.args(["--connect-to", &format!("::{address}")]);
-    curl.args(services.iter().map(|it| format!("{scheme}://{it}.Default.localhost:8/")));
+    // One that ends in `--` is called by its address of one label.
+    let dot = |service: &str| if service.ends_with("--") { "" } else { "." };
+    curl.args(services.iter().map(|it| format!("{scheme}://{it}{}Default.localhost:8/", dot(it))));
     (run(&mut curl).code == Some(0)).then_some(())?;
     Some(
         counted(cluster, nodes, "calls")
@@ -91,10 +95,49 @@ fn a_call_enters_where_the_nodes_themselves_would_run_it() {
             nodes.iter().for_each(|node| _ = cluster.call(*node, &service[0], "/").once());
             let ran = counted(&cluster, &nodes, "activations").into_iter().zip(before);
             let home = Some(ran.map(|(after, before)| u64::from(after - before == 6)).collect());
-            doors(&haproxy).map(|door| entered((&cluster, &nodes), door, service) == home)
-                == [true; 2]
+            [service, &[format!("{}--", service[0])]].iter().all(|service| {
+                doors(&haproxy).map(|door| entered((&cluster, &nodes), door, service) == home)
+                    == [true; 2]
+            })
         });
     }
+}
+
+#[test]
+fn one_wildcard_certificate_covers_the_services_of_all_tenants() {
+    let cluster = Cluster::start(3);
+    cluster.deploy_hello("first");
+    cluster.cli(&["tenant", "create", "ac-me"]).ok();
+    let deploy = ["deploy", &repo(PROBE), "--name", "my-shop"];
+    run(cluster.command(&deploy).env("TORPOR_TENANT", "ac-me")).ok();
+    // Clients take no wildcard directly above a top-level name, so the test pins the key.
+    let wildcard = rcgen::generate_simple_self_signed(["*.localhost".into()]).unwrap();
+    let pinned = cluster.path("pinned.pem");
+    std::fs::write(&pinned, wildcard.signing_key.public_key_pem()).unwrap();
+    for node in ["n1", "n2", "n3"] {
+        let folder = cluster.path(&format!(".torpor/{node}.credentials/certificates"));
+        std::fs::create_dir_all(&folder).unwrap();
+        let pem = wildcard.cert.pem() + &wildcard.signing_key.serialize_pem();
+        std::fs::write(folder.join("localhost.pem"), pem).unwrap();
+    }
+    let haproxy = Haproxy::start(&cluster, str::to_owned);
+    let answers = |label: &str, expected: &str| {
+        wait_until("an answer under the wildcard", || {
+            let mut curl = Command::new("curl");
+            curl.args(["--silent", "--insecure", "--noproxy", "*", "--max-time", "5"]);
+            curl.arg("--pinnedpubkey").arg(&pinned);
+            curl.args(["--connect-to", &format!("::{}", haproxy.tls)]);
+            run(curl.arg(format!("https://{label}.localhost/echo"))).stdout.contains(expected)
+        });
+    };
+    for label in ["a--b--default", "hello---default"] {
+        answers(label, "invalid_request");
+    }
+    answers("hello--ac-me", "service_not_found");
+    answers("Hello--Default", "first");
+    cluster.kill(0);
+    answers("hello--default", "first");
+    answers("my-shop--ac-me", "/echo");
 }
 
 #[test]

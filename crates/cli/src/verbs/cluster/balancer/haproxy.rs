@@ -79,6 +79,8 @@ impl Door {
 frontend {name} from {name}
     bind :{port}
 {ipv6}{first}    {rule} set-var(txn.host) {host},lower
+    # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
+    {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
     # The position is the upper half of the hash. HAProxy's integers are signed.
     {rule} set-var-fmt(txn.service) %[var(txn.host),field(2,.)]%%00%[var(txn.host),field(1,.)]%%00 if {{ var(txn.host) -m sub . }}
     {rule} set-var(txn.position) var(txn.service),url_dec,xxh3,and(-{POSITIONS}),div({POSITIONS}),and({last})
