@@ -36,7 +36,7 @@ crosses such a wire four times. Two changes shorten that. An applied entry *rest
 
 | Rest, in commits | Control lane | Seeds | Calls that failed | Slowest call in ms: mean of the seeds, worst | Large outcomes recorded |
 |---|---|---|---|---|---|
-| None | No | 40 | 7 | 885, 1,010 | 16 |
+| None | No | 40 | 7 | 889, 1,010 | 16 |
 | 1 | No | 40 | Not counted | 789, 1,004 | 15 |
 | 3 | No | 40 | Not counted | 764, 978 | 12 |
 | 1 | Yes | 40 | 1 | 604, 990 | 24 |

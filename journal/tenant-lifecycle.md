@@ -35,3 +35,7 @@ The floor that prevents this also tells old log lines from new ones, on a node t
 ## What is left
 
 A usage report has no generation, so one from a node that was frozen through the whole deletion is billed to the next owner.
+It also makes the name exist again. Dropping reports for a name that nobody has created would lose the bill of a tenant for whom the operator only deploys.
+
+**A recovery can undo a deletion in one shard,** and the name's next owner then has what comes back. The tenant's shard still knows the floor, so it could spread the standing again after a recovery, and a shard that finds
+its own floor lower could erase. That is not built. A shard that was recovered empty has no floor either, so the rule as it stands would erase what the next owner has deployed there since.

@@ -17,4 +17,7 @@
 **Not changed.** A bound on the calls that an entry has at its peers cannot tell a queue from guests that sleep, so it would refuse a burst of long calls in plain use. Telling them apart takes a receipt for each
 dispatch, which is half as many packets again on the way that is short. Nothing here ran on many machines, where [deadlines ran out](../gate.md#real-machines-disagreed) at three times capacity before the gate [closed sooner](gate-closes-late.md).
 
+**Tried, and not kept.** A probe followed each 64 KiB of responses of 2 to 16 KiB. While four were out, such responses took the lane for bodies, where tenants take turns. In the test's flood of 2 s, 55% of the other
+tenant's calls were then late. We suspect that lane's window, which is 1 MiB for each peer, or over 5 s of such a link in all.
+
 **Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood` is an expected failure. `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` holds the milder case.
