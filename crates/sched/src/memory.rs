@@ -243,6 +243,11 @@ impl Memory {
         size
     }
 
+    /// Whether its calls are likely to hold no more than one of so many `parts` of it.
+    pub fn is_within(&self, parts: u64) -> bool {
+        self.likely.total_bytes <= self.budget_bytes / parts
+    }
+
     pub fn free_bytes(&self) -> u64 {
         self.held.free_of(self.budget_bytes)
     }

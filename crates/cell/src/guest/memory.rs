@@ -69,6 +69,11 @@ impl Budget {
         self.with(|memory| memory.release(id))
     }
 
+    /// Whether its calls are likely to hold no more than one of so many `parts` of it.
+    pub fn is_within(&self, parts: u64) -> bool {
+        self.shared().memory.is_within(parts)
+    }
+
     pub(super) fn admit(
         &self,
         call: &Activation,

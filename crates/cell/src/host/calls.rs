@@ -29,6 +29,9 @@ use crate::clock::Stopwatch;
 use crate::guest::{self, Budget, Handler, Machine};
 use crate::now;
 
+/// A host has ample room while it uses no more than this part of its memory and its wide cells.
+const AMPLE_PARTS: usize = 8;
+
 pub(super) struct Calls {
     cells: usize,
     host: Arc<Host>,
@@ -155,6 +158,14 @@ impl Calls {
     /// No call wants a turn, so the host is about to sleep.
     pub fn rest(&self) {
         self.host.machine.rest();
+    }
+
+    /// Whether so little is taken that no other host need be woken for room.
+    pub fn have_ample_room(&self) -> bool {
+        let Host { budget, wide_cells, .. } = &*self.host;
+        let has_cells = |cells: &torpor_fair::Budget| cells.used() <= cells.bound() / AMPLE_PARTS;
+        self.started.is_empty()
+            || (wide_cells.iter().all(has_cells) && budget.is_within(AMPLE_PARTS as u64))
     }
 
     pub fn responses(&mut self) -> impl Iterator<Item = Report> {

@@ -113,6 +113,10 @@ impl Channel {
         queue.orders.len() == 1
     }
 
+    pub fn host_rests(&self) -> bool {
+        self.region.host_rests()
+    }
+
     pub fn kill(&self) {
         self.queue().attached.iter().for_each(|link| link.kill.notify_one());
     }

@@ -47,6 +47,11 @@ impl HostChannels {
         self.event_fds[event_fd].signal();
     }
 
+    /// Whether the host says that it sleeps, and has ample room.
+    pub fn rests(&self, host: HostId) -> bool {
+        self.channel(host).host_rests()
+    }
+
     /// Sends the orders that were given so far. `event_fd` is the calling thread's, if it has one.
     pub fn send(&self, event_fd: Option<usize>) {
         std::iter::from_fn(|| self.unsent().pop())

@@ -142,7 +142,7 @@ impl Host {
 
     async fn sleep(&self) {
         self.calls.rest();
-        let asleep = self.wire.rings.sleep();
+        let asleep = self.wire.rings.sleep(self.calls.have_ample_room());
         poll_fn(|context| match asleep.is_woken(context) || self.bell.has_rung(context) {
             true => Poll::Ready(()),
             false => Poll::Pending,

@@ -45,6 +45,8 @@ struct Head {
     rings: [Positions; 2],
     /// Which of the node's eventfds the host signals.
     event_fd: Apart<AtomicU32>,
+    /// Whether the host had ample room when it last went to sleep.
+    has_room: Apart<AtomicU32>,
 }
 
 pub(crate) struct Region {
@@ -102,6 +104,18 @@ impl Region {
     /// False once the writer has woken the reader, until that sleeps again.
     pub fn is_reader_asleep(&self, direction: Direction) -> bool {
         self.ring(direction).reader_sleeps.0.load(SeqCst) != 0
+    }
+
+    /// Whether the host sleeps, and has ample room. It is only the host's word.
+    pub fn host_rests(&self) -> bool {
+        self.is_reader_asleep(Direction::Orders) && self.head().has_room.0.load(Relaxed) != 0
+    }
+
+    pub fn set_has_room(&self, has_room: bool) {
+        let Apart(known) = &self.head().has_room;
+        if known.load(Relaxed) != u32::from(has_room) {
+            known.store(has_room.into(), Relaxed);
+        }
     }
 
     pub fn event_fd(&self) -> usize {

@@ -96,7 +96,8 @@ impl Rings {
         Ok(order)
     }
 
-    pub fn sleep(&self) -> Asleep<'_> {
+    pub fn sleep(&self, has_room: bool) -> Asleep<'_> {
+        self.region.set_has_room(has_room);
         self.orders.set_sleeping(true);
         Asleep(self)
     }

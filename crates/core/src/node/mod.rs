@@ -17,6 +17,7 @@ mod writes;
 
 use std::sync::Arc;
 
+use torpor_model::activation::HostId;
 use torpor_model::host_call::FromGuest;
 use torpor_model::{Code, Instant, Name};
 use torpor_state::Incarnation;
@@ -258,6 +259,11 @@ impl Node {
         self.io.peers.recovery_epoch = self.io.gossip.recovery_epoch();
         self.io.peers.load = self.cells.load();
         self.io.peers.flush(now, effects);
+    }
+
+    /// A hint for the next events. A cell host `rests` if it sleeps, and has ample room.
+    pub fn note_rests(&mut self, now: Instant, rests: impl Fn(HostId) -> bool) {
+        self.cells.note_rests(rests, self.io.peers.clock.reading_at(now));
     }
 
     pub fn incarnation(&self) -> Incarnation {

@@ -160,6 +160,7 @@ impl Driver {
             self.node.handle(now(), Event::LinkBroke { peer });
         }
         self.node.pause_large_outcomes(self.outputs.room.lagging_tenants());
+        self.node.note_rests(now(), |host| self.inputs.executor.channels().rests(host));
         let mut batch = std::mem::take(&mut self.batch);
         let mut effects = std::mem::take(&mut self.effects);
         for input in batch.drain(..) {

@@ -240,6 +240,10 @@ impl Cells {
         self.hosts.set_up(host, true);
     }
 
+    pub fn note_rests(&mut self, rests: impl Fn(HostId) -> bool, now: Instant) {
+        self.hosts.note_rests(rests, now);
+    }
+
     pub fn host_beat(&mut self, host: HostId) {
         self.hosts.beat(host);
     }
