@@ -20,3 +20,50 @@ Without LTO, beside builds. Each cell is the ratio of the node's CPU after and b
 | Hash tables for a host's code, tenants and memory, and its call's future is not copied | 1.01, 0.99, 1.00, 1.00 |
 
 Each removes 1% to 3% of a profile's samples, and gains less than that, which is within the noise.
+With LTO, on an idle machine, all three together gave 0.99, 0.98 and 1.01. Saturated on 16 cores they gave 0.95, 0.95 and 0.98.
+We also take a peer's envelope with no timer, no queueing for memory and no look into the other lanes' queues. That was not measured by itself.
+
+## One host in place of two
+
+A fifth of the trace's calls sleep. They kept the first host's count of busy cells high, so the [spare host](threads.md#the-choice) took nearly half of all calls, and both loaded the code.
+A node with only one host took 0.90, 0.90 and 0.86 of the CPU, which is the most that a better rule can give.
+
+A host's ring already says whether it sleeps. It now also says whether it uses at most an eighth of its memory and of its wide cells. The driver reads both before each turn, and for the next 4 ms
+the core leaves up to 32 of that host's calls out of its count. A host that computes does not sleep, and one that fills its memory has no ample room, so such calls spread as before.
+
+| Four rounds | Before | After |
+|---|---|---|
+| The node, µs a call | 596, 587, 608, 444 | 563, 548, 545, 414 |
+| Its hosts | 260, 278, 290, 208 | 229, 245, 244, 183 |
+| Warm overhead over all rounds, p50 / p99 / p99.9 in ms | 1.06 / 5.1 / 8.1 | 1.02 / 4.9 / 10.3 |
+
+That is 7%. A host that lies about its rest draws no more than those 32 calls. The simulator's hosts never say that they rest.
+
+## What gained nothing
+
+A library that was loaded into the node and its hosts did each of these. Ratios are of two rounds at 400 calls a second.
+
+| Idea | Ratio |
+|---|---|
+| The program's text copied into huge pages | 1.04, 1.07 |
+| The heap in huge pages | 1.00, 1.06 |
+| At each wakeup, prefetch the lines of code that a profile had seen: 6,900 on 800 pages in the front, and 4,800 on 515 in a host | 1.02, 1.03 |
+| All three | 0.98, 1.00 |
+
+So neither the TLB nor the caches for code explain the cost by themselves. A virtual machine's huge page may also lie on small ones of its host.
+What does help is whatever lowers the number of taken branches, so we now suspect the branch predictor most. This machine has no counters to show it.
+
+## Build settings
+
+With LTO, on an idle machine. Each cell is the ratio to the plain build, in one run.
+
+| Setting | Ratio | Verdict |
+|---|---|---|
+| Optimise for size | 1.23, 1.18, 1.20 | Smaller code makes more calls |
+| One codegen unit | 0.92, 0.94, 0.94 | The build took 501 s against 317. Not taken. |
+| A program at a fixed address | 0.92, 0.93, 0.94 | Not taken: the processes that face clients and guests would lose their random layout |
+| Direct calls in place of calls through the table of addresses | 0.99, 1.00, 0.97 | We had taken this for the cause of the row above |
+| That, and no jump tables | 0.98, 0.98, 0.94 | Not worth a flag in every build |
+| Direct calls, and copies of up to 288 bytes inline | 0.99, 0.99, 0.98 | Nothing more |
+| [Trained by a profile](trained-build.md) | 0.76, 0.77, 0.79 | The archive had this |
+| Trained, with direct calls, cold blocks split off and blocks laid out for the cache | 0.75, 0.74, 0.75 | The archive has this now |
