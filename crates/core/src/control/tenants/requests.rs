@@ -74,7 +74,7 @@ pub enum TenantReply {
 
 pub(super) struct Serving {
     request: TenantRequest,
-    counted: Holdings,
+    counted: Option<Holdings>,
     has_ordered: bool,
 }
 
@@ -88,9 +88,9 @@ impl Serving {
             TenantRequest::Tenants { after, limit } => {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }
-            TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. } => {
-                count(&tenant, Bytes::new())
-            }
+            TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
+            // A count needs every shard, so it is made only if the tenant's own has never heard of it.
+            TenantRequest::Order { tenant, .. } => Step::of_tenant(&tenant, TenantQuery::Status),
             TenantRequest::Tokens { tenant, after, limit } => {
                 Step::of_tenant(&tenant, TenantQuery::Tokens { after, limit: limit + 1 })
             }
@@ -101,7 +101,7 @@ impl Serving {
                 survey(Topic::Audit(tenant), after, limit)
             }
         };
-        (Serving { request, counted: Holdings::default(), has_ordered: false }, step)
+        (Serving { request, counted: None, has_ordered: false }, step)
     }
 
     /// For when its time is up, and its last RPC `was_sent` or not.
@@ -133,15 +133,18 @@ impl Serving {
                 TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
                 Heard::Gathered(services),
             ) => {
-                let more = services.count_into(tenant, &mut self.counted);
+                let more = services.count_into(tenant, self.counted.get_or_insert_default());
                 return more.unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
             }
             (
                 TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
                 Heard::ShardResponse(ShardResponse::Tenant { created, state, quotas, usage }),
             ) => {
-                let (tenant, holdings) = (tenant.clone(), self.counted);
+                let (tenant, holdings) = (tenant.clone(), self.counted.unwrap_or_default());
                 if !created && holdings == Holdings::default() && usage.calls == 0 {
+                    if self.counted.is_none() {
+                        return count(&tenant, Bytes::new());
+                    }
                     let problem =
                         Code::NotFound.because(format_args!("there is no tenant {tenant}"));
                     return Step::End(Err(problem));

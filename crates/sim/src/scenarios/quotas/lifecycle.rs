@@ -34,6 +34,37 @@ fn an_order_holds_from_its_acknowledgment_and_a_name_hands_nothing_over() {
     }
 }
 
+#[test]
+fn an_order_beside_a_shard_that_is_down_is_carried_out_later() {
+    let mut world = World::new(Default::default(), Setup::calm(12), Dice::new(1), None);
+    world.nodes().for_each(|node| world.start(node));
+    world.wait_until_ready().unwrap();
+    let service = add_tenant(&mut world, TENANT, 1).unwrap().remove(0);
+    order(&mut world, std::slice::from_ref(&service), TenantState::Active).unwrap();
+    let map = world.map.clone();
+    let own = map.replicas(map.shard_of(Hash::of_tenant(&service.tenant)));
+    let other = map.shards.iter().find(|it| {
+        2 * it.replicas.iter().filter(|node| own.contains(node)).count() < it.replicas.len()
+    });
+    for node in other.unwrap().replicas.iter().filter(|node| !own.contains(node)) {
+        world.strike(Fault::Crash, *node, secs(15));
+    }
+    let (tenant, state) = (service.tenant.clone(), TenantState::Suspended);
+    let suspend = TenantRequest::Order { tenant: tenant.clone(), state, unix_ms: 0, key: None };
+    let answer = world.wait_on(secs(12), |world, then| {
+        world.control(own[0], ControlRequest::Tenant(suspend), then)
+    });
+    assert_eq!(answer.unwrap().unwrap_err().code, Code::OutcomeUnavailable);
+    world.run_for(secs(30));
+    let after = world.now..world.now + secs(2);
+    world.start_stream(world.stream(&[service], "/echo", 20), secs(1));
+    world.run_for(secs(2));
+    let calls = sent_in(&world, &after);
+    let is_refused =
+        |it: &Call| it.answer().is_some_and(|it| it.code == Some(Code::TenantSuspended));
+    assert!(!calls.is_empty() && calls.iter().all(is_refused));
+}
+
 fn play(world: &mut World) -> Script {
     world.setup.workload.timeout = secs(300);
     world.wait_until_ready()?;
