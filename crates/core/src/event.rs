@@ -82,6 +82,10 @@ pub enum Event {
     WallClock(Duration),
     /// Give it at the start, and within a `TICK` whenever it [differs](DiskSpace::differs_from).
     DiskSpace(DiskSpace),
+    /// The driver was behind with its sockets, and has refused so many calls unread.
+    Unread {
+        calls: u32,
+    },
     /// What the driver answered to its clients in the slot that has just ended, if anything.
     Traffic {
         start_seconds: u64,
@@ -243,7 +247,7 @@ pub struct FencedReply {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Overload {
+pub(crate) enum Overload {
     Refusal,
     /// The call had a key, and not even its refusal could be recorded.
     Undecided,
@@ -264,7 +268,7 @@ impl FencedReply {
     }
 
     /// Whether this very request was turned away for lack of capacity.
-    pub fn overload(&self) -> Option<Overload> {
+    pub(crate) fn overload(&self) -> Option<Overload> {
         let Outcome::Problem(Problem { code: Code::Overloaded, .. }) = self.reply.outcome else {
             return None;
         };

@@ -1,7 +1,8 @@
 //! The door: the part of the gate that a driver asks before it reads a call. Each call thread has its own.
 //!
 //! ```text
-//! each answer ──► waits (does a queue stand?) ──► window ──► `admits`, for each new call
+//! each answer ─┬─► waits (does a queue stand?) ─┬─► window ──► `admits`, for each new call
+//!              └─► surge (do calls pile up?) ───┘
 //! ```
 //!
 //! A call that the core, a ledger or a cell host refuses has cost many times as much as one that is refused here.

@@ -1,4 +1,4 @@
-//! The gate: an entry admits no call that would only queue or be refused further on.
+//! What drivers need of the gate. Its rate of forwarded calls is in `call/entry/gate/`.
 
 mod door;
 

@@ -125,6 +125,7 @@ impl Node {
             event,
             Event::Call { .. }
                 | Event::HungUp { .. }
+                | Event::Unread { .. }
                 | Event::Envelope { .. }
                 | Event::Written(_)
                 | Event::Responded(..)
@@ -142,6 +143,7 @@ impl Node {
                     false => self.entry.call(client, call, &self.cells, leases, io),
                 }
             }
+            Event::Unread { calls } => self.entry.count_unread(calls, io.now),
             Event::HungUp { id } => self.entry.hung_up(id, io),
             Event::Control { id, request: ControlRequest::Node } => {
                 let reply = Ok(ControlReply::Node(self.status_at(now)));

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use tokio::sync::oneshot;
 use torpor_cell::{EVENT_FDS_MAX, EventFdListener, now};
 use torpor_core::config::Bounds;
-use torpor_core::event::{FencedReply, RequestId};
+use torpor_core::event::{Event, FencedReply, RequestId};
 use torpor_core::gate::Door;
 use torpor_fair::Budget;
 use torpor_model::call::Call;
@@ -170,6 +170,9 @@ impl CallThread {
         let State { clients, lines, hangups, task, .. } = &mut *self.state();
         task.get_or_insert_with(|| context.waker().clone());
         batch.extend(hangups.drain(..).map(|id| Input::HungUp { id }));
+        if let calls @ 1.. = std::mem::take(&mut lines.refused) {
+            batch.push(Input::Event { event: Event::Unread { calls }.into(), _claim: None });
+        }
         lines.take(calls_max, now(), |id, in_time| {
             if !in_time {
                 clients.remove(&id);

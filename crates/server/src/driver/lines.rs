@@ -45,6 +45,8 @@ pub(super) struct Lines {
     /// By how many they outnumber those that were in time.
     late_excess: usize,
     stalls: Stalls,
+    /// Because the queue stood. Whoever reports them resets it.
+    pub refused: u32,
 }
 
 struct Lined {
@@ -67,6 +69,7 @@ impl Lines {
             late,
             late_at,
             late_excess: 0,
+            refused: 0,
             stalls: Stalls::default(),
         }
     }
@@ -96,7 +99,9 @@ impl Lines {
     }
 
     fn refuses(&mut self, tenant: &Name) -> bool {
-        self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant)
+        let stands = self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant);
+        self.refused = self.refused.saturating_add(stands.into());
+        stands
     }
 
     fn is_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {

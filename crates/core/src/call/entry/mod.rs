@@ -272,6 +272,10 @@ impl Entry {
         self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
     }
 
+    pub fn count_unread(&mut self, calls: u32, now: Instant) {
+        self.gate.count_unread(calls, now);
+    }
+
     /// The gate answers for a way that is full to all holders. One that is slow alone is avoided.
     pub fn observe(
         &mut self,

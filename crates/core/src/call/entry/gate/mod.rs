@@ -61,6 +61,7 @@ struct Trial {
     places: u32,
     results: u32,
     served: u32,
+    unread: u32,
     sign: Sign,
 }
 
@@ -82,6 +83,15 @@ impl Gate {
             self.transits.count_calls(1);
         }
         verdict
+    }
+
+    /// A machine that is short of CPU reads only so many calls. The others are part of a surge all the same.
+    pub fn count_unread(&mut self, calls: u32, now: Instant) {
+        self.transits.count_calls(calls);
+        if let Some(trial) = self.limit.as_mut().and_then(|limit| limit.trial.as_mut()) {
+            trial.unread = trial.unread.saturating_add(calls);
+        }
+        self.limit.iter_mut().filter(|_| calls > 0).for_each(|limit| limit.refused_at = now);
     }
 
     /// Takes the result of a forwarded call, also one that was given up.
@@ -115,7 +125,8 @@ impl Gate {
         };
         let span = now - std::mem::replace(&mut limit.shared_at, now);
         if let Some(trial) = limit.trial.take() {
-            let piled_up = limit.shares.offered().saturating_sub(trial.results);
+            let piled_up =
+                limit.shares.offered().saturating_add(trial.unread).saturating_sub(trial.results);
             if !self.transits.bears_out(trial.sign, piled_up) {
                 return self.open();
             }
@@ -160,7 +171,7 @@ impl Gate {
 
 impl Limit {
     fn new(per_second: f64, sign: Sign, now: Instant) -> Limit {
-        let trial = Some(Trial { places: 0, results: 0, served: 0, sign });
+        let trial = Some(Trial { places: 0, results: 0, served: 0, unread: 0, sign });
         let (rate, shares) = (Rate::new(per_second, now), Shares::default());
         Limit { rate, shares, shared_at: now, refused_at: now, trial }
     }

@@ -108,7 +108,7 @@ fn lower_quartile(mut transits: Vec<(NodeId, Duration)>) -> Option<Duration> {
 
 impl Transits {
     pub fn count_calls(&mut self, calls: u32) {
-        self.round.admitted += calls;
+        self.round.admitted = self.round.admitted.saturating_add(calls);
     }
 
     /// Returns a reading if this result ends its round.

@@ -119,6 +119,7 @@ fn flood(seen_percent: u64) -> [Second; END_MS as usize / 1000] {
         machine.stalled_until = machine.stalled_until.max(now) + stall;
         machine.occupy(stall + OTHER_US_PER_MS + CLIENT_US * calls(sent) as u64, now);
         machine.calls.extend(vec![None; calls(seen)]);
+        machine.gate.count_unread((calls(sent) - calls(seen)) as u32, time(now));
         if machine.stalled_until <= now && at < END_MS {
             if at % 100 == entry as u64 {
                 machine.gate.tick(time(now));
@@ -138,7 +139,7 @@ fn a_flood_of_many_tenants_fills_no_queue_though_edges_pass_it_on_in_fits() {
         let sum =
             |seconds: &[Second], count: fn(&Second) -> u64| seconds.iter().map(count).sum::<u64>();
         assert!(sum(before, |it| it.refused) < 6 * steady / 1000, "{seconds:?}");
-        assert!(sum(during, |it| it.slow) < 4 * steady / 10, "{seconds:?}");
+        assert!(sum(during, |it| it.slow) < 4 * steady / 25, "{seconds:?}");
         assert!(during.iter().all(|it| it.served > steady / 4), "{seconds:?}");
         assert!(sum(after, |it| it.refused + it.slow) < 2 * steady / 100, "{seconds:?}");
     }
