@@ -1,6 +1,6 @@
 # The door: the gate's rates at the edge
 
-Built in `56359a04`, and [removed](#why-it-was-removed). The windows are back.
+Built in `56359a04`, and [removed](#why-it-was-removed). The windows are back, and are [now the door](one-gate.md). The collapse at ten times had [other causes](cheap-refusals.md).
 
 ## The problem
 
