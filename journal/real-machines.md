@@ -188,6 +188,11 @@ Two load tools saw 2,838 late answers there, and all saw 206,231 while the rate 
 
 On 60 machines the same script passed, since a pool there meets a seventh of the hot calls and of the hails. The simulator passed it at 400 because its network had no limit on packets.
 
+## Whether the collapse is mended
+
+**The question.** The bounds on what is sent to a node in trouble, and the gate's, were made against models of a full network. Do they end both collapses on real machines, and the refusals at the steady rate?
+Loopback has no such limit on packets. Sixty machines did not collapse, and 150 simulated ones do, so we try 150, with the earlier build too.
+
 ## Earlier runs on fewer machines
 
 ### 39 machines beyond their means
