@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use torpor_model::Digest;
-use torpor_packs::{Reader, Wait};
+use torpor_packs::Reader;
 
 use crate::harness::{Cluster, HELLO, HELLO_P3, PROBE, files_under, process, repo, wait_until};
 
@@ -104,8 +104,7 @@ fn damaged_code_is_repaired_and_never_run() {
     let component = fs::read(repo(HELLO)).unwrap();
     let digest = Digest::of(&component);
     let reader = Reader::new(cluster.data(2).join("code"));
-    let sound =
-        || reader.find(digest, Wait::Yes).and_then(|it| Ok(it.read(Wait::Yes)?.expand()?));
+    let sound = || reader.record(digest);
     // An upload waits only for a quorum.
     wait_until("code to reach every replica", || sound().is_ok());
     cluster.kill(2);
