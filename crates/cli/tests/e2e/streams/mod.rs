@@ -7,6 +7,7 @@ use std::io::Write;
 
 use http::Version;
 
+use crate::harness::process::{self, Signal};
 use crate::harness::{Cluster, Flow, OPEN_LOOPBACK, raw, repo, wait_until};
 
 const FLOW: &str = "guests/flow.wasm";
@@ -166,4 +167,24 @@ fn a_stream_that_moves_outlives_its_timeout_and_one_that_is_not_read_is_ended() 
     assert!(is_complete && events.ends_with(b"data: 119\n\n"));
     cluster.wait_busy(0, 0);
     assert_eq!(unread.map(|mut flow| flow.read_to_end().1), [false; 2]);
+}
+
+#[test]
+fn a_stopping_node_lets_its_streams_end() {
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "stop_notice", "0s");
+    cluster.configure(0, "stop_timeout", "10m");
+    cluster.power_cut();
+    cluster.deploy("flow", FLOW, STREAMING);
+    let echo = |version| cluster.call(0, "flow", "/echo").method("POST").version(version);
+    let open = VERSIONS.map(|version| Flow::admitted(&echo(version), |_| {}));
+    process::signal(cluster.pid(0), Signal::TERM);
+    // Idle connections are closed after two seconds.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for mut flow in open {
+        flow.write("last");
+        flow.finish();
+        assert_eq!(flow.read_to_end(), (b"last".into(), true));
+    }
+    process::wait_gone(&[cluster.pid(0)]);
 }
