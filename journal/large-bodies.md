@@ -27,3 +27,13 @@ The receiver copies each piece into the whole body, within a turn of the core. O
 
 Responses of 16 to 128 KiB are common, and a round trip and two envelopes are much for them. So such a response stays in its result if its link has credit,
 and has carried a body at 4 MB/s or more within 10 s. If that link then stalls for longer than a lease, the call gets `lease_lost`, as a small one does.
+
+On loopback the change is within the noise. These are medians of echoes through ten entries, most of them forwarded, on four cores of a busy machine. The builds took turns.
+
+| Milliseconds | Before | After |
+|---|---|---|
+| 32 KiB | 2.5, 2.5, 2.2 | 3.8, 2.3, 1.9 |
+| 1 MiB | 6.1, 5.6, 6.0 | 6.6, 5.8, 4.4 |
+| 16 MiB | 48, 55, 44 | 59, 44, 36 |
+
+Other changes lie between those builds. We have not measured it between machines, where the round trip costs more, nor what the rule for small responses saves.

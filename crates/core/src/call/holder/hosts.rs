@@ -24,7 +24,9 @@ const KILL_AFTER_TICKS: u32 = 50;
 /// A component stays on its own host, where it is loaded, until that is this much busier than
 /// another, and half as busy again. Among busy hosts, a small difference is not worth a wake.
 const SPILL_CELLS: u32 = 2;
-/// The same for one that is rarely called. It is not why its host is busy, and would have to be
+/// A host may be busy with thousands of calls that only wait.
+const SPILL_CELLS_MAX: u32 = 128;
+/// In place of [`SPILL_CELLS`], for one that is rarely called. It is not why its host is busy, and would have to be
 /// woken anywhere else. Hot ones move aside for it.
 const RARE_SPILL_CELLS: u32 = 8;
 /// A component is hot if it is still remembered, in this many places for each host.
@@ -231,7 +233,7 @@ impl Hosts {
         }
         let cost = |index: &usize| match self.hosts[*index].busy {
             busy if *index == own => busy,
-            busy => busy + toll + busy / 2,
+            busy => busy + toll + (busy / 2).min(SPILL_CELLS_MAX),
         };
         let free = (own..count).chain(0..own).filter(|index| self.has_room(&self.hosts[*index]));
         free.min_by_key(cost)
