@@ -43,6 +43,9 @@ impl Capacity {
         has_one_queue: false,
     };
 
+    /// The same, if the tunnel is what it waits for. That knows no lanes.
+    pub const TUNNELLED: Capacity = Capacity { has_one_queue: true, ..Capacity::SMALL };
+
     pub fn draw(dice: &mut Dice) -> Capacity {
         let backlog_max = dice.pick(&[ms(20), ms(300), secs(10)]);
         dice.weighted(&[(4, Capacity::UNLIMITED), (1, Capacity { backlog_max, ..Capacity::SMALL })])

@@ -113,12 +113,17 @@ impl Node {
     /// for which [`Node::cluster_status`] should wait for [`GREETING_WAIT`](crate::control::GREETING_WAIT).
     pub fn greet_members(&mut self, now: Instant) -> bool {
         let (now, io) = (self.clock(now), &mut self.io);
-        io.config.map.members.iter().fold(false, |unheard, it| io.peers.greet(it.id, now) | unheard)
+        io.peers.survey(&io.config.map, now)
     }
 
     /// By its own map, so that it needs no answer from the root.
     pub fn cluster_status(&self) -> ClusterStatus {
-        crate::control::cluster_status(&self.io.config.map, &self.io)
+        let (io, map) = (&self.io, &self.io.config.map);
+        let mut status = crate::control::cluster_status(map, io);
+        for (status, member) in status.members.iter_mut().zip(&map.members) {
+            status.alive |= io.peers.is_presumed_alive(member.id, io.now);
+        }
+        status
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.

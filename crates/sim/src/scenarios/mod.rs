@@ -15,6 +15,7 @@ mod elections;
 mod envelopes;
 mod far_faults;
 mod fleet;
+mod floods;
 mod forgotten;
 mod full_disks;
 mod given_up;
@@ -125,7 +126,10 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Traffic => traffic::setup(calm(&[20])),
         Scenario::Envelopes => envelopes::setup(calm(&[20])),
         Scenario::SuddenHeat => uneven::heat_setup(calm(&[40])),
-        Scenario::WeakMachines => uneven::weak_setup(calm(&[30])),
+        Scenario::WeakMachines => uneven::weak_setup(calm(&[45])),
+        Scenario::HotFlood | Scenario::WideFlood | Scenario::PowerCutFlood => {
+            floods::setup(calm(&[45]))
+        }
         Scenario::QuietPairs => hot::without(calm(&[30])),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
@@ -144,7 +148,11 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Fleet | Scenario::Traffic => fleet::found(world),
         Scenario::Envelopes => envelopes::found(world),
-        Scenario::SuddenHeat | Scenario::WeakMachines => uneven::found(world),
+        Scenario::SuddenHeat
+        | Scenario::WeakMachines
+        | Scenario::HotFlood
+        | Scenario::WideFlood
+        | Scenario::PowerCutFlood => uneven::found(world),
         _ => {}
     }
     world.nodes().for_each(|node| world.start(node));
@@ -170,6 +178,9 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Envelopes => return envelopes::play(world),
         Scenario::SuddenHeat => return uneven::sudden_heat(world),
         Scenario::WeakMachines => return uneven::weak_machines(world),
+        Scenario::HotFlood => return floods::hot(world),
+        Scenario::WideFlood => return floods::all_over(world),
+        Scenario::PowerCutFlood => return floods::power_cut(world),
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,
         Scenario::Activity => activity::play(world)?,

@@ -6,7 +6,6 @@ use super::load::{offer, sent_in, took};
 use super::{fleet, hot, measure, measure_ms, succeeded};
 use crate::capacity::Capacity;
 use crate::dice::{ms, secs};
-use crate::observer::node_index;
 use crate::setup::Setup;
 use crate::world::{Script, World};
 
@@ -48,7 +47,7 @@ pub fn sudden_heat(world: &mut World) -> Script {
     let span = offer(world, stream, ms(500));
     world.wait_for_answers()?;
     let calls = sent_in(world, &span);
-    measure_ms(world, "p99", took(99, calls.iter()), secs(1))?;
+    measure_ms(world, "p99", took(99, calls.iter()), ms(200))?;
     measure(world, "calls failed", failures(&calls), 0)
 }
 
@@ -57,20 +56,13 @@ pub fn weak_machines(world: &mut World) -> Script {
     world.wait_until_ready()?;
     let (services, nodes) = (world.clients.services.clone(), world.map.members.len() as u64);
     let stream = world.stream(&services, "/work/50", STEADY_RATE * nodes);
-    offer(world, stream.clone(), secs(1));
+    offer(world, stream.clone(), ms(500));
     let weak: Vec<_> = world.nodes().step_by(WEAK_EVERY).collect();
     weak.iter().for_each(|node| world.machines[*node].slower_percent = WEAK_PERCENT);
     offer(world, stream.clone(), secs(1));
     let span = offer(world, stream, secs(2));
     world.wait_for_answers()?;
     let calls = sent_in(world, &span);
-    let enters_at_weak = |call: &&Call| weak.iter().any(|it| node_index(*it) == call.entry);
-    measure_ms(
-        world,
-        "p50 at weak entries",
-        took(50, calls.iter().filter(enters_at_weak)),
-        ms(999),
-    )?;
-    measure_ms(world, "p99", took(99, calls.iter()), ms(999))?;
+    measure_ms(world, "p99", took(99, calls.iter()), ms(200))?;
     measure(world, "calls failed", failures(&calls), calls.len() as u64 / 100)
 }

@@ -18,6 +18,7 @@ mod questions;
 mod reports;
 mod riders;
 mod session;
+mod survey;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -322,7 +323,7 @@ impl Peers {
         if is_counted {
             session.window.send(now);
         }
-        if !peer.shares_group && !peer.repeats.admit(&message, session.echoed, gap, now) {
+        if !peer.shares_group && !peer.repeats.admit(&message, session, gap, now) {
             return;
         }
         match peer.shares_group && peer.riders.admit(&message, now) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_state::map::NodeId;
 
+use super::session::Session;
 use super::window::Crowd;
 use super::{Peer, Peers};
 use crate::config::LEASE;
@@ -28,18 +29,19 @@ impl Repeats {
     pub fn admit(
         &mut self,
         message: &Message,
-        echoed: Instant,
+        session: &Session,
         gap: Duration,
         now: Instant,
     ) -> bool {
         let sent_at = &mut self.0[match message {
             Message::Leader(LeaderMessage::RenewClaims { .. }, _) => 0,
             Message::Leader(LeaderMessage::Inquire(_), _) => 1,
-            Message::Call(CallMessage::AskTimeout { .. }) => 2,
+            // A replica that must first read the route answers only the second question.
+            Message::Call(CallMessage::AskTimeout { .. }) if session.window.is_paused(now) => 2,
             _ => return true,
         }];
         let is_admitted =
-            *sent_at == now || echoed >= *sent_at || now - *sent_at >= gap.min(LEASE / 2);
+            *sent_at == now || session.echoed >= *sent_at || now - *sent_at >= gap.min(LEASE / 2);
         if is_admitted {
             *sent_at = now;
         }

@@ -108,6 +108,33 @@ fn a_node_that_has_heard_nobody_trusts_no_hint() {
 }
 
 #[test]
+fn a_survey_greets_a_few_of_a_crowd_and_still_finds_a_frozen_member() {
+    let (mut crowd, map) = (Crowd::acquainted(), map_of(200));
+    for peers in &mut crowd.0 {
+        let led = map.all().filter(|it| it.replicas[0] == peers.node).map(|it| (it.group, 1));
+        peers.announce(PeerStatus { leads: led.collect(), ..Default::default() }, crowd.1);
+    }
+    let frozen = crowd.stranger();
+    (0..100).for_each(|_| _ = crowd.tick(Some(frozen)));
+    assert!(crowd.0[0].survey(&map, crowd.1));
+    assert!((32..64).contains(&crowd.tick(Some(frozen))));
+    (0..4).for_each(|_| _ = crowd.tick(Some(frozen)));
+    let silent = (1..=200).map(NodeId).filter(|it| !crowd.0[0].is_presumed_alive(*it, crowd.1));
+    assert_eq!(Vec::from_iter(silent), [frozen]);
+}
+
+#[test]
+fn a_node_that_a_crowd_misses_all_the_time_answers_each_once_a_second() {
+    let mut crowd = Crowd::acquainted();
+    let miss = |_| {
+        crowd.0[1..].iter_mut().for_each(|peers| peers.miss(FIRST, crowd.1));
+        crowd.tick(None)
+    };
+    let per_second = (0..50).map(miss).sum::<usize>() / 5;
+    assert!((150..300).contains(&per_second), "{per_second}");
+}
+
+#[test]
 fn an_open_call_keeps_a_quiet_pair_alive_and_ends_a_lease_after_its_holder_froze() {
     let mut crowd = Crowd::acquainted();
     let holder = crowd.stranger();
