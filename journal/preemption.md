@@ -19,7 +19,9 @@ have held its host for 25 ms. So a second miss takes away the right to execute t
 The compiler appends a page of padding, so that no trampoline shares a page with them. The first miss only asks for a tick in 100 µs, since two `mprotect` calls over
 an interpreter cost more than that tick, and short calls are often in the host.
 
-`tests/processes/preemption.rs` has five such spinners. It also checks that a guest keeps its registers while others are cancelled inside their handlers.
+`tests/processes/preemption.rs` has such spinners, also in prologues, in tail calls and at the end of the stack. It also checks that a guest keeps its registers while others are cancelled inside their handlers.
+
+A cancelled guest is unwound in one jump to where the host entered it. Backtraces are off, so nothing walks its frames, which may be half made.
 
 ## What it gave
 

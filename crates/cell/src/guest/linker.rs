@@ -134,6 +134,8 @@ impl Handler {
     }
 
     pub fn with_missing(self, missing: Option<Arc<dyn Missing>>) -> Handler {
+        // Supplying a function would let code run that has been barred.
+        assert!(missing.is_none() || self.unchecked.is_none(), "an engine is loaded whole");
         Handler { missing, ..self }
     }
 

@@ -2,15 +2,20 @@
 
 use std::time::Duration;
 
-use torpor_model::activation::Activation;
+use torpor_model::activation::{Activation, Ending};
 use torpor_model::{Code, Span};
 
 use crate::fixture::*;
 use crate::split::Splitting;
 
-/// What a guest does for ever. All but the first spend nearly all their time outside its own code.
-const SPINS: [&str; 5] = [
+/// What a guest does for ever.
+const SPINS: [&str; 8] = [
     "",
+    // These are mostly entering or leaving a function: their own, or the allocator that the host calls.
+    "(call $brief)",
+    "(call $hop)",
+    "(call $random (i64.const 1) (i32.const 0))",
+    // These are nearly always in the host's code.
     "(memory.fill (i32.const 0) (i32.const 1) (i32.const 131072))",
     "(memory.copy (i32.const 1) (i32.const 0) (i32.const 20000000))",
     "(call $random (i64.const 100000) (i32.const 0))",
@@ -19,6 +24,8 @@ const SPINS: [&str; 5] = [
 
 /// Its handler has this body, and 20 MiB of memory.
 fn component(body: &str, data: &str) -> Vec<u8> {
+    // More than fit in registers.
+    let (zeros, numbers) = ("(i64.const 0)".repeat(40), "i64 ".repeat(40));
     wat::parse_str(format!(
         r#"(component
   (import "wasi:http/types@0.2.0" (instance $http
@@ -33,7 +40,13 @@ fn component(body: &str, data: &str) -> Vec<u8> {
   (core func $random (canon lower (func $wasi "get-random-bytes")
     (memory (core memory $heap "memory")) (realloc (core func $heap "allocate"))))
   (core module $main (import "heap" "memory" (memory 1)) (import "wasi" "random" (func $random (param i64 i32)))
+    (func $brief)
+    (func $hop (return_call $hop_back {zeros}))
+    (func $hop_back (param {numbers}) (return_call $hop))
     (func $recurse (call $recurse))
+    (func $descend (param $depth i32)
+      (if (i32.eqz (local.get $depth)) (then (loop (call $random (i64.const 100) (i32.const 0)) br 0)))
+      (call $descend (i32.sub (local.get $depth) (i32.const 1))))
     (func (export "handle") (param i32 i32) (local $count i64) (local $sum f64) {body}))
   (core instance $main (instantiate $main
     (with "heap" (instance $heap)) (with "wasi" (instance (export "random" (func $random))))))
@@ -71,6 +84,25 @@ async fn a_spinner_ends_close_to_its_cpu_limit_wherever_it_spends_its_time() {
         used.sort();
         assert!(used[used.len() / 2] < Duration::from_millis(40), "{spin} {used:?}");
     }
+}
+
+#[tokio::test]
+async fn a_guest_is_preempted_at_the_very_end_of_its_stack() {
+    let mut split = Splitting::start().await;
+    let (mut fits, mut overflows) = (0, 1 << 16);
+    while fits + 1 < overflows {
+        let depth = (fits + overflows) / 2;
+        let mut call = call_of(&mut split, &format!("(call $descend (i32.const {depth}))")).await;
+        call.limits.cpu = Span(Duration::from_millis(50));
+        match split.node.call(call).await {
+            Ending::Failed(problem) if problem.code == Code::CpuExceeded => fits = depth,
+            ending => {
+                assert_failed(ending, Code::GuestTrapped, "stack");
+                overflows = depth;
+            }
+        }
+    }
+    assert!(fits > 1000, "{fits}");
 }
 
 #[tokio::test]
