@@ -967,7 +967,7 @@ components:
       description: Null stands for all. Every token may read.
       type: [array, "null"]
       minItems: 1
-      items: {enum: [read, logs, deploy, delete]}
+      items: {enum: [read, logs, deploy, delete, data]}
     NewToken:
       type: object
       required: [token, id]

@@ -228,10 +228,12 @@ pub enum Scope {
     Logs,
     Deploy,
     Delete,
+    Data,
 }
 
 impl Scope {
-    pub const ALL: [Scope; 4] = [Scope::Read, Scope::Logs, Scope::Deploy, Scope::Delete];
+    pub const ALL: [Scope; 5] =
+        [Scope::Read, Scope::Logs, Scope::Deploy, Scope::Delete, Scope::Data];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -239,6 +241,7 @@ impl Scope {
             Scope::Logs => "logs",
             Scope::Deploy => "deploy",
             Scope::Delete => "delete",
+            Scope::Data => "data",
         }
     }
 }

@@ -50,7 +50,7 @@ pub enum Verb {
         /// What the token is for, to tell it from others in the list
         #[arg(long, default_value = "", hide_default_value = true)]
         label: String,
-        /// Allow only these of read, logs, deploy and delete. Every token may read
+        /// Allow only these of read, logs, deploy, delete and data. Every token may read
         #[arg(long = "scope", value_name = "SCOPE", value_delimiter = ',')]
         scopes: Option<Vec<Scope>>,
         /// How long it is good, such as 90d [default: until it is revoked]

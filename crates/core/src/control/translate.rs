@@ -95,7 +95,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             Op::Query(Query::Tenant { tenant, query: TenantQuery::Status }),
         ),
         ControlRequest::WriteKeys { access, quota_bytes, key } => {
-            let token = key.map_or_else(|| io.token(), |key| Token::of_client(&key, &access));
+            // A repeat may meet a later generation.
+            let asked = (&access.service, &access.call);
+            let token = key.map_or_else(|| io.token(), |key| Token::of_client(&key, &asked));
             let (hash, write) =
                 (access.hash(), KeyValueCommand { access, token, quota_bytes, claim: None });
             (hash, Op::Command(Command::KeyValue(write), Guard::None))

@@ -75,3 +75,14 @@ fn a_write_that_is_invalid_ungranted_or_over_the_quota_changes_nothing() {
     put("k", 1).send().problem(403, "tenant_suspended");
     assert_eq!(cluster.cli(&["kv", "get", "a", "k"]).ok().len(), 900);
 }
+
+#[test]
+fn a_repeated_write_undoes_no_later_one_even_after_a_deploy() {
+    let cluster = Cluster::start(1);
+    for value in ["first", "second", "first"] {
+        cluster.deploy("a", CAPABLE, STORES);
+        let put = cluster.control(0, "/v1/tenants/default/services/a/stores/default/keys/k");
+        assert_eq!(put.key(value).post(value).method("PUT").send().status, 200);
+    }
+    assert_eq!(cluster.cli(&["kv", "get", "a", "k"]).ok(), "second");
+}

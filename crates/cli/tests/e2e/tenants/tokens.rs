@@ -24,6 +24,10 @@ fn a_token_does_only_what_its_scopes_allow_and_only_until_it_expires() {
     with(&ci, &deploy).ok();
     assert_eq!(balanced(&Haproxy::start(&cluster, str::to_owned), "a.default", "").status, 200);
     with(&support, &["history", "a"]).ok();
+    for token in [&ci, &support] {
+        with(token, &["kv", "export", "a"]).fails(1, "lacks the scope data");
+        with(token, &["kv", "delete", "a", "k"]).fails(1, "lacks the scope data");
+    }
     for (verb, scope) in [("logs", "logs"), ("prune", "delete"), ("delete", "delete")] {
         with(&ci, &[verb, "a"]).fails(1, &format!("lacks the scope {scope}"));
         with(&support, &[verb, "a"]).ok();

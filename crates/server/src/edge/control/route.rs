@@ -112,7 +112,25 @@ impl Route {
             Route::Delete(_) | Route::Prune(_) => Scope::Delete,
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
             Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
-            _ => Scope::Read,
+            Route::Store(..) => Scope::Data,
+            Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
+                Scope::Read
+            }
+            Route::History(_) | Route::Generation(..) | Route::Schedules(_) => Scope::Read,
+            // These have no owner.
+            Route::Health
+            | Route::Ready
+            | Route::Metrics
+            | Route::MetricsToken
+            | Route::Console(_)
+            | Route::Node
+            | Route::Credentials
+            | Route::UpdateCredentials
+            | Route::Cluster
+            | Route::Map
+            | Route::Member(_)
+            | Route::Recovery(_)
+            | Route::Tenants => Scope::Read,
         }
     }
 
