@@ -113,8 +113,11 @@ async fn a_guest_keeps_its_registers_while_others_spin_trap_and_are_cancelled() 
         (br_if 0 (i64.ne (i64.const 50000000) (local.tee $count (i64.add (local.get $count) (i64.const 1))))))
       (if (f64.ne (local.get $sum) (f64.const 50000000)) (then unreachable))";
     let (mut spinners, mut others) = (Vec::new(), Vec::new());
-    for spin in SPINS {
-        spinners.push(call_of(&mut split, &format!("(loop {spin} br 0)")).await);
+    for (number, spin) in SPINS.iter().enumerate() {
+        let mut call = call_of(&mut split, &format!("(loop {spin} br 0)")).await;
+        // A host runs only a few spinners of one service.
+        call.service.service = format!("s{number}").parse().unwrap();
+        spinners.push(call);
     }
     let strays = "(drop (i32.load (i32.const -8)))";
     for (body, cause) in
