@@ -137,7 +137,6 @@ pub enum Stop {
 }
 
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "every call has the largest")]
 pub enum Effect {
     /// If it is the head of a stream, a success or a reset follows as the last of its frames.
     Reply {
@@ -197,7 +196,7 @@ pub enum Effect {
     /// Gets `Event::Finished`, or `Event::HostDown`.
     Run {
         host: HostId,
-        activation: Activation,
+        activation: Box<Activation>,
     },
     Cancel {
         host: HostId,

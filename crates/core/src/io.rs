@@ -39,7 +39,7 @@ pub(crate) enum Signal {
     /// A message from this node to itself.
     Loopback(Message),
     /// A keyed call has its generation, and needs a claim.
-    Claim(PinnedCall),
+    Claim(Box<PinnedCall>),
     /// A tentative run is about to have an effect.
     WantClaim(CallId),
     /// It is its key's only run, as of this point in the ledger.
@@ -47,11 +47,11 @@ pub(crate) enum Signal {
     /// Unless it is confirmed by now, it never will be.
     Discard(CallId),
     /// A keyed call has no route, but its key may still have an outcome.
-    Recall(AcceptedCall, torpor_model::Problem),
+    Recall(Box<AcceptedCall>, torpor_model::Problem),
     /// A forwarded call is held to a timeout that ends before its entry would miss this node.
     ShortTimeout(CallId),
     /// A call may run.
-    Admit(PinnedCall),
+    Admit(Box<PinnedCall>),
     /// A keyed call has ended, and its outcome is to be recorded.
     Record(CallId, FencedResult, Option<Wrote>),
     /// Its success is recorded, and its guest goes on.

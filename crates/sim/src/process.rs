@@ -249,7 +249,7 @@ impl World {
             Effect::FetchCode { component, from } => self.fetch_code(node, component, from),
             Effect::ReadCodeAhead(_) => {}
             Effect::Code(effect) => self.code_effect(node, effect),
-            Effect::Run { host, activation } => self.run_on_host(node, host, activation),
+            Effect::Run { host, activation } => self.run_on_host(node, host, *activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
             Effect::KillHost(host) => self.kill_attached_host(node, host),
             Effect::Answer { host, id, result, .. } => self.answer_guest(node, host, id, result),

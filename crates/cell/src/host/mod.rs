@@ -266,8 +266,8 @@ impl Hosts {
     }
 
     /// The host must have a free cell. It answers with one `Finished`, unless it goes `Down`.
-    pub fn run(&self, host: HostId, activation: Activation) {
-        self.order(host, Order::Run(Box::new(activation)));
+    pub fn run(&self, host: HostId, activation: impl Into<Box<Activation>>) {
+        self.order(host, Order::Run(activation.into()));
     }
 
     /// Does nothing if the activation has finished.

@@ -20,7 +20,7 @@ use crate::wire::CallMessage;
 
 /// Each waits for a lease at most, and its call counts toward its entry's bound meanwhile.
 #[derive(Default)]
-pub(crate) struct UncheckedResults(Timed<u64, Box<(Instant, LastWord)>>);
+pub(crate) struct UncheckedResults(Timed<u64, (Instant, LastWord)>);
 
 impl UncheckedResults {
     pub fn len(&self) -> usize {
@@ -66,7 +66,7 @@ impl LastWord {
             _ => deadline.refuse_by().min(io.now + ROUTE_WAIT),
         };
         let due = due.min(self.fenced.valid_until);
-        io.unchecked_results.0.insert(number, due, Box::new((since, self)));
+        io.unchecked_results.0.insert(number, due, (since, self));
     }
 
     /// Whether another generation could have led to another reply. What a ledger holds is final, and a
@@ -158,8 +158,7 @@ pub(crate) fn retry_result(number: u64, io: &mut Io) {
 }
 
 pub(crate) fn withhold_overdue_results(io: &mut Io) {
-    while let Some((_, unchecked)) = io.unchecked_results.0.pop_due(io.now) {
-        let (_, mut last_word) = *unchecked;
+    while let Some((_, (_, mut last_word))) = io.unchecked_results.0.pop_due(io.now) {
         last_word.withhold(io);
         last_word.send(io);
     }

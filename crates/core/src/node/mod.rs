@@ -257,7 +257,10 @@ impl Node {
         }
         let clock = &self.io.peers.clock;
         self.io.effects.iter_mut().for_each(|effect| leap::put_on_machine_clock(effect, clock));
-        effects.append(&mut self.io.effects);
+        match effects.is_empty() {
+            true => std::mem::swap(effects, &mut self.io.effects),
+            false => effects.append(&mut self.io.effects),
+        }
         self.io.peers.recovery_epoch = self.io.gossip.recovery_epoch();
         self.io.peers.load = self.cells.load();
         self.io.peers.flush(now, effects);

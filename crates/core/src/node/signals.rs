@@ -35,7 +35,7 @@ impl Node {
                     }
                 }
                 Signal::Discard(id) => self.cells.discard(id, io),
-                Signal::Recall(accepted, problem) => self.keyed.recall(accepted, problem, io),
+                Signal::Recall(accepted, problem) => self.keyed.recall(*accepted, problem, io),
                 Signal::ShortTimeout(id) => self.resolver.short_timeouts.push(id),
                 Signal::Admit(pinned) => self.cells.admit(pinned, leases, io),
                 Signal::Record(id, fenced, wrote) => {

@@ -35,6 +35,7 @@ const REPORT_SERVICES_MAX: usize = 1024;
 const SERVICES_MAX: usize = 1 << 18;
 /// The journal begins anew once it has grown by this much, and to twice what it began with.
 const JOURNAL_GROWTH_BYTES: usize = 1 << 20;
+const USUAL_STEP_BYTES: usize = 64;
 /// The journal's first byte.
 const JOURNAL_FORMAT: u8 = 1;
 
@@ -100,6 +101,7 @@ pub struct UsageSteps {
 }
 
 fn write_down(journal: &mut Vec<u8>, tenant: &Name, step: &Step) {
+    journal.reserve(USUAL_STEP_BYTES);
     postcard::to_io(&(tenant, step), journal).expect("our types encode");
 }
 

@@ -331,7 +331,7 @@ fn pin(
     let start_by = if is_firing { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     let (inherited_ledger, write_claim) = InheritedClaim::take(&mut accepted.call.request).unzip();
-    let pinned = PinnedCall {
+    let pinned = Box::new(PinnedCall {
         accepted,
         lease,
         record,
@@ -343,13 +343,13 @@ fn pin(
         write_claim,
         inherited_ledger,
         written: Default::default(),
-    };
+    });
     io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
 }
 
 fn unrouted(accepted: AcceptedCall, problem: Problem, io: &mut Io) {
     match accepted.call.key {
-        Some(_) => io.signal(Signal::Recall(accepted, problem)),
+        Some(_) => io.signal(Signal::Recall(Box::new(accepted), problem)),
         None => accepted.reject(problem, io),
     }
 }

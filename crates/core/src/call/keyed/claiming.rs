@@ -49,7 +49,7 @@ enum Run {
 }
 
 impl Keyed {
-    pub fn take(&mut self, mut pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
+    pub fn take(&mut self, mut pinned: Box<PinnedCall>, leases: &RouteLeases, io: &mut Io) {
         let Some(mut call) = self.open(&mut pinned.accepted, io) else { return };
         let credentials = match io.planted(Bug::KeyIgnoresCredentials) {
             false => pinned.revision().credential_headers.as_deref(),
@@ -81,7 +81,7 @@ impl Keyed {
         pinned.accepted.lease =
             EffectLease::Claim { claim: call.claim(), until, is_durable: false };
         pinned.stops_at = pinned.accepted.deadline.at();
-        let run = Run::Unstarted(Box::new(pinned));
+        let run = Run::Unstarted(pinned);
         let claimant = Claimant { run, begin, since: io.now, is_repeat: false };
         self.look_here(call, Box::new(claimant), leases, io);
     }
@@ -104,7 +104,7 @@ impl Keyed {
         let Run::Unstarted(pinned) = std::mem::replace(&mut claimant.run, Run::Running) else {
             unreachable!("it starts once");
         };
-        call.admit(*pinned, io);
+        call.admit(pinned, io);
         if habit == Some(Habit::NeedsClaim) {
             return self.begin(call, claimant, leases, io);
         }
@@ -186,7 +186,7 @@ impl Keyed {
         match (claimant.run, call.lease_ends(leases, io.now).or(unchecked)) {
             (Run::Unstarted(mut pinned), _) => {
                 pinned.confirm(call.answered_at);
-                call.admit(*pinned, io);
+                call.admit(pinned, io);
             }
             // A pause may have hidden that it started on a stale route.
             (_, None) => {
@@ -295,7 +295,7 @@ impl KeyedCall {
         Some(pinned)
     }
 
-    fn admit(&mut self, pinned: PinnedCall, io: &mut Io) {
+    fn admit(&mut self, pinned: Box<PinnedCall>, io: &mut Io) {
         self.is_pressed = pinned.accepted.deadline.refuse_by() - io.now < START_TIME_MIN;
         io.signal(Signal::Admit(pinned));
     }

@@ -70,7 +70,7 @@ impl Cells {
 
     pub(super) fn enter(
         &mut self,
-        pinned: PinnedCall,
+        pinned: Box<PinnedCall>,
         repairs: u8,
         leases: &RouteLeases,
         io: &mut Io,
@@ -90,7 +90,7 @@ impl Cells {
     /// The call has waited for a cell since `entered`. What is left of its wait is its host's to use.
     pub(super) fn start(
         &mut self,
-        pinned: PinnedCall,
+        pinned: Box<PinnedCall>,
         repairs: u8,
         entered: Instant,
         leases: &RouteLeases,
@@ -151,7 +151,7 @@ impl Cells {
             streaming: revision.streaming,
             request: pinned.accepted.call.request.clone(),
         };
-        io.effects.push(Effect::Run { host, activation: run });
+        io.effects.push(Effect::Run { host, activation: Box::new(run) });
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
         self.activations.insert(activation, (host, id, pinned.accepted.call.service.clone()));

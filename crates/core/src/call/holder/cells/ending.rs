@@ -68,7 +68,7 @@ impl Cells {
 
     pub(super) fn fail(
         &mut self,
-        pinned: PinnedCall,
+        pinned: Box<PinnedCall>,
         problem: Problem,
         timing: Timing,
         io: &mut Io,
@@ -76,18 +76,13 @@ impl Cells {
         let reply = reply(&pinned, problem.into(), timing);
         if io.now < pinned.acts_until && !io.planted(Bug::HastyVerdict) {
             io.note(Note::VerdictHeld, None);
-            return self.verdicts.insert(
-                pinned.accepted.id,
-                pinned.acts_until,
-                Box::new((pinned, reply)),
-            );
+            return self.verdicts.insert(pinned.accepted.id, pinned.acts_until, (pinned, reply));
         }
         conclude(&pinned, reply, Instant::NEVER, false, io);
     }
 
     pub(super) fn give_verdicts(&mut self, io: &mut Io) {
-        while let Some((_, verdict)) = self.verdicts.pop_due(io.now) {
-            let (pinned, reply) = *verdict;
+        while let Some((_, (pinned, reply))) = self.verdicts.pop_due(io.now) {
             conclude(&pinned, reply, Instant::NEVER, false, io);
         }
     }
@@ -95,7 +90,7 @@ impl Cells {
     /// The guest has answered and stopped.
     pub(super) fn succeed(
         &mut self,
-        pinned: PinnedCall,
+        pinned: Box<PinnedCall>,
         response: Response,
         timing: Timing,
         leases: &RouteLeases,
@@ -144,7 +139,7 @@ fn out_of_time() -> Problem {
     Code::DeadlineExceeded.because("the guest ran out of time")
 }
 
-pub(super) fn refuse(pinned: PinnedCall, problem: Problem, io: &mut Io) {
+pub(super) fn refuse(pinned: Box<PinnedCall>, problem: Problem, io: &mut Io) {
     let timing = Timing {
         queue: io.now - pinned.accepted.deadline.arrived,
         wake: None,

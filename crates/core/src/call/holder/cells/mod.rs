@@ -57,7 +57,7 @@ pub(crate) struct Cells {
     /// One for each busy cell. Its call may be gone already.
     activations: Table<ActivationId, (HostId, CallId, ServiceId)>,
     /// Failures that wait until their activations can no longer act.
-    verdicts: Timed<CallId, Box<(PinnedCall, Reply)>>,
+    verdicts: Timed<CallId, (Box<PinnedCall>, Reply)>,
     tentative: TentativeRuns,
     callers: Callers,
     open_streams: OpenStreams,
@@ -67,7 +67,7 @@ pub(crate) struct Cells {
 }
 
 struct Admitted {
-    pinned: PinnedCall,
+    pinned: Box<PinnedCall>,
     stage: Stage,
     repairs: u8,
     answer: Answer,
@@ -382,7 +382,7 @@ impl Cells {
 }
 
 impl Admitted {
-    fn new(pinned: PinnedCall, stage: Stage, repairs: u8) -> Admitted {
+    fn new(pinned: Box<PinnedCall>, stage: Stage, repairs: u8) -> Admitted {
         Admitted { pinned, stage, repairs, answer: Answer::Owed, stream: None }
     }
 

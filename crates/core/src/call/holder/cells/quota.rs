@@ -44,7 +44,7 @@ impl AwaitingShare {
 }
 
 impl Cells {
-    pub fn admit(&mut self, pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
+    pub fn admit(&mut self, pinned: Box<PinnedCall>, leases: &RouteLeases, io: &mut Io) {
         self.tentative.begin(&pinned);
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
         if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io) {
@@ -81,13 +81,24 @@ impl Cells {
     }
 
     /// The call has left its line, and can wait no longer.
-    pub(super) fn admit_overdue(&mut self, pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
+    pub(super) fn admit_overdue(
+        &mut self,
+        pinned: Box<PinnedCall>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         let tenant = pinned.accepted.tenant();
         let verdict = quota_grant::judge(tenant, self.calls_of(tenant), 1, io);
         self.follow(verdict, pinned, leases, io);
     }
 
-    fn follow(&mut self, verdict: Verdict, pinned: PinnedCall, leases: &RouteLeases, io: &mut Io) {
+    fn follow(
+        &mut self,
+        verdict: Verdict,
+        pinned: Box<PinnedCall>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         match verdict {
             Verdict::Admit | Verdict::Unsure(None) => self.enter(pinned, 0, leases, io),
             Verdict::Refuse(problem) | Verdict::Unsure(Some(problem)) => {
