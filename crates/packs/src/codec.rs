@@ -9,6 +9,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::record::Damaged;
 
 const ZSTD_LEVEL: i32 = 3;
+const ZSTD_HIGH_LEVEL: i32 = 9;
 /// Code is compressed once and read at every wake, so a slow search for matches pays.
 const LZ4_LEVEL: i32 = 6;
 
@@ -26,22 +27,31 @@ pub enum Codec {
     Zstd = 2,
 }
 
+/// How much CPU may go into compressing.
+#[derive(Clone, Copy)]
+pub(crate) enum Effort {
+    /// For what is made beside calls.
+    Low,
+    Usual,
+    /// For what has just been compiled, which took far more.
+    High,
+}
+
 impl Codec {
     pub(crate) fn from_byte(byte: u8) -> Result<Codec, Damaged> {
         [Codec::Raw, Codec::Lz4, Codec::Zstd].get(usize::from(byte)).copied().ok_or(Damaged)
     }
 
     /// Bytes that do not shrink stay raw.
-    pub(crate) fn compress(self, plain: &[u8]) -> (Codec, Cow<'_, [u8]>) {
-        let stored = match self {
-            Codec::Raw => None,
-            Codec::Lz4 => lz4::block::compress(
-                plain,
-                Some(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
-                false,
-            )
-            .ok(),
-            Codec::Zstd => COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()),
+    pub(crate) fn compress(self, plain: &[u8], effort: Effort) -> (Codec, Cow<'_, [u8]>) {
+        let lz4 = |mode| lz4::block::compress(plain, Some(mode), false).ok();
+        let stored = match (self, effort) {
+            (Codec::Raw, _) => None,
+            (Codec::Lz4, Effort::Low) => lz4(CompressionMode::DEFAULT),
+            (Codec::Lz4, _) => lz4(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
+            // Its context is too large to keep.
+            (Codec::Zstd, Effort::High) => zstd::bulk::compress(plain, ZSTD_HIGH_LEVEL).ok(),
+            (Codec::Zstd, _) => COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok()),
         };
         match stored.filter(|stored| stored.len() < plain.len()) {
             Some(stored) => (self, stored.into()),

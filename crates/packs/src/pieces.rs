@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::Codec;
+use crate::codec::{Codec, Effort};
 use crate::record::{Damaged, SECTION_FIELD_BYTES, Section};
 
 /// A piece expands within the CPU's cache.
@@ -72,10 +72,10 @@ impl Cut {
             (start..).step_by(HOT_PIECE_BYTES).zip(run[start..end].chunks(HOT_PIECE_BYTES))
         });
         let cold = cold.iter().map(|it| (it.start, &run[it.clone()]));
-        Cut::of(run.len(), &Vec::from_iter(hot), &Vec::from_iter(cold))
+        Cut::of(run.len(), &Vec::from_iter(hot), &Vec::from_iter(cold), Effort::High)
     }
 
-    pub fn of(plain_bytes: usize, hot: &[Span], cold: &[Span]) -> Cut {
+    pub fn of(plain_bytes: usize, hot: &[Span], cold: &[Span], effort: Effort) -> Cut {
         let cold_end = cold.last().map_or(0, |(offset, bytes)| offset + bytes.len());
         let (hot, cold) = (groups(hot, HOT_PIECE_BYTES), groups(cold, COLD_PIECE_BYTES));
         let (mut directory, mut contents, mut first_bytes) = (Vec::new(), Vec::new(), 0);
@@ -84,7 +84,8 @@ impl Cut {
         }
         for (index, spans) in hot.iter().chain(&cold).enumerate() {
             let (plain, is_hot) = (encode(spans), index < hot.len());
-            let (codec, stored) = if is_hot { Codec::Lz4 } else { Codec::Zstd }.compress(&plain);
+            let (codec, stored) =
+                if is_hot { Codec::Lz4 } else { Codec::Zstd }.compress(&plain, effort);
             Section::of(codec, &plain, &stored).encode(&mut directory);
             directory.put_u32_le(spans[0].0 as u32);
             contents.extend_from_slice(&stored);

@@ -10,7 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use torpor_model::Digest;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::Codec;
+use crate::codec::{Codec, Effort};
 use crate::pieces::{Cut, Pieces};
 use crate::supplement::supplement_name;
 
@@ -78,7 +78,7 @@ pub struct Record {
 
 impl Draft<'_> {
     pub fn seal(self) -> Record {
-        let (codec, stored) = self.run_codec.compress(self.run);
+        let (codec, stored) = self.run_codec.compress(self.run, Effort::Usual);
         self.seal_around(Section::of(codec, self.run, &stored), &stored, None)
     }
 
@@ -93,7 +93,8 @@ impl Draft<'_> {
     fn seal_around(self, run: Section, run_stored: &[u8], first_read_bytes: Option<u32>) -> Record {
         let Draft { name, engine, shared, shape, needs, .. } = self;
         assert!(needs.len() <= if shared { 0 } else { NEEDS_MAX });
-        let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest);
+        let effort = if first_read_bytes.is_some() { Effort::High } else { Effort::Usual };
+        let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest, effort);
         let (needs, rest) = (needs.to_vec(), Section::of(rest_codec, self.rest, &rest_stored));
         let header =
             Header { name, engine, shared, shape, needs, note: 0, run, first_read_bytes, rest };

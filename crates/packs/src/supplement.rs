@@ -9,13 +9,14 @@ use std::os::unix::fs::FileExt;
 
 use torpor_model::Digest;
 
+use crate::codec::Effort;
 use crate::index::Slot;
 use crate::packs::Packs;
 use crate::pieces::{Cut, Pieces, Spans};
 use crate::reader::Run;
 use crate::record::{HEADER_BYTES, Record};
 
-/// It holds at most one part in this many of the cold extent. That is about the disk which zstd saves there.
+/// It holds at most one part in this many of the cold extent.
 const PARTS: usize = 4;
 /// So that it is expanded in one turn.
 const PLAIN_BYTES_MAX: usize = 2 << 20;
@@ -53,7 +54,7 @@ impl Packs {
         }
         let spans = Vec::from_iter(kept.iter().map(|(start, bytes)| (*start, &bytes[..])));
         (spans.len() > count).then(|| {
-            let Cut { stored, .. } = Cut::of(pieces.plain_bytes, &spans, &[]);
+            let Cut { stored, .. } = Cut::of(pieces.plain_bytes, &spans, &[], Effort::Low);
             Record::supplement(name, pieces.checksum, &stored)
         })
     }
