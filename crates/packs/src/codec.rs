@@ -5,6 +5,7 @@ use std::cell::RefCell;
 
 use lz4::block::CompressionMode;
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
 
 use crate::record::Damaged;
 
@@ -25,6 +26,8 @@ pub enum Codec {
     Raw = 0,
     Lz4 = 1,
     Zstd = 2,
+    /// For a `rest` that repeats a range of its `run`, which it then needs.
+    ZstdAfterRun = 3,
 }
 
 /// How much CPU may go into compressing.
@@ -39,14 +42,17 @@ pub(crate) enum Effort {
 
 impl Codec {
     pub(crate) fn from_byte(byte: u8) -> Result<Codec, Damaged> {
-        [Codec::Raw, Codec::Lz4, Codec::Zstd].get(usize::from(byte)).copied().ok_or(Damaged)
+        [Codec::Raw, Codec::Lz4, Codec::Zstd, Codec::ZstdAfterRun]
+            .get(usize::from(byte))
+            .copied()
+            .ok_or(Damaged)
     }
 
     /// Bytes that do not shrink stay raw.
     pub(crate) fn compress(self, plain: &[u8], effort: Effort) -> (Codec, Cow<'_, [u8]>) {
         let lz4 = |mode| lz4::block::compress(plain, Some(mode), false).ok();
         let stored = match (self, effort) {
-            (Codec::Raw, _) => None,
+            (Codec::Raw | Codec::ZstdAfterRun, _) => None,
             (Codec::Lz4, Effort::Low) => lz4(CompressionMode::DEFAULT),
             (Codec::Lz4, _) => lz4(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
             // Its context is too large to keep.
@@ -72,7 +78,28 @@ impl Codec {
             Codec::Zstd => {
                 DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(stored, plain).ok())
             }
+            Codec::ZstdAfterRun => None,
         };
         if filled == Some(plain.len()) { Ok(()) } else { Err(Damaged) }
     }
+}
+
+/// What `plain` has in common with `known` takes almost no room.
+pub(crate) fn compress_after(known: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
+    let (mut zstd, mut stored) = (CCtx::create(), Vec::with_capacity(compress_bound(plain.len())));
+    for parameter in [
+        CParameter::CompressionLevel(ZSTD_HIGH_LEVEL),
+        CParameter::EnableLongDistanceMatching(true),
+        CParameter::WindowLog((known.len() + plain.len()).next_power_of_two().ilog2()),
+    ] {
+        zstd.set_parameter(parameter).ok()?;
+    }
+    zstd.ref_prefix(known).ok()?;
+    zstd.compress2(&mut stored, plain).ok().map(|_| stored)
+}
+
+pub(crate) fn expand_after(known: &[u8], stored: &[u8], bytes: usize) -> Result<Vec<u8>, Damaged> {
+    let (mut zstd, mut plain) = (DCtx::create(), Vec::with_capacity(bytes));
+    let filled = zstd.ref_prefix(known).and_then(|_| zstd.decompress(&mut plain, stored));
+    if filled == Ok(bytes) { Ok(plain) } else { Err(Damaged) }
 }

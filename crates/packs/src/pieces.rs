@@ -21,6 +21,7 @@ const HOT_PIECE_BYTES: usize = 256 << 10;
 const COLD_PIECE_BYTES: usize = 16 << 10;
 /// Hot pieces beyond this are not part of a wake's first read.
 const FIRST_READ_BYTES: usize = 768 << 10;
+pub(crate) const ALL: Range<usize> = 0..usize::MAX;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const PREAMBLE_BYTES: usize = CHECKSUM_BYTES + 4 * size_of::<u32>();
 const ENTRY_BYTES: usize = SECTION_FIELD_BYTES + size_of::<u32>();
@@ -142,14 +143,24 @@ impl Pieces {
         Ok(Pieces { checksum, plain_bytes, pieces, hot, cold_end })
     }
 
-    /// The plain `run`, from all of the stored one.
-    pub(crate) fn join(stored: &[u8]) -> Result<Vec<u8>, Damaged> {
+    /// The plain `run`, or what it has of a range, from all of the stored one. Other pieces may be damaged.
+    pub(crate) fn join(stored: &[u8], range: Range<usize>) -> Result<Vec<u8>, Damaged> {
         let directory = Pieces::parse(stored)?;
-        let (mut plain, mut spans) = (vec![0; directory.plain_bytes], Spans::default());
-        for piece in directory.pieces {
-            piece.expand(stored.get(piece.place()).ok_or(Damaged)?, &mut spans)?;
-            for (offset, bytes) in spans.iter() {
-                plain[offset..][..bytes.len()].copy_from_slice(bytes);
+        let (start, end) = (range.start, range.end.min(directory.plain_bytes));
+        let (mut plain, mut spans) =
+            (vec![0; end.checked_sub(start).ok_or(Damaged)?], Spans::default());
+        let cold = if start < directory.cold_end { directory.cold() } else { &[] };
+        for pieces in [directory.hot(), cold] {
+            let first = pieces.partition_point(|it| it.offset as usize <= start).saturating_sub(1);
+            for piece in pieces[first..].iter().take_while(|it| (it.offset as usize) < end) {
+                piece.expand(stored.get(piece.place()).ok_or(Damaged)?, &mut spans)?;
+                for (offset, bytes) in spans.iter() {
+                    let (from, to) = (offset.max(start), end.min(offset + bytes.len()));
+                    if from < to {
+                        plain[from - start..to - start]
+                            .copy_from_slice(&bytes[from - offset..to - offset]);
+                    }
+                }
             }
         }
         Ok(plain)
@@ -223,7 +234,8 @@ mod tests {
         let many = Vec::from_iter((1..900).map(|at| at * at..at * at + at));
         for cold in [vec![], vec![0..1, 1..50_000, 2_999_999..3_000_000], many] {
             let Cut { stored, first_read_bytes } = Cut::around(&run, &cold);
-            assert!(Pieces::join(&stored).unwrap() == run);
+            assert!(Pieces::join(&stored, ALL).unwrap() == run);
+            assert!(Pieces::join(&stored, 400_007..999_999).unwrap() == run[400_007..999_999]);
             let (pieces, mut spans) =
                 (Pieces::parse(&stored[..first_read_bytes]).unwrap(), Spans::default());
             for (offset, range) in cold.iter().flat_map(|it| [(it.start, it), (it.end - 1, it)]) {
@@ -242,8 +254,8 @@ mod tests {
         for bit in 0..stored.len() * 8 {
             let mut damaged = stored.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(Pieces::join(&damaged), Err(Damaged));
-            assert_eq!(Pieces::join(&stored[..bit / 8]), Err(Damaged));
+            assert_eq!(Pieces::join(&damaged, ALL), Err(Damaged));
+            assert_eq!(Pieces::join(&stored[..bit / 8], ALL), Err(Damaged));
         }
     }
 }

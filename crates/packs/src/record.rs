@@ -4,14 +4,15 @@
 //! checksum, so one can outlive damage to the other. Checksums find damage, not forgery: records
 //! must come only from this node or an authenticated peer.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use torpor_model::Digest;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::{Codec, Effort};
-use crate::pieces::{Cut, Pieces};
+use crate::codec::{self, Codec, Effort};
+use crate::pieces::{ALL, Cut, Pieces};
 use crate::supplement::supplement_name;
 
 pub const HEADER_BYTES: usize = 192;
@@ -79,22 +80,34 @@ pub struct Record {
 impl Draft<'_> {
     pub fn seal(self) -> Record {
         let (codec, stored) = self.run_codec.compress(self.run, Effort::Usual);
-        self.seal_around(Section::of(codec, self.run, &stored), &stored, None)
+        let rest = Codec::Zstd.compress(self.rest, Effort::Usual);
+        self.seal_around((Section::of(codec, self.run, &stored), &stored), None, rest)
     }
 
     /// Stores `run` in [`Pieces`], which have codecs of their own. A wake need not have the `cold` ranges,
-    /// which must be in order and apart.
-    pub fn seal_with_cold(self, cold: &[Range<usize>]) -> Record {
+    /// which must be in order and apart. `rest` is not given a second copy of the `repeated` range of
+    /// `run`, and so does not outlive damage to that.
+    pub fn seal_with_cold(self, cold: &[Range<usize>], repeated: Option<Range<usize>>) -> Record {
+        let after_run = repeated.and_then(|Range { start, end }| {
+            let frame = codec::compress_after(&self.run[start..end], self.rest)?;
+            let stored =
+                [[start, end].map(|it| (it as u32).to_le_bytes()).as_flattened(), &frame].concat();
+            (stored.len() < self.rest.len()).then_some((Codec::ZstdAfterRun, stored.into()))
+        });
+        let rest = after_run.unwrap_or_else(|| Codec::Zstd.compress(self.rest, Effort::High));
         let Cut { stored, first_read_bytes } = Cut::around(self.run, cold);
         let run = Section::of(Codec::Raw, &stored, &stored);
-        self.seal_around(run, &stored, Some(first_read_bytes as u32))
+        self.seal_around((run, &stored), Some(first_read_bytes as u32), rest)
     }
 
-    fn seal_around(self, run: Section, run_stored: &[u8], first_read_bytes: Option<u32>) -> Record {
+    fn seal_around(
+        self,
+        (run, run_stored): (Section, &[u8]),
+        first_read_bytes: Option<u32>,
+        (rest_codec, rest_stored): (Codec, Cow<[u8]>),
+    ) -> Record {
         let Draft { name, engine, shared, shape, needs, .. } = self;
         assert!(needs.len() <= if shared { 0 } else { NEEDS_MAX });
-        let effort = if first_read_bytes.is_some() { Effort::High } else { Effort::Usual };
-        let (rest_codec, rest_stored) = Codec::Zstd.compress(self.rest, effort);
         let (needs, rest) = (needs.to_vec(), Section::of(rest_codec, self.rest, &rest_stored));
         let header =
             Header { name, engine, shared, shape, needs, note: 0, run, first_read_bytes, rest };
@@ -239,7 +252,9 @@ impl Record {
         let (run, needs, rest) = (stored, &[], &[]);
         let draft = Draft { name, engine: None, shared: false, shape, needs, run, run_codec, rest };
         let section = Section::of(run_codec, stored, stored);
-        draft.seal_around(section, stored, Some(stored.len() as u32)).with_note(checksum)
+        draft
+            .seal_around((section, stored), Some(stored.len() as u32), (run_codec, Cow::default()))
+            .with_note(checksum)
     }
 
     pub fn with_note(self, note: u64) -> Record {
@@ -271,19 +286,53 @@ impl Record {
     pub fn run(&self) -> Result<Bytes, Damaged> {
         let stored = self.bytes.slice(HEADER_BYTES..self.header.run_end());
         match self.header.first_read_bytes {
-            Some(_) => Pieces::join(&stored).map(Bytes::from),
+            Some(_) => Pieces::join(&stored, ALL).map(Bytes::from),
             None => self.header.run.expand(stored),
         }
     }
 
     pub fn rest(&self) -> Result<Bytes, Damaged> {
-        self.header.rest.expand(self.bytes.slice(self.header.run_end()..))
+        let (rest, stored) = (self.header.rest, self.bytes.slice(self.header.run_end()..));
+        if rest.codec != Codec::ZstdAfterRun {
+            return rest.expand(stored);
+        }
+        rest.verify(&stored)?;
+        let frame = &mut &stored[..];
+        let mut offset = || frame.try_get_u32_le().map_or(Err(Damaged), |it| Ok(it as usize));
+        let repeated =
+            Pieces::join(&self.bytes[HEADER_BYTES..self.header.run_end()], offset()?..offset()?)?;
+        codec::expand_after(&repeated, frame, rest.plain_bytes as usize).map(Bytes::from)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_the_rest_repeats_is_stored_once_and_needs_only_its_own_pieces() {
+        let run = &Vec::from_iter((0..1_u32 << 16).flat_map(|at| Digest::of(&at.to_le_bytes()).0));
+        let (repeated, name, run_codec) = (600_000..1_500_000, Digest::of(b"name"), Codec::Lz4);
+        let rest = &[b"before", &run[repeated.clone()], b"after"].concat();
+        let draft = Draft {
+            name,
+            engine: None,
+            shared: false,
+            shape: None,
+            needs: &[],
+            run,
+            run_codec,
+            rest,
+        };
+        let record = draft.seal_with_cold(&[9..99, 99..300_000], Some(repeated));
+        assert!(record.bytes.len() < run.len() + 1000 && record.run().unwrap() == run);
+        let after_damage = [1000, 700_000, 1_700_000, 2_000_000].map(|at| {
+            let mut damaged = record.bytes.to_vec();
+            damaged[at] ^= 1;
+            Record::take(&mut damaged.into()).unwrap().rest().map(|it| it == rest)
+        });
+        assert_eq!(after_damage, [Ok(true), Err(Damaged), Ok(true), Ok(true)]);
+    }
 
     #[test]
     fn every_flipped_bit_and_every_cut_is_caught() {

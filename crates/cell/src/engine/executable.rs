@@ -90,9 +90,11 @@ impl Executable {
         Some(functions.iter().zip(ends).map(|((start, _), end)| text + start..text + end).collect())
     }
 
-    /// The most that the code's memory images can take. Wasmtime copies each into a file to map it.
-    pub fn data_bytes(code: &[u8]) -> u64 {
-        section(code, ELF_WASM_DATA).map_or(0, |data| data.len() as u64)
+    /// Where it has its data, from which its memory images are cut.
+    pub fn data(code: &[u8]) -> Range<usize> {
+        let data = section(code, ELF_WASM_DATA).filter(|it| !it.is_empty()).unwrap_or(&code[..0]);
+        let start = data.as_ptr().addr() - code.as_ptr().addr();
+        start..start + data.len()
     }
 
     /// As it is stored.

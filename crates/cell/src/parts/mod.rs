@@ -20,7 +20,11 @@ pub use torpor_split::packing_bytes;
 
 pub use self::packer::{Packed, Packer, Plan};
 use crate::Compiled;
-use crate::artifact::fingerprint;
+use crate::artifact::{HEADER_BYTES, fingerprint};
+use crate::engine::Executable;
+
+/// With less native code, a record has its data twice, so that the upload outlives any damage to its `run`.
+const LARGE_CODE_BYTES_MIN: usize = 4 << 20;
 
 /// The shape of engines that are slow to compile and to load.
 pub(crate) const LARGE_ENGINES: Digest = Digest(*b"torpor: the engines that are big");
@@ -57,8 +61,11 @@ fn shared_name(kind: &str, contents: &[&[u8]]) -> Digest {
 /// A component that shares nothing.
 pub fn whole_record(name: Digest, upload: &[u8], compiled: &Compiled) -> Record {
     let (run, run_codec, engine) = (&compiled.artifact[..], Codec::Lz4, Some(fingerprint()));
+    let data = Executable::data(&run[HEADER_BYTES..]);
+    let is_large = run.len() - data.len() >= LARGE_CODE_BYTES_MIN;
+    let repeated = is_large.then(|| HEADER_BYTES + data.start..HEADER_BYTES + data.end);
     Draft { name, engine, shared: false, shape: None, needs: &[], run, run_codec, rest: upload }
-        .seal_with_cold(&compiled.cold)
+        .seal_with_cold(&compiled.cold, repeated)
 }
 
 /// `artifact` was compiled from [`crate::Source::Skeleton`].

@@ -15,7 +15,7 @@ fn put_in_pieces(packs: &Packs, mark: u8) {
     let draft =
         Draft { name, engine, shared: false, shape: None, needs: &[], run, run_codec, rest: &[] };
     let cold = Vec::from_iter((0..20).map(|at| 200 * at..200 * at + 100));
-    packs.put(&[draft.seal_with_cold(&cold)]).unwrap();
+    packs.put(&[draft.seal_with_cold(&cold, None)]).unwrap();
 }
 
 fn learn(packs: &Packs, offsets: impl IntoIterator<Item = usize>) -> bool {

@@ -234,7 +234,8 @@ fn whole(engines: &[Engine], stock: &CodePages, run: &Run, is_kept: bool) -> Res
     let profile = Profile::of_code(&pages.as_mut()[HEADER_BYTES..]);
     let profile = profile.context("it is for an unknown engine")?;
     let copy_bytes = match profile {
-        Profile::Mapped => Executable::data_bytes(&pages.as_mut()[HEADER_BYTES..]),
+        // Wasmtime copies each image into a file to map it.
+        Profile::Mapped => Executable::data(&pages.as_mut()[HEADER_BYTES..]).len() as u64,
         Profile::Copied | Profile::Plain | Profile::Unchecked => 0,
     };
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
