@@ -193,6 +193,23 @@ On 60 machines the same script passed, since a pool there meets a seventh of the
 **The question.** The bounds on what is sent to a node in trouble, and the gate's, were made against models of a full network. Do they end both collapses on real machines, and the refusals at the steady rate?
 Loopback has no such limit on packets. Sixty machines did not collapse, and 150 simulated ones do, so we try 150, with the earlier build too.
 
+Each build ran once, on the same machines, with 190,000 Rust services and 112,500 calls a second. The later build's load began by mistake while its nodes restarted, so its freeze fell into the hot service's time.
+The earlier build had no cold restart, freeze or power cut.
+
+| Success at the entries that were well, % | `b656cc0c` | `148703d2` |
+|---|---|---|
+| The steady rate | 99.83, with a wake p99 of 150 ms | 99.93, with 94 ms. One machine had 85% of the failures. |
+| A storm of 7,600 | 99.78 | 99.91 |
+| The hot service's first 5 s | 99.40 | 99.999 |
+| Its other 20 s | 99.75 | 99.88, with a node frozen |
+| The next 30 s | 99.60 | 99.99 |
+| Three times the rate | 46 | 53 |
+| The first, the second and the next three seconds after that | 79; 97.8; 99.5 | 77; 98.6; 99.93 |
+| From 2 s after 74 machines had power again | | 99.99 |
+| Late answers in the whole run | 47,689 | 11,614 |
+
+**The earlier build did not collapse on 150, so our guess of the size was wrong, and the question stood.** Only 400 are known to show it. The shortest run that answers has a tenth of the services, and ends soon after the power cut.
+
 ## Earlier runs on fewer machines
 
 ### 39 machines beyond their means
