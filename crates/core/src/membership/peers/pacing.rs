@@ -12,7 +12,7 @@ use super::session::Session;
 use super::window::Crowd;
 use super::{Peer, Peers};
 use crate::config::LEASE;
-use crate::wire::{CallMessage, LeaderMessage, Message};
+use crate::wire::{CallMessage, LeaderMessage, LeaseMessage, Message, SubleaseMessage};
 
 /// With so many peers, what each may send to one node adds up to more than a small machine can take.
 const CROWD_PEERS_MIN: usize = 40;
@@ -22,7 +22,7 @@ const BROADCASTS_AT_ONCE: u32 = 2;
 
 /// When a peer was last sent each kind of message that its sender repeats until it is answered.
 #[derive(Default)]
-pub(super) struct Repeats([Instant; 3]);
+pub(super) struct Repeats([Instant; 4]);
 
 impl Repeats {
     /// Not while the peer has yet to echo the last of its kind, unless that is a `gap` ago.
@@ -37,7 +37,8 @@ impl Repeats {
             Message::Leader(LeaderMessage::RenewClaims { .. }, _) => 0,
             Message::Leader(LeaderMessage::Inquire(_), _) => 1,
             // A replica that must first read the route answers only the second question.
-            Message::Call(CallMessage::AskTimeout { .. }) if session.window.is_paused(now) => 2,
+            Message::Call(CallMessage::AskTimeout { .. }) if session.window.may_be_behind(now) => 2,
+            Message::Lease(LeaseMessage::Sublease(_, _, SubleaseMessage::Renew { .. })) => 3,
             _ => return true,
         }];
         let is_admitted =
@@ -80,6 +81,12 @@ impl Peers {
     pub fn has_room(&self, node: NodeId, now: Instant) -> bool {
         let limited = self.crowd().and_then(|crowd| Some((crowd, self.session(node)?)));
         limited.is_none_or(|(crowd, session)| session.window.has_room(crowd, now))
+    }
+
+    /// Whether its last answers were late. Never in a small cluster.
+    pub fn is_late(&self, node: NodeId, now: Instant) -> bool {
+        let limited = self.crowd().zip(self.session(node));
+        limited.is_some_and(|(crowd, session)| session.window.has_shrunk(crowd, now))
     }
 
     /// Work waits for the node, which does not take it.

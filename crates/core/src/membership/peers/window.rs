@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 
-use crate::config::LEASE;
+use crate::config::{LEASE, TICK};
 
 /// For all entries together. A small machine takes half a second for them.
 const UNREAD_CALLS: usize = 1000;
@@ -56,8 +56,16 @@ impl Window {
         self.unread.len() >= self.size(crowd, now)
     }
 
+    pub fn has_shrunk(&self, crowd: Crowd, now: Instant) -> bool {
+        self.size(crowd, now) < crowd.share()
+    }
+
     pub fn is_paused(&self, now: Instant) -> bool {
         now < self.paused_until
+    }
+
+    pub fn may_be_behind(&self, now: Instant) -> bool {
+        self.is_paused(now) || self.unread.front().is_some_and(|it| now - *it > TICK)
     }
 
     pub fn has_room(&self, crowd: Crowd, now: Instant) -> bool {
@@ -67,7 +75,7 @@ impl Window {
     /// Whether the holder may have read all, and says nothing only because the calls are long.
     pub fn is_worth_a_hail(&self, crowd: Crowd, now: Instant) -> bool {
         let is_quiet = self.unread.front().is_some_and(|it| now - *it > PROMPT);
-        is_quiet && self.is_full(crowd, now) && self.size(crowd, now) >= crowd.share()
+        is_quiet && self.is_full(crowd, now) && !self.has_shrunk(crowd, now)
     }
 
     pub fn send(&mut self, now: Instant) {

@@ -174,19 +174,20 @@ impl HeldSubleases {
             let newest = hosted.next.as_ref().or(hosted.serving.as_ref());
             let left = newest.map_or(Duration::ZERO, |it| it.until - io.now);
             let is_overdue = hosted.run.is_some() && left <= SUBLEASE - OVERDUE_AFTER;
-            if io.peers.is_crowd() {
-                // Late replicas must not get more renewals from hundreds of nodes.
-                if is_due && !hosted.renew(service, io) {
-                    hosted.renew_with_next(service, io);
-                }
-            } else if is_overdue {
+            if is_overdue && !is_pool_late(service, io) {
                 hosted.renew_with_all(service, io);
-            } else if is_due || hosted.run.is_none() {
+            } else if is_due || (hosted.run.is_none() && !io.peers.is_crowd()) {
                 hosted.renew(service, io);
             }
             true
         });
     }
+}
+
+/// Then all of a large cluster's sublease holders are overdue at once, and asking more would keep them so.
+fn is_pool_late(service: &ServiceId, io: &Io) -> bool {
+    let replicas = io.config.map.replicas(io.shard_of(service));
+    replicas.iter().filter(|it| io.peers.is_late(**it, io.now)).count() * 2 > replicas.len()
 }
 
 fn is_in_use(record: &Arc<GenerationRecord>) -> bool {
@@ -272,8 +273,8 @@ impl HeldSublease {
 
     /// The service's home is sure to have its route at hand, so it gives the first sublease. Renewals go to
     /// a replica of the node's own choice, which divides the sublease holders over all of them. In a large
-    /// cluster the first does too. Returns whether any replica takes calls.
-    fn renew(&mut self, service: &ServiceId, io: &mut Io) -> bool {
+    /// cluster the first does too.
+    fn renew(&mut self, service: &ServiceId, io: &mut Io) {
         let (group, own) = (io.shard_of(service), Hash(io.config.node.0.into()));
         let hash = if self.run.is_some() || io.peers.is_crowd() {
             Hash(own.mix(0))
@@ -284,19 +285,7 @@ impl HeldSublease {
         // A move can make this node a replica, whose cache would keep a shared record in use.
         let mut replicas = io.holders(group);
         replicas.retain(|replica| *replica != io.config.node);
-        let Some(replica) = home(hash, self.unanswered, &replicas) else { return false };
-        io.send(replica, self.renewal(service));
-        self.unanswered += 1;
-        true
-    }
-
-    /// Like [`HeldSublease::renew_with_all`], but one at a time.
-    fn renew_with_next(&mut self, service: &ServiceId, io: &mut Io) {
-        let (group, node) = (io.shard_of(service), io.config.node);
-        io.chase(group);
-        let mut replicas = io.config.map.replicas(group).to_vec();
-        replicas.retain(|replica| *replica != node && self.run.is_some());
-        if let Some(replica) = home(Hash(Hash(node.0.into()).mix(0)), self.unanswered, &replicas) {
+        if let Some(replica) = home(hash, self.unanswered, &replicas) {
             io.send(replica, self.renewal(service));
             self.unanswered += 1;
         }
