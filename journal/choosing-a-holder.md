@@ -35,3 +35,28 @@ The cause was not found.
 - A holder that was very late gets no call from a quiet entry for up to 12 s, against 1 s before. Its services wake on other replicas meanwhile.
 - Each entry learns for itself, so with few calls for each pair of nodes a slow one keeps more.
 - A call that enters at a stalled node waits for it.
+
+## A burst cannot wait for a tick
+
+At 1,000 simulated nodes, a service that jumped to 112,500 calls a second lost 2,708. Its five replicas had room for twice that. But the home worked out its spared share only
+on its next tick, and by then its queue was full. Each envelope now has the share that the waits so far call for.
+
+| `sudden-heat`: calls failed | 40 nodes, seeds 1 to 3 | 100 nodes, seeds 1 to 3 | 400 nodes, seed 1 |
+|---|---|---|---|
+| The share of the last tick | 124, 0, 98 | 217, 184, 243 | 308 |
+| The share of the moment | 0, 0, 0 | 0, 0, 0 | 0 |
+
+## A holder that judges itself
+
+At 400 nodes an entry has two results a second from each holder, which is too few to learn from. But a machine that is behind with its packets sees that in every call that it forwards.
+Beyond 40 members, a node announces its median transit, and asks to be spared while that is over twice its peers' (`peers/behind.rs`). An entry now lets an old share fade over 2 s, where it forgot it after 0.5 s.
+
+| `weak-machines`, seed 1, before [the other limits](crowds.md) | Nodes | Calls failed | p99, ms |
+|---|---|---|---|
+| Neither | 150 | 1,271 | |
+| Each entry shuns a holder by its announced transit. Not committed. | 150 | 1,532 | |
+| Neither, in two builds | 200 | 1,620; 2,376 | 247; 231 |
+| The holder keeps a share that sinks slowly, in the same builds | 200 | 1,105; 1,260 | 151; 172 |
+| That, but entries forget it after 0.5 s | 200 | 2,929 | 260 |
+
+These are single runs of a chaotic load, and the gain is modest. A trace showed that questions about timeouts did more harm than the choice of holders.

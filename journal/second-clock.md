@@ -65,6 +65,13 @@ peer in another zone, and calls that arrive meanwhile share the question. In `en
 That is 7 to 12% of all its envelopes, for up to 1 ms more on every local call, and a lone client saves nothing. The next commit removes it. It was not measured on real processes.
 Waiting only while a node is short of CPU was not tried.
 
+A later rule is kept, for clusters of over 40 members. There few calls are local, and the result of any forwarded call checks the clock for nothing. While such results come often, a question
+waits for one: two round trips, and six more or 8 ms if that is less (`peers/free_checks.rs`). So a node behind a balancer that follows the map never waits.
+[A quiet network](quiet-network.md#figures) has the envelopes that it saves. The price is a local call's wait for the next dispatch and its result, which was not measured.
+
+- It first applied to every cluster. `late-peers` then failed, as its calm phase had become cheaper and its late one had not.
+- A node that asks nothing never learns that round trips are short again. The results now bound that estimate.
+
 ## On real processes
 
 A preloaded library (`crates/cell/examples/slipping_clock.rs`) hid pauses of 50 ms to 15 s from one node at a time. In three pauses of four, that node also heard no peer
