@@ -18,6 +18,21 @@ process during `torpor-bench scale`, to tell bounded caches from a heap that is 
 - A purge delay of zero halved a node's memory at once, but costs a system call for each page that calls free.
 - About 40 MB stay in a node after even a small import. Options for full and abandoned pages did not move that.
 
+## After a restart, at 100,000 services
+
+A service cost 51 bytes at 2 million, but 420 at 100,000. We suspected the store's filters. It was the logs: each group kept its last 8,192 to 16,384 entries, also
+when every replica had them, and read them back at a start. While all replicas are linked, a log now keeps 512 to 1,024 of those. What any replica lacks is kept as before.
+The price is a snapshot for a disk that is put back by more than that.
+
+`torpor-bench scale --services 100000 --own-code-every 2000`, three nodes on four shared cores, one run each:
+
+| MiB after a restart, with so many services | 1,000 | 10,000 | 100,000 | Bytes a service |
+|---|---|---|---|---|
+| Before | 97 | 115 | 141 | 465 |
+| After | 98 | 102 | 120 | 223 |
+
+With no restart, 20 s after the import, it is still 1,227 bytes at this size, against 1,863 before.
+
 ## Idle CPU
 
 It seemed to grow from 10% of a core to 26% at 100,000 services, even after the store's check had ended. That was the import's
