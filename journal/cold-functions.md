@@ -59,7 +59,7 @@ The trial knows no route, so **a first call ever is slower than it was** for a s
 
 ## Ordinary Rust apps
 
-`torpor-bench apps` on three cores, with eight copies of each app in cargo's default release profile, and each route called before the restart. Three alternating runs, in ms. CPU is that of the whole node.
+`torpor-bench apps` on three cores, with eight copies of each app in cargo's default release profile. Each had one call to the same route before the restart. Three alternating runs, in ms. CPU is that of the whole node.
 
 | App | Cold call: release | Now | Its CPU: release | Now |
 |---|---|---|---|---|
