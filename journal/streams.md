@@ -55,3 +55,24 @@ A guest relayed a server's events on ten nodes, behind HAProxy. Each was 211 ms 
 With `option http-no-delay` it was 2.0 to 2.4 ms, from four different entries.
 
 A whole echo of 16 MB took 55 to 61 ms, and 68 to 95 ms before this work. Other changes lie between those two builds.
+
+## What streams cost a small call
+
+We compared `174412f7` with `b1c53275`, which added them, with `torpor-bench versus` on one core and without LTO. Run in turn on a busy machine, the same build
+varied by half. Run at once on the same core, so that both meet the same noise, they can be told apart.
+
+| Eight pairs each | More CPU for a call, median | Range |
+|---|---|---|
+| `examples/hello` | 2.8% | 0.6 to 7.0% |
+| `examples/hello-p3` | 2.4% | -0.7 to 3.2% |
+
+**The target of 2% is missed.** A profile shows no single cause. The edge grew most, by about a third of a percent of the program's samples.
+
+## What did not make bodies faster
+
+| Attempt | Result, in turns with the build before it |
+|---|---|
+| Wake a ring's reader once for 128 KiB, and not for each 32 KiB | Downloads ran at 1.3 to 2.1 GB/s, against 2.3 to 2.4. |
+| Grow the buffers of a whole body eightfold, and not twofold | An echo of 16 MiB took 30 to 38 ms, against 26 to 33. |
+
+The first limit was in the load tool. Its client passed each piece between threads, and got 1 GB/s from a node that gave `curl` up to 3.
