@@ -48,4 +48,8 @@ These are left to hyper: requests of unknown length or over 64 KiB, `HEAD`, and 
 | Median refusal | 1,881; 2,138; 2,329 ms | 3; 3; 44 ms |
 | Three times: worst second | 42%; 41%; 69% | 54%; 59%; 50% |
 
+On a busy machine, with nearly all calls refused, call threads took about 13 µs for a refusal before and 4.5 µs after. A call took 75 µs in all. Beside trivial calls we estimate 3.3 µs.
+So *r* is now 4 to 6%, and the roofline about 90% at three times and 50% at ten. A third of what is left is the kernel's.
+The library's Huffman decoder took 8% of the samples, so `edge/huffman.rs` replaces it. Its gain was not timed alone.
+
 The load tool was at most 23 ms behind at p99, so it was not the cause.

@@ -30,6 +30,22 @@ One node on two cores of a busy machine, offered 90,000 trivial calls a second. 
 The last three rows are from a later run. A thread pauses for over 1 ms only beyond 20,000 refusals a second, since others' calls wait too.
 With calls of 1 ms, the surge cut the hosts' refusals in a flood's first second from 603 and 644 to 382 and 339. With trivial calls its gain was within the noise.
 
+A flood of keys queues for its commits, after its guests have run. So a wait is all of a call's time but its guest's. In four pairs of runs of 4 s, at 54,000 a second:
+
+| A wait is | Thousands served | Refusals' p99, ms |
+|---|---|---|
+| The time before the guest | 41, 48, 35, 39 | 110, 187, 101, 88 |
+| **All but the guest's time** | 53, 43, 42, 42 | 60, 108, 56, 178 |
+
+## What is left
+
+- **Refusals' p99 is over 50 ms.** A burst may wait 100 ms, and the calls that a flood's start leaves over are about 1% of five seconds' refusals. Hosts also go on letting a few calls wait that long,
+  as a service's line can be long while its tenant's median is short. A host could refuse by the expected wait. That was not built, since a machine that loses its core would then refuse for no need.
+- **The rate of forwarded calls is a second controller.** A window for each tenant does nothing among 40,000 tenants, and one for all cannot tell sleeping guests from a queue.
+- **The holder's test of a ledger, and the order of warm calls, stay.** The first is a source of the refusals that start a window. The second is for storms, in which no service is called twice.
+- **Stalls.** Three nodes on four cores, of which one was stopped for 200 ms about once a second, in two runs of 10 s. At 9,000 trivial calls a second none was refused, before or after.
+  At 1,300 calls of 1 ms, hosts refused 0 and 10, against 54 and 0 before. We did not find out why.
+
 ## Wrong guesses
 
 - **That the least wait shows a queue,** as in CoDel. Each service has its own line at each host, so some calls are always prompt. Slow refusals did not fall at all.

@@ -68,6 +68,13 @@ struct Tenant {
     expected: (usize, Instant),
 }
 
+#[derive(Clone, Copy)]
+struct Wait {
+    /// This has no commit in it, which may be slow without a queue.
+    for_guest: Duration,
+    in_all: Duration,
+}
+
 impl Tenant {
     fn holds(&self, has_key: bool) -> bool {
         let outlasts_burst = |since| self.window.cut_at - since > BURST_LASTS;
@@ -107,20 +114,22 @@ impl Door {
         passes
     }
 
-    /// Takes the answer to each call that it admitted.
+    /// Takes the answer to each call that it admitted, and how long that `took`.
     pub fn observe(
         &mut self,
         service: &ServiceId,
-        answer: &FencedReply,
+        (answer, took): (&FencedReply, Duration),
         open: impl FnOnce() -> usize,
         now: Instant,
     ) {
         let Reply { ledger_status, timing, .. } = answer.reply;
         // A replay has the times of another request.
         let has_run = ledger_status != LedgerStatus::Replayed && !timing.run.is_zero();
+        let in_all = took.saturating_sub(timing.run + timing.wake.unwrap_or_default());
+        let wait = has_run.then_some(Wait { for_guest: timing.queue, in_all });
         match answer.overload() {
             Some(overload) => self.refused(service, overload, open(), now),
-            None => self.answered(service, has_run.then_some(timing.queue), open, now),
+            None => self.answered(service, wait, open, now),
         }
     }
 
@@ -147,18 +156,20 @@ impl Door {
     fn answered(
         &mut self,
         service: &ServiceId,
-        wait: Option<Duration>,
+        wait: Option<Wait>,
         open: impl FnOnce() -> usize,
         now: Instant,
     ) {
         self.forget(now);
-        if wait.is_some_and(|wait| self.surge.observe(wait, now) && wait > QUEUE_TARGET) {
+        if wait.is_some_and(|Wait { for_guest: wait, .. }| {
+            self.surge.observe(wait, now) && wait > QUEUE_TARGET
+        }) {
             return self.piled_up(service, open(), now);
         }
         let Some(Tenant { waits, window, .. }) = self.tenants.get_mut(&service.tenant) else {
             return;
         };
-        match wait.filter(|wait| waits.observe(*wait)) {
+        match wait.map(|it| it.in_all).filter(|wait| waits.observe(*wait)) {
             None => window.widen(now),
             // One call makes no queue.
             Some(wait) if window.is_narrowest() => waits.take_as_distance(wait),

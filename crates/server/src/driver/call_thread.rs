@@ -72,6 +72,7 @@ struct State {
 
 struct Client {
     service: ServiceId,
+    joined: Instant,
     /// Dropping it refuses the call.
     answer: oneshot::Sender<(FencedReply, Place)>,
     /// None once the core has it.
@@ -130,7 +131,9 @@ impl CallThread {
         }
         let (answer, reply) = oneshot::channel();
         state.next_id += ID_PLACES;
-        state.clients.insert(id, Client { service, answer, unposted: Some((call, arrived)) });
+        state
+            .clients
+            .insert(id, Client { service, joined: now, answer, unposted: Some((call, arrived)) });
         wake_task(state);
         Some((id, reply))
     }
@@ -147,9 +150,16 @@ impl CallThread {
     pub fn answer(&self, id: RequestId, reply: FencedReply) {
         // The client may have hung up while its reply was made.
         let mut state = self.state();
-        let Some(Client { service, answer, .. }) = state.clients.remove(&id) else { return };
+        let Some(Client { service, joined, answer, .. }) = state.clients.remove(&id) else {
+            return;
+        };
         let now = now();
-        state.door.observe(&service, &reply, || self.open_calls(&service.tenant), now);
+        state.door.observe(
+            &service,
+            (&reply, now - joined),
+            || self.open_calls(&service.tenant),
+            now,
+        );
         drop(state);
         if reply.ran_warm() {
             self.warmth.ran_warm(&service, now);

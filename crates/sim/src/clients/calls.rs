@@ -165,7 +165,12 @@ impl World {
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
         if let Some(open) = self.clients.calls.get(&id) {
             let now = self.clock(entry);
-            self.clients.doors.observe(entry, &open.record.service, &fenced, now);
+            self.clients.doors.observe(
+                entry,
+                &open.record.service,
+                (&fenced, self.now - open.record.start),
+                now,
+            );
             let confirmed = fenced.is_confirmed.then_some(entry);
             self.take_reply(id, fenced.release(now), confirmed);
         } else if !self.clients.hung_up.remove(&id) {

@@ -1,6 +1,7 @@
 //! Each node's edge asks a door before its core hears of a client's call, as a call thread does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_core::gate::Door;
@@ -21,7 +22,7 @@ impl Doors {
         &mut self,
         entry: NodeId,
         service: &ServiceId,
-        answer: &FencedReply,
+        answer: (&FencedReply, Duration),
         now: Instant,
     ) {
         let (door, open) = self.of(entry, service);

@@ -1,6 +1,6 @@
 //! An estimator: whether one tenant's calls stand in a queue, wherever that is.
 //!
-//! Each answer says how long its call waited before its guest began, and the least such wait is the length of the way.
+//! A call's wait is all of its time but its guest's, and the least wait is the length of the way.
 //! Each service has its own line at each host, so some calls are always prompt. A queue stands if most are not.
 
 use std::time::Duration;
