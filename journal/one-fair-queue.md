@@ -51,8 +51,37 @@ The bystander had lost one deploy of 600, and lost none. But their median rose f
 
 **Large loads** take turns in each host, one read and one expansion at a time, where a tenant had four. That came after the table, and is not timed.
 
+## Paces, and smaller batches
+
+The same command, with `--noises` for these seven, ran three times for each build in turn. The bystander lost nothing. Figures are p99s in milliseconds.
+The later build's third run, in brackets, waited 40 s in all for its virtual cores, where the others waited 0.1 s.
+
+| Beside | `9880a338`: calls | Keys | Deploys | `f9ddfcd6`: calls | Keys | Deploys |
+|---|---|---|---|---|---|---|
+| Nobody | 1.8–2.2 | 3.8–4.7 | 6.2–7.4 | 1.8–2.0 (5.6) | 3.3–4.0 (12) | 6.5–6.8 (12) |
+| `swarm` | 2.9–3.4 | 4.9–6.0 | 6.9–7.3 | 2.7–2.8 (5.3) | 4.4–4.5 (9.7) | 6.4–7.6 (11) |
+| `handshakes` | 4.2–4.9 | 7.8–9.9 | 10–11 | 3.4–4.4 (6.6) | 6.8–7.2 (11) | 8.1–9.7 (16) |
+| `large-wakes` | 157–267 | 171–238 | 82–190 | 5.1–6.2 (14) | 7.8–10 (36) | 9.3–11 (46) |
+| `deploys` | 20–55 | 55–108 | 98–101 | 5.0–6.6 (21) | 16–79 (65) | 22–68 (97) |
+| `firings` | 26–32 | 70–109 | 78–163 | 9.8–11 (12) | 32–39 (37) | 39–46 (48) |
+| `answers` | 105–125 | 200–286 | 229–320 | 33–44 (52) | 102–107 (140) | 145–161 (176) |
+| `all` | 16–21 | 21–27 | 19–26 | 22–24 (28) | 24–29 (31) | 15–16 (27) |
+
+So the p99 is within 10 ms of the bystander's own beside `swarm` and `handshakes`, and in two runs of three beside `large-wakes`. Beside `all`, calls are a little slower than before.
+The later build has many other changes, and none was timed alone there. We credit the gain beside `large-wakes` to changes in how hosts load and drop large code.
+
+- **Large changes** are read at 2 MiB a second for each tenant. The flood's deploys within the phase fell from about 1,170 to 430, and its broken connections from 29–58 to none.
+- **Firings** start 32 at a time and are recorded 64 at a time, where both were 256. The bystander's median with keys rose from 3.8 to 8–11 ms.
+- **Large bodies with keys** are refused by their heads, beyond 24 MiB a second for each tenant and thread. The flood's answers within the phase fell from about 138 to 71–108.
+  Letting them wait for up to 2 s did better: in one run each on two cores, the bystander's median was 7.5 ms, against 69 with refusals and 219 with neither. It was not taken, as it adds a wait to promise 3.
+
 ## What is left
 
-- Beside `answers`, even plain calls have a median of 15 to 20 ms, in both builds. That crowd's guest is an echo, so its requests have 1 MB too, and the core hashes each in its turn, also those that it then refuses.
-  We suspect that, and have not profiled it.
-- We did not look for the causes beside `firings` and `all`.
+The causes come from profiles on two cores, taken before these changes. What remains after them is inferred.
+
+| Beside | Why it still misses |
+|---|---|
+| `answers` | Call threads and links outrank guests, and spend their time on the flood's bodies. Its clients ignore a refusal, so they now open 13,000 to 18,000 connections in a phase. |
+| `deploys` | The listener cannot hold 1,000 waiting clients. The rest get about 100,000 refusals on the one control thread, which took a quarter of the CPU. |
+| `firings` | Their batches fill the core's turns and the thread that applies entries. |
+| `all` | The six cores are saturated. Nothing was changed for this. |
