@@ -34,6 +34,7 @@ So the compiler now links an engine's modules into one (`split/src/fuse/`). Call
 Globals that nothing sets become constants, and the table becomes branches. That module then [runs directly](direct-modules.md), as do those of componentize-js.
 
 In profiles of warm Python calls, Torpor's and Wasmtime's own code fell from 35% of the samples to 19%, and the guest's rose from 43% to 49%.
+In three alternating runs on a busy machine, a call took 1.2, 1.6 and 1.3 ms of CPU, against 2.1, 1.8 and 2.7.
 An engine with a 0.3 handler is not linked so, and keeps the lazy table.
 
 The first attempt left Python as it was, with no error: CPython's globals start as sums, and we took only constants. A test now asserts which engines run directly.

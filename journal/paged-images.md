@@ -44,3 +44,34 @@ The [spare files](wake-memory.md) had made three things worse.
 | The slowest wake after a restart | Spares had the size of the first image, so a larger one made a fresh file. Background work held the buffer for the next read, and Flask's image never fitted that. | One spare is ready with its engine, and spares grow. Buffers have 16 MiB. |
 | Calls three to five | The third wake earned a service its own file, which costs four or five wakes | The eighth does |
 | A deploy's CPU | LZ4 at level 3 was 61% of it | The fast level, which gives back the 12 to 15% of disk that it had saved |
+
+In one run each, on the busy machine, Python's deploy went from 282 to 150 ms of CPU and the API's from 52 to 40. Flask's later calls went from 28 to 17 ms,
+and those of the other two did not change beyond the noise.
+
+## Beside the release and workerd
+
+`torpor-bench apps --services 80 --only orders,shop,receipts,helpdesk`, with the templates' warmed builds, one core and no LTO. The release `14d1862` and `f5438c40`
+alternate on the same components, and every run is shown. The machine had a load average of 30 to 150, and runs differ by up to half.
+
+| ms | | Hono API | Preact page | Python with Jinja2 | Flask |
+|---|---|---|---|---|---|
+| Cold call | Release | 2.9, 4.5, 1.9 | 11.7, 12.2, 6.0 | 23, 20, 16 | 39, 33, 30 |
+| | Now | 4.5, 5.0, 4.4 | 5.6, 9.1, 9.4 | 11, 15, 13 | 14, 14, 19 |
+| | workerd | 25, 28, 24 | 16, 14, 21 | | |
+| Second call's CPU | Release | 2.7, 3.9, 2.4 | 8.0, 10.9, 5.3 | 14, 11, 10 | 23, 26, 22 |
+| | Now | 3.4, 4.0, 3.5 | 5.1, 6.4, 6.2 | 11, 12, 11 | 15, 13, 13 |
+| | workerd | 1.7, 0.9, 1.0 | 2.8, 2.3, 2.2 | | |
+| The next calls, to other routes | Release | 1.2, 2.0, 1.0 | 1.1, 2.9, 0.9 | 13, 12, 8.6 | 39, 26, 27 |
+| | Now | 3.8, 3.1, 3.2 | 0.8, 0.9, 0.9 | 12, 11, 14 | 19, 14, 20 |
+| Warm CPU | Release | 2.3, 2.5, 1.2 | 10.1, 11.1, 7.0 | 6.4, 4.4, 2.3 | 7.1, 4.3, 3.2 |
+| | Now | 1.1, 1.4, 1.4 | 4.7, 4.6, 6.9 | 1.5, 1.1, 1.6 | 1.5, 1.0, 1.4 |
+| | workerd | 0.34, 0.36, 0.39 | 0.37, 0.28, 0.41 | | |
+| Deploy CPU | Release | 413, 336, 348 | 31, 21, 18 | 140, 101, 90 | 384, 182, 186 |
+| | Now | 41, 46, 37 | 29, 22, 22 | 124, 119, 132 | 285, 265, 225 |
+| Disk, MB | Release; now | 0.30; 0.81 | 0.32; 0.22 | 6.45; 6.45 | 10.47; 10.47 |
+
+**The release's API column flatters it.** By its disk and its deploys, it made the engine and a base from the API's own copies, which then hardly differ from that base.
+
+The slowest of 52 mixed wakes after a restart took 43, 33 and 55 ms, against the release's 65, 74 and 70. Among the first calls ever it was 104, 62 and 82, against 184, 71 and 69.
+
+The API as componentize-js builds it woke in 9.5 and 12.4 ms, against 13.7 and 65. Its warm CPU was 6.7 and 13.9 ms, against 6.9 and 12.4. The machine was busiest for the second pair.

@@ -25,7 +25,16 @@ A cancelled guest is unwound in one jump to where the host entered it. Backtrace
 
 ## What it gave
 
-On a busy machine, a Preact page took 6.5 to 7.9 ms of CPU with no checks, against 8.4 to 9.7 with them, in five rounds of 200 calls.
+Warm CPU in ms, for one build with the checks switched on and off. The machine was busy, so both ran at once on one core. Each figure is the median of five rounds.
+Ticks came in both, but that build did not yet suspend on them, so the few `mprotect` calls are left out.
+
+| | With checks | Without | Saved |
+|---|---|---|---|
+| Python with Jinja2 | 3.9, 3.5, 3.4 | 3.3, 3.2, 3.1 | 8 to 16% |
+| A Hono API | 3.3, 1.9, 4.2 | 2.7, 1.7, 3.4 | 12 to 20% |
+| A Preact page | 10.6, 8.1, 14.3 | 8.2, 6.3, 11.6 | 19 to 23% |
+
+We first ran them in turn. The machine's speed then hid the gain, and five of six pairs favoured the checks.
 
 ## What it costs
 

@@ -84,6 +84,6 @@ The second row shows no gain. **A third of the CPU was not reached.**
 
 | Idea | Why |
 |---|---|
-| Expanding only the pages that a call touches | LZ4 and copying blocks are 40% of a Python wake, so this is the next gain. It needs a trap for each other page. `mprotect` takes a mapping for each run, guard regions need Linux 6.13, and containers forbid `userfaultfd`. We estimated 5 µs for each miss, or as much as expanding everything, unless the pages are recorded beforehand. |
+| Expanding only the pages that a call touches | LZ4 and copying blocks are 40% of a Python wake, and [a later attempt](paged-images.md) lost. It needs a trap for each other page. `mprotect` takes a mapping for each run, guard regions need Linux 6.13, and containers forbid `userfaultfd`. We estimated 5 µs for each miss, or as much as expanding everything, unless the pages are recorded beforehand. |
 | Loading only the functions that run | [Built later](cold-functions.md) |
-| Preempting with no epoch checks | Not tried |
+| Preempting with no epoch checks | [Built later](preemption.md) |
