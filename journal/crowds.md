@@ -43,6 +43,8 @@ Smaller clusters keep their quick repeats. They cannot flood a node with them.
 | Before, but with the later questions | 240 | 679 | 794 | 1,870 |
 | After | 227 | 59 | 0 | 28 |
 
+On 400 nodes the hot service costs 7 to 9% of all calls for 4 s, and 0.4% in the fifth. So the pool recovers, but later than the scenario demands.
+
 The changes within a row were not measured apart. `wide-flood` did not collapse on 150 nodes before, and was not run on 400. At their default size the three scenarios are too small to
 prove much, so a unit test with 200 peers holds the pace.
 
@@ -61,5 +63,6 @@ So in an idle cluster of 400, a node needs up to 13 readings to see a shard that
 ## What is left
 
 - After 8 s without calls, the first ones make each node hail all others. At 400 simulated nodes that is 810 envelopes in a second.
+- `envelopes` [loses a few hundred calls](quiet-network.md#figures) on 400 and 1,000 nodes, probably to the windows.
 - Requests to a ledger's leader have no window.
 - A node that finds no holder pulls up to 40 maps a second while its peers' versions differ from its own.

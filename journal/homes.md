@@ -38,6 +38,7 @@ We chose by argument, and built only the last. It is one random offset before th
 |---|---|
 | By the load tool's rule alone: 60 nodes, 45,000 calls a second, even other services | Under 1.25 |
 | `replay --by-map` on 10 nodes, 2,000 calls a second, and the next services at 7.5, 4.9 and 3.4% | 1.38, against 1.03 for random entries |
+| `replay --by-map` again, on `66109ba8` with 500 active services. Counted as segments from clients. | 1.33 |
 | Through HAProxy on 10 nodes, with and without TLS | At most 1.5, which a test requires. With no spreading it would be 2.35. |
 
 At 200 calls a second a node, the least of 40 calls for each further node is what limits the spread. Below that rate the bound of 1.5 does not hold.

@@ -33,6 +33,19 @@ With [usage going to each tenant's shard](usage.md) again, and the checks of clo
 A phase lasts 2 s, so it does not show a whole round of usage. On 1,000 nodes it lasts 1 s, and the scenario fails: 2,708 of 3.75 million calls are refused.
 All go to the hot service in its first 150 ms, when it jumps from nothing to 112,500 calls a second.
 
+[That is mended](choosing-a-holder.md#a-burst-cannot-wait-for-a-tick) up to 400 nodes at least. With [results that check the clock](second-clock.md#riding-on-other-envelopes), and the [limits for large clusters](crowds.md):
+
+| Nodes | Idle | 5% active | 55%, and one hot | The same, 150 ms slower | Calls failed with no fault |
+|---|---|---|---|---|---|
+| 100 | 106 | 147 + 0 | 134 + 4 | 137 + 0 | 0 |
+| 400 | 109 | 145 + under 4 | 139 + under 4 | 145 + under 4 | 400 |
+| 1,000, two commits earlier | 107 | 109 + under 4 | 136 + 5 | 174 + 7 | 938 |
+
+So the 150 hold with the checks, except on the slow network at 1,000 nodes, where Raft has 125 instead of 95. We take that for the first reports of usage, which fall into that short phase.
+
+**The scenario now fails on 400 nodes too, where it had passed.** Those calls were not traced. We suspect the windows: when all round trips jump by 150 ms, a node needs a third of a second
+to learn that this is usual, and until then one late answer pauses a holder. A pause only after the second late answer would test that. It was not tried.
+
 The kinds of envelopes tell the changes apart:
 
 | Change | Kind | Before, and after |
@@ -49,6 +62,13 @@ The kinds of envelopes tell the changes apart:
 | To a killed node | 0.5 | 0.7 | 1.7 | 0.7 |
 
 A kill costs the calls in flight, which were two or three in all, so that row is chance.
+
+On ten real nodes that shared four busy cores, one was frozen or killed for 4 s, among 3,533 calls at 500 a second. The builds did not alternate.
+
+| Calls failed, in three runs | `14d1862` | `66109ba8` |
+|---|---|---|
+| Frozen, with the calls that entered there | 200, 200, 200 | 201, 200, 199 |
+| Killed | 1, 2, 0 | 3, 3, 3 |
 
 On real processes, 40 nodes got 800 calls a second, a tenth keyed, on four cores that they shared with a build. `14d1862` took 81 segments for a call, and a build with these
 changes and faster commits 46. Both were overloaded, with 37% and 84% success, so that one pair of runs says little. The pings' own share was not measured.
