@@ -40,21 +40,22 @@ Whole requests, and the bodies of calls with keys, use [the credit of their link
 
 ## Measurements
 
-`torpor-bench streams` ran beside one node, on four cores of a busy machine.
+`torpor-bench streams --node-cores 6 bulk` ran three times on `276e9253`, on a quiet AMD EPYC.
 
-| | HTTP/1.1 | HTTP/2 |
-|---|---|---|
-| Download of 1 GiB | 1.10 GB/s | 0.78 GB/s |
-| Upload | 0.94 GB/s | 0.83 GB/s |
-| Echo | 0.55 GB/s | 0.29 GB/s |
+| 1 GiB | HTTP/1.1, GB/s | HTTP/2, GB/s | The node's growth, at most |
+|---|---|---|---|
+| Download | 1.40 to 2.25 | 0.87 to 1.03 | 5.0 MiB as its first transfer, and 0.8 MiB later |
+| Upload | 1.54 to 1.93 | 1.09 to 1.55 | 3.3 MiB |
+| Both at once | 0.63 to 0.79 | 0.59 to 0.67 | 11.6 MiB |
 
-The node's memory grew by 6 MB in the first transfer, and by 21 MB in all six. With 3,500 streams of one event a second, each took 69 KB,
-and another tenant's calls took 1.0 ms at the median and 4.4 ms at p99.
+The target is 1 GB/s each way in under 4 MiB. One download over HTTP/2 missed the speed, and every echo did, as one call thread and one cell host carry both of its directions.
+The first download and the first echo missed the memory. Credit and rings explain about 2 MiB for each direction. We take the rest for what the allocator keeps, but have not traced it.
 
 A guest relayed a server's events on ten nodes, behind HAProxy. Each was 211 ms late at p99, because HAProxy lets the kernel wait for more of a body.
 With `option http-no-delay` it was 2.0 to 2.4 ms, from four different entries.
 
-A whole echo of 16 MB took 55 to 61 ms, and 68 to 95 ms before this work. Other changes lie between those two builds.
+A whole echo of 16 MiB took 26 to 33 ms, and 39 to 43 ms on release `14d1862`, in four turns on a busy machine without LTO. With `streaming = true` it took 22 to 31 ms.
+**Half the release's time is missed.** A whole body passes five stages one after another, and each copies it: the socket, the ring, the guest, the ring and the socket.
 
 ## What streams cost a small call
 

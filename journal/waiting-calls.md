@@ -37,3 +37,15 @@ A stack and small buffers lay outside the budget, which was fine for 256 cells. 
 
 The rule for tenants leaves few cells free when many tenants flood. A newcomer then waits for the next one, but a stream may keep its cell for 15 minutes.
 So streams share only seven eighths of the cells. New templates set `streaming = true` for every service, so the manifest does not tell which calls will stream. Open streams of the same service do.
+
+## Measurements
+
+Three runs of `276e9253` with the defaults, on a quiet AMD EPYC with 32 cores and 128 GiB. One tenant makes all the calls. Before, it could have had eight ninths of 256 a core.
+
+| `torpor-bench streams` | Complete | A bystander's p99 as they arrive, and once all are open | Memory for each | Cores in use |
+|---|---|---|---|---|
+| `--node-cores 6 crowd 10000 --waiting` | All | 1.0 to 1.1 ms, and 0.6 to 0.7 ms | 66 KB | 0.1 |
+| `crowd 50000`, with an event each second | All | 2.9 to 3.6 ms, and 2.0 to 2.9 ms | 68 KB | 6.6 to 6.9 |
+
+An event was 2.9 to 3.0 ms late at p99, and cost about 135 µs of CPU. We have not profiled that. The idle node took 195 MB on six cores, and 809 MB on 32.
+Two cores also held 3,000 waiting calls in JavaScript, and as many in Rust on WASI 0.3, in one run each.
