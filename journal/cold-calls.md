@@ -18,9 +18,10 @@ Without LTO, beside builds. Each cell is the ratio of the node's CPU after and b
 | A thread keeps freed blocks of all sizes up to 32 KiB, in 40 sizes instead of 132 | 0.98, 1.01, 0.99, 0.99, 1.00 |
 | The core's tables box their values, and headers know whether any is Torpor's | 1.01, 0.99, 0.99, 1.00 |
 | Hash tables for a host's code, tenants and memory, and its call's future is not copied | 1.01, 0.99, 1.00, 1.00 |
+| A pinned call and its activation are boxed once, and no longer copied at each stage | 1.05, 1.00, 1.05, 0.96 |
 
-Each removes 1% to 3% of a profile's samples, and gains less than that, which is within the noise.
-With LTO, on an idle machine, all three together gave 0.99, 0.98 and 1.01. Saturated on 16 cores they gave 0.95, 0.95 and 0.98.
+Each was aimed at 1% to 3% of a profile's samples, and none gains more than the noise.
+With LTO, on an idle machine, the first three together gave 0.99, 0.98 and 1.01. Saturated on 16 cores they gave 0.95, 0.95 and 0.98.
 We also take a peer's envelope with no timer, no queueing for memory and no look into the other lanes' queues. That was not measured by itself.
 
 ## One host in place of two
@@ -51,7 +52,7 @@ A library that was loaded into the node and its hosts did each of these. Ratios 
 | All three | 0.98, 1.00 |
 
 So neither the TLB nor the caches for code explain the cost by themselves. A virtual machine's huge page may also lie on small ones of its host.
-What does help is whatever lowers the number of taken branches, so we now suspect the branch predictor most. This machine has no counters to show it.
+Inlining and layout do help, so we now suspect the branch predictor most. This machine has no counters to show it.
 
 ## Build settings
 
@@ -67,3 +68,34 @@ With LTO, on an idle machine. Each cell is the ratio to the plain build, in one 
 | Direct calls, and copies of up to 288 bytes inline | 0.99, 0.99, 0.98 | Nothing more |
 | [Trained by a profile](trained-build.md) | 0.76, 0.77, 0.79 | The archive had this |
 | Trained, with direct calls, cold blocks split off and blocks laid out for the cache | 0.75, 0.74, 0.75 | The archive has this now |
+
+## Each protocol, against the release
+
+`14d1862` against `38eea66b`, without LTO and beside builds, in µs a call over three rounds of 3 s. The first 6 s of the trace are left out.
+
+| Load | Release | Now | Ratio |
+|---|---|---|---|
+| HTTP/2 | 502, 524, 621 | 369, 381, 474 | 0.73 to 0.76 |
+| HTTP/1.1 | 617, 564, 592 | 441, 406, 400 | 0.68 to 0.72 |
+| HTTP/2 with TLS | 637, 574, 562 | 467, 414, 436 | 0.72 to 0.78 |
+| HTTP/1.1 with TLS | 473, 494, 541 | 357, 341, 351 | 0.65 to 0.76 |
+
+At only 75 calls a second for each of five nodes, `50be187a` gained nothing: 2,089, 2,097 and 2,074 µs against 2,094, 1,969 and 1,969. Its hosts took 200 µs less and its call threads 190 more,
+which we put down to the [checks of the clock](second-clock.md). A ninth of its profile was code being stored again after its first calls.
+
+## The roofline
+
+Shares of one profile of the sparse call, before the changes above:
+
+| Part | Share |
+|---|---|
+| The kernel: three wakeups of another core, and two sleeps | 17% |
+| The kernel: TCP | 7% |
+| The kernel: guests' memory, clocks and timers | 4% |
+| The guest, and writing and clearing its memory | 8% |
+| Wasmtime | 6% |
+| Hyper, `h2`, `http` and Tokio | 10% |
+| All the rest: our code with its tables, copies and allocations | 48% |
+
+A fresh instance in another process, behind hyper, needs the first six rows: about 210 µs of 400. The target of 2.5 times the release is 222 µs, so it leaves next to nothing for code of our own.
+No module of ours has more than 2.4%, and the changes above show that trimming them one by one does not add up.
