@@ -37,10 +37,21 @@ A flood of keys queues for its commits, after its guests have run. So a wait is 
 | The time before the guest | 41, 48, 35, 39 | 110, 187, 101, 88 |
 | **All but the guest's time** | 53, 43, 42, 42 | 60, 108, 56, 178 |
 
+`torpor-bench scenario overload --nodes 1 --times 3` on a busy machine, one run each, before that last change. The builds differ in much else. No answer was late.
+
+| Guest | `7ef889eb`: capacity, worst second, refusals' p99, normal after | With this door |
+|---|---|---|
+| 1 ms | 1,520; 94%; 93 ms; 2.75 s | 1,629; 86%; 91 ms; 0.75 s |
+| Trivial | 26,475; 55%; 144 ms; 3.75 s | 36,336; 55%; 103 ms; 1.25 s |
+| 1 ms, keyed | 1,116; 78%; 105 ms; 0.25 s | 1,165; 96%; 103 ms; 0.5 s |
+| Trivial, keyed | 13,301; 54%; 385 ms; 0.5 s | 18,889; 47%; 135 ms; 4 s |
+
 ## What is left
 
 - **Refusals' p99 is over 50 ms.** A burst may wait 100 ms, and the calls that a flood's start leaves over are about 1% of five seconds' refusals. Hosts also go on letting a few calls wait that long,
   as a service's line can be long while its tenant's median is short. A host could refuse by the expected wait. That was not built, since a machine that loses its core would then refuse for no need.
+- **Windows can leave capacity unused.** The simulated `overload` left 14 to 16% in 3 seeds of 20, where 10% is its limit and none failed without the door. A node that asks to be spared idles, as no other fills up.
+  And a quarter is too deep a cut for calls that mostly sleep.
 - **The rate of forwarded calls is a second controller.** A window for each tenant does nothing among 40,000 tenants, and one for all cannot tell sleeping guests from a queue.
 - **The holder's test of a ledger, and the order of warm calls, stay.** The first is a source of the refusals that start a window. The second is for storms, in which no service is called twice.
 - **Stalls.** Three nodes on four cores, of which one was stopped for 200 ms about once a second, in two runs of 10 s. At 9,000 trivial calls a second none was refused, before or after.
