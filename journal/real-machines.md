@@ -205,10 +205,13 @@ The earlier build had no cold restart, freeze or power cut.
 | The next 30 s | 99.60 | 99.99 |
 | Three times the rate | 46 | 53 |
 | The first, the second and the next three seconds after that | 79; 97.8; 99.5 | 77; 98.6; 99.93 |
-| From 2 s after 74 machines had power again | | 99.99 |
-| Late answers in the whole run | 47,689 | 11,614 |
+| From 3 s after 74 machines had power again | | 99.99 |
+| Late answers in the whole run | 47,689 | 11,592 |
 
 **The earlier build did not collapse on 150, so our guess of the size was wrong, and the question stood.** Only 400 are known to show it. The shortest run that answers has a tenth of the services, and ends soon after the power cut.
+
+**On 400, neither collapse came back** in [one run](../docs/performance.md#400-machines-at-the-targets-rate) with [the bounds](crowds.md). It had other machines and a smaller catalog than the run that collapsed.
+The steady rate still loses 0.5%, a third of it at one entry. Over the whole run, the gate's cause `network` made two thirds of the refusals.
 
 ## Earlier runs on fewer machines
 
