@@ -22,8 +22,8 @@ use std::time::Duration;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::{Instant, Name, ServiceId};
 
-use self::surge::Surge;
-use self::waits::{QUEUE_TARGET, Waits};
+use self::surge::{QUEUED, Surge};
+use self::waits::Waits;
 use self::window::{MEMORY, Window};
 use crate::event::{FencedReply, Overload};
 use crate::timed::NameTable;
@@ -73,6 +73,8 @@ struct Wait {
     /// This has no commit in it, which may be slow without a queue.
     for_guest: Duration,
     in_all: Duration,
+    /// With its guest's time.
+    took: Duration,
 }
 
 impl Tenant {
@@ -126,7 +128,7 @@ impl Door {
         // A replay has the times of another request.
         let has_run = ledger_status != LedgerStatus::Replayed && !timing.run.is_zero();
         let in_all = took.saturating_sub(timing.run + timing.wake.unwrap_or_default());
-        let wait = has_run.then_some(Wait { for_guest: timing.queue, in_all });
+        let wait = has_run.then_some(Wait { for_guest: timing.queue, in_all, took });
         match answer.overload() {
             Some(overload) => self.refused(service, overload, open(), now),
             None => self.answered(service, wait, open, now),
@@ -162,19 +164,19 @@ impl Door {
     ) {
         self.forget(now);
         if wait.is_some_and(|Wait { for_guest: wait, .. }| {
-            self.surge.observe(wait, now) && wait > QUEUE_TARGET
+            self.surge.observe(wait, now) && wait > QUEUED
         }) {
             return self.piled_up(service, open(), now);
         }
         let Some(Tenant { waits, window, .. }) = self.tenants.get_mut(&service.tenant) else {
             return;
         };
-        match wait.map(|it| it.in_all).filter(|wait| waits.observe(*wait)) {
+        match wait.and_then(|it| Some((it, waits.observe(it.in_all)?))) {
             None => window.widen(now),
             // One call makes no queue.
-            Some(wait) if window.is_narrowest() => waits.take_as_distance(wait),
-            Some(_) => {
-                window.cut_for_queue(open(), now);
+            Some((wait, _)) if window.is_narrowest() => waits.take_as_distance(wait.in_all),
+            Some((wait, excess)) => {
+                window.cut_for_queue(excess.div_duration_f64(wait.took.max(QUEUED)), open(), now);
                 self.services.get_mut(service).into_iter().for_each(|at| *at = window.cut_at);
             }
         }

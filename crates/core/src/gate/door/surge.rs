@@ -5,8 +5,9 @@ use std::time::Duration;
 use torpor_fair::Stalls;
 use torpor_model::Instant;
 
-use super::waits::{Majority, QUEUE_TARGET};
+use super::waits::Majority;
 
+pub(super) const QUEUED: Duration = Duration::from_millis(10);
 const PILED_CALLS_MIN: u32 = 128;
 /// The time that the pile would take, at the pace of the answers.
 const PILED_WORK_MIN: Duration = Duration::from_millis(50);
@@ -32,7 +33,7 @@ impl Surge {
     /// Takes an answer's wait, and says whether there is a surge.
     pub fn observe(&mut self, wait: Duration, now: Instant) -> bool {
         self.stalls.runs(now - wait, now);
-        let is_queued = self.queued.vote(wait > QUEUE_TARGET);
+        let is_queued = self.queued.vote(wait > QUEUED);
         if !is_queued {
             self.stalls.drained();
         }

@@ -85,7 +85,7 @@ fn flood_with(
         let (served, refused) = &mut counts[ms as usize / 500];
         for _ in 0..capacity(ms).min(line.len()) {
             let wait = line.pop_front().map(|since| Duration::from_millis(ms - since + far(ms)));
-            let wait = wait.map(|it| Wait { for_guest: it, in_all: it });
+            let wait = wait.map(|it| Wait { for_guest: it, in_all: it, took: it });
             door.answered(&call.service, wait, || line.len() + 1, now);
             *served += 1;
         }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-/// A queue of this length is wanted, so that nothing idles between two batches.
-pub(super) const QUEUE_TARGET: Duration = Duration::from_millis(10);
+/// A queue of this length is wanted, so that nothing idles between two batches, and busy holders spill to the others.
+const QUEUE_TARGET: Duration = Duration::from_millis(20);
 const LEAD_MAX: i8 = 8;
 
 /// Whether most of the latest answers say yes.
@@ -29,10 +29,11 @@ pub(super) struct Waits {
 }
 
 impl Waits {
-    /// Says whether a queue stands.
-    pub fn observe(&mut self, wait: Duration) -> bool {
+    /// If a queue stands, returns how much of this wait was unwanted.
+    pub fn observe(&mut self, wait: Duration) -> Option<Duration> {
         let least = *self.least.insert(self.least.map_or(wait, |it| it.min(wait)));
-        self.long.vote(wait > least.max(self.distance) + QUEUE_TARGET)
+        let excess = wait.saturating_sub(least.max(self.distance) + QUEUE_TARGET);
+        self.long.vote(!excess.is_zero()).then_some(excess)
     }
 
     pub fn take_as_distance(&mut self, wait: Duration) {

@@ -8,8 +8,8 @@ use torpor_model::Instant;
 pub(super) const MEMORY: Duration = Duration::from_secs(1);
 /// One call passes this often, because a window may be full of other services' long calls.
 pub(super) const PROBE_AFTER: Duration = Duration::from_millis(25);
-/// All calls in a queue tell of it before a cut can show. So it costs a window this part of its places.
-const QUEUE_CUT: f64 = 0.25;
+/// All calls in a queue tell of it before a cut can show. So it costs a window at most this part of its places.
+const QUEUE_CUT_MAX: f64 = 0.25;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -40,10 +40,10 @@ impl Window {
         self.cut_to(self.places.min(2.0 * open as f64) - 1.0, now);
     }
 
-    /// A window that is half empty has not made the queue.
-    pub fn cut_for_queue(&mut self, open: usize, now: Instant) {
+    /// The `excess` is the part of a call's time that it need not have waited. A window that is half empty has not caused that.
+    pub fn cut_for_queue(&mut self, excess: f64, open: usize, now: Instant) {
         if 2.0 * open as f64 >= self.places {
-            self.cut_to(self.places - QUEUE_CUT, now);
+            self.cut_to(self.places - (excess / 2.0).min(QUEUE_CUT_MAX), now);
         }
     }
 
