@@ -11,7 +11,7 @@ The window stays the controller, and moves into the core with no I/O (`gate/door
 
 | Estimator | Says | Then |
 |---|---|---|
-| `waits.rs` | Most of a tenant's calls wait 10 ms longer than its quickest | Each answer takes a quarter of a place |
+| `waits.rs` | Most of a tenant's calls wait 20 ms longer than its quickest | Each answer takes up to a quarter of a place |
 | `surge.rs` | Calls queue, come twice as fast as answers, and 50 ms of work has piled up | Windows start, without waiting for refusals |
 
 One node on two cores of a busy machine, offered 90,000 trivial calls a second. Its speed varied by two times, so one process changed the setting each second, six or seven times over.
@@ -51,7 +51,8 @@ A flood of keys queues for its commits, after its guests have run. So a wait is 
 - **Refusals' p99 is over 50 ms.** A burst may wait 100 ms, and the calls that a flood's start leaves over are about 1% of five seconds' refusals. Hosts also go on letting a few calls wait that long,
   as a service's line can be long while its tenant's median is short. A host could refuse by the expected wait. That was not built, since a machine that loses its core would then refuse for no need.
 - **Windows can leave capacity unused.** The simulated `overload` left 14 to 16% in 3 seeds of 20, where 10% is its limit and none failed without the door. A node that asks to be spared idles, as no other fills up.
-  And a quarter is too deep a cut for calls that mostly sleep.
+  And a quarter was too deep a cut for calls that mostly sleep. So the target went from 10 ms to 20, a cut follows the queue's part of a call's time, and an idle node keeps its own calls.
+  One seed in 34 still leaves 12%. These three changes were not measured on real nodes.
 - **The rate of forwarded calls is a second controller.** A window for each tenant does nothing among 40,000 tenants, and one for all cannot tell sleeping guests from a queue.
 - **The holder's test of a ledger, and the order of warm calls, stay.** The first is a source of the refusals that start a window. The second is for storms, in which no service is called twice.
 - **Stalls.** Three nodes on four cores, of which one was stopped for 200 ms about once a second, in two runs of 10 s. At 9,000 trivial calls a second none was refused, before or after.

@@ -255,6 +255,10 @@ impl Entry {
         // A call is better refused than run for a result that no peer is there to check.
         let leased_here = leased_here && io.peers.has_witness(io.now);
         let own = (leased_here && cells.can_run()).then(|| cells.load());
+        // The share sinks slowly, and behind a door no other holder fills up enough to send calls back.
+        let is_idle = |load: Load| load.spare_percent > 0 && cells.counts().busy == 0;
+        let own =
+            own.map(|load| if is_idle(load) { Load { spare_percent: 0, ..load } } else { load });
         // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
         let holder =
             choose_holder(service, group, own, look, draw, io).or(leased_here.then_some(node));
