@@ -37,5 +37,6 @@ The floor that prevents this also tells old log lines from new ones, on a node t
 A usage report has no generation, so one from a node that was frozen through the whole deletion is billed to the next owner.
 It also makes the name exist again. Dropping reports for a name that nobody has created would lose the bill of a tenant for whom the operator only deploys.
 
-**A recovery can undo a deletion in one shard,** and the name's next owner then has what comes back. The tenant's shard still knows the floor, so it could spread the standing again after a recovery, and a shard that finds
-its own floor lower could erase. That is not built. A shard that was recovered empty has no floor either, so the rule as it stands would erase what the next owner has deployed there since.
+**A recovery can undo a deletion in one shard.** The tenant's shard still knows the floor. So in a cluster that was ever recovered or restored, the check of a token reads that floor, and for a reused name then asks every shard.
+One with a lower floor and a service from below the tenant's refuses the token. Such a tenant's tokens therefore need every shard. Erasing by the lower floor alone would be wrong, as a shard that was recovered empty has no floor either.
+For the same reason, a shard with only old outcomes or deleted services is not noticed.

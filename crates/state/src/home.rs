@@ -77,6 +77,7 @@ impl Query {
             | Query::Map
             | Query::Survey(_)
             | Query::Services { .. }
+            | Query::Erased { .. }
             | Query::Due { .. } => {
                 return None;
             }

@@ -245,6 +245,11 @@ pub enum Query {
     Route {
         service: ServiceId,
     },
+    /// Rejected if a recovery has undone here the deletion that left the tenant this floor.
+    Erased {
+        tenant: Name,
+        floor: Generation,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -477,6 +482,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
                 )?),
             }
         }
+        Query::Erased { tenant, floor } => Standing::check_erased(rows, tenant, *floor)?
+            .map_or(ShardResponse::Nothing, ShardResponse::Rejected),
         Query::Services { tenant, after, limit } => {
             ShardResponse::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
         }

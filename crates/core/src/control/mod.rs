@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use torpor_model::api::Change;
 use torpor_model::{Code, Generation, Instant, Name, Problem};
-use torpor_state::map::{GroupId, Hash, NodeId};
-use torpor_state::{Command, ShardResponse, TenantAction, UploadQuery};
+use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
+use torpor_state::{Command, Query, ShardResponse, TenantAction, TenantQuery, UploadQuery};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
 pub use self::greeting::GREETING_WAIT;
@@ -59,6 +59,18 @@ struct Asking {
     /// Whether an RPC that was sent may change something.
     changes: bool,
     listing: Listing,
+    /// A token that is good, unless a recovery has brought back its name's last owner.
+    token: Option<Box<ShardResponse>>,
+}
+
+impl Asking {
+    fn ask_further(&mut self, id: RequestId, groups: Vec<GroupId>, query: Query, io: &mut Io) {
+        let expires = self.began + translate::timeout(&self.request);
+        let rpc =
+            |group: &_| io.ask(*group, Op::Query(query.clone()), RpcCaller::Control(id), expires);
+        self.rpcs = groups.iter().map(rpc).collect();
+        self.groups = groups;
+    }
 }
 
 fn reply(id: RequestId, reply: Result<ControlReply, Problem>, io: &mut Io) {
@@ -228,7 +240,15 @@ impl Control {
         self.asking.insert(
             id,
             expires,
-            Asking { request, began: io.now, rpcs, groups, changes, listing: Listing::default() },
+            Asking {
+                request,
+                began: io.now,
+                rpcs,
+                groups,
+                changes,
+                listing: Listing::default(),
+                token: None,
+            },
         );
     }
 
@@ -273,6 +293,27 @@ impl Control {
             meter::record_growth(&access.service.tenant, done.grown_bytes, asking.began, io);
         }
         let result = match (&asking.request, found) {
+            (ControlRequest::CheckToken { tenant, .. }, token @ ShardResponse::Token(_))
+                if io.recovery_epoch != RecoveryEpoch::default() =>
+            {
+                let shard = io.config.map.shard_of(Hash::of_tenant(tenant));
+                let query = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Lifecycle };
+                asking.token = Some(token.into());
+                return asking.ask_further(id, vec![shard], query, io);
+            }
+            (ControlRequest::CheckToken { tenant, .. }, ShardResponse::Lifecycle(it))
+                if it.standing.floor > Generation(0) =>
+            {
+                let query = Query::Erased { tenant: tenant.clone(), floor: it.standing.floor };
+                let shards = io.config.map.shards.iter().map(|it| it.group).collect();
+                return asking.ask_further(id, shards, query, io);
+            }
+            (request, ShardResponse::Lifecycle(_) | ShardResponse::Nothing)
+                if asking.token.is_some() =>
+            {
+                let Some(token) = asking.token.take_if(|_| asking.rpcs.is_empty()) else { return };
+                translate::reply(request, *token, io)
+            }
             (ControlRequest::Logs { .. }, ShardResponse::Lifecycle(lifecycle)) => {
                 let request = self.asking.remove(id).expect("just found").request;
                 return io.signal(Signal::Gather(id, request.into(), lifecycle.standing.floor));

@@ -215,6 +215,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::Growth(change) | Query::GrowthWithin(change, _) => Some(&change.service.tenant),
         Query::Services { tenant, .. }
         | Query::Tenant { tenant, .. }
+        | Query::Erased { tenant, .. }
         | Query::Holds { tenant, .. } => Some(tenant),
         Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
         // Anybody can name a tenant in a token, and must not fill its line that way.

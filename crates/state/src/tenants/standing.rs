@@ -45,6 +45,26 @@ impl Standing {
         (self.state != TenantState::Active).then(|| Code::TenantSuspended.because(detail))
     }
 
+    /// The refusal for the name's present owner, if this shard has services of the one whose generations end at `floor`.
+    pub(crate) fn check_erased(
+        rows: &impl Rows,
+        tenant: &Name,
+        floor: Generation,
+    ) -> Result<Option<Problem>, DiskError> {
+        // Only the operator can add services to such a shard, so an earlier owner's are among the first.
+        const SERVICES_MAX: usize = 256;
+        let own = Standing::load(rows, tenant)?;
+        let is_undone = own.state == TenantState::Deleting
+            || own.floor < floor
+                && crate::catalog::services(rows, tenant, None, SERVICES_MAX)?
+                    .iter()
+                    .any(|it| it.generation <= floor);
+        let detail = format_args!(
+            "a recovery has undone the deletion of an earlier tenant {tenant}, which the operator must repeat"
+        );
+        Ok(is_undone.then(|| Code::Forbidden.because(detail)))
+    }
+
     /// Makes it the shard's copy, unless that is as new. Returns the copy.
     pub(crate) fn adopt(
         self,
@@ -55,7 +75,10 @@ impl Standing {
         if earlier.number >= self.number {
             return Ok((earlier, None));
         }
-        let copy = Standing { floor: self.floor.max(earlier.floor), ..self };
+        // A lower floor is how a shard shows that it has missed a deletion.
+        let is_deletion = [earlier.state, self.state].contains(&TenantState::Deleting);
+        let floor = if is_deletion { self.floor.max(earlier.floor) } else { earlier.floor };
+        let copy = Standing { floor, ..self };
         copy.store(rows, &tenant)?;
         let erases = match (earlier.state, self.state) {
             (_, TenantState::Deleting) => Some(Generation(u64::MAX)),

@@ -103,3 +103,22 @@ fn an_order_passes_one_that_a_recovery_has_lost() {
     assert_eq!(act(TenantAction::Advance(1, Progress::Spread)), 1);
     assert_eq!(act(TenantAction::Advance(6, Progress::Spread)), 0);
 }
+
+#[test]
+fn a_shard_that_has_missed_a_deletion_says_so_until_it_is_repeated() {
+    let (mut group, tenant, floor) = (Group::default(), service("s").tenant, Generation(3));
+    let erased = Query::Erased { tenant: tenant.clone(), floor };
+    let is_erased =
+        |group: &Group| matches!(query(group, &erased).unwrap(), ShardResponse::Nothing);
+    assert!(is_erased(&group));
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    for (number, state) in [(3, TenantState::Active), (4, TenantState::Deleting)] {
+        assert!(!is_erased(&group));
+        group.run(Command::Standing(tenant.clone(), Standing { number, state, floor }));
+    }
+    assert!(!is_erased(&group));
+    group.erase("t", 4).unwrap();
+    group.stand(5, TenantState::Active);
+    assert!(is_erased(&group));
+}
