@@ -75,3 +75,27 @@ alternate on the same components, and every run is shown. The machine had a load
 The slowest of 52 mixed wakes after a restart took 43, 33 and 55 ms, against the release's 65, 74 and 70. Among the first calls ever it was 104, 62 and 82, against 184, 71 and 69.
 
 The API as componentize-js builds it woke in 9.5 and 12.4 ms, against 13.7 and 65. Its warm CPU was 6.7 and 13.9 ms, against 6.9 and 12.4. The machine was busiest for the second pair.
+
+### On a machine of its own
+
+The same command with `8b657249`, and with a fair base for the release's API. Nothing else ran, but the machine's host was busy: in the third pair even workerd took nearly three times the CPU.
+
+| ms | | Hono API | Preact page | Python with Jinja2 | Flask |
+|---|---|---|---|---|---|
+| Cold call | Release | 7.8, 5.3, 8.5 | 21, 11, 13 | 20, 19, 25 | 43, 35, 56 |
+| | Now | 3.6, 5.4, 5.8 | 9.1, 9.4, 19 | 14, 17, 20 | 16, 18, 27 |
+| | workerd | 26, 25, 43 | 12, 14, 24 | | |
+| Second call's CPU | Release | 5.7, 3.7, 6.3 | 20, 11, 12 | 13, 13, 21 | 29, 22, 30 |
+| | Now | 3.1, 3.8, 5.3 | 8.7, 8.3, 18 | 11, 14, 18 | 12, 14, 22 |
+| The next calls, to other routes | Release | 3.6, 3.0, 4.8 | 3.1, 1.7, 3.4 | 13, 12, 20 | 38, 38, 43 |
+| | Now | 2.6, 3.1, 5.5 | 1.2, 1.2, 3.7 | 12, 13, 20 | 17, 17, 27 |
+| Warm CPU | Release | 4.0, 2.1, 4.0 | 14, 9.9, 19 | 4.0, 3.2, 7.3 | 4.8, 4.0, 8.4 |
+| | Now | 1.6, 1.6, 5.0 | 8.3, 8.1, 19 | 2.0, 1.8, 4.6 | 1.4, 2.0, 4.4 |
+| | workerd | 0.38, 0.40, 1.1 | 0.46, 0.48, 1.3 | | |
+| Deploy CPU | Release | 39, 39, 56 | 24, 23, 31 | 136, 118, 164 | 234, 234, 320 |
+| | Now | 40, 36, 63 | 22, 23, 28 | 114, 124, 139 | 240, 236, 328 |
+| Disk, MB | Release; now | 0.82; 0.76 | 0.22; 0.12 | 6.58; 6.58 | 11.15; 11.15 |
+
+The slowest mixed wake took 55, 62 and 151 ms, against 143 and 66. The release's third run was cut off before that step.
+
+**Python's warm 1.4 ms was met in only one of the six runs.** Half of a call is now CPython's own work, and a fifth is copying and clearing memory.
