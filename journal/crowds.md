@@ -63,6 +63,5 @@ So in an idle cluster of 400, a node needs up to 13 readings to see a shard that
 ## What is left
 
 - After 8 s without calls, the first ones make each node hail all others. At 400 simulated nodes that is 810 envelopes in a second.
-- `envelopes` [loses a few hundred calls](quiet-network.md#figures) on 400 and 1,000 nodes, probably to the windows.
 - Requests to a ledger's leader have no window.
 - A node that finds no holder pulls up to 40 maps a second while its peers' versions differ from its own.

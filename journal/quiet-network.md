@@ -43,8 +43,9 @@ All go to the hot service in its first 150 ms, when it jumps from nothing to 112
 
 So the 150 hold with the checks, except on the slow network at 1,000 nodes, where Raft has 125 instead of 95. We take that for the first reports of usage, which fall into that short phase.
 
-**The scenario now fails on 400 nodes too, where it had passed.** Those calls were not traced. We suspect the windows: when all round trips jump by 150 ms, a node needs a third of a second
-to learn that this is usual, and until then one late answer pauses a holder. A pause only after the second late answer would test that. It was not tried.
+**The windows made the scenario fail on 400 nodes, where it had passed.** When all round trips jumped by 150 ms, a node took every holder for late, and paused them.
+A shortened run on 400 nodes lost 937 calls. With a pause only after the second late answer it lost 53, and none once a node's own transit counted as usual too. Both are kept.
+The whole scenario, and `hot-flood` on 150 or 400 nodes, were not run again after that.
 
 The kinds of envelopes tell the changes apart:
 

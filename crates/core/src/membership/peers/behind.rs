@@ -40,8 +40,10 @@ pub(super) fn transit_of(envelope: &Envelope, now: Instant) -> Option<Duration> 
 }
 
 impl Behind {
+    /// This node's own shows a slower network sooner than the median of its peers' does.
     pub fn usual_transit(&self) -> Duration {
-        Duration::from_millis((self.usual / ENVELOPES_PER_MS).into())
+        let own_ms = self.transit_ms.map_or(0, u16::from);
+        Duration::from_millis(own_ms.max(self.usual / ENVELOPES_PER_MS).into())
     }
 
     pub fn hear(&mut self, envelope: &Envelope, now: Instant) {

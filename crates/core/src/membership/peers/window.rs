@@ -96,7 +96,8 @@ impl Window {
             true => size + usize::from(size < crowd.share()),
             false => size.div_ceil(2),
         };
-        if size == 1 {
+        // One late answer may be the first of a network that has become slower for all.
+        if size == 1 && self.has_shrunk(crowd, now) {
             self.paused_until = now + (lateness * crowd.peers as u32 / PEERS_PER_PAUSE).min(LEASE);
         }
         self.size = (size, now + MEMORY);
