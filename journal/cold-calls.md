@@ -99,3 +99,30 @@ Shares of one profile of the sparse call, before the changes above:
 
 A fresh instance in another process, behind hyper, needs the first six rows: about 210 µs of 400. The target of 2.5 times the release is 222 µs, so it leaves next to nothing for code of our own.
 No module of ours has more than 2.4%, and the changes above show that trimming them one by one does not add up.
+
+## The targets
+
+Release builds of `14d1862` and `de97aae0`, with no training, three times each. Cranelift and the simulator were built with less optimisation, to save time. Nothing else ran in the machine,
+but its host was busy. Replays begin cold, and the two builds ran side by side on cores of their own.
+
+| µs a call | Release | Now | Calls for each core, by medians (target 2.5) |
+|---|---|---|---|
+| One two-core node, 750 a second | 539, 571, 576 | 474, 428, 487 | 1.2 |
+| Five nodes, 5,000 a second, a tenth keyed | 1,150, 1,053, 1,093 | 912, 802, 874 | 1.25 |
+| Ten nodes, 7,500 a second, about half forwarded | 746, 887 | 685, 757 | 1.1 |
+| `hello` on 2 cores, saturated | 87, 92, 91 | 44, 53, 48 | 1.9 |
+| `hello` on 16 cores, saturated | 107, 143, 99 | 78, 76, 77 | 1.4 |
+| An echo of 1 MiB on 2 cores | 5,994, 4,657, 4,932 | 6,411, 4,845, 5,792 | 0.85 |
+
+**All are missed,** and a large echo is slower than in the release: 248, 322 and 259 calls a second against 312, 393 and 369. We did not look for the cause.
+
+| `hello`, thousands a second | Torpor | `wasmtime serve` 48.0.8 | Target of twice |
+|---|---|---|---|
+| 2 cores | 35.0, 28.1, 35.1 | 14.3, 14.3, 13.6 | 2.5, 1.96 and 2.6: met by the median |
+| 8 cores | 84, 94, 96 | 33, 34, 31 | Not shown: about 2.0 against the peer's earlier 48 |
+| 16 cores | 128, 141, 139 | 30, 32, 30 | Missed: 1.4 to 1.8 against the peer's earlier 79 to 101 |
+
+These runs had only 32 clients for each core. On 8 and 16 cores the peer did far worse than [before](call-profile.md#against-wasmtime-serve), so we do not take those figures for its best.
+
+**A wake p99 of 3 ms is missed.** In one run of `scenario wake` on 22 cores, it was 28 ms at 70% of 106,000 calls a second, 14 at 35% and 3.1 at 1%. An earlier build took 6.4, 4.6 and 3.3.
+Loading code took 1 ms at p99, and nearly all the rest was waiting. The machine's cores waited 5% as long as they ran, so this does not tell a slower build from a busy host.

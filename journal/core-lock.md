@@ -24,3 +24,13 @@ are not its own, so nothing is pinned.
 
 A thread of its own for all turns [was tried before](call-path.md#why-a-call-costs-more-on-many-cores), and costs a sparse call two more wakeups. So the thread that keeps the core's time now takes over only
 when a call thread has had three turns in a row. It then takes all turns until no news has come for 100 µs. While it does, nobody needs to wake it. A node with fewer than six call threads never does this.
+
+`de97aae0` with and without it, in three alternating runs of 1 s. The machine's host was busy: on 2 cores, where both builds behave alike, they differed by up to 14%.
+
+| Cores | Without, thousands a second | With | Without, µs a call | With |
+|---|---|---|---|---|
+| 8 | 75, 78, 100 | 84, 94, 96 | 81, 80, 61 | 72, 68, 66 |
+| 16 | 101, 97, 124 | 128, 141, 139 | 97, 100, 81 | 78, 76, 77 |
+
+That is 12% to 45% more on 16 cores, and least in the quietest run. A third of the cores is still idle, and we did not find what limits them now. The keeper also encodes the orders and wakes
+the other threads, which it could leave to the call threads. Splitting the core was not tried.
