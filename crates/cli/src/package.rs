@@ -53,7 +53,7 @@ impl Package {
         for (prefix, source) in manifest.routes {
             let unbuilt = !manifest.builds.is_empty() && !source.exists();
             ensure!(!unbuilt, "{} does not exist: run `torpor build`", source.display());
-            routes.push(Route { prefix, component: package.add_file(&source)? });
+            routes.push(Route { prefix, component: package.add_file(&source)?, files: None });
         }
         package.change = ChangeBody {
             routes: Some(routes),

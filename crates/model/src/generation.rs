@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Request, header};
+use crate::files::Files;
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
 use crate::removed_headers::{reaches_guest, replacement};
 use crate::secret::SealedSecrets;
@@ -130,12 +132,13 @@ pub struct Revision {
     pub streaming: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
     /// Matches whole path segments: `/api` takes `/api` and `/api/x`, but not `/apix`.
     pub prefix: String,
+    /// With `files`, their listing.
     pub component: Digest,
+    pub files: Option<Arc<Files>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +153,7 @@ impl Revision {
     /// One component for every path, with the default limits and nothing granted.
     pub fn of(component: Digest) -> Self {
         Revision {
-            routes: vec![Route { prefix: "/".into(), component }],
+            routes: vec![Route { prefix: "/".into(), component, files: None }],
             limits: Limits::default(),
             variables: BTreeMap::new(),
             capabilities: Capabilities::default(),
@@ -162,15 +165,18 @@ impl Revision {
         }
     }
 
-    /// The component under the longest prefix of `target`, a path with an optional query.
     pub fn component(&self, target: &str) -> Option<Digest> {
+        self.route(target).map(|route| route.component)
+    }
+
+    /// The route with the longest prefix of `target`, a path with an optional query.
+    pub fn route(&self, target: &str) -> Option<&Route> {
         let matches = |route: &&Route| {
             let rest = target.strip_prefix(route.prefix.trim_end_matches('/'));
             rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '?']))
         };
         let length = |route: &&Route| route.prefix.trim_end_matches('/').len();
-        let longest = self.routes.iter().filter(matches).max_by_key(length);
-        longest.map(|route| route.component)
+        self.routes.iter().filter(matches).max_by_key(length)
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
@@ -216,7 +222,8 @@ impl Revision {
             return Err(Invalid(format!("a service has 1 to {ROUTES_MAX} routes, not {count}")));
         }
         let mut seen = BTreeSet::new();
-        for Route { prefix, .. } in &self.routes {
+        for Route { prefix, files, .. } in &self.routes {
+            files.iter().try_for_each(|files| files.validate())?;
             let plain = |byte: u8| byte.is_ascii_graphic() && !b"?#".contains(&byte);
             if !prefix.starts_with('/') || !prefix.bytes().all(plain) {
                 return Err(Invalid(format!(
@@ -316,7 +323,7 @@ mod tests {
     fn the_longest_prefix_of_whole_segments_wins() {
         let (site, api) = (Digest::of(b"site"), Digest::of(b"api"));
         let mut revision = Revision::of(site);
-        revision.routes.push(Route { prefix: "/api/".into(), component: api });
+        revision.routes.push(Route { prefix: "/api/".into(), component: api, files: None });
         for (target, expected) in [("/", site), ("/apix", site), ("/api", api), ("/api?x", api)] {
             assert_eq!(revision.component(target), Some(expected), "{target}");
         }

@@ -1,10 +1,10 @@
-//! The positional encoding of a revision, which has four layouts.
+//! The positional encoding of a revision, which has five layouts.
 //!
 //! The first is the five fields that every revision has. It starts with the routes, of which there
 //! is at least one. So an empty list can announce the second, which adds the secrets and the sticky
 //! header, and two the third, which adds the credential headers. Three announce a revision that streams,
-//! in which those are optional. A revision takes the first layout that holds it, and so keeps the bytes,
-//! and the digest, that it always had.
+//! in which those are optional, and four one with files. A revision takes the first layout that holds it, and so
+//! keeps the bytes, and the digest, that it always had.
 
 use std::fmt;
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::{Revision, Route};
 
 /// Of the longest layout, its announcements included.
-const FIELDS_MAX: usize = 11;
+const FIELDS_MAX: usize = 14;
 
 impl Serialize for Revision {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -36,6 +36,10 @@ impl Serialize for Revision {
         let announcement: &[Route] = &[];
         let second = (announcement, first, secrets, sticky_header);
         match credential_headers {
+            any if routes.iter().any(|route| route.files.is_some()) => {
+                let files = Vec::from_iter(routes.iter().map(|route| &route.files));
+                ([announcement; 3], second, any, streaming, files).serialize(to)
+            }
             any if *streaming => (announcement, announcement, second, any).serialize(to),
             Some(headers) => (announcement, second, headers).serialize(to),
             None if secrets.0.is_empty() && sticky_header.is_none() => first.serialize(to),
@@ -64,7 +68,7 @@ impl<'de> Visitor<'de> for Layouts {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Revision, A::Error> {
         let (mut layout, mut routes): (_, Vec<Route>) = (1, next(&mut fields)?);
-        while routes.is_empty() && layout < 4 {
+        while routes.is_empty() && layout < 5 {
             (layout, routes) = (layout + 1, next(&mut fields)?);
         }
         if routes.is_empty() {
@@ -75,9 +79,12 @@ impl<'de> Visitor<'de> for Layouts {
             if layout >= 2 { next(&mut fields)? } else { Default::default() };
         let credential_headers = match layout {
             3 => Some(next(&mut fields)?),
-            4 => next(&mut fields)?,
+            4 | 5 => next(&mut fields)?,
             _ => None,
         };
+        let (streaming, files) =
+            if layout == 5 { next(&mut fields)? } else { (layout == 4, vec![]) };
+        routes.iter_mut().zip(files).for_each(|(route, files)| route.files = files);
         Ok(Revision {
             routes,
             limits,
@@ -87,7 +94,7 @@ impl<'de> Visitor<'de> for Layouts {
             secrets,
             sticky_header,
             credential_headers,
-            streaming: layout == 4,
+            streaming,
         })
     }
 }

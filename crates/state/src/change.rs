@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
 use torpor_model::tenant::{Holdings, Quotas, TenantState, TokenId, check_ceilings};
 use torpor_model::{
@@ -14,13 +13,13 @@ use torpor_model::{
     ServiceId, Size,
 };
 
-use super::catalog::{self, StoredGeneration, code_key, generation_key};
+use super::catalog::{self, StoredGeneration, generation_key};
 use super::expiry::GroupClock;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::{self, ROW_OVERHEAD_BYTES};
-use super::{ShardResponse, Standing, audit, code, key_value, rollback, secrets};
+use super::{ShardResponse, Standing, audit, code, files, key_value, rollback, secrets};
 use crate::planted::{Bug, Planted};
 
 /// With its author, and the index that its generation also has.
@@ -296,11 +295,8 @@ impl ChangeCommand {
     /// A generation may name only code that is durable, and that can start within its limits.
     fn check_code(&self, rows: &impl Rows, revision: &Revision) -> Result<(), Stop> {
         for route in &revision.routes {
-            let component = route.component;
-            let Some(facts) = code_key(&self.service, component).get::<ComponentFacts>(rows)?
-            else {
-                return Err(code::not_uploaded(&self.service, component).into());
-            };
+            let (component, facts) =
+                (route.component, files::facts_for(rows, &self.service, route)?);
             let (needed, limit) = (Size(facts.memory_bytes_min), revision.limits.memory);
             if needed > limit {
                 let detail = format_args!(

@@ -1,7 +1,7 @@
 //! Which code each service may name, and when it may not any more.
 //!
-//! A code row goes only once no generation in the history names it, and nobody has uploaded it for
-//! a while. A replica then drops its copy by itself. Its `Collect` entry
+//! A code row goes only once no generation in the history names it, no listing holds it, and nobody has
+//! uploaded it for a while. A replica then drops its copy by itself. Its `Collect` entry
 //! fences out every upload that may have counted on a copy which it is about to drop.
 
 use std::collections::BTreeSet;
@@ -10,11 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
+use torpor_model::files::Role;
 use torpor_model::{Code, Digest, GenerationRecord, ServiceId};
 
 use super::catalog::{self, code_key};
 use super::expiry::{GroupClock, GroupTime};
-use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use super::files::{self, Ties};
+use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::{ShardResponse, Standing, key_value};
 use crate::map::Hash;
@@ -32,18 +34,28 @@ pub struct Retention {
 /// What one entry looks at. It reads no further service's history once it has read this much.
 const PAGE_ROWS: usize = 512;
 const HISTORY_BYTES_MAX: usize = 256 << 10;
+/// It forgets no further listing once those have let go of this many parts.
+const RELEASES_MAX: usize = 2048;
 /// What `Collect0_4` reviews, in place of the bound in bytes.
 const REVIEWS_MAX: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CodeCommand {
-    /// The pushes began at most `age` before the entry was made.
-    Record { service: ServiceId, component: Digest, facts: ComponentFacts, age: Duration },
+    /// Only in logs of release 14d1862 and before.
+    Record0_4(ServiceId, Digest, ComponentFacts, Duration),
     /// Only in logs of build 5cd6a74 and before.
     Collect0_4 { from: Bytes, waited: Duration, retention: Retention },
     /// Reviews unused code from the key `from` on. Its sender has kept all code that was pushed to
     /// it for at least `waited`.
     Collect { from: Bytes, waited: Duration, retention: Retention },
+    /// The pushes began at most `age` before the entry was made.
+    Record {
+        service: ServiceId,
+        component: Digest,
+        facts: ComponentFacts,
+        age: Duration,
+        role: Role,
+    },
 }
 
 /// Nothing is noted as unused until a group has this row. So entries of version 0.1 have the same
@@ -89,7 +101,9 @@ fn before(now: GroupTime, span: Duration) -> i64 {
 impl CodeCommand {
     pub(super) fn home(&self) -> Option<Hash> {
         match self {
-            CodeCommand::Record { service, .. } => Some(Hash::of_service(service)),
+            CodeCommand::Record { service, .. } | CodeCommand::Record0_4(service, ..) => {
+                Some(Hash::of_service(service))
+            }
             CodeCommand::Collect0_4 { .. } | CodeCommand::Collect { .. } => None,
         }
     }
@@ -108,7 +122,8 @@ impl CodeCommand {
             Rules::Current
         };
         match self {
-            CodeCommand::Record { service, component, facts, age } => {
+            CodeCommand::Record0_4(..) => unreachable!("it was updated"),
+            CodeCommand::Record { service, component, facts, age, role } => {
                 let tenant = &service.tenant;
                 if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
                     return Ok(ShardResponse::Rejected(refusal));
@@ -118,7 +133,7 @@ impl CodeCommand {
                     let detail = "the upload took too long, and its code may have been collected";
                     return Ok(ShardResponse::Rejected(Code::ShardUnavailable.because(detail)));
                 }
-                let found = record(rows, &service, component, facts)?;
+                let found = record(rows, &service, component, (facts, role))?;
                 if matches!(found, ShardResponse::Stored { .. }) {
                     note(rows, &service, Some(component), now)?;
                 }
@@ -158,19 +173,42 @@ pub(super) fn record(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     component: Digest,
-    facts: ComponentFacts,
+    (facts, role): (ComponentFacts, Role),
 ) -> Result<ShardResponse, DiskError> {
-    super::put_new(rows, code_key(service, component), &facts)
+    let key = code_key(service, component);
+    match Stop::settle(files::tie(rows, service, &key, role))? {
+        Err(problem) => Ok(ShardResponse::Rejected(problem)),
+        Ok(None) => super::put_new(rows, key, &facts),
+        Ok(Some(ties)) => {
+            let created = rows.get(&key.0)?.is_none();
+            key.put(rows, &(facts, ties)).map(|()| ShardResponse::Stored { created })
+        }
+    }
 }
 
-/// The one place where a code row goes.
+/// The one place where a code row goes. A part that a listing holds stays. Those that a listing leaves
+/// alone are unused `since` it was. Returns all that it has let go of.
 pub(super) fn forget(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     component: Digest,
-) -> Result<(), DiskError> {
+    since: GroupTime,
+) -> Result<Vec<Digest>, DiskError> {
     rows.delete(&unused_key(service, Some(component)).0)?;
-    rows.delete(&code_key(service, component).0)
+    let key = code_key(service, component);
+    let parts = match Ties::of(rows, &key)? {
+        Some(Ties::Part { listings: 1.., .. }) => return Ok(Vec::new()),
+        Some(Ties::Listing { parts, .. }) => parts,
+        _ => Vec::new(),
+    };
+    for &part in &parts {
+        let is_alone = files::count(rows, service, part, -1)?;
+        let noted: Option<Unused> = unused_key(service, Some(part)).get(rows)?;
+        if is_alone && noted.is_none_or(|it| it.since < since) {
+            note(rows, service, Some(part), since)?;
+        }
+    }
+    rows.delete(&key.0).map(|()| parts)
 }
 
 pub(super) fn find(
@@ -237,12 +275,15 @@ fn review_page(
     retention: Retention,
     rules: Rules,
 ) -> Result<Option<Bytes>, DiskError> {
-    let (all, mut reviews) = (Key::new(Space::Unused), 0);
+    let (all, mut reviews, mut releases) = (Key::new(Space::Unused), 0, 0);
     // A service's rows follow each other, so its history is read once.
     let (mut named, mut history_bytes) = (None::<Named>, 0);
     let page = rows.scan(from.max(&all.0), &all.end().0, PAGE_ROWS + 1)?;
     for (place, row) in page.into_iter().enumerate() {
-        if place == PAGE_ROWS || (rules < Rules::Current && reviews == REVIEWS_MAX) {
+        if place == PAGE_ROWS
+            || releases >= RELEASES_MAX
+            || (rules < Rules::Current && reviews == REVIEWS_MAX)
+        {
             return Ok(Some(row.key));
         }
         // An earlier review may have noted it again.
@@ -263,7 +304,7 @@ fn review_page(
         rows.delete(&row.key)?;
         match component {
             Some(component) if read.components.contains(&component) => {}
-            Some(component) => forget(rows, &service, component)?,
+            Some(component) => releases += forget(rows, &service, component, since)?.len(),
             None if is_deleted(rows, &service)? => {
                 drop_history(rows, &service, 1, clock, rules)?;
                 continue;

@@ -12,6 +12,7 @@ mod change;
 mod code;
 pub mod disk;
 mod expiry;
+mod files;
 mod home;
 mod key_value;
 mod ledger;
@@ -47,6 +48,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
+use torpor_model::files::Role;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TenantState, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
@@ -154,6 +156,10 @@ impl Command {
             }
             Command::KeyValue0_4(access, token, quota_bytes) => {
                 Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim: None })
+            }
+            Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
+                let role = Role::Component;
+                Command::Code(CodeCommand::Record { service, component, facts, age, role })
             }
             Command::Tenant(it) => {
                 Command::Tenant(TenantCommand { action: it.action.updated(), ..it })
@@ -405,7 +411,7 @@ pub fn apply(
         Command::Sweep => sweep(rows, &mut clock, Rules::Current)?,
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
         Command::RecordCode { service, component, facts } => {
-            code::record(rows, &service, component, facts)?
+            code::record(rows, &service, component, (facts, Role::Component))?
         }
         Command::Code(command) => command.apply(rows, &mut clock, entry.position.index, planted)?,
         Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,

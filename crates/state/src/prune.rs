@@ -4,15 +4,18 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
-use super::expiry::GroupClock;
+use super::expiry::{GroupClock, GroupTime};
 use super::once::{is_one_too_many, once_for_client};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::{ShardResponse, Standing, Token, audit, catalog, code, key_value};
 use crate::map::Hash;
 
-/// For one entry. A service with more uploads than this takes several.
+/// For one entry. A service with more uploads than this takes several, as does one whose listings let go of more parts.
 const UPLOADS_MAX: usize = 16_384;
+const RELEASES_MAX: usize = 32_768;
+/// A listing's row can be large.
+const PAGE_ROWS: usize = 64;
 /// The prunes of one service that are remembered by their keys. No quota counts those.
 const KEYS_MAX: usize = 2000;
 
@@ -87,17 +90,44 @@ impl PruneCommand {
             key_value::protect(rows, service, "keeping only one generation")?;
         }
         let generations = code::drop_history(rows, service, keep, clock, rules)?;
-        let named = code::Named::read(rows, service)?.components;
-        let all = Key::of_service(Space::Code, service);
-        let uploads = rows.scan(&all.0, &all.end().0, UPLOADS_MAX)?;
-        let mut unnamed: Vec<_> =
-            uploads.iter().filter_map(|row| rows::code_named_by(&row.key)).collect();
-        unnamed.retain(|component| !named.contains(component));
-        unnamed.iter().try_for_each(|component| code::forget(rows, service, *component))?;
-        if generations + unnamed.len() > 0 && rules == Rules::Current {
-            let detail = format!("generations={generations} uploads={}", unnamed.len());
+        let (seen, uploads) = forget_unnamed(rows, service, clock.now)?;
+        if generations + uploads > 0 && rules == Rules::Current {
+            let detail = format!("generations={generations} uploads={uploads}");
             audit::record_prune(rows, clock, self, detail)?;
         }
-        Ok(if newest.is_empty() && uploads.is_empty() { Verdict::Missing } else { Verdict::Done })
+        Ok(if newest.is_empty() && seen == 0 { Verdict::Missing } else { Verdict::Done })
     }
+}
+
+/// Returns how many uploads it has seen, and how many have gone.
+fn forget_unnamed(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    now: GroupTime,
+) -> Result<(usize, usize), DiskError> {
+    let named = code::Named::read(rows, service)?.components;
+    let mut start = Key::of_service(Space::Code, service);
+    let (end, mut seen, mut gone, mut releases) = (start.end(), 0, 0, 0);
+    while seen < UPLOADS_MAX
+        && let page = rows.scan(&start.0, &end.0, PAGE_ROWS)?
+        && let Some(last) = page.last()
+    {
+        (start, seen) = (Key(last.key.to_vec()).bytes(&[0]), seen + page.len());
+        let uploads = page.iter().filter_map(|row| rows::code_named_by(&row.key));
+        for upload in uploads.filter(|it| !named.contains(it)) {
+            let mut due = vec![upload];
+            while let Some(upload) = due.pop() {
+                let key = catalog::code_key(service, upload);
+                let was_there = rows.get(&key.0)?.is_some();
+                let parts = code::forget(rows, service, upload, now)?;
+                gone += usize::from(was_there && rows.get(&key.0)?.is_none());
+                releases += parts.len();
+                due.extend(parts);
+            }
+            if releases >= RELEASES_MAX {
+                return Ok((seen, gone));
+            }
+        }
+    }
+    Ok((seen, gone))
 }

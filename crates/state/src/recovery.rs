@@ -92,8 +92,7 @@ impl RecoveryCommand {
             RecoveryCommand::NoteBackup { .. } => Ok(()),
             RecoveryCommand::Map(map) => placement::map_key().put(rows, &map),
             RecoveryCommand::ForgetCode(lost) => for_each_row(rows, Space::Code, |rows, row| {
-                let is_lost = row.code().is_some_and(|(_, it)| lost.contains(&it));
-                if is_lost { rows.delete(&row.key) } else { Ok(()) }
+                crate::files::forget_lost(rows, row, |name| lost.contains(name))
             }),
             RecoveryCommand::Reopen { operator_ms, suspend_tokens } => {
                 let earlier = Resumed::load(rows)?.generation.0;

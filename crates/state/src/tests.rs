@@ -1,4 +1,5 @@
 mod counters;
+mod files;
 mod lifecycle;
 mod recovery;
 mod schedules;

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::Deserialize;
+use torpor_model::files::Files;
 use torpor_model::{GenerationRecord, Limits, Release, Revision, Route, ServiceId};
 
 use crate::client::service_path;
@@ -39,9 +40,23 @@ pub fn describe_release(f: &mut fmt::Formatter, id: &ServiceId, release: &Releas
     describe_revision(f, &canary.revision)
 }
 
+fn describe_files(f: &mut fmt::Formatter, files: &Files) -> fmt::Result {
+    let Files { index, fallback, fallback_status, precompressed, headers } = files;
+    write!(f, "            index {index}")?;
+    fallback.iter().try_for_each(|path| write!(f, ", fallback {path} ({fallback_status})"))?;
+    writeln!(f, "{}", if *precompressed { ", precompressed" } else { "" })?;
+    headers.iter().try_for_each(|(name, value)| writeln!(f, "            {name}: {value}"))
+}
+
 fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result {
-    for Route { prefix, component } in &revision.routes {
-        writeln!(f, "  route     {prefix} {component}")?;
+    for Route { prefix, component, files } in &revision.routes {
+        match files {
+            None => writeln!(f, "  route     {prefix} {component}")?,
+            Some(files) => {
+                writeln!(f, "  files     {prefix} {component}")?;
+                describe_files(f, files)?;
+            }
+        }
     }
     let Limits { memory, timeout, cpu, key_retention } = revision.limits;
     write!(f, "  limits    memory {memory}, timeout {timeout}, ")?;

@@ -10,6 +10,7 @@ use torpor_model::api::{
     TrustDisksBody,
 };
 use torpor_model::call::Reply;
+use torpor_model::files::Role;
 use torpor_model::key_value::KeyValueReply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
@@ -58,6 +59,7 @@ pub enum ControlRequest {
         service: ServiceId,
         component: Digest,
         facts: ComponentFacts,
+        role: Role,
     },
     /// `Component`, if the component was uploaded to the service.
     Component {

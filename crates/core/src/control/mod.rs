@@ -120,14 +120,14 @@ impl Control {
 
     fn start(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
         match request {
-            ControlRequest::Upload { service, component, facts }
+            ControlRequest::Upload { service, component, facts, role }
                 if self.admitted.contains_key(&id) =>
             {
-                let upload = Upload::start(id, service, component, facts, io);
+                let upload = Upload::start(id, service, component, (facts, role), io);
                 self.uploads.insert(id, io.now + UPLOAD_TIMEOUT, upload);
                 self.advance_upload(id, io);
             }
-            ControlRequest::Upload { ref service, component, facts } => {
+            ControlRequest::Upload { ref service, component, facts, .. } => {
                 let (service, size_bytes) = (service.clone(), facts.size_bytes);
                 let tenant = service.tenant.clone();
                 let upload = UploadQuery { service, component, size_bytes, limit: None };

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::activation::ComponentFacts;
+use torpor_model::files::Role;
 use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
@@ -24,6 +25,7 @@ pub(super) struct Upload {
     service: ServiceId,
     component: Digest,
     facts: ComponentFacts,
+    role: Role,
     group: GroupId,
     began: Instant,
     /// Each replica with the incarnation that it had when its push began.
@@ -44,7 +46,7 @@ impl Upload {
         id: RequestId,
         service: ServiceId,
         component: Digest,
-        facts: ComponentFacts,
+        (facts, role): (ComponentFacts, Role),
         io: &mut Io,
     ) -> Upload {
         let group = io.shard_of(&service);
@@ -65,6 +67,7 @@ impl Upload {
             service,
             component,
             facts,
+            role,
             group,
             began: io.now,
             pushing,
@@ -105,11 +108,15 @@ impl Upload {
 
     /// The RPC must expire after `CONTROL_TIMEOUT`, and its leader takes what is left of that off `age`.
     pub fn record(self, now: Instant) -> (ControlRequest, (GroupId, Op)) {
-        let Upload { service, component, facts, group, began, synced, .. } = self;
+        let Upload { service, component, facts, role, group, began, synced, .. } = self;
         let age = max_elapsed(now - began + CONTROL_TIMEOUT);
-        let command =
-            Command::Code(CodeCommand::Record { service: service.clone(), component, facts, age });
-        let request = ControlRequest::Upload { service, component, facts };
+        let request = ControlRequest::Upload {
+            service: service.clone(),
+            component,
+            facts,
+            role: role.clone(),
+        };
+        let command = Command::Code(CodeCommand::Record { service, component, facts, age, role });
         (request, (group, Op::Command(command, Guard::Synced(synced))))
     }
 

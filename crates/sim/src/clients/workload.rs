@@ -4,6 +4,7 @@ use torpor_core::control::ControlRequest;
 use torpor_core::wire::SMALL_BODY_BYTES_MAX;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
+use torpor_model::files::Role;
 use torpor_model::secret::Sealed;
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 use torpor_state::map::NodeId;
@@ -163,7 +164,12 @@ impl World {
         revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
         self.draft_grants(service, &mut revision);
-        let upload = ControlRequest::Upload { service: service.clone(), component, facts: FACTS };
+        let upload = ControlRequest::Upload {
+            service: service.clone(),
+            component,
+            facts: FACTS,
+            role: Role::Component,
+        };
         (upload, Change::Deploy { revision, percent })
     }
 

@@ -34,6 +34,7 @@ use torpor_core::config::LEASE;
 use torpor_core::control::{Bearer, ControlRequest};
 use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
+use torpor_model::files::Role;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::{Scope, TokenId};
@@ -311,7 +312,8 @@ impl ControlEdge {
         let seat = self.inputs.bearers_seat(bearer, tenant)?;
         let warnings = self.code.warnings(component.clone()).await;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
-        let request = ControlRequest::Upload { service, component: digest, facts };
+        let request =
+            ControlRequest::Upload { service, component: digest, facts, role: Role::Component };
         let reply = seat.ask(request, Some(bundle));
         Ok(render::stored(reply.await?, &json!({ "component": digest, "warnings": warnings })))
     }
