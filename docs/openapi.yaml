@@ -1172,13 +1172,15 @@ components:
         detail: {type: [string, "null"]}
         headers: {type: array, items: {type: array, items: {type: string}, minItems: 2, maxItems: 2}}
         body_base64: {type: [string, "null"]}
+    CallId: {type: string, pattern: "^[0-9a-f]{16}$"}
     LogLine:
       type: object
-      required: [unix_us, node, generation, activation, trace_id, stream, text]
+      required: [unix_us, node, generation, call_id, activation, trace_id, stream, text]
       properties:
         unix_us: {type: integer, minimum: 0}
         node: {$ref: "#/components/schemas/Name"}
         generation: {type: integer, minimum: 0}
+        call_id: {$ref: "#/components/schemas/CallId"}
         activation: {type: integer, minimum: 0}
         trace_id: {type: [string, "null"]}
         stream: {enum: [stdout, stderr, torpor]}

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use torpor_model::activation::ActivationId;
 use torpor_model::call::Call;
 use torpor_model::host_call::{HostCallId, HostResult};
-use torpor_model::logs::Output;
+use torpor_model::logs::CallOutput;
 use torpor_model::{Digest, Instant, ServiceId};
 use torpor_state::disk::{Read, ReadId};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
@@ -59,7 +59,7 @@ pub(crate) enum Signal {
     /// A guest's host has been told to stop it.
     Cancelled(ActivationId),
     /// A line for a service's log.
-    Remark(CallId, Box<Output>),
+    Remark(CallId, Box<CallOutput>),
     /// A schedule's tick is due.
     Fire {
         client: Client,
@@ -210,6 +210,11 @@ impl Io {
     /// A number that is as good as random, and the same in each replay.
     pub fn draw(&mut self) -> u64 {
         Hash(self.config.incarnation.0).mix(self.number())
+    }
+
+    /// The same, but one for each request.
+    pub fn draw_for(&self, request: RequestId) -> u64 {
+        Hash(self.config.incarnation.0).mix(request.0)
     }
 
     pub fn planted(&self, bug: Bug) -> bool {

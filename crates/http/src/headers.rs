@@ -13,10 +13,12 @@ use torpor_model::{CallKey, Problem, Size};
 
 use crate::invalid;
 
+pub(crate) const CALL_ID: HeaderName = HeaderName::from_static(header::CALL_ID);
 pub(crate) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
 pub(crate) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
 pub const REDIRECTS: HeaderName = HeaderName::from_static("torpor-redirects");
+pub(crate) const REVISION: HeaderName = HeaderName::from_static(header::REVISION);
 pub(crate) const SERVER_TIMING: HeaderName = HeaderName::from_static(header::SERVER_TIMING);
 pub const TIMEOUT_MS: HeaderName = HeaderName::from_static(header::TIMEOUT_MS);
 

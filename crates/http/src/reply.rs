@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, TRAILER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
-use torpor_model::call::{Headers, LedgerStatus, REPEAT_ADVICE, Reply, Response, Timing, header};
+use torpor_model::call::{
+    CallUid, Headers, LedgerStatus, REPEAT_ADVICE, Reply, Response, Timing, header,
+};
 use torpor_model::limits::HEADERS_MAX;
 use torpor_model::stream::Reader;
 use torpor_model::{Instant, Outcome};
@@ -17,7 +19,7 @@ use crate::{Answer, headers, problem_answer};
 /// Enough for all three spans.
 const SERVER_TIMING_BYTES: usize = 64;
 /// Those that `render` and the framing add to most answers.
-const ADDED_FIELDS: usize = 4;
+const ADDED_FIELDS: usize = 6;
 /// Room for fields that are then dropped would be memory that nobody counts.
 const RESERVED_FIELDS_MAX: usize = 8;
 /// Outcomes that were recorded before there was a `HEADERS_MAX` may have more, and are replayed with
@@ -46,11 +48,38 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
     if let Some(generation) = reply.generation {
         headers.insert(headers::GENERATION, generation.0.into());
     }
+    if let Some(side) = reply.side {
+        let mut text = *b"sha256:................................................................";
+        spell_hex(&side.revision.0, &mut text);
+        headers.insert(headers::REVISION, HeaderValue::from_bytes(&text).expect("it is ASCII"));
+    }
+    if let Some(call) = reply.call {
+        let mut value = HeaderValue::from_bytes(&call_id(call)).expect("it is ASCII");
+        // As for `server_timing`.
+        value.set_sensitive(true);
+        headers.insert(headers::CALL_ID, value);
+    }
     if reply.ledger_status == LedgerStatus::Replayed {
         headers.insert(header::REPLAYED, HeaderValue::from_static("true"));
     }
     headers.insert(headers::SERVER_TIMING, server_timing(reply.timing));
     answer
+}
+
+/// The value of `Torpor-Call-Id`.
+pub fn call_id(call: CallUid) -> [u8; 16] {
+    let mut text = [0; 16];
+    spell_hex(&call.0, &mut text);
+    text
+}
+
+/// Fills the end of `text`. Unlike the crate `hex`, this compiles to a few vector instructions.
+fn spell_hex<const BYTES: usize>(bytes: &[u8; BYTES], text: &mut [u8]) {
+    let digit = |half: u8| half + if half < 10 { b'0' } else { b'a' - 10 };
+    let start = text.len() - 2 * BYTES;
+    for (pair, byte) in text[start..].as_chunks_mut().0.iter_mut().zip(bytes) {
+        *pair = [digit(byte >> 4), digit(byte & 15)];
+    }
 }
 
 /// What is left of a guest's response for whoever reads it.
@@ -167,7 +196,8 @@ fn server_timing(timing: Timing) -> HeaderValue {
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::{Code, Generation, Problem};
+    use torpor_model::call::Side;
+    use torpor_model::{Code, Digest, Generation, Problem};
 
     use super::*;
 
@@ -177,9 +207,11 @@ mod tests {
         let (queue, run) = (Duration::from_micros(5), Duration::from_micros(12_340));
         Reply {
             outcome: Outcome::Success(response),
+            call: Some(CallUid(0x0123_4567_89ab_cdef_u64.to_be_bytes())),
             generation: Some(Generation(7)),
+            side: Some(Side { canary: false, revision: Digest::of(b"x") }),
             ledger_status: LedgerStatus::Unkeyed,
-            timing: Timing { queue, wake: None, run },
+            timing: Timing { queue, wake: None, run, host: Duration::ZERO },
         }
     }
 
@@ -211,6 +243,8 @@ mod tests {
         let forged = [
             ("torpor-outcome", "refusal"),
             ("torpor-replayed", "true"),
+            ("torpor-call-id", "0"),
+            ("torpor-revision", "mine"),
             ("server-timing", "wake;dur=1"),
             ("content-length", "999"),
             ("connection", "x-hop, torpor-generation"),
@@ -221,6 +255,8 @@ mod tests {
             "x-kept: 1",
             "torpor-outcome: success",
             "torpor-generation: 7",
+            &format!("torpor-revision: {}", Digest::of(b"x")),
+            "torpor-call-id: 0123456789abcdef",
             "server-timing: queue;dur=0.005, run;dur=12.340",
         ];
         assert_eq!(lines(&render(success(500, &forged, "body"), &Method::GET)), expected);

@@ -198,7 +198,7 @@ mod tests {
     fn percentiles_are_of_all_merged_calls_and_replays_have_none() {
         let us = Duration::from_micros;
         let ran = |queue, wake| Reply {
-            timing: Timing { queue, wake, run: us(9000) },
+            timing: Timing { queue, wake, run: us(9000), host: us(0) },
             ..Reply::unrecorded(Code::GuestTrapped.because(""), false)
         };
         let (mut fast, mut slow) = (Tally::default(), Tally::default());

@@ -1,16 +1,19 @@
 //! A call and its reply. A body is either whole in them, or follows as a [stream](crate::stream).
 
+mod ids;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use smol_str::SmolStr;
 
+pub use self::ids::{CallIds, CallUid};
 pub use crate::headers::{Headers, HeadersBuilder};
 use crate::overload::Overload;
 use crate::stream::Streams;
 use crate::{
-    CallKey, Code, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
+    CallKey, Code, Digest, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
 };
 
 /// For a call whose key is undecided. It has a bound, because a key whose record has expired runs again.
@@ -26,6 +29,8 @@ pub mod header {
     pub const CLUSTER: &str = "torpor-cluster";
     pub const OUTCOME: &str = "torpor-outcome";
     pub const GENERATION: &str = "torpor-generation";
+    pub const CALL_ID: &str = "torpor-call-id";
+    pub const REVISION: &str = "torpor-revision";
     pub const REPLAYED: &str = "torpor-replayed";
     pub const SCHEDULE: &str = "torpor-schedule";
     pub const TICK: &str = "torpor-tick";
@@ -38,6 +43,7 @@ pub mod header {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
+    pub ids: CallIds,
     pub service: ServiceId,
     pub key: Option<CallKey>,
     /// What the client asked for. The service's own timeout caps it.
@@ -145,9 +151,20 @@ pub struct Response {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     pub outcome: Outcome,
+    /// Whoever gives the reply to its client fills this in. A replay has that of the call that ran.
+    pub call: Option<CallUid>,
     pub generation: Option<Generation>,
+    pub side: Option<Side>,
     pub ledger_status: LedgerStatus,
     pub timing: Timing,
+}
+
+/// Which part of a release a call was given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Side {
+    pub canary: bool,
+    /// The component of the call's route, which is the value of `Torpor-Revision`.
+    pub revision: Digest,
 }
 
 /// How a reply relates to the ledger.
@@ -181,6 +198,8 @@ pub struct Timing {
     /// Only when code had to be loaded.
     pub wake: Option<Duration>,
     pub run: Duration,
+    /// The part of `run` in which at least one host call was open.
+    pub host: Duration,
 }
 
 impl Reply {
@@ -193,7 +212,9 @@ impl Reply {
         let ledger_status = if keyed { LedgerStatus::Undecided } else { LedgerStatus::Unkeyed };
         Reply {
             outcome: problem.into(),
+            call: None,
             generation: None,
+            side: None,
             ledger_status,
             timing: Timing::default(),
         }
@@ -252,7 +273,14 @@ mod tests {
     fn unread(timeout: Option<Duration>, uncertainty_ms: u64) -> Call {
         let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
         let uncertainty = Duration::from_millis(uncertainty_ms);
-        Call { service, key: None, timeout, uncertainty, request: Request::default() }
+        Call {
+            ids: CallIds::default(),
+            service,
+            key: None,
+            timeout,
+            uncertainty,
+            request: Request::default(),
+        }
     }
 
     #[test]

@@ -308,7 +308,14 @@ mod tests {
         let KeyedRequest { service, key, headers, .. } = request("x-user: ann");
         let request = Request { headers, body: vec![7; 1 << 16].into(), ..Request::default() };
         let (timeout, uncertainty) = Default::default();
-        let plain = Call { service, key: Some(key), timeout, uncertainty, request };
+        let plain = Call {
+            ids: Default::default(),
+            service,
+            key: Some(key),
+            timeout,
+            uncertainty,
+            request,
+        };
         let mut hashed = plain.clone();
         hashed.hash_ahead();
         assert_ne!(plain.request.headers, hashed.request.headers);

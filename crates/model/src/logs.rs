@@ -7,6 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::activation::ActivationId;
+use crate::call::{CallIds, CallUid};
 use crate::text::{Invalid, serde_as_text};
 use crate::{Generation, Name, ServiceId};
 
@@ -45,6 +46,13 @@ pub struct Output {
     pub lines: Vec<(Stream, String)>,
 }
 
+/// Output with its call, which the node knows and a cell host does not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallOutput {
+    pub ids: CallIds,
+    pub output: Output,
+}
+
 /// The part of a `traceparent` header that all calls of one trace share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TraceId([u8; 16]);
@@ -77,7 +85,7 @@ pub struct LogLine {
     pub unix_us: u64,
     pub node: Name,
     pub generation: Generation,
-    /// With the node, it tells the lines of one call from those of others.
+    pub call_id: CallUid,
     pub activation: ActivationId,
     pub trace_id: Option<TraceId>,
     pub stream: Stream,

@@ -308,8 +308,18 @@ mod tests {
 
     fn admits(room: &Room, host: &str) -> bool {
         let (key, timeout, uncertainty, request) = Default::default();
-        room.admit(&Call { service: service(host), key, timeout, uncertainty, request }, drop)
-            .is_ok()
+        room.admit(
+            &Call {
+                ids: Default::default(),
+                service: service(host),
+                key,
+                timeout,
+                uncertainty,
+                request,
+            },
+            drop,
+        )
+        .is_ok()
     }
 
     fn lodge(room: &Room, host: &str, bytes: usize) -> Option<Lodging> {
@@ -323,8 +333,14 @@ mod tests {
         let response =
             Response { status: 200, headers: Default::default(), body: vec![0; bytes].into() };
         let (generation, ledger_status, timing) = (None, LedgerStatus::Replayed, Timing::default());
-        let reply =
-            Reply { outcome: Outcome::Success(response), generation, ledger_status, timing };
+        let reply = Reply {
+            outcome: Outcome::Success(response),
+            call: None,
+            generation,
+            side: None,
+            ledger_status,
+            timing,
+        };
         Ok(HostReply::Service { reply, valid_until: Instant::NEVER })
     }
 

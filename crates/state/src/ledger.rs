@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use torpor_model::call::{LedgerStatus, Reply, Timing};
+use torpor_model::call::{CallUid, LedgerStatus, Reply, Response, Side, Timing};
 use torpor_model::fingerprint::Fingerprint;
 use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
 
@@ -47,15 +47,51 @@ pub struct CallRecord {
     pub recorded: Option<Recorded>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Layout")]
 pub struct Recorded {
     pub outcome: Outcome,
     pub timing: Timing,
+    /// Unknown for a claim that ran out, and for outcomes of build 14d1862 and before.
+    pub ran: Option<Box<(CallUid, Side)>>,
+}
+
+/// How a [`Recorded`] is stored. The first two are also the encoding of an outcome with three times.
+#[derive(Serialize, Deserialize)]
+enum Layout<'a> {
+    Success(Cow<'a, Response>, (Duration, Option<Duration>, Duration)),
+    Problem(Cow<'a, Problem>, (Duration, Option<Duration>, Duration)),
+    Ran(Cow<'a, Outcome>, Timing, (CallUid, Side)),
+}
+
+impl Serialize for Recorded {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let times = (self.timing.queue, self.timing.wake, self.timing.run);
+        let layout = match (&self.outcome, self.ran.as_deref().copied()) {
+            (outcome, Some(ran)) => Layout::Ran(Cow::Borrowed(outcome), self.timing, ran),
+            (Outcome::Success(response), None) => Layout::Success(Cow::Borrowed(response), times),
+            (Outcome::Problem(problem), None) => Layout::Problem(Cow::Borrowed(problem), times),
+        };
+        layout.serialize(to)
+    }
+}
+
+impl From<Layout<'_>> for Recorded {
+    fn from(layout: Layout) -> Recorded {
+        let (outcome, (queue, wake, run)) = match layout {
+            Layout::Success(response, times) => (Outcome::Success(response.into_owned()), times),
+            Layout::Problem(problem, times) => (problem.into_owned().into(), times),
+            Layout::Ran(outcome, timing, ran) => {
+                return Recorded { outcome: outcome.into_owned(), timing, ran: Some(ran.into()) };
+            }
+        };
+        Recorded { outcome, timing: Timing { queue, wake, run, host: Duration::ZERO }, ran: None }
+    }
 }
 
 impl From<Problem> for Recorded {
     fn from(problem: Problem) -> Recorded {
-        Recorded { outcome: problem.into(), timing: Timing::default() }
+        Recorded { outcome: problem.into(), timing: Timing::default(), ran: None }
     }
 }
 
@@ -67,8 +103,9 @@ impl CallRecord {
 
     /// The recorded outcome, if the claim is closed.
     pub fn into_reply(self, ledger_status: LedgerStatus) -> Option<Reply> {
-        let Recorded { outcome, timing } = self.recorded?;
-        Some(Reply { outcome, generation: Some(self.generation), ledger_status, timing })
+        let Recorded { outcome, timing, ran } = self.recorded?;
+        let ((call, side), generation) = (ran.map(|it| *it).unzip(), Some(self.generation));
+        Some(Reply { outcome, call, generation, side, ledger_status, timing })
     }
 }
 
@@ -227,6 +264,22 @@ impl Finish {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_outcome_of_an_earlier_release_keeps_its_bytes_and_a_new_one_its_call() {
+        let response = Response { status: 200, headers: Default::default(), body: "x".into() };
+        let times =
+            (Duration::from_millis(1), Some(Duration::from_millis(2)), Duration::from_millis(3));
+        for outcome in [Outcome::Success(response), Code::GuestTrapped.because("why").into()] {
+            let stored = rows::encode(&(&outcome, times));
+            let read: Recorded = rows::decode(&stored).unwrap();
+            assert_eq!((&read.outcome, read.timing.run, &read.ran), (&outcome, times.2, &None));
+            assert_eq!(rows::encode(&read), stored);
+            let side = Side { canary: true, revision: torpor_model::Digest::of(b"x") };
+            let new = Recorded { ran: Some((CallUid([7; 8]), side).into()), ..read };
+            assert_eq!(rows::decode::<Recorded>(&rows::encode(&new)).unwrap(), new);
+        }
+    }
 
     #[test]
     fn a_claim_of_an_earlier_release_is_read_with_its_refusal() {

@@ -79,10 +79,10 @@ async fn print(
 }
 
 fn describe(line: &LogLine) -> String {
-    let LogLine { unix_us, node, generation, activation, trace_id, stream, text } = line;
+    let LogLine { unix_us, node, generation, call_id, trace_id, stream, text, .. } = line;
     let (time, stream) = (output::time(unix_us / 1000), stream.as_str());
     let trace = trace_id.map(|id| format!(" trace={id}")).unwrap_or_default();
     // A line end in the text would let it pass for another line.
     let text = text.replace('\n', "\\n");
-    format!("{time} gen={generation} call={node}/{}{trace} {stream}: {text}", activation.0)
+    format!("{time} gen={generation} call={node}/{call_id}{trace} {stream}: {text}")
 }

@@ -11,6 +11,7 @@ mod bodies;
 mod entry;
 mod holder;
 mod host_calls;
+mod host_time;
 mod keyed;
 mod results;
 mod stream;
@@ -36,6 +37,7 @@ pub(crate) use self::holder::cells::Cells;
 use self::holder::lease::EffectLease;
 pub(crate) use self::holder::resolver::Resolver;
 pub(crate) use self::host_calls::{HostCalls, is_nested};
+use self::host_time::HostTime;
 pub(crate) use self::keyed::backlog::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::keyed::{Keyed, in_progress};
 use self::results::LastWord;
@@ -158,6 +160,7 @@ pub(crate) struct PinnedCall {
     /// Where the key lies, if it is a caller's.
     inherited_ledger: Option<Hash>,
     written: Written,
+    host_time: HostTime,
 }
 
 impl PinnedCall {

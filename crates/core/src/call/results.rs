@@ -91,7 +91,7 @@ impl LastWord {
             Outcome::Problem(it) if it.executed == Executed::Maybe => it.clone(),
             _ => Code::LeaseLost.because(DETAIL),
         };
-        *reply = Reply { outcome: problem.into(), generation: None, ..*reply };
+        *reply = Reply { outcome: problem.into(), generation: None, side: None, ..*reply };
         // The entry takes it for late, and so reports nothing until the guest can act no more.
         *valid_until = if *still_running { Instant(0) } else { Instant::NEVER };
         self.arrival.route_ends = None;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_fair::{FairQueue, Tally};
-use torpor_model::call::{Call, Reply, Request, Scheme, header};
+use torpor_model::call::{Call, CallIds, Reply, Request, Scheme, header};
 use torpor_model::schedule::{Firing, FiringTiming, format_tick};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceId};
 use torpor_state::map::{Hash, home};
@@ -150,7 +150,7 @@ impl Firings {
             match home(Hash::of_service(&claimed.due.service), claimed.refusals().into(), &holders)
             {
                 Some(holder) => {
-                    let call = claimed.call(&io.config.domain);
+                    let call = claimed.call(CallIds::new(io.draw_for(id)), &io.config.domain);
                     let client = Client::new(id, &call, io.now, claimed_until);
                     io.signal(Signal::Fire { client, call, holder });
                     self.window.insert(id, io.now + WINDOW_STAY, ());
@@ -280,7 +280,7 @@ impl Claimed {
         self.firing.as_ref().map_or(0, |firing| firing.refusals + 1)
     }
 
-    fn call(&self, domain: &str) -> Call {
+    fn call(&self, ids: CallIds, domain: &str) -> Call {
         let Due { service, cron, path, tick_ms, .. } = &self.due;
         let request = Request {
             method: "POST".into(),
@@ -292,6 +292,7 @@ impl Claimed {
             streams: Default::default(),
         };
         Call {
+            ids,
             service: service.clone(),
             key: None,
             // The holder knows that of the generation which runs.

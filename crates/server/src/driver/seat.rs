@@ -153,7 +153,14 @@ mod tests {
     async fn call(inputs: &Inputs, timeout: Option<Duration>) -> Option<Problem> {
         let service = ServiceId::from_host("a.b.c", "c").unwrap();
         let request = Request::default();
-        let call = Call { service, key: None, timeout, uncertainty: Duration::ZERO, request };
+        let call = Call {
+            ids: Default::default(),
+            service,
+            key: None,
+            timeout,
+            uncertainty: Duration::ZERO,
+            request,
+        };
         inputs.seat(&call, now()).unwrap().call(call.into(), now(), drop).await.err()
     }
 
@@ -186,7 +193,12 @@ mod tests {
         let seat = |tenant: &str| {
             let service = ServiceId::from_host(&format!("a.{tenant}.c"), "c").unwrap();
             let (key, timeout, uncertainty, request) = Default::default();
-            inputs.seat(&Call { service, key, timeout, uncertainty, request }, now()).ok()
+            inputs
+                .seat(
+                    &Call { ids: Default::default(), service, key, timeout, uncertainty, request },
+                    now(),
+                )
+                .ok()
         };
         let body = |tenant: &str| room.bodies.try_acquire(tenant.parse().ok(), 1 << 20);
         assert!(seat("acme").is_some() && body("acme").is_some());

@@ -125,13 +125,19 @@ impl EarlyRefusals {
             && self.unfinished.len() < UNFINISHED_STREAMS_MAX
     }
 
-    fn answer(&mut self, stream: u32, refusal: Reply, to_client: &mut BytesMut) {
-        let (_, head, body) = match self.rendered.iter().find(|it| it.0 == refusal) {
+    fn answer(&mut self, stream: u32, mut refusal: Reply, to_client: &mut BytesMut) {
+        let call = refusal.call.take();
+        let (_, head, body) = match self.rendered.iter_mut().find(|it| it.0 == refusal) {
             Some(rendered) => rendered,
             None => self.rendered.push_mut(render(refusal)),
         };
         self.window.spend(body.len());
+        let shared_bytes = head.len();
+        if let Some(call) = call {
+            encode_plain(header::CALL_ID.as_bytes(), &reply::call_id(call), head);
+        }
         put_frame(HEADERS, END_HEADERS, stream, head, to_client);
+        head.truncate(shared_bytes);
         put_frame(DATA, END_STREAM, stream, body, to_client);
     }
 

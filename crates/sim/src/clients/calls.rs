@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
-use torpor_model::call::{Call, LedgerStatus, Reply, Request, Scheme};
+use torpor_model::call::{Call, CallIds, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
@@ -138,7 +138,17 @@ impl World {
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
         self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
-        (id, Call { service, key, timeout, uncertainty: Duration::ZERO, request })
+        (
+            id,
+            Call {
+                ids: CallIds::new(id.0),
+                service,
+                key,
+                timeout,
+                uncertainty: Duration::ZERO,
+                request,
+            },
+        )
     }
 
     /// An entry that forwards a call knows only its client's timeout. The service's own is then for

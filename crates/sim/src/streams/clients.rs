@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
-use torpor_model::call::{Call, Reply};
+use torpor_model::call::{Call, CallIds, Reply};
 use torpor_model::stream::{Duplex, Frame, Piece, Reader, Streams};
 use torpor_model::{Instant, Outcome, Problem, ServiceId};
 use torpor_state::map::NodeId;
@@ -55,7 +55,14 @@ impl World {
         let request =
             request(number, if draft.upload_bytes > 0 { Streams::Both } else { Streams::Response });
         let (key, timeout, uncertainty) = Default::default();
-        let call = Call { service: draft.service.clone(), key, timeout, uncertainty, request };
+        let call = Call {
+            ids: CallIds::new(number),
+            service: draft.service.clone(),
+            key,
+            timeout,
+            uncertainty,
+            request,
+        };
         self.streaming.scripts.insert(number, draft.behaviour.clone());
         self.streaming
             .clients

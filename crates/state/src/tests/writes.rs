@@ -122,7 +122,8 @@ fn the_key_and_the_write_of_an_earlier_release_name_each_other() {
         ShardResponse::KeyValue(_)
     ));
     let response = Response { status: 200, headers: Default::default(), body: Bytes::new() };
-    let recorded = Recorded { outcome: Outcome::Success(response), timing: Default::default() };
+    let recorded =
+        Recorded { outcome: Outcome::Success(response), timing: Default::default(), ran: None };
     let found =
         ledger.run(Command::Finish0_4(service("s"), "k".parse().unwrap(), token(7), recorded));
     expect_failure("a success is replayed without its write", || {

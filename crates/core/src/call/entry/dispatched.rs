@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::call::{Call, CallUid, LedgerStatus, Reply};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
 use torpor_state::map::{Hash, NodeId, home};
 
@@ -96,6 +96,7 @@ impl Questions {
 #[derive(Clone, Copy)]
 pub(crate) struct Client {
     pub id: RequestId,
+    pub call: CallUid,
     pub keyed: bool,
     pub(in crate::call) deadline: Deadline,
     /// How many holders sent the call back untouched.
@@ -298,7 +299,7 @@ impl Client {
             };
             reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
             // No second clock has borne out a refusal's route.
-            reply.generation = None;
+            (reply.generation, reply.side) = (None, None);
         }
         let redirects = self.redirects;
         self.give(FencedReply { reply, valid_until, is_confirmed: false, redirects }, io);
@@ -310,7 +311,8 @@ impl Client {
         self.give(FencedReply { reply, valid_until, is_confirmed: true, redirects }, io);
     }
 
-    fn give(self, reply: FencedReply, io: &mut Io) {
+    fn give(self, mut reply: FencedReply, io: &mut Io) {
+        reply.reply.call.get_or_insert(self.call);
         let id = self.id;
         match id {
             _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),

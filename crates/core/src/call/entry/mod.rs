@@ -87,7 +87,7 @@ impl Unplaced {
 impl Client {
     pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
-        Client { id, keyed, deadline, redirects: 0, inherited, has_head: false }
+        Client { id, call: call.ids.own, keyed, deadline, redirects: 0, inherited, has_head: false }
     }
 
     /// A guest's call is never given more time than the guest `asked` for.

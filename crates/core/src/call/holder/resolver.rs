@@ -343,6 +343,7 @@ fn pin(
         write_claim,
         inherited_ledger,
         written: Default::default(),
+        host_time: Default::default(),
     });
     io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
 }

@@ -118,6 +118,7 @@ impl HostCalls {
             Ok(work) => {
                 let (tenant, fence) = (pinned.accepted.tenant().clone(), Instant(0));
                 self.ids.insert(id);
+                pinned.host_time.set(true, io.now);
                 self.advance(
                     id,
                     Pending {
@@ -405,6 +406,7 @@ impl HostCalls {
         if let Some((_, pinned)) = cells.running(id.activation) {
             let others = self.of(id.activation).filter_map(|id| self.pending.get(id));
             pinned.acts_until = others.map(Pending::acts_until).max().unwrap_or_default();
+            pinned.host_time.set(self.of(id.activation).next().is_some(), io.now);
         }
     }
 

@@ -45,10 +45,9 @@ pub(super) fn prepare(
     request.headers.push(header::DEPTH, depth.to_string());
 
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
-    Ok((
-        RequestId(NESTED_BIT | io.number()),
-        Call { service, key, timeout, uncertainty: Default::default(), request },
-    ))
+    let id = RequestId(NESTED_BIT | io.number());
+    let ids = parent.ids.of_callee(io.draw_for(id));
+    Ok((id, Call { ids, service, key, timeout, uncertainty: Default::default(), request }))
 }
 
 /// Holds a call that is made just now to its caller's time.

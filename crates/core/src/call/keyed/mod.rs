@@ -535,7 +535,11 @@ impl KeyedCall {
 }
 
 fn recorded_of(reply: Reply) -> Recorded {
-    Recorded { outcome: reply.outcome, timing: reply.timing }
+    Recorded {
+        outcome: reply.outcome,
+        timing: reply.timing,
+        ran: reply.call.zip(reply.side).map(Box::new),
+    }
 }
 
 fn unavailable() -> Problem {

@@ -72,6 +72,7 @@ enum Step {
 }
 
 /// What a round of RPCs brought.
+#[expect(clippy::large_enum_variant, reason = "it is passed on at once, and never kept")]
 enum Heard {
     ShardResponse(ShardResponse),
     Gathered(Gathering),

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ActivationId;
-use torpor_model::logs::{GapCause, LINE_BYTES_MAX, Output, Stream, TraceId};
+use torpor_model::call::CallUid;
+use torpor_model::logs::{CallOutput, GapCause, LINE_BYTES_MAX, Output, Stream, TraceId};
 use torpor_model::{Generation, Name, ServiceId};
 
 /// So that one service leaves room for the others of its tenant. It bounds an answer to a reader too.
@@ -23,6 +24,7 @@ pub struct Line {
     /// It falls when the node's clock is set back.
     pub(super) unix_us: u64,
     pub(super) generation: Generation,
+    pub(super) call_id: CallUid,
     pub(super) activation: ActivationId,
     pub(super) trace_id: Option<TraceId>,
     pub(super) stream: Stream,
@@ -73,14 +75,24 @@ pub struct Excerpt {
 }
 
 impl Kept {
-    pub fn add(&mut self, output: Output, unix_us: u64, bytes_max: usize) {
-        let Output { service: id, generation, activation, trace_id, lines } = output;
+    pub fn add(&mut self, output: CallOutput, unix_us: u64, bytes_max: usize) {
+        let call_id = output.ids.own;
+        let Output { service: id, generation, activation, trace_id, lines } = output.output;
         let first = self.number + 1;
         self.number += lines.len() as u64;
         self.change(&id.tenant, |tenant| {
             for (number, (stream, mut text)) in (first..).zip(lines) {
                 text.truncate(text.floor_char_boundary(LINE_BYTES_MAX));
-                let line = Line { number, unix_us, generation, activation, trace_id, stream, text };
+                let line = Line {
+                    number,
+                    unix_us,
+                    generation,
+                    call_id,
+                    activation,
+                    trace_id,
+                    stream,
+                    text,
+                };
                 tenant.push(&id.service, line);
             }
         });
@@ -192,11 +204,8 @@ mod tests {
     fn print(kept: &mut Kept, service: ServiceId, text: String) {
         let (generation, activation) = (Generation(1), ActivationId(1));
         let lines = vec![(Stream::Stdout, text)];
-        kept.add(
-            Output { service, generation, activation, trace_id: None, lines },
-            0,
-            NODE_BYTES_MAX,
-        );
+        let output = Output { service, generation, activation, trace_id: None, lines };
+        kept.add(CallOutput { ids: Default::default(), output }, 0, NODE_BYTES_MAX);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::logs::{Cursor, Gap, GapCause, LogLine, LogPage, Output, Position};
+use torpor_model::logs::{CallOutput, Cursor, Gap, GapCause, LogLine, LogPage, Position};
 use torpor_model::{Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -85,7 +85,7 @@ impl Logs {
         self.readers.next_due()
     }
 
-    pub fn add(&mut self, output: Output, io: &Io) {
+    pub fn add(&mut self, output: CallOutput, io: &Io) {
         let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
         self.kept.add(output, unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
     }
@@ -202,13 +202,22 @@ impl Reader {
         };
         let mut items = Vec::new();
         for (node, incarnation, line) in self.lines {
-            let Line { number, unix_us, generation, activation, trace_id, stream, text } = line;
+            let Line { number, unix_us, generation, call_id, activation, trace_id, stream, text } =
+                line;
             // All lines are behind the reader of the last page already, also those that fell off its start.
             if !self.wants_last {
                 self.next.0.insert(node.0.into(), Position { boot: incarnation, number });
             }
-            let line =
-                |node| LogLine { unix_us, node, generation, activation, trace_id, stream, text };
+            let line = |node| LogLine {
+                unix_us,
+                node,
+                generation,
+                call_id,
+                activation,
+                trace_id,
+                stream,
+                text,
+            };
             items.extend(name(node).map(line));
         }
         for member in &map.removed {
@@ -228,7 +237,7 @@ impl Reader {
 mod tests {
     use torpor_model::Generation;
     use torpor_model::activation::ActivationId;
-    use torpor_model::logs::Stream;
+    use torpor_model::logs::{Output, Stream};
 
     use super::*;
 
@@ -257,7 +266,7 @@ mod tests {
                     trace_id: None,
                     lines: vec![(Stream::Stdout, String::new())],
                 };
-                kept.add(output, *unix_us, usize::MAX);
+                kept.add(CallOutput { ids: Default::default(), output }, *unix_us, usize::MAX);
             }
             reader.merge(node, 0, kept.read(&service, (!wants_last).then_some(0), 3));
         }

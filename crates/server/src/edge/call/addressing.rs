@@ -31,6 +31,7 @@ pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
     }
     let request = Request::default();
     Ok(Call {
+        ids: Default::default(),
         service,
         key: headers::key(&head.headers)?,
         timeout: headers::timeout(&head.headers)?,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::call::{Call, CallIds, LedgerStatus, Reply};
 use torpor_model::{Instant, Name, Problem};
 
 use self::addressing::{address, check_cluster, service};
@@ -40,6 +40,7 @@ impl Edge for CallEdge {
 
     async fn answer(&self, head: &Parts, body: &mut Body, slot: &ConnectionSlot) -> Answer {
         let ArrivalTime { earliest: arrived, uncertainty, .. } = body.arrival;
+        let ids = new_ids();
         let addressed =
             check_cluster(head, &self.cluster).and_then(|()| address(head, &self.domain));
         let (reply, timeout, tenant) = match addressed {
@@ -48,7 +49,7 @@ impl Edge for CallEdge {
                 let timeout = call.timeout.map(|timeout| timeout + uncertainty);
                 let tenant = Some(call.service.tenant.clone());
                 (
-                    self.call(Call { uncertainty, ..call }.into(), head, body, slot).await,
+                    self.call(Call { ids, uncertainty, ..call }.into(), head, body, slot).await,
                     timeout,
                     tenant,
                 )
@@ -63,6 +64,7 @@ impl Edge for CallEdge {
             let service = address(head, &self.domain).expect("it was called").service;
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
         }
+        reply.call.get_or_insert(ids.own);
         let reply = account(reply, now() - arrived, timeout);
         let mut answer = match stream {
             None => self.render(head, tenant, reply),
@@ -76,7 +78,7 @@ impl Edge for CallEdge {
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
         let tenant = address(head, &self.domain).ok().map(|call| call.service.tenant);
-        self.render(head, tenant, rejection(head, problem))
+        self.render(head, tenant, Reply { call: Some(new_ids().own), ..rejection(head, problem) })
     }
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
@@ -86,8 +88,12 @@ impl Edge for CallEdge {
         let reply =
             account(Reply::unrecorded(problem, head.has_key), now - arrival.earliest, timeout);
         self.count(Some(service.tenant), &reply);
-        Some(reply)
+        Some(Reply { call: Some(new_ids().own), ..reply })
     }
+}
+
+fn new_ids() -> CallIds {
+    CallIds::new(fastrand::u64(1..))
 }
 
 impl CallEdge {

@@ -38,12 +38,12 @@ pub(super) fn keep(mut reply: Reply, place: Place) -> Reply {
     let detail = "this node has no room for the response, beside others that are not yet taken";
     let keyed = reply.ledger_status != LedgerStatus::Unkeyed;
     let failed = Reply::unrecorded(Code::ResponseTooLarge.because(detail), keyed);
-    Reply { generation: reply.generation, timing: reply.timing, ..failed }
+    Reply { outcome: failed.outcome, ledger_status: failed.ledger_status, ..reply }
 }
 
 /// Adds what only the edge knows: how long the call took in all, hops and ledger included.
 pub(super) fn account(mut reply: Reply, took: Duration, timeout: Option<Duration>) -> Reply {
-    let Timing { queue, wake, run } = reply.timing;
+    let Timing { queue, wake, run, .. } = reply.timing;
     let never_ran = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
     // A replay has the times of another request, and a lost holder never said how long it ran.
     if reply.ledger_status != LedgerStatus::Replayed && (never_ran || run > Duration::ZERO) {
@@ -70,7 +70,7 @@ mod tests {
         assert_eq!((timely.kind(), timely.timing.queue), (OutcomeKind::Refusal, ms(9)));
         assert_eq!(account(refusal, ms(10), Some(ms(10))).kind(), OutcomeKind::Failure);
 
-        let timing = Timing { queue: ms(1), wake: Some(ms(2)), run: ms(3) };
+        let timing = Timing { queue: ms(1), wake: Some(ms(2)), run: ms(3), host: ms(1) };
         let ran = Reply { timing, ..Reply::unrecorded(Code::GuestTrapped.because(""), false) };
         assert_eq!(account(ran.clone(), ms(20), None).timing, Timing { queue: ms(15), ..timing });
         let replayed = Reply { ledger_status: LedgerStatus::Replayed, ..ran };

@@ -18,7 +18,8 @@ const WHOLE: u8 = END_HEADERS | END_STREAM;
 struct Refusing(Measuring, Arc<AtomicUsize>);
 
 fn refusal(has_key: bool) -> Reply {
-    Reply::unrecorded(Overload::CoreQueue.into(), has_key)
+    let call = Some(torpor_model::call::CallUid([7; 8]));
+    Reply { call, ..Reply::unrecorded(Overload::CoreQueue.into(), has_key) }
 }
 
 impl Edge for Refusing {

@@ -154,7 +154,8 @@ impl Cells {
         io.effects.push(Effect::Run { host, activation: Box::new(run) });
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
-        self.activations.insert(activation, (host, id, pinned.accepted.call.service.clone()));
+        let call = &pinned.accepted.call;
+        self.activations.insert(activation, (host, id, call.service.clone(), call.ids));
         let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted::new(pinned, stage, repairs));
     }

@@ -3,10 +3,8 @@
 //! A failure says that the guest will not act again. So the holder gives one only after every fence
 //! that it has put on a write or a callee has passed, unless those were answered.
 
-use std::time::Duration;
-
-use torpor_model::call::{LedgerStatus, Reply, Response, Timing, header};
-use torpor_model::logs::{Output, Stream, TraceId};
+use torpor_model::call::{LedgerStatus, Reply, Response, Side, Timing, header};
+use torpor_model::logs::{CallOutput, Output, Stream, TraceId};
 use torpor_model::{Code, Generation, Instant, Name, Outcome, Problem};
 use torpor_state::planted::Bug;
 
@@ -122,16 +120,15 @@ impl Admitted {
     fn remark(&self, line: String, io: &mut Io) {
         let Some(activation) = self.activation() else { return };
         let call = &self.pinned.accepted.call;
-        io.signal(Signal::Remark(
-            self.pinned.accepted.id,
-            Box::new(Output {
-                service: call.service.clone(),
-                generation: self.pinned.record.generation,
-                activation,
-                trace_id: call.request.header(header::TRACEPARENT).and_then(TraceId::of),
-                lines: vec![(Stream::Torpor, line)],
-            }),
-        ));
+        let output = Output {
+            service: call.service.clone(),
+            generation: self.pinned.record.generation,
+            activation,
+            trace_id: call.request.header(header::TRACEPARENT).and_then(TraceId::of),
+            lines: vec![(Stream::Torpor, line)],
+        };
+        let output = Box::new(CallOutput { ids: call.ids, output });
+        io.signal(Signal::Remark(self.pinned.accepted.id, output));
     }
 }
 
@@ -140,18 +137,18 @@ fn out_of_time() -> Problem {
 }
 
 pub(super) fn refuse(pinned: Box<PinnedCall>, problem: Problem, io: &mut Io) {
-    let timing = Timing {
-        queue: io.now - pinned.accepted.deadline.arrived,
-        wake: None,
-        run: Duration::ZERO,
-    };
+    let timing = Timing { queue: io.now - pinned.accepted.deadline.arrived, ..Timing::default() };
     conclude(&pinned, reply(&pinned, problem.into(), timing), Instant::NEVER, false, io);
 }
 
 pub(super) fn reply(pinned: &PinnedCall, outcome: Outcome, timing: Timing) -> Reply {
+    let canary =
+        pinned.record.release.iter().any(|it| !std::ptr::eq(&it.stable, pinned.revision()));
     Reply {
         outcome,
+        call: Some(pinned.accepted.call.ids.own),
         generation: Some(pinned.record.generation),
+        side: Some(Side { canary, revision: pinned.component }),
         ledger_status: LedgerStatus::Unkeyed,
         timing,
     }

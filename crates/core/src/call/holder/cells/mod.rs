@@ -18,7 +18,7 @@ use std::time::Duration;
 use torpor_fair::{FairQueue, Ticket};
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
-use torpor_model::call::{Reply, Response, Timing};
+use torpor_model::call::{CallIds, Reply, Response, Timing};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
@@ -55,7 +55,7 @@ pub(crate) struct Cells {
     awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its call may be gone already.
-    activations: Table<ActivationId, (HostId, CallId, ServiceId)>,
+    activations: Table<ActivationId, (HostId, CallId, ServiceId, CallIds)>,
     /// Failures that wait until their activations can no longer act.
     verdicts: Timed<CallId, (Box<PinnedCall>, Reply)>,
     tentative: TentativeRuns,
@@ -146,7 +146,7 @@ impl Cells {
 
     /// The call that an activation runs, unless that has been ended.
     pub fn running(&mut self, activation: ActivationId) -> Option<(HostId, &mut PinnedCall)> {
-        let (host, id, _) = self.activations.get(&activation)?;
+        let (host, id, ..) = self.activations.get(&activation)?;
         Some((*host, &mut self.jobs.get_mut(*id)?.pinned))
     }
 
@@ -258,7 +258,7 @@ impl Cells {
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (activation, (_, id, service)) in lost {
+        for (activation, (_, id, service, _)) in lost {
             self.callers.vacate(activation);
             self.open_streams.vacate(activation, &service);
             self.tentative.vacate(id);
@@ -415,6 +415,7 @@ impl Admitted {
             queue: started - self.pinned.accepted.deadline.arrived,
             wake: None,
             run: now - started,
+            host: self.pinned.host_time.total(now),
         }
     }
 }

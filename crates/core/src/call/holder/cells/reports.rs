@@ -10,7 +10,7 @@ use torpor_model::call::{Response, Timing};
 use torpor_model::host_call::FromGuest;
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::tenant::Usage;
-use torpor_model::{Code, Outcome, OutcomeKind};
+use torpor_model::{Code, Instant, Outcome, OutcomeKind};
 
 use super::ending::{conclude, reply};
 use super::{Admitted, Answer, Cells, LAPSED, Stage, too_late};
@@ -54,7 +54,7 @@ impl Cells {
         (activation, named): (ActivationId, Option<&torpor_model::ServiceId>),
         io: &mut Io,
     ) -> bool {
-        let Some((on, _, service)) = self.activations.get(&activation) else { return false };
+        let Some((on, _, service, _)) = self.activations.get(&activation) else { return false };
         let is_true = *on == host && named.is_none_or(|named| named == service);
         if !is_true {
             self.distrust(host, io);
@@ -81,7 +81,7 @@ impl Cells {
             return self.end(admitted, Code::LeaseLost.because(LAPSED), io);
         };
         let mut admitted = self.jobs.remove(id).expect("just found");
-        let timing = admitted.reported(it.waited, it.wake, it.run);
+        let timing = admitted.reported(it.waited, it.wake, it.run, io.now);
         let Stage::Running { since, .. } = admitted.stage else { unreachable!("it has a cell") };
         let since = admitted.stream.as_ref().map_or(since, |stream| stream.moved_at.max(since));
         let response = admitted.wanted_part(it.response);
@@ -117,7 +117,7 @@ impl Cells {
         if !self.is_on(host, finished.id, io) {
             return false;
         }
-        let (_, id, service) = self.activations.swap_remove(&finished.id).expect("it is there");
+        let (_, id, service, _) = self.activations.swap_remove(&finished.id).expect("it is there");
         self.hosts.vacate(host, finished.cpu, io.now);
         self.callers.vacate(finished.id);
         self.open_streams.vacate(finished.id, &service);
@@ -142,7 +142,7 @@ impl Cells {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        let mut timing = admitted.reported(waited, wake, run);
+        let mut timing = admitted.reported(waited, wake, run, io.now);
         let waited = admitted.waited_for_cell().saturating_add(waited);
         let outcome = match (ending, &admitted.answer) {
             (Ending::AfterResponse, Answer::Given) => return self.pressure.observe(waited),
@@ -199,10 +199,12 @@ impl Admitted {
         waited: Duration,
         wake: Option<Duration>,
         run: Duration,
+        now: Instant,
     ) -> Timing {
         let Stage::Running { since, .. } = self.stage else { unreachable!("it has a cell") };
         let sane = |span: Duration| span.min(TIMEOUT_MAX.0);
         let queue = since - self.pinned.accepted.deadline.arrived + sane(waited);
-        Timing { queue, wake: wake.map(sane), run: sane(run) }
+        let (run, host) = (sane(run), self.pinned.host_time.total(now));
+        Timing { queue, wake: wake.map(sane), run, host: host.min(run) }
     }
 }

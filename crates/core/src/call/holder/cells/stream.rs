@@ -67,7 +67,7 @@ impl Cells {
         io: &mut Io,
     ) {
         let admitted = self.jobs.get_mut(id).expect("it was found");
-        let timing = admitted.reported(head.waited, head.wake, head.run);
+        let timing = admitted.reported(head.waited, head.wake, head.run, io.now);
         let is_due = |it: &&mut Stream| it.response == Progress::NoHead;
         match admitted.stream(io).filter(is_due) {
             Some(stream) if head.response.body.len() <= FREE_BYTES => {

@@ -6,7 +6,7 @@
 use torpor_fair::may_take;
 use torpor_model::ServiceId;
 use torpor_model::activation::ActivationId;
-use torpor_model::logs::Output;
+use torpor_model::logs::{CallOutput, Output};
 use torpor_model::tenant::Usage;
 use torpor_state::Point;
 use torpor_state::planted::Bug;
@@ -30,7 +30,7 @@ pub(super) struct TentativeRuns {
 
 #[derive(Default)]
 struct Withheld {
-    outputs: Vec<Output>,
+    outputs: Vec<CallOutput>,
     output_bytes: usize,
     usage: Option<Box<(ServiceId, Usage)>>,
     /// It is kept only until its host has freed its cell.
@@ -74,21 +74,21 @@ impl TentativeRuns {
 impl Cells {
     /// Bills an activation that is still running.
     pub fn bill(&mut self, activation: ActivationId, usage: Usage, io: &mut Io) {
-        if let Some((_, id, service)) = self.activations.get(&activation) {
+        if let Some((_, id, service, _)) = self.activations.get(&activation) {
             self.tentative.bill(*id, service, usage, io);
         }
     }
 
     /// Gives a guest's log lines back, unless its run is tentative.
-    pub fn screen_output(&mut self, output: Output) -> Option<Output> {
-        let id = self.activations.get(&output.activation)?.1;
-        self.screen(id, output)
+    pub fn screen_output(&mut self, output: Output) -> Option<CallOutput> {
+        let &(_, id, _, ids) = self.activations.get(&output.activation)?;
+        self.screen(id, CallOutput { ids, output })
     }
 
-    pub fn screen(&mut self, id: CallId, output: Output) -> Option<Output> {
+    pub fn screen(&mut self, id: CallId, output: CallOutput) -> Option<CallOutput> {
         let TentativeRuns { runs, output_bytes } = &mut self.tentative;
         let Some(run) = runs.get_mut(&id) else { return Some(output) };
-        let bytes = size_of::<Output>() + torpor_state::size_of(&output);
+        let bytes = size_of::<CallOutput>() + torpor_state::size_of(&output.output);
         if may_take(run.output_bytes, OUTPUT_BYTES_MAX.saturating_sub(*output_bytes + bytes)) {
             run.outputs.push(output);
             run.output_bytes += bytes;
@@ -115,7 +115,7 @@ impl Cells {
         }
         io.note(Note::RunDiscarded, None);
         self.take(id, io);
-        if self.activations.values().any(|(_, call, _)| *call == id) {
+        if self.activations.values().any(|(_, call, ..)| *call == id) {
             self.tentative.runs.insert(id, Withheld { is_discarded: true, ..Withheld::default() });
         }
     }
