@@ -69,6 +69,9 @@ enum Verb {
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
     Outcome(verbs::outcome::Arguments),
+    /// Add, list and remove a service's custom domains
+    #[command(subcommand)]
+    Domain(verbs::domain::Verb),
     /// Read, change, export and import a service's key-value data
     #[command(subcommand)]
     Kv(verbs::kv::Verb),
@@ -125,6 +128,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Logs(arguments) => block_on(verbs::logs::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
+        Verb::Domain(verb) => block_on(verbs::domain::run(verb, settings)),
         Verb::Kv(verb) => block_on(verbs::kv::run(verb, settings)),
         Verb::Secret(verb) => block_on(verbs::secret::run(verb, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),

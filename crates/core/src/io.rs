@@ -68,7 +68,7 @@ pub(crate) enum Signal {
     },
     /// The entry's reply to that.
     Fired(RequestId, FencedReply),
-    /// A guest calls another service.
+    /// A guest calls another service, or a call for a custom domain has its name lease.
     Nest(Client, Call),
     /// The callee may act until then.
     Inherit(RequestId, Instant),
@@ -95,6 +95,8 @@ pub(crate) enum Signal {
     Recount(torpor_model::Name),
     /// This node leads the shard of a tenant whose suspension or deletion needs work.
     CarryOut(torpor_model::Name),
+    /// The same for a deleted service that had domains.
+    Retire(torpor_state::Retirement),
     /// A control request that asks every node may start, as those that are up have been heard.
     /// It must show nothing of the generations up to this one.
     Gather(RequestId, Box<ControlRequest>, torpor_model::Generation),
@@ -135,6 +137,7 @@ pub(crate) enum Waiter {
     Rpc(RpcId),
     Replay(CallId),
     Stream(CallId),
+    Name(RequestId),
 }
 
 pub(crate) struct Io {

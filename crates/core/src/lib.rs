@@ -11,6 +11,7 @@ pub mod event;
 pub mod gate;
 mod io;
 mod membership;
+pub mod names;
 mod node;
 mod placement;
 mod raft;
@@ -23,6 +24,6 @@ mod tenancy;
 mod timed;
 pub mod wire;
 
-pub use call::refuse_by;
+pub use call::{refuse_by, refuse_unaddressed_by};
 pub use node::Node;
 pub use tenancy::UsageSteps;

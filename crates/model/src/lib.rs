@@ -10,6 +10,7 @@ pub mod call;
 pub mod cluster_file;
 pub mod cron;
 mod digest;
+pub mod domain;
 pub mod files;
 pub mod fingerprint;
 mod generation;

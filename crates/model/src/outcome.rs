@@ -124,6 +124,7 @@ codes! {
     Conflict           "conflict"             409 Refusal   No,
     ShardUnavailable   "shard_unavailable"    503 Refusal   No,
     TenantSuspended    "tenant_suspended"     403 Refusal   No,
+    DomainUnproven     "domain_unproven"      403 Refusal   No,
 }
 
 impl Code {

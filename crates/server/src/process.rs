@@ -24,9 +24,11 @@ use crate::edge::{
 use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::net;
 use crate::outbound::Outbound;
 use crate::pool::Pool;
+use crate::proofs::Proofs;
 use crate::responses::Room;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
@@ -159,7 +161,10 @@ fn serve(
     let calls_port = call_listener.local_addr()?.port();
     let tallies = Tallies::new(sizing.call_threads);
     control.spawn(tallies.clone().report(inputs.clone()));
+    let names = Names::new(inputs.clone());
+    control.spawn(names.clone().forget_old());
     let call_edge = CallEdge {
+        names: names.clone(),
         cluster: keyring.cluster.clone(),
         tallies,
         domain: config.domain.clone(),
@@ -189,6 +194,7 @@ fn serve(
     };
     let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
+        proofs: Proofs::new(config.dns_server),
         keyring,
         files: Pool::start("control-files", 1)?,
         without_tls: config.control_without_tls,

@@ -14,6 +14,7 @@ use torpor_model::{
 };
 
 use super::catalog::{self, StoredGeneration, generation_key};
+use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
@@ -102,6 +103,9 @@ impl ChangeCommand {
                 key_value::erase(rows, clock, service, generation, rules)?
             }
             _ => {}
+        }
+        if record.release.is_none() {
+            Retirement { service: service.clone(), generation }.begin(rows)?;
         }
         let stored = StoredGeneration { record: record.clone(), index };
         let dropped =
@@ -235,6 +239,13 @@ impl ChangeCommand {
             return Err(super::not_found(service).into());
         }
         let (cause, mut release) = self.next_release(rows, live, rules, planted)?;
+        if live.is_none()
+            && release.is_some()
+            && current.is_some()
+            && retirement::is_pending(rows, service)?
+        {
+            return Err(Retirement::refusal(service).into());
+        }
         if cause == Cause::Deploy && rules == Rules::Current {
             key_value::protect(rows, service, "a deploy")?;
         }

@@ -16,6 +16,7 @@ impl Command {
         Some(match self {
             Command::RecordCode { service, .. } => Hash::of_service(service),
             Command::Code(command) => return command.home(),
+            Command::Domain(command) => return command.home(),
             Command::Change(change) => Hash::of_service(&change.service),
             Command::KeyValue(command) => command.access.hash(),
             Command::Prune(command) => Hash::of_service(&command.service),
@@ -66,6 +67,7 @@ impl Query {
             }
             Query::KeyValue { access, .. } => access.hash(),
             Query::Holds { home, .. } => *home,
+            Query::Name(host) => Hash::of_host(host),
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),
             Query::Growth(change) | Query::GrowthWithin(change, _) => {
@@ -78,6 +80,7 @@ impl Query {
             | Query::Survey(_)
             | Query::Services { .. }
             | Query::Erased { .. }
+            | Query::Domains { .. }
             | Query::Due { .. } => {
                 return None;
             }
@@ -105,7 +108,9 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit | Space::Roster | Space::PendingOrder => hash(rest.last_chunk()),
+        Space::Audit | Space::Roster | Space::PendingOrder | Space::DomainListing => {
+            hash(rest.last_chunk())
+        }
         Space::Generation
         | Space::Code
         | Space::Unused
@@ -120,6 +125,10 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         | Space::QuotaAccount
         | Space::Metered
         | Space::Lifecycle
+        | Space::Domain
+        | Space::HasDomains
+        | Space::Retirement
+        | Space::ChallengeSeed
         | Space::AuditIndex
         | Space::Schedule => hash(rest.first_chunk()),
     };

@@ -11,6 +11,7 @@ mod catalog;
 mod change;
 mod code;
 pub mod disk;
+mod domains;
 mod expiry;
 mod files;
 mod home;
@@ -48,6 +49,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
+use torpor_model::domain::Host;
 use torpor_model::files::Role;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TenantState, TokenSummary, Usage};
@@ -57,6 +59,8 @@ pub use self::catalog::StoredGeneration;
 pub use self::catalog::count_within;
 pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::{CodeCommand, Retention};
+pub use self::domains::retirement::Retirement;
+pub use self::domains::{Binding, DomainCommand, DomainResponse, NameRow};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
@@ -145,6 +149,7 @@ pub enum Command {
     /// This and `Erase` go to every shard.
     Standing(Name, Standing),
     Erase(Erasure),
+    Domain(Box<DomainCommand>),
 }
 
 impl Command {
@@ -256,6 +261,12 @@ pub enum Query {
         tenant: Name,
         floor: Generation,
     },
+    Name(Host),
+    Domains {
+        service: ServiceId,
+        after: Option<Host>,
+        limit: usize,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -320,6 +331,8 @@ pub enum ShardResponse {
         floor: Generation,
         next: Option<Box<Erasure>>,
     },
+    Name(NameRow),
+    Domains(DomainResponse),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -332,6 +345,8 @@ pub struct Applied {
     pub standing: Option<Box<NewStanding>>,
     /// If they may have changed, and for a leader's first entry: the tenants whose orders need work.
     pub pending_orders: Option<Vec<Name>>,
+    /// The same for deleted services that have yet to lose their domains.
+    pub retirements: Option<Vec<Retirement>>,
     pub clock: GroupClock,
     pub schedules: Option<Box<Outlook>>,
     pub placement: Option<Box<Learned>>,
@@ -387,6 +402,7 @@ pub fn apply(
     let concerns_orders = entry.data.is_empty()
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
+    let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
         earlier_timeout = earlier.and_then(|it| it.longest_timeout());
@@ -428,6 +444,7 @@ pub fn apply(
             ShardResponse::Standing(copy)
         }
         Command::Erase(erasure) => erasure.apply(rows)?,
+        Command::Domain(command) => command.apply(rows, &mut clock)?,
         Command::Recovery(command) => {
             command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
         }
@@ -454,10 +471,15 @@ pub fn apply(
         limited = QuotaAccount::owners(rows)?;
         segment = LogSegments::load(rows)?.current;
     }
+    let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
+    let concerns_retirements = entry.data.is_empty() || closes || deletes;
     Ok(Applied {
         found: held.explain(found),
         standing: standing.map(Box::new),
         pending_orders: concerns_orders.then(|| tenants::lifecycle::pending(rows)).transpose()?,
+        retirements: concerns_retirements
+            .then(|| domains::retirement::pending(rows))
+            .transpose()?,
         growth: charged.settle_entry()?,
         work_bytes: entry.data.len() + measured.bytes(),
         is_accounted,
@@ -524,6 +546,10 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Growth(change) => change.growth(rows, Rules::Current)?,
         Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas)?,
         Query::Upload(upload) => upload.query(rows)?,
+        Query::Name(host) => ShardResponse::Name(NameRow::read(rows, host)?),
+        Query::Domains { service, after, limit } => {
+            domains::list(rows, service, after.as_ref(), *limit)?
+        }
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,

@@ -10,6 +10,7 @@ use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::Holdings;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
+use super::domains::{self, DOMAIN_BYTES, DomainCommand};
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::rules::Rules;
 use super::{
@@ -104,6 +105,14 @@ impl Limit {
                     },
                 }
             }
+            Command::Domain(command) if left < DOMAIN_BYTES => match &**command {
+                DomainCommand::Bind { host, .. }
+                    if domains::owner(rows, host)?.is_none_or(|it| it.tenant != tenant) =>
+                {
+                    Held::Refused(self.refusal(&tenant))
+                }
+                _ => Held::Free,
+            },
             _ => Held::Free,
         })
     }
@@ -157,6 +166,10 @@ impl Command {
             Command::KeyValue(write) => &write.access.service,
             Command::Code(CodeCommand::Record { service, .. }) => service,
             Command::Change(change) | Command::Change0_4(change) => &change.service,
+            Command::Domain(command) => match &**command {
+                DomainCommand::Bind { binding, .. } => &binding.service,
+                _ => return None,
+            },
             _ => return None,
         };
         Some(&service.tenant)

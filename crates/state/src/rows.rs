@@ -115,6 +115,11 @@ spaces! {
     Standing = 40,
     Lifecycle = 41,
     PendingOrder = 42,
+    Domain = 50,
+    DomainListing = 51,
+    HasDomains = 52,
+    Retirement = 53,
+    ChallengeSeed = 54,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! What each tenant stores in a shard: its outcomes, key-value data, uploads and history.
+//! What each tenant stores in a shard: its outcomes, key-value data, uploads, history and domains.
 //!
 //! A tenant's total is a function of the shard's other rows, and every change to those passes through
 //! [`Charged`]. So no command can forget to charge, and a split's successors add up their own. Versions up
@@ -24,8 +24,14 @@ const SCAN_ROWS: usize = 256;
 
 /// A service's `Usage` rows add up its outcomes and its older audit entries, and its `Account` rows
 /// its key-value data and its schedules.
-const CHARGED: [Space; 5] =
-    [Space::Usage, Space::Account, Space::Code, Space::Generation, Space::Receipt];
+const CHARGED: [Space; 6] = [
+    Space::Usage,
+    Space::Account,
+    Space::Code,
+    Space::Generation,
+    Space::Receipt,
+    Space::DomainListing,
+];
 
 /// By how much tenants' totals changed, in whole steps.
 pub(super) type Steps = Vec<(Name, i64)>;
@@ -44,6 +50,7 @@ fn cost(key: &[u8], value: &[u8]) -> Result<i64, DiskError> {
         Some(Space::Usage) => rows::decode(value)?,
         Some(Space::Account) => rows::decode::<(Generation, u64)>(value)?.1,
         Some(Space::Code) => rows::decode::<ComponentFacts>(value)?.size_bytes,
+        Some(Space::DomainListing) => super::domains::DOMAIN_BYTES,
         _ => (key.len() + value.len()) as u64 + ROW_OVERHEAD_BYTES,
     };
     Ok(bytes as i64)

@@ -1,4 +1,5 @@
 mod counters;
+mod domains;
 mod files;
 mod lifecycle;
 mod recovery;

@@ -9,6 +9,7 @@ pub mod context;
 pub mod delete;
 pub mod deploy;
 pub mod dev;
+pub mod domain;
 pub mod history;
 pub mod internal;
 pub mod kv;

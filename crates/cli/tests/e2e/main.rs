@@ -18,6 +18,7 @@ mod compilers;
 mod console;
 mod contexts;
 mod disks;
+mod domains;
 mod floods;
 mod founding;
 mod given_up;

@@ -51,7 +51,7 @@ use crate::shares::OfTenant;
 use crate::wire::{CallMessage, CallTiming, is_large};
 
 /// The longest that a call waits for a holder, or for its route to be read.
-const ROUTE_WAIT: Duration = Duration::from_millis(500);
+pub(crate) const ROUTE_WAIT: Duration = Duration::from_millis(500);
 /// How long before its deadline a call is refused, so that the refusal arrives in time.
 const REFUSAL_MARGIN: Duration = Duration::from_millis(20);
 
@@ -110,6 +110,12 @@ impl Deadline {
 /// When a call that no node has taken must be refused, for its client to hear of it in time.
 pub fn refuse_by(call: &Call, arrived: Instant) -> Instant {
     Deadline::new(call, arrived).refuse_by()
+}
+
+/// The same for a call whose service is not known yet.
+pub fn refuse_unaddressed_by(timeout: Option<Duration>, arrived: Instant) -> Instant {
+    let timeout = timeout.unwrap_or(TIMEOUT_MAX.0);
+    Deadline { arrived, timeout, longest: timeout }.refuse_by()
 }
 
 /// A call that its holder has taken.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_model::activation::ComponentFacts;
 use torpor_model::activity::{Activity, Window};
@@ -10,6 +11,7 @@ use torpor_model::api::{
     TrustDisksBody,
 };
 use torpor_model::call::Reply;
+use torpor_model::domain::{DomainSummary, Host};
 use torpor_model::files::Role;
 use torpor_model::key_value::KeyValueReply;
 use torpor_model::logs::{Cursor, LogPage};
@@ -18,9 +20,11 @@ use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 use torpor_state::map::{ClusterMap, Hash};
-use torpor_state::{Access, backup};
+use torpor_state::{Access, TenantAction, backup};
 
-use super::{TenantReply, TenantRequest};
+use super::{DomainRequest, TenantReply, TenantRequest};
+use crate::config::LEASE;
+use crate::names::{NAME_LEASE, NameLease};
 
 /// Whose token a request came with.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -119,6 +123,9 @@ pub enum ControlRequest {
         key: Option<CallKey>,
     },
     Tenant(TenantRequest),
+    Domain(DomainRequest),
+    /// `Name`, with a lease on the machine's clock. It needs no token.
+    LookUp(Host),
     /// `Authorized`, or `Scopes` if it has only those.
     CheckToken {
         tenant: Name,
@@ -171,7 +178,26 @@ impl ControlRequest {
                 | ControlRequest::WriteKeys { .. }
                 | ControlRequest::Member(_)
                 | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
+                | ControlRequest::Domain(
+                    DomainRequest::Seed { .. }
+                        | DomainRequest::Bind { .. }
+                        | DomainRequest::Unbind { .. }
+                )
         )
+    }
+
+    /// The length of the leases under which nodes may still rely on what it changes. Its reply waits them out.
+    pub(super) fn outwaits(&self) -> Option<Duration> {
+        match self {
+            ControlRequest::Tenant(TenantRequest::Act {
+                action: TenantAction::RevokeToken { .. },
+                ..
+            }) => Some(LEASE),
+            ControlRequest::Domain(DomainRequest::Bind { .. } | DomainRequest::Unbind { .. }) => {
+                Some(NAME_LEASE)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -182,6 +208,9 @@ pub enum ControlReply {
     Generation(Box<GenerationRecord>),
     History(Page<GenerationRecord>),
     Services(Page<ServiceSummary>),
+    Domains(Page<DomainSummary>),
+    Seed(Digest),
+    Name(NameLease),
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     KeyValue(KeyValueReply),

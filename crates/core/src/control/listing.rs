@@ -1,27 +1,30 @@
-//! One page of a tenant's services, merged from a page of every shard.
+//! One page of a list, merged from a page of every shard.
 
-use torpor_model::api::{Page, ServiceSummary};
+use torpor_model::api::Page;
 
-#[derive(Default)]
-pub(super) struct Listing {
-    /// The first names so far. One more than a page, which shows that there is a next.
-    services: Vec<ServiceSummary>,
+pub(super) struct Listing<T> {
+    /// The first items so far. One more than a page, which shows that there is a next.
+    items: Vec<T>,
+    name: fn(&T) -> &str,
 }
 
-impl Listing {
-    pub fn merge(&mut self, services: Vec<ServiceSummary>, limit: usize) {
-        self.services.extend(services);
-        self.services.sort_by(|a, b| a.name.cmp(&b.name));
-        self.services.truncate(limit + 1);
+impl<T> Listing<T> {
+    pub fn by(name: fn(&T) -> &str) -> Listing<T> {
+        Listing { items: Vec::new(), name }
     }
 
-    pub fn into_page(self, limit: usize) -> Page<ServiceSummary> {
-        page(self.services, limit, |last| last.name.to_string())
+    /// Returns the page, if these are the items of the last shard.
+    pub fn merge(&mut self, items: Vec<T>, limit: usize, is_last: bool) -> Option<Page<T>> {
+        let name = self.name;
+        self.items.extend(items);
+        self.items.sort_by(|a, b| name(a).cmp(name(b)));
+        self.items.truncate(limit + 1);
+        is_last.then(|| page(std::mem::take(&mut self.items), limit, |last| name(last).into()))
     }
 }
 
 /// Makes a page from up to `limit + 1` items.
-pub(super) fn page<T>(mut items: Vec<T>, limit: usize, cursor: fn(&T) -> String) -> Page<T> {
+pub(super) fn page<T>(mut items: Vec<T>, limit: usize, cursor: impl Fn(&T) -> String) -> Page<T> {
     let more = items.len() > limit;
     items.truncate(limit);
     Page { next: items.last().filter(|_| more).map(cursor), items }

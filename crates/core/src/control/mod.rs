@@ -1,8 +1,10 @@
 //! Control requests at the node that took them: each becomes RPCs to the leaders concerned.
 
 mod api;
+mod domains;
 mod greeting;
 mod listing;
+mod outwaiting;
 mod tenants;
 mod token_leases;
 mod translate;
@@ -11,15 +13,19 @@ mod upload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::api::Change;
+use torpor_model::api::{Change, ServiceSummary};
+use torpor_model::domain::DomainSummary;
 use torpor_model::{Code, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
-use torpor_state::{Command, Query, ShardResponse, TenantAction, TenantQuery, UploadQuery};
+use torpor_state::{Command, DomainResponse, Query, ShardResponse, TenantQuery, UploadQuery};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
+pub(crate) use self::domains::BIND_WITHIN;
+pub use self::domains::DomainRequest;
 pub use self::greeting::GREETING_WAIT;
 use self::greeting::Greeting;
 use self::listing::Listing;
+use self::outwaiting::Outwaiting;
 use self::tenants::{Ended, Ending, Reserved, Subject, Tasks};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
@@ -46,8 +52,7 @@ pub(crate) struct Control {
     admitted: BTreeMap<RequestId, Option<(Reserved, Instant)>>,
     /// Requests that wait to hear from peers with which this node was not in touch.
     greeting: Timed<RequestId, Greeting>,
-    /// Each with its reply, once it only waits for token leases to end.
-    revocations: Timed<RequestId, Option<Result<ControlReply, Problem>>>,
+    outwaiting: Outwaiting,
 }
 
 struct Asking {
@@ -58,7 +63,8 @@ struct Asking {
     groups: Vec<GroupId>,
     /// Whether an RPC that was sent may change something.
     changes: bool,
-    listing: Listing,
+    services: Listing<ServiceSummary>,
+    domains: Listing<DomainSummary>,
     /// A token that is good, unless a recovery has brought back its name's last owner.
     token: Option<Box<ShardResponse>>,
 }
@@ -84,19 +90,19 @@ impl Control {
             + self.asking.len()
             + self.tasks.len()
             + self.greeting.len()
-            + self.revocations.len()
+            + self.outwaiting.len()
     }
 
     pub fn next_due(&self) -> Instant {
         let waits = [self.uploads.next_due(), self.asking.next_due(), self.tasks.next_due()];
         waits
             .into_iter()
-            .fold(self.greeting.next_due().min(self.revocations.next_due()), Instant::min)
+            .fold(self.greeting.next_due().min(self.outwaiting.next_due()), Instant::min)
     }
 
-    /// Puts off the answers that wait for token leases and quota grants to end.
+    /// Puts off the answers that wait for leases and quota grants to end.
     pub fn postpone(&mut self, by: Duration) {
-        self.revocations.postpone(by, |_| true);
+        self.outwaiting.postpone(by);
         self.tasks.postpone(by);
     }
 
@@ -119,6 +125,7 @@ impl Control {
     }
 
     fn start(&mut self, id: RequestId, request: ControlRequest, io: &mut Io) {
+        self.outwaiting.open(id, &request, io.config.planted);
         match request {
             ControlRequest::Upload { service, component, facts, role }
                 if self.admitted.contains_key(&id) =>
@@ -155,13 +162,7 @@ impl Control {
                 token_leases::open(id, bearer, io);
                 self.greet(id, *request, io);
             }
-            ControlRequest::Tenant(request) => {
-                if let TenantRequest::Act { action: TenantAction::RevokeToken { .. }, .. } = request
-                {
-                    self.revocations.insert(id, Instant::NEVER, None);
-                }
-                self.tasks.serve(id, request, io);
-            }
+            ControlRequest::Tenant(request) => self.tasks.serve(id, request, io),
             ControlRequest::Activity { .. } => {
                 io.signal(Signal::Gather(id, request.into(), Generation(0)));
             }
@@ -190,7 +191,7 @@ impl Control {
         if let Some((reserved, _)) = self.admitted.remove(&id).flatten().filter(|_| !is_open) {
             self.tasks.release(reserved, io);
         }
-        reply(id, result, io);
+        self.outwaiting.reply(id, result, io);
     }
 
     /// The tenant's leader asks again later if this node has no room.
@@ -217,9 +218,9 @@ impl Control {
                 let op = Op::Command(Command::Change(command), Guard::None);
                 self.ask(id, request, vec![(shard, op)], expires, io);
             }
-            Ok(Ending::Reply(answer)) => self.reply_to_task(id, Ok(*answer), io),
+            Ok(Ending::Reply(answer)) => self.outwaiting.reply(id, Ok(*answer), io),
             Ok(Ending::Own) => unreachable!("no client asks for that"),
-            Err(problem) => self.reply_to_task(id, Err(problem), io),
+            Err(problem) => self.outwaiting.reply(id, Err(problem), io),
         }
     }
 
@@ -246,7 +247,8 @@ impl Control {
                 rpcs,
                 groups,
                 changes,
-                listing: Listing::default(),
+                services: Listing::by(|it| it.name.as_str()),
+                domains: Listing::by(|it| it.host.as_str()),
                 token: None,
             },
         );
@@ -319,15 +321,31 @@ impl Control {
                 return io.signal(Signal::Gather(id, request.into(), lifecycle.standing.floor));
             }
             (ControlRequest::List { limit, .. }, ShardResponse::Services(services)) => {
-                asking.listing.merge(services, *limit);
-                if !asking.rpcs.is_empty() {
-                    return;
-                }
-                Ok(ControlReply::Services(std::mem::take(&mut asking.listing).into_page(*limit)))
+                let page = asking.services.merge(services, *limit, asking.rpcs.is_empty());
+                let Some(page) = page else { return };
+                Ok(ControlReply::Services(page))
             }
-            // Neither has changed anything, and both were made for shards that are gone.
             (
-                ControlRequest::List { .. } | ControlRequest::Upload { .. },
+                ControlRequest::Domain(DomainRequest::List { limit, .. }),
+                ShardResponse::Domains(DomainResponse::Listed(domains)),
+            ) => {
+                let page = asking.domains.merge(domains, *limit, asking.rpcs.is_empty());
+                let Some(page) = page else { return };
+                Ok(ControlReply::Domains(page))
+            }
+            (
+                ControlRequest::Domain(bind),
+                ShardResponse::Domains(DomainResponse::Opened(since)),
+            ) => {
+                let ops = bind.clone().bind(since, io);
+                let Asking { request, began, .. } = self.asking.remove(id).expect("just found");
+                return self.ask(id, request, ops, began + BIND_WITHIN, io);
+            }
+            // None has changed anything, and all were made for shards that are gone.
+            (
+                ControlRequest::List { .. }
+                | ControlRequest::Upload { .. }
+                | ControlRequest::Domain(DomainRequest::List { .. }),
                 ShardResponse::Rejected(_),
             ) if asking.groups.iter().any(|group| io.config.map.group(*group).is_none()) => {
                 let Asking { request, rpcs, .. } = self.asking.remove(id).expect("just found");
@@ -350,9 +368,7 @@ impl Control {
 
     pub fn poll(&mut self, io: &mut Io) {
         self.end_greetings(io);
-        while let Some((id, result)) = self.revocations.pop_due(io.now) {
-            reply(id, result.expect("only one with a reply comes due"), io);
-        }
+        self.outwaiting.poll(io);
         while let Some((id, upload)) = self.uploads.pop_due(io.now) {
             let durable = upload.has_quorum(io);
             self.end_upload(id, upload, durable, io);

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::tenant::TokenSummary;
-use torpor_model::{Code, Instant, Problem};
+use torpor_model::{Code, Instant};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Query, ShardResponse};
 
-use super::{Bearer, Control, ControlReply, reply};
+use super::{Bearer, Control};
 use crate::config::{CONTROL_TIMEOUT, LEASE, UPLOAD_TIMEOUT, max_elapsed};
 use crate::event::RequestId;
 use crate::io::Io;
@@ -128,22 +128,6 @@ impl Control {
                     Code::Unauthorized.because("the token became void during the request");
                 self.answered(id, command, ShardResponse::Rejected(problem), io);
             }
-        }
-    }
-
-    /// An earlier attempt at a revocation may be why its token is not found, so that answer waits too.
-    pub(super) fn reply_to_task(
-        &mut self,
-        id: RequestId,
-        result: Result<ControlReply, Problem>,
-        io: &mut Io,
-    ) {
-        let is_void = result.as_ref().err().is_none_or(|problem| problem.code == Code::NotFound);
-        match self.revocations.remove(id) {
-            Some(_) if is_void && !io.planted(Bug::EarlyRevocation) => {
-                self.revocations.insert(id, io.now + token_leases_end_after(), Some(result));
-            }
-            _ => reply(id, result, io),
         }
     }
 }

@@ -15,8 +15,8 @@ use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    self as state, ChangeCommand, Command, Incarnation, KeyValueCommand, PruneCommand, Query,
-    Receipt, ShardResponse, Standing, TenantQuery, Token,
+    self as state, ChangeCommand, Command, DomainResponse, Incarnation, KeyValueCommand,
+    PruneCommand, Query, Receipt, ShardResponse, Standing, TenantQuery, Token,
 };
 
 use super::listing::page;
@@ -110,6 +110,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let op = Op::Query(Query::Services { tenant, after, limit: limit + 1 });
             return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
         }
+        ControlRequest::Domain(request) => return request.ops(io),
         ControlRequest::Cluster => return vec![(io.config.map.root.group, Op::Query(Query::Map))],
         ControlRequest::Member(change) => {
             let command = Command::Placement(PlacementCommand::Member(change));
@@ -121,6 +122,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::OperatorToken { .. }
         | ControlRequest::UnderTokenLease(..)
         | ControlRequest::Replicas(_)
+        | ControlRequest::LookUp(_)
         | ControlRequest::Recover { .. }
         | ControlRequest::TrustDisks(_)
         | ControlRequest::Node
@@ -174,6 +176,7 @@ pub(super) fn reply(
             refusal.map_or(Ok(ControlReply::KeyValueQuota { bytes }), Err)
         }
         (_, ShardResponse::Map(map)) => Ok(ControlReply::Map(map)),
+        (_, ShardResponse::Domains(DomainResponse::Seed(seed))) => Ok(ControlReply::Seed(seed)),
         (_, ShardResponse::Page(page)) => Ok(ControlReply::Page(page)),
         (_, ShardResponse::Token(token)) if has_expired(&token, io) => {
             Err(Code::Unauthorized.because("the token has expired"))

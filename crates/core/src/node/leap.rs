@@ -38,6 +38,7 @@ impl Node {
             self.cells.postpone(by);
             self.host_calls.postpone(by);
             self.control.postpone(by);
+            self.names.retirements.postpone(by);
         }
     }
 
@@ -53,6 +54,7 @@ impl Node {
                 Waiter::Replay(id) => self.keyed.replay(id, &self.leases, io),
                 Waiter::Rpc(id) if io.rpcs.is_pending(id) => io.send_rpc(id),
                 Waiter::Rpc(_) => {}
+                Waiter::Name(id) => self.names.retry(id, io),
                 Waiter::Stream(id) => self.cells.give_fence(id, &self.leases, io),
             }
         }

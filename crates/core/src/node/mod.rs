@@ -18,6 +18,7 @@ mod writes;
 use std::sync::Arc;
 
 use torpor_model::activation::HostId;
+use torpor_model::domain::Host;
 use torpor_model::host_call::FromGuest;
 use torpor_model::{Code, Instant, Name};
 use torpor_state::Incarnation;
@@ -39,6 +40,7 @@ use crate::config::{Config, TICK};
 use crate::control::{Control, ControlReply, ControlRequest};
 use crate::event::{Effect, Event};
 use crate::io::{Io, Signal};
+use crate::names::Names;
 use crate::raft::Replica;
 use crate::schedule;
 use crate::shard::lease::{RouteLeases, renew_claims};
@@ -55,6 +57,7 @@ pub struct Node {
     writes: Writes,
     groups: Groups,
     leases: RouteLeases,
+    names: Names,
     entry: Entry,
     resolver: Resolver,
     keyed: Keyed,
@@ -90,6 +93,7 @@ impl Node {
             writes: Writes::default(),
             groups: Groups::default(),
             leases: RouteLeases::new(now),
+            names: Names::default(),
             entry: Entry::default(),
             resolver: Resolver::default(),
             keyed: Keyed::default(),
@@ -126,6 +130,7 @@ impl Node {
             Event::Call { .. }
                 | Event::HungUp { .. }
                 | Event::Unread { .. }
+                | Event::Control { request: ControlRequest::LookUp(_), .. }
                 | Event::Envelope { .. }
                 | Event::Written(_)
                 | Event::Responded(..)
@@ -138,13 +143,19 @@ impl Node {
             Event::Call { id, call, arrived } => {
                 let arrived = io.peers.clock.reading_at(arrived);
                 let client = Client::new(id, &call, arrived, Instant::NEVER);
-                match self.recovery.is_shut_out {
-                    true => client.reject(Code::RouteUnavailable.because(SHUT_OUT), io),
-                    false => self.entry.call(client, call, &self.cells, leases, io),
+                match Host::custom(&call.request.authority, &io.config.domain) {
+                    _ if self.recovery.is_shut_out => {
+                        client.reject(Code::RouteUnavailable.because(SHUT_OUT), io)
+                    }
+                    Some(host) => self.names.call(host, client, call, io),
+                    None => self.entry.call(client, call, &self.cells, leases, io),
                 }
             }
             Event::Unread { calls } => self.entry.count_unread(calls, io.now),
-            Event::HungUp { id } => self.entry.hung_up(id, io),
+            Event::HungUp { id } => {
+                self.names.hung_up(id);
+                self.entry.hung_up(id, io);
+            }
             Event::Control { id, request: ControlRequest::Node } => {
                 let reply = Ok(ControlReply::Node(self.status_at(now)));
                 self.io.effects.push(Effect::ControlReply { id, reply });
@@ -158,6 +169,9 @@ impl Node {
             }
             Event::Control { id, request: ControlRequest::TrustDisks(body) } => {
                 self.start_overruling(id, body)
+            }
+            Event::Control { id, request: ControlRequest::LookUp(host) } => {
+                self.names.look_up(id, host, io)
             }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
@@ -237,6 +251,7 @@ impl Node {
             self.keyed.poll(leases, io);
             self.resolver.poll(io);
             withhold_overdue_results(io);
+            self.names.poll(io);
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
@@ -284,6 +299,7 @@ impl Node {
             self.logs.next_due(),
             self.activities.next_due(),
             self.control.next_due(),
+            self.names.next_due(),
             self.io.unchecked_results.next_due(),
             self.io.bodies.next_due(),
             self.io.peers.clock.next_due(),
@@ -339,6 +355,7 @@ impl Node {
         self.cells.tick(io);
         renew_claims(io);
         self.control.tick(io);
+        self.names.tick(io);
         tenancy::tick(io);
         self.repair.tick(is_catching_up, io);
         let shards = self.groups.iter().filter(|(id, _)| !id.is_root());

@@ -64,6 +64,7 @@ impl Node {
                 }
                 Signal::Recount(tenant) => self.control.recount(tenant, io),
                 Signal::CarryOut(tenant) => self.control.carry_out(tenant, io),
+                Signal::Retire(retirement) => self.names.retirements.carry_out(retirement, io.now),
                 Signal::Gather(id, request, floor) => match *request {
                     ControlRequest::Logs { service, after, limit } => {
                         self.logs.request(id, (service, floor), after, limit, io);

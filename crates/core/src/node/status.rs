@@ -127,7 +127,7 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 14] {
+    pub fn gauges(&self) -> [(&'static str, usize); 15] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
@@ -140,6 +140,7 @@ impl Node {
             ("hot_services", self.leases.subleases.len()),
             ("subleases", self.leases.sublessor.len()),
             ("control_requests", self.control.len() + self.logs.len() + self.activities.len()),
+            ("name_leases", self.names.len()),
             ("asks", self.io.rpcs.len()),
             ("reads", self.io.reads.len()),
             ("claims", self.io.claims.len()),

@@ -30,6 +30,7 @@ pub(crate) struct Group {
     reported: Option<SuccessorReport>,
     /// The tenants whose orders its leader is to carry out.
     pending_orders: Vec<Name>,
+    retirements: Vec<torpor_state::Retirement>,
 }
 
 impl Group {
@@ -42,6 +43,7 @@ impl Group {
             started,
             reported: None,
             pending_orders: Vec::new(),
+            retirements: Vec::new(),
         }
     }
 
@@ -135,6 +137,7 @@ impl Group {
         let next_leader = self.next_leader(io);
         if let Some(leader) = &mut self.leader {
             self.pending_orders.iter().for_each(|it| io.signal(Signal::CarryOut(it.clone())));
+            self.retirements.iter().for_each(|it| io.signal(Signal::Retire(it.clone())));
             leader.scheduler.paused = next_leader.is_some() || io.stopping.closed;
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));
         }
@@ -235,6 +238,9 @@ impl Group {
                     );
                 }
                 routes_changed = true;
+            }
+            if let Some(retirements) = applied.retirements.take() {
+                self.retirements = retirements;
             }
             if let Some(tenants) = applied.pending_orders.take() {
                 self.pending_orders = tenants;

@@ -199,12 +199,17 @@ impl DiskThreads {
     }
 }
 
+/// Anybody can invent host names, so their reads have a line of their own.
+static HOST_NAMES: std::sync::LazyLock<Name> =
+    std::sync::LazyLock::new(|| "torpor--host-names".parse().expect("it is a name"));
+
 /// Whose turn a read takes.
 fn tenant_of(read: &Read) -> Option<&Name> {
     let Read::Query { query, .. } = read else { return None };
     match query {
         Query::Generations { service, .. }
         | Query::Route { service }
+        | Query::Domains { service, .. }
         | Query::Call { service, .. }
         | Query::Writes { service, .. }
         | Query::LargeCall { service, .. }
@@ -218,6 +223,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         | Query::Erased { tenant, .. }
         | Query::Holds { tenant, .. } => Some(tenant),
         Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
+        Query::Name(_) => Some(&HOST_NAMES),
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
     }

@@ -13,6 +13,7 @@ use torpor_cell::HostEvent;
 use torpor_core::config::Bounds;
 use torpor_core::control::{ControlReply, ControlRequest, GREETING_WAIT};
 use torpor_core::event::{Event, RequestId};
+use torpor_core::names::LOOKUPS_MAX;
 use torpor_core::wire::Lane;
 use torpor_fair::{Budget, Permit};
 use torpor_model::api::{ClusterStatus, NodeStatus};
@@ -77,6 +78,8 @@ pub(crate) struct Inputs {
     pub(super) control_seats: Budget,
     /// For the operator, once those are taken. Any number of tenants can take them all.
     pub(super) reserved_seats: Budget,
+    /// For `LookUp`s. There are more than the core lets wait, so a shard that is down cannot take all.
+    pub(super) lookup_seats: Budget,
     pub reads: Reads,
     pub(super) executor: Arc<Executor>,
     pub(super) ports: super::ports::Ports,
@@ -124,10 +127,11 @@ pub(crate) fn inputs(
             executor: executor.clone(),
             budget: Budget::unshared(peer_bytes / Lane::ALL.len()),
         }),
-        controls: queue(bounds.control_requests),
+        controls: queue(bounds.control_requests + 2 * LOOKUPS_MAX),
         inspections: queue(1),
         control_seats: Budget::new(bounds.control_requests - reserved_seats),
         reserved_seats: Budget::new(reserved_seats),
+        lookup_seats: Budget::new(2 * LOOKUPS_MAX),
         reads: Reads::default(),
         executor,
         ports: Default::default(),
@@ -222,7 +226,7 @@ impl Inputs {
         answer.await.expect("the core outlives the edge")
     }
 
-    pub fn levels(&self) -> [Level; 11] {
+    pub fn levels(&self) -> [Level; 12] {
         let call_threads = || self.executor.call_threads.iter();
         [
             Level::sum(
@@ -230,6 +234,7 @@ impl Inputs {
             ),
             Level::of("open_control_requests", &self.control_seats),
             Level::sum(call_threads().map(|call_thread| call_thread.level("core_calls"))),
+            Level::of("open_name_lookups", &self.lookup_seats),
             self.reads.level(),
             self.executor.level(),
             level("core_control_requests", &self.controls),

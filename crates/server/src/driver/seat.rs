@@ -65,6 +65,12 @@ impl Inputs {
         })
     }
 
+    pub fn lookup_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
+        let claim =
+            self.lookup_seats.try_acquire(tenant, 1).ok_or_else(|| no_room_for("unknown hosts"))?;
+        Ok(ControlSeat { inputs: self, claim, bearer: None })
+    }
+
     /// For a request of `bearer` about what `owner` has. The operator falls back on its own share.
     pub fn bearers_seat(
         &self,

@@ -51,6 +51,8 @@ pub struct NodeConfig {
     pub trusted_proxies: Vec<IpNet>,
     #[serde(default = "default_domain")]
     pub domain: String,
+    /// Where tenants' proofs for custom domains are looked up. Without it, `/etc/resolv.conf` says.
+    pub dns_server: Option<std::net::SocketAddr>,
     /// Without it, every core that the process may use.
     pub cores: Option<u16>,
     /// Without it, the cores' share of what the process may use.

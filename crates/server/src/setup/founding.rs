@@ -172,6 +172,7 @@ impl Founder {
             cells,
             collection: Default::default(),
             replace_after: None,
+            dns_server: None,
             stop_notice: None,
             stop_timeout: None,
             stream_time: None,

@@ -76,6 +76,10 @@ impl Hash {
         Hash::of(&[id.tenant.as_str(), id.service.as_str()])
     }
 
+    pub fn of_host(host: &torpor_model::domain::Host) -> Hash {
+        Hash::of(&[host.as_str()])
+    }
+
     /// Includes the key, so that one busy service's ledger spreads over all shards.
     pub fn of_call(id: &ServiceId, key: &CallKey) -> Hash {
         Hash::of(&[id.tenant.as_str(), id.service.as_str(), key.as_str()])

@@ -28,7 +28,7 @@ enum Layout {
 }
 
 /// In the order of their keys. Totals go with what they add up, and the tenant's own row with the end of its order.
-const SPACES: [(Space, Layout); 15] = [
+const SPACES: [(Space, Layout); 19] = [
     (Space::Generation, Layout::ByService),
     (Space::Listing, Layout::UnderName),
     (Space::Code, Layout::ByService),
@@ -44,6 +44,10 @@ const SPACES: [(Space, Layout); 15] = [
     (Space::Metered, Layout::UnderHash),
     (Space::Audit, Layout::UnderName),
     (Space::AuditIndex, Layout::UnderHash),
+    (Space::DomainListing, Layout::ByService),
+    (Space::HasDomains, Layout::ByService),
+    (Space::Retirement, Layout::ByService),
+    (Space::ChallengeSeed, Layout::UnderHash),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +158,9 @@ impl Walk<'_> {
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
+            (Some(Space::DomainListing), _) => {
+                return crate::domains::replace(rows, &crate::rows::decode(&row.value)?, None);
+            }
             (Some(Space::Generation), Some(inverted)) => {
                 self.floor = self.floor.max(Generation(!u64::from_be_bytes(*inverted)));
             }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod dns;
 mod flow;
 mod haproxy;
 mod http;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 pub use self::cluster::Cluster;
 pub use self::command::{Ran, admitted, run, torpor};
+pub use self::dns::Dns;
 pub use self::flow::Flow;
 pub use self::haproxy::Haproxy;
 pub use self::http::{Answer, Ask};

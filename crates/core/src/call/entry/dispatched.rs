@@ -105,6 +105,8 @@ pub(crate) struct Client {
     pub inherited: Instant,
     /// It has had the head of a stream, so the reply that it is still owed becomes a frame.
     pub has_head: bool,
+    /// For a custom domain: when its name lease was relied on, and when that ends.
+    pub name_lease: Option<(Instant, Instant)>,
 }
 
 pub(in crate::call) struct Dispatched {
@@ -280,6 +282,10 @@ impl Dispatched {
 impl Client {
     fn gives_up_at(self) -> Instant {
         self.deadline.at() + DEADLINE_GRACE
+    }
+
+    pub fn refuse_by(self) -> Instant {
+        self.deadline.refuse_by()
     }
 
     pub fn reject(self, problem: Problem, io: &mut Io) {

@@ -87,7 +87,16 @@ impl Unplaced {
 impl Client {
     pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
-        Client { id, call: call.ids.own, keyed, deadline, redirects: 0, inherited, has_head: false }
+        Client {
+            id,
+            call: call.ids.own,
+            keyed,
+            deadline,
+            redirects: 0,
+            inherited,
+            has_head: false,
+            name_lease: None,
+        }
     }
 
     /// A guest's call is never given more time than the guest `asked` for.
@@ -201,6 +210,10 @@ impl Entry {
         io: &mut Io,
     ) {
         let (id, deadline) = (client.id, client.deadline);
+        if client.name_lease.is_some_and(|(used, ends)| io.peers.clock.was_misled(used, ends)) {
+            let detail = "this node was paused, and the domain may have moved meanwhile";
+            return client.reject(Code::RouteUnavailable.because(detail), io);
+        }
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let is_urgent = !io.peers.is_crowd()
             || self.last_timeouts.get(Hash::of_service(&call.service)).is_some();

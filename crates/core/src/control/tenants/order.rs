@@ -17,8 +17,9 @@ use torpor_state::{
 };
 
 use super::{Ending, Step};
-use crate::config::LEASE;
+use crate::config::{LEASE, max_elapsed};
 use crate::io::Io;
+use crate::names::NAME_LEASE;
 use crate::wire::TelemetryMessage;
 
 /// No write and no claim of a call that was stopped can take effect after this.
@@ -53,7 +54,7 @@ impl Order {
             ShardResponse::Standing(_) if self.lifecycle.stage == Some(Stage::Erase) => {
                 // A quiet pair could not be told to forget.
                 io.config.map.members.iter().for_each(|it| _ = io.peers.greet(it.id, io.now));
-                Step::Pause(LAST_EFFECTS)
+                Step::Pause(LAST_EFFECTS.max(max_elapsed(NAME_LEASE)))
             }
             ShardResponse::Standing(_) => self.record(Progress::Spread),
             ShardResponse::Erased { next: Some(next), .. } => {

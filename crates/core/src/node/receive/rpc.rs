@@ -89,6 +89,8 @@ impl Node {
         match caller {
             RpcCaller::Control(id) => self.control.answered(id, rpc, found, io),
             RpcCaller::MapCheck => self.root_answered(found),
+            RpcCaller::Name => self.names.answered(rpc, found, asked, io),
+            RpcCaller::Retirement => self.names.retirements.answered(rpc, found, io),
             RpcCaller::Account => tenancy::answered(rpc, found, io),
             RpcCaller::Collector(group) => self.repair.collector.answered(group, found),
             RpcCaller::Keyed(id) => self.keyed.answered(id, found, asked, &self.leases, io),

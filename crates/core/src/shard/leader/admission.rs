@@ -167,6 +167,8 @@ impl Leader {
                 io.note(Note::LedgerBusy, self.group);
                 false
             }
+            // Anybody can invent names.
+            Op::Query(Query::Name(_)) => self.requests.open.len() < bound.div_ceil(2),
             _ => {
                 let held = accessor(op).map_or(0, |tenant| self.requests.accesses.held(tenant));
                 may_take(held, bound.saturating_sub(self.requests.open.len()))

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use torpor_state::map::Hash;
-use torpor_state::{Command, Query, ShardResponse, Survey, Topic};
+use torpor_state::{Command, DomainCommand, Query, ShardResponse, Survey, Topic};
 
 use super::Requester;
 use crate::wire::Op;
@@ -42,6 +42,10 @@ impl Scope {
                 | Command::Placement(_),
                 _,
             ) => None,
+            Op::Command(Command::Domain(command), _) => match &**command {
+                DomainCommand::Open(service) => Some(one(service)),
+                _ => None,
+            },
             Op::Command(Command::Prune(prune), _) => Some(one(&prune.service)),
             Op::Command(Command::Standing(tenant, _), _) => {
                 Some(Scope::Tenant(Hash::of_tenant(tenant)))
@@ -69,6 +73,8 @@ impl Scope {
                 | Query::Tenant { .. }
                 | Query::Code { .. }
                 | Query::Upload(_)
+                | Query::Name(_)
+                | Query::Domains { .. }
                 | Query::Map,
             ) => None,
             _ => Some(Scope::Shard),

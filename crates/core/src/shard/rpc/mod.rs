@@ -83,6 +83,8 @@ pub(crate) enum RpcCaller {
     Account,
     Firing,
     MapCheck,
+    Name,
+    Retirement,
 }
 
 /// Bounded by its callers, which are bounded themselves.

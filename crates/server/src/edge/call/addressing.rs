@@ -7,6 +7,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderName, Method, Version};
 use torpor_model::call::{Call, Request, header};
+use torpor_model::domain::without_port;
 use torpor_model::stream::Streams;
 use torpor_model::{Name, Problem, ServiceId};
 
@@ -24,8 +25,7 @@ pub(super) fn check_cluster(head: &Parts, cluster: &Name) -> Result<(), Problem>
 }
 
 /// All of a call but its request: enough to refuse it.
-pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
-    let service = service(headers::authority(head)?, domain)?;
+pub(super) fn address(head: &Parts, service: ServiceId) -> Result<Call, Problem> {
     if head.method == Method::CONNECT || !head.uri.path().starts_with('/') {
         return Err(invalid("a call needs a path, and cannot be a CONNECT"));
     }
@@ -41,11 +41,7 @@ pub(super) fn address(head: &Parts, domain: &str) -> Result<Call, Problem> {
 }
 
 pub(super) fn service(authority: &str, domain: &str) -> Result<ServiceId, Problem> {
-    let host = match authority.rsplit_once(':') {
-        Some((host, port)) if port.is_empty() || is_port(port) => host,
-        _ => authority,
-    };
-    ServiceId::from_host(host, domain).map_err(invalid)
+    ServiceId::from_host(without_port(authority), domain).map_err(invalid)
 }
 
 /// It still lacks its body. A stream of unknown length has no `body_bytes`.
@@ -75,10 +71,6 @@ pub(super) fn request(
     })
 }
 
-fn is_port(text: &str) -> bool {
-    headers::whole_number(text).is_some_and(|port| port <= u16::MAX.into())
-}
-
 #[cfg(test)]
 mod tests {
     use torpor_model::Code;
@@ -92,7 +84,7 @@ mod tests {
         let request = http::Request::builder().version(version).uri(uri);
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
         let head = request.body(()).unwrap().into_parts().0;
-        let call = address(&head, "localhost")?;
+        let call = address(&head, service(headers::authority(&head)?, "localhost")?)?;
         Ok(Call { request: super::request(&head, 0, &Client::default())?, ..call })
     }
 

@@ -2,6 +2,7 @@
 
 mod addressing;
 mod admission;
+mod domains;
 mod response;
 mod stream;
 
@@ -13,7 +14,7 @@ use torpor_cell::now;
 use torpor_model::call::{Call, CallIds, LedgerStatus, Reply};
 use torpor_model::{Instant, Name, Problem};
 
-use self::addressing::{address, check_cluster, service};
+use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 use self::response::{Ended, account, rejection};
 pub(super) use self::stream::Download;
@@ -21,12 +22,14 @@ use super::arrival::ArrivalTime;
 use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
+use crate::names::Names;
 use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
 use crate::traffic::Tallies;
 
 pub(crate) struct CallEdge {
     pub cluster: Name,
     pub domain: String,
+    pub names: Names,
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,
@@ -41,17 +44,15 @@ impl Edge for CallEdge {
     async fn answer(&self, head: &Parts, body: &mut Body, slot: &ConnectionSlot) -> Answer {
         let ArrivalTime { earliest: arrived, uncertainty, .. } = body.arrival;
         let ids = new_ids();
-        let addressed =
-            check_cluster(head, &self.cluster).and_then(|()| address(head, &self.domain));
-        let (reply, timeout, tenant) = match addressed {
+        let (reply, timeout, service) = match self.address(head, arrived).await {
             Ok(call) => {
                 // For `account`, which must not call a refusal late that may be in time.
                 let timeout = call.timeout.map(|timeout| timeout + uncertainty);
-                let tenant = Some(call.service.tenant.clone());
+                let service = Some(call.service.clone());
                 (
                     self.call(Call { ids, uncertainty, ..call }.into(), head, body, slot).await,
                     timeout,
-                    tenant,
+                    service,
                 )
             }
             Err(problem) => (Err(problem), None, None),
@@ -61,11 +62,12 @@ impl Edge for CallEdge {
         if let Some((id, end, _)) =
             stream.take_if(|_| reply.ledger_status == LedgerStatus::Announced)
         {
-            let service = address(head, &self.domain).expect("it was called").service;
+            let service = service.clone().expect("it was called");
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
         }
         reply.call.get_or_insert(ids.own);
         let reply = account(reply, now() - arrived, timeout);
+        let tenant = service.map(|it| it.tenant);
         let mut answer = match stream {
             None => self.render(head, tenant, reply),
             Some(stream) => Box::pin(self.begin_download((head, tenant), reply, stream)).await,
@@ -77,12 +79,13 @@ impl Edge for CallEdge {
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
-        let tenant = address(head, &self.domain).ok().map(|call| call.service.tenant);
+        let service = headers::authority(head).ok().and_then(|it| self.service_at_hand(it));
+        let tenant = service.map(|it| it.tenant);
         self.render(head, tenant, Reply { call: Some(new_ids().own), ..rejection(head, problem) })
     }
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
-        let service = service(head.authority, &self.domain).ok()?;
+        let service = self.service_at_hand(head.authority)?;
         let problem = self.inputs.refusal((&service, head.has_key), arrival.earliest, now)?;
         let timeout = head.timeout_ms.map(|it| Duration::from_millis(it) + arrival.uncertainty);
         let reply =
@@ -97,6 +100,11 @@ fn new_ids() -> CallIds {
 }
 
 impl CallEdge {
+    async fn address(&self, head: &Parts, arrived: Instant) -> Result<Call, Problem> {
+        check_cluster(head, &self.cluster)?;
+        address(head, self.service(head, arrived).await?)
+    }
+
     fn render(&self, head: &Parts, tenant: Option<Name>, reply: Reply) -> Answer {
         self.count(tenant, &reply);
         reply::render(reply, &head.method)

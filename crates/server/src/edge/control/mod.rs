@@ -5,6 +5,7 @@
 mod access;
 mod console;
 mod credentials;
+mod domains;
 mod download;
 mod logs;
 mod map;
@@ -76,6 +77,7 @@ pub(crate) struct ControlEdge {
     pub without_tls: bool,
     pub secret_key: Option<SecretKey>,
     pub health: Health,
+    pub proofs: crate::proofs::Proofs,
     pub inputs: Inputs,
     pub code: Arc<CodeService>,
     pub uploads: Budget,
@@ -204,6 +206,9 @@ impl ControlEdge {
             Route::Store(service, store, route) => {
                 return self.store((service, store, route), seat, head, body).await;
             }
+            Route::Domains(service, route) => {
+                return self.domains((service, route), seat, head).await;
+            }
             Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Activity(tenant) => {
                 ControlRequest::Activity { tenant, window: parse::window(head)? }
@@ -249,7 +254,7 @@ impl ControlEdge {
             }
             Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,
         };
-        let reply = seat.ask(request, None).await?;
+        let reply = self.ask_past_retirement(seat, request).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))
     }
 

@@ -58,6 +58,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
             json(OK, &Page { items: items.collect(), next })
         }
         ControlReply::Services(page) => json(OK, &page),
+        ControlReply::Domains(page) => json(OK, &page),
         ControlReply::Outcome(reply) => json(OK, &recorded(reply)),
         ControlReply::Schedules(items) => json(OK, &Page { items, next: None }),
         ControlReply::Logs(page) => json(OK, &page),
@@ -72,6 +73,8 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::KeyValue(_)
         | ControlReply::KeyValueQuota { .. }
         | ControlReply::Replicas(_)
+        | ControlReply::Seed(_)
+        | ControlReply::Name(_)
         | ControlReply::Stored { .. }
         | ControlReply::Component { .. }
         | ControlReply::Scopes(_)

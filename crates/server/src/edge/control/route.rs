@@ -7,6 +7,7 @@ use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, Se
 use torpor_state::map::Hash;
 
 use super::console::ConsoleRoute;
+use super::domains::DomainRoute;
 use super::members::MemberRoute;
 use super::parse;
 use super::recovery::RecoveryRoute;
@@ -44,6 +45,7 @@ pub(super) enum Route {
     Outcome(ServiceId, CallKey),
     Schedules(ServiceId),
     Logs(ServiceId),
+    Domains(ServiceId, DomainRoute),
     Store(ServiceId, String, StoreRoute),
     SetSecret(ServiceId, String),
     DeleteSecret(ServiceId, String),
@@ -73,6 +75,7 @@ impl Route {
             | Route::Generation(service, _)
             | Route::Schedules(service)
             | Route::Store(service, ..)
+            | Route::Domains(service, _)
             | Route::SetSecret(service, _)
             | Route::DeleteSecret(service, _)
             | Route::Logs(service)
@@ -113,6 +116,8 @@ impl Route {
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
             Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
             Route::Store(..) => Scope::Data,
+            Route::Domains(_, DomainRoute::List) => Scope::Read,
+            Route::Domains(..) => Scope::Deploy,
             Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
                 Scope::Read
             }
@@ -199,6 +204,10 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
                 ("PUT", ["secrets", name]) => Route::SetSecret(id()?, secret_name(name)?),
                 ("DELETE", ["secrets", name]) => Route::DeleteSecret(id()?, secret_name(name)?),
+                (_, ["domains", rest @ ..]) => {
+                    let Some(route) = DomainRoute::find(method, rest)? else { return Ok(None) };
+                    Route::Domains(id()?, route)
+                }
                 (_, ["stores", store, rest @ ..]) => {
                     let Some(route) = StoreRoute::find(method, rest) else { return Ok(None) };
                     percent_decode_str(path)

@@ -5,7 +5,7 @@
 //!
 //! | Requests | A late repeat |
 //! |---|---|
-//! | Changes, prunes, quotas and tokens | Finds the receipt of its `Idempotency-Key` |
+//! | Changes, prunes, quotas, tokens and domains | Finds the receipt of its `Idempotency-Key` |
 //! | Uploads | Stores the same bytes under the same digest |
 //! | Changes of members | Finds that a membership never goes back |
 //! | `trust-disks`, a recovery, new credentials | Names the boots, the plan or the credentials that it was for |
@@ -18,6 +18,7 @@ use http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use torpor_model::{Code, Problem};
 
+use super::domains::DomainRoute;
 use super::members::MemberRoute;
 use super::route::Route;
 use super::stores::StoreRoute;
@@ -48,6 +49,7 @@ impl Route {
                 | Route::Logs(_)
                 | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries)
                 | Route::Schedules(_)
+                | Route::Domains(_, DomainRoute::List)
                 | Route::Delete(_)
         )
     }

@@ -1,0 +1,112 @@
+//! A service's custom domains.
+
+use std::time::Duration;
+
+use http::request::Parts;
+use serde_json::json;
+use torpor_core::control::{Bearer, ControlReply, ControlRequest, DomainRequest};
+use torpor_model::domain::{Host, Proof};
+use torpor_model::{Code, Digest, Invalid, Problem, ServiceId};
+use torpor_state::Retirement;
+
+use super::{ControlEdge, parse, render, unix_ms};
+use crate::driver::ControlSeat;
+use crate::edge::{Answer, headers, invalid};
+
+/// A retirement takes a little over six seconds.
+const RETIREMENT_WAIT_MAX: Duration = Duration::from_secs(8);
+const RETIREMENT_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum DomainRoute {
+    List,
+    Add(Host),
+    Remove(Host),
+}
+
+impl DomainRoute {
+    pub fn find(method: &str, segments: &[&str]) -> Result<Option<DomainRoute>, Invalid> {
+        Ok(match (method, segments) {
+            ("GET", []) => Some(DomainRoute::List),
+            ("PUT", [host]) => Some(DomainRoute::Add(host.parse()?)),
+            ("DELETE", [host]) => Some(DomainRoute::Remove(host.parse()?)),
+            _ => None,
+        })
+    }
+}
+
+impl ControlEdge {
+    pub(super) async fn domains(
+        &self,
+        (service, route): (ServiceId, DomainRoute),
+        seat: ControlSeat<'_>,
+        head: &Parts,
+    ) -> Result<Answer, Problem> {
+        let (key, bearer) = (headers::key(&head.headers)?, seat.bearer.clone());
+        let ask = async |request| {
+            let seat = self.inputs.bearers_seat(bearer.clone(), Some(service.tenant.clone()))?;
+            seat.ask(ControlRequest::Domain(request), None).await
+        };
+        if let DomainRoute::Add(host) = &route {
+            host.check_custom(&self.health.domain).map_err(invalid)?;
+        }
+        seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
+        let (reply, host) = match route {
+            DomainRoute::List => {
+                let (after, limit) = parse::page(head, |text| text.parse().ok())?;
+                let page = ask(DomainRequest::List { service: service.clone(), after, limit });
+                return Ok(render::reply(page.await?, None, &head.method));
+            }
+            DomainRoute::Remove(host) => {
+                let service = service.clone();
+                (ask(DomainRequest::Unbind { service, host: host.clone(), key }).await?, host)
+            }
+            DomainRoute::Add(host) => {
+                let bind = |is_proven| {
+                    let (service, host, key) = (service.clone(), host.clone(), key.clone());
+                    DomainRequest::Bind { service, host, is_proven, key, unix_ms: unix_ms() }
+                };
+                let mut bound = ask(bind(matches!(bearer, Some(Bearer::Operator { .. })))).await;
+                if bound.as_ref().is_err_and(|it| it.code == Code::DomainUnproven) {
+                    let (tenant, seed) = (service.tenant.clone(), random_seed());
+                    let seed = ask(DomainRequest::Seed { tenant, seed }).await?;
+                    let ControlReply::Seed(seed) = seed else {
+                        unreachable!("{seed:?} is no seed")
+                    };
+                    self.proofs.check(&service.tenant, &Proof::new(seed, &host)).await?;
+                    bound = ask(bind(true)).await;
+                }
+                (bound?, host)
+            }
+        };
+        Ok(render::stored(reply, &json!({ "host": host })))
+    }
+
+    /// A change that brings a deleted service back waits until that has lost its domains.
+    pub(super) async fn ask_past_retirement(
+        &self,
+        seat: ControlSeat<'_>,
+        request: ControlRequest,
+    ) -> Result<ControlReply, Problem> {
+        let ControlRequest::Change { service, .. } = &request else {
+            return seat.ask(request, None).await;
+        };
+        let (bearer, payer, began) =
+            (seat.bearer.clone(), seat.tenant(), std::time::Instant::now());
+        let mut reply = seat.ask(request.clone(), None).await;
+        while reply.as_ref().is_err_and(|it| *it == Retirement::refusal(service))
+            && began.elapsed() < RETIREMENT_WAIT_MAX
+        {
+            let seat = self.inputs.bearers_seat(bearer.clone(), payer.clone())?;
+            tokio::time::sleep(RETIREMENT_PAUSE).await;
+            reply = seat.ask(request.clone(), None).await;
+        }
+        reply
+    }
+}
+
+fn random_seed() -> Digest {
+    let mut seed = [0; _];
+    getrandom::fill(&mut seed).expect("the kernel has randomness");
+    Digest(seed)
+}

@@ -1,0 +1,210 @@
+//! Custom domains. Each is a row at the hash of its name, and one in its shard's list for its service.
+//!
+//! A service's domains thus lie in every shard. Its own shard knows only that it may have some, and
+//! [retires](retirement) them when it is deleted.
+
+pub(crate) mod retirement;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::domain::{DomainSummary, Host};
+use torpor_model::tenant::TenantState;
+use torpor_model::{Code, Digest, Generation, Name, ServiceId};
+
+use self::retirement::Retirement;
+use crate::expiry::GroupClock;
+use crate::map::Hash;
+use crate::once::once_for_client;
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::{ShardResponse, Standing, Token};
+
+/// What a domain is charged to its tenant's storage, with room for a certificate.
+pub(crate) const DOMAIN_BYTES: u64 = 8 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding {
+    pub service: ServiceId,
+    /// The generation that answered `Open`. A deletion after that one ends the binding.
+    pub since: Generation,
+    pub created_unix_ms: u64,
+}
+
+/// All that an entry caches of a name. Any name has one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameRow {
+    pub service: Option<ServiceId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DomainCommand {
+    /// `Seed`: that of the tenant's challenges, which is this one unless it had one.
+    Seed { tenant: Name, seed: Digest },
+    /// `Opened`. It goes to the service's shard before each `Bind`.
+    Open(ServiceId),
+    /// `Stored`. Without proof, a tenant can only move a name that it has.
+    Bind { host: Host, binding: Binding, is_proven: bool, token: Token },
+    /// `Stored`.
+    Unbind { host: Host, service: ServiceId, token: Token },
+    /// `Retired`. It goes to every shard, and `shard` tells the sender which has answered.
+    Retire { retirement: Retirement, shard: Hash },
+    /// To the service's shard, once no entry can use any of its old domains.
+    Close(Retirement),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DomainResponse {
+    Seed(Digest),
+    Opened(Generation),
+    Listed(Vec<DomainSummary>),
+    Retired { shard: Hash, has_more: bool },
+}
+
+fn key(host: &Host) -> Key {
+    Key::new(Space::Domain).number(Hash::of_host(host).0).name(host.as_str())
+}
+
+fn listing_key(service: &ServiceId, host: &Host) -> Key {
+    Key::of_service(Space::DomainListing, service).name(host.as_str()).number(Hash::of_host(host).0)
+}
+
+fn binding(rows: &impl Rows, host: &Host) -> Result<Option<Binding>, DiskError> {
+    key(host).get(rows)
+}
+
+pub(crate) fn owner(rows: &impl Rows, host: &Host) -> Result<Option<ServiceId>, DiskError> {
+    Ok(binding(rows, host)?.map(|it| it.service))
+}
+
+/// The one place where a name changes hands.
+pub(crate) fn replace(
+    rows: &mut impl RowsMut,
+    host: &Host,
+    next: Option<&Binding>,
+) -> Result<(), DiskError> {
+    let earlier = owner(rows, host)?;
+    if let Some(earlier) = &earlier {
+        rows.delete(&listing_key(earlier, host).0)?;
+    }
+    let Some(next) = next else { return rows.delete(&key(host).0) };
+    listing_key(&next.service, host).put(rows, host)?;
+    key(host).put(rows, next)
+}
+
+impl NameRow {
+    pub(crate) fn read(rows: &impl Rows, host: &Host) -> Result<NameRow, DiskError> {
+        let mut service = owner(rows, host)?;
+        // So no lease on it outlasts the erasure, and meets the next tenant of that name.
+        if let Some(owner) = &service
+            && Standing::load(rows, &owner.tenant)?.state == TenantState::Deleting
+        {
+            service = None;
+        }
+        Ok(NameRow { service })
+    }
+}
+
+/// This shard's first domains of a service.
+fn bindings(
+    rows: &impl Rows,
+    service: &ServiceId,
+    after: Option<&Host>,
+    limit: usize,
+) -> Result<Vec<(Host, Binding)>, DiskError> {
+    let all = Key::of_service(Space::DomainListing, service);
+    let start = after.map_or(all.clone(), |after| all.clone().name(after.as_str()).end());
+    let read = |host: Host| match binding(rows, &host)? {
+        Some(binding) => Ok((host, binding)),
+        None => Err(DiskError::Damaged(format!("the listed domain {host} has no row"))),
+    };
+    start.scan(rows, &all.end(), limit)?.into_iter().map(read).collect()
+}
+
+pub(crate) fn list(
+    rows: &impl Rows,
+    service: &ServiceId,
+    after: Option<&Host>,
+    limit: usize,
+) -> Result<ShardResponse, DiskError> {
+    let mut listed = Vec::new();
+    for (host, Binding { created_unix_ms, .. }) in bindings(rows, service, after, limit)? {
+        listed.push(DomainSummary { host, created_unix_ms });
+    }
+    Ok(ShardResponse::Domains(DomainResponse::Listed(listed)))
+}
+
+impl DomainCommand {
+    pub(crate) fn home(&self) -> Option<Hash> {
+        match self {
+            DomainCommand::Seed { tenant, .. } => Some(Hash::of_tenant(tenant)),
+            DomainCommand::Open(service) | DomainCommand::Close(Retirement { service, .. }) => {
+                Some(Hash::of_service(service))
+            }
+            DomainCommand::Bind { host, .. } | DomainCommand::Unbind { host, .. } => {
+                Some(Hash::of_host(host))
+            }
+            DomainCommand::Retire { .. } => None,
+        }
+    }
+
+    pub(crate) fn apply<R: RowsMut>(
+        self,
+        rows: &mut R,
+        clock: &mut GroupClock,
+    ) -> Result<ShardResponse, DiskError> {
+        // A receipt is stored, and so holds no `ShardResponse`.
+        let mut once = |rows: &mut R, host, token, change: &dyn Fn(&mut R) -> Changed| {
+            let name = (Hash::of_host(host), token);
+            Ok(match once_for_client(rows, clock, name, change, Result::is_ok)? {
+                Ok(created) => ShardResponse::Stored { created },
+                Err(problem) => ShardResponse::Rejected(problem),
+            })
+        };
+        match &self {
+            DomainCommand::Seed { tenant, seed } => {
+                if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+                    return Ok(ShardResponse::Rejected(refusal));
+                }
+                let key = Key::of_tenant(Space::ChallengeSeed, tenant);
+                let seed = key.get(rows)?.unwrap_or(*seed);
+                key.put(rows, &seed).map(|()| ShardResponse::Domains(DomainResponse::Seed(seed)))
+            }
+            DomainCommand::Open(service) => retirement::open(rows, service),
+            DomainCommand::Bind { host, binding, is_proven, token } => {
+                once(rows, host, *token, &|rows| bind(rows, host, binding, *is_proven))
+            }
+            DomainCommand::Unbind { host, service, token } => {
+                once(rows, host, *token, &|rows| unbind(rows, host, service))
+            }
+            DomainCommand::Retire { retirement, shard } => retirement.advance(rows, *shard),
+            DomainCommand::Close(it) => it.close(rows).map(|()| ShardResponse::Nothing),
+        }
+    }
+}
+
+/// Whether the service has gained a domain.
+type Changed = Result<Result<bool, torpor_model::Problem>, DiskError>;
+
+fn bind(rows: &mut impl RowsMut, host: &Host, next: &Binding, is_proven: bool) -> Changed {
+    let tenant = &next.service.tenant;
+    if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+        return Ok(Err(refusal));
+    }
+    let own = binding(rows, host)?.filter(|it| it.service.tenant == *tenant);
+    match own {
+        None if !is_proven => {
+            let detail = format_args!("{tenant} has not proved that it owns {host}");
+            Ok(Err(Code::DomainUnproven.because(detail)))
+        }
+        Some(own) if own.service == next.service => {
+            let renewed = Binding { since: own.since.max(next.since), ..own };
+            replace(rows, host, Some(&renewed)).map(|()| Ok(false))
+        }
+        _ => replace(rows, host, Some(next)).map(|()| Ok(true)),
+    }
+}
+
+fn unbind(rows: &mut impl RowsMut, host: &Host, service: &ServiceId) -> Changed {
+    if owner(rows, host)?.as_ref() != Some(service) {
+        return Ok(Err(Code::NotFound.because(format_args!("{service} has no domain {host}"))));
+    }
+    replace(rows, host, None).map(|()| Ok(false))
+}

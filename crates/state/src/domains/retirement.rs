@@ -1,0 +1,84 @@
+//! A deleted service loses its domains, which lie in other shards than its own.
+//!
+//! Its deletion leaves a *retirement*, which the shard's leader carries out. Until that is closed the service
+//! cannot come back, so none of its old domains ever leads to a new service of its name.
+
+use serde::{Deserialize, Serialize};
+use torpor_model::{Code, Generation, Problem, ServiceId};
+
+use super::{DomainResponse, bindings, replace};
+use crate::map::Hash;
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::{ShardResponse, Standing, catalog, not_found};
+
+/// Of one shard's retirements, so many are carried out at once.
+const AT_ONCE_MAX: usize = 32;
+/// About a millisecond of work.
+const DOMAINS_PER_ENTRY: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirement {
+    pub service: ServiceId,
+    /// The deletion. A late command must not meet the domains of a later generation.
+    pub generation: Generation,
+}
+
+/// Notes that the service may have domains.
+pub(super) fn open(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+) -> Result<ShardResponse, DiskError> {
+    if let Some(refusal) = Standing::load(rows, &service.tenant)?.refusal(&service.tenant) {
+        return Ok(ShardResponse::Rejected(refusal));
+    }
+    let Some(live) = catalog::current(rows, service)?.filter(|it| it.release.is_some()) else {
+        return Ok(ShardResponse::Rejected(not_found(service)));
+    };
+    Key::of_service(Space::HasDomains, service).put(rows, &())?;
+    Ok(ShardResponse::Domains(DomainResponse::Opened(live.generation)))
+}
+
+/// Those that the leader is to work on now.
+pub(crate) fn pending(rows: &impl Rows) -> Result<Vec<Retirement>, DiskError> {
+    let all = Key::new(Space::Retirement);
+    all.scan(rows, &all.end(), AT_ONCE_MAX)
+}
+
+pub(crate) fn is_pending(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
+    Ok(rows.get(&Key::of_service(Space::Retirement, service).0)?.is_some())
+}
+
+impl Retirement {
+    /// For a change that would bring the service back too soon.
+    pub fn refusal(service: &ServiceId) -> Problem {
+        Code::ShardUnavailable.because(format_args!(
+            "the domains of the deleted {service} are still being removed, which needs every shard"
+        ))
+    }
+
+    pub(crate) fn begin(self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        let mark = Key::of_service(Space::HasDomains, &self.service);
+        if rows.get(&mark.0)?.is_none() {
+            return Ok(());
+        }
+        rows.delete(&mark.0)?;
+        Key::of_service(Space::Retirement, &self.service).put(rows, &self)
+    }
+
+    pub(super) fn advance(
+        &self,
+        rows: &mut impl RowsMut,
+        shard: Hash,
+    ) -> Result<ShardResponse, DiskError> {
+        let mut old = bindings(rows, &self.service, None, DOMAINS_PER_ENTRY)?;
+        old.retain(|(_, binding)| binding.since < self.generation);
+        old.iter().try_for_each(|(host, _)| replace(rows, host, None))?;
+        let has_more = old.len() == DOMAINS_PER_ENTRY;
+        Ok(ShardResponse::Domains(DomainResponse::Retired { shard, has_more }))
+    }
+
+    pub(super) fn close(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        let key = Key::of_service(Space::Retirement, &self.service);
+        if key.get(rows)?.as_ref() == Some(self) { rows.delete(&key.0) } else { Ok(()) }
+    }
+}

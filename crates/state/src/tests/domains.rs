@@ -1,0 +1,104 @@
+//! Custom domains in one shard.
+
+use super::*;
+
+fn host(number: usize) -> Host {
+    format!("d{number}.example").parse().unwrap()
+}
+
+fn binding(number: usize, service: &ServiceId, is_proven: bool, attempt: u64) -> Command {
+    let binding = Binding { service: service.clone(), since: Generation(1), created_unix_ms: 0 };
+    let token = Token { incarnation: Incarnation(1), number: attempt };
+    Command::Domain(DomainCommand::Bind { host: host(number), binding, is_proven, token }.into())
+}
+
+impl Group {
+    fn bind(&mut self, number: usize, service: &ServiceId, is_proven: bool) -> Result<bool, Code> {
+        match self.run(binding(number, service, is_proven, self.index)) {
+            ShardResponse::Stored { created } => Ok(created),
+            ShardResponse::Rejected(problem) => Err(problem.code),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn owner(&self, number: usize) -> Option<ServiceId> {
+        NameRow::read(self, &host(number)).unwrap().service
+    }
+
+    fn listed(&self, service: &ServiceId) -> usize {
+        match crate::domains::list(self, service, None, 1000).unwrap() {
+            ShardResponse::Domains(DomainResponse::Listed(listed)) => listed.len(),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_name_goes_to_another_tenant_only_with_proof_and_no_repeat_takes_it_back() {
+    let (mut group, rival) = (Group::default(), ServiceId::from_host("s.rival.d", "d").unwrap());
+    assert_eq!(group.bind(0, &service("s"), true), Ok(true));
+    assert_eq!(group.bind(0, &service("s"), false), Ok(false));
+    assert_eq!(group.bind(0, &service("other"), false), Ok(true));
+    assert_eq!(group.bind(0, &rival, false), Err(Code::DomainUnproven));
+    assert_eq!(group.bind(0, &rival, true), Ok(true));
+    group.run(binding(0, &service("s"), true, 0));
+    assert_eq!([&service("s"), &service("other"), &rival].map(|it| group.listed(it)), [0, 0, 1]);
+    assert_eq!(crate::storage::stored_by(&group, &service("s").tenant).unwrap(), 0);
+    assert_eq!(group.owner(0), Some(rival));
+}
+
+#[test]
+fn domains_count_toward_their_tenants_storage() {
+    let mut group = Group::default();
+    crate::storage::complete(&mut group).unwrap();
+    let limit = Limit::Quota(2 * crate::domains::DOMAIN_BYTES);
+    let are_taken = [0, 1, 2, 1].map(|number| {
+        group.index += 1;
+        let data = limit.entry(group.time, &binding(number, &service("s"), true, group.index));
+        let entry = LogEntry { position: LogPosition { term: 1, index: group.index }, data };
+        let found = apply(&mut group, &entry, Default::default()).unwrap().found;
+        matches!(found, ShardResponse::Stored { .. })
+    });
+    assert_eq!(are_taken, [true, true, false, true]);
+}
+
+#[test]
+fn a_deleted_service_comes_back_only_once_it_has_lost_every_domain() {
+    let (mut group, id) = (Group::default(), service("s"));
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    group.run(Command::Domain(DomainCommand::Open(id.clone()).into()));
+    (0..100).for_each(|number| assert_eq!(group.bind(number, &id, true), Ok(true)));
+    let deleted = group.apply(Command::Change(command("s", Change::Delete, 999)));
+    let [retirement] = &deleted.retirements.unwrap()[..] else { panic!() };
+    for change in [deploy("a", 100), Change::Rollback { to: Generation(1) }] {
+        assert_eq!(group.change(change), Err(Code::ShardUnavailable));
+    }
+    let retire = DomainCommand::Retire { retirement: retirement.clone(), shard: Hash(0) };
+    let more = ShardResponse::Domains(DomainResponse::Retired { shard: Hash(0), has_more: true });
+    while group.run(Command::Domain(retire.clone().into())) == more {}
+    let closed = group.apply(Command::Domain(DomainCommand::Close(retirement.clone()).into()));
+    assert_eq!((closed.retirements, group.listed(&id)), (Some(Vec::new()), 0));
+
+    let since = Generation(group.change(deploy("a", 100)).unwrap());
+    let binding = Binding { service: id.clone(), since, created_unix_ms: 0 };
+    crate::domains::replace(&mut group, &host(0), Some(&binding)).unwrap();
+    group.run(Command::Domain(retire.into()));
+    assert_eq!([0, 1].map(|number| group.owner(number)), [Some(id), None]);
+}
+
+#[test]
+fn a_split_keeps_each_domain_with_its_listing() {
+    let mut group = Group::default();
+    (0..50).for_each(|number| _ = group.bind(number, &service("s"), true));
+    let middle = u64::MAX / 2;
+    for range in [Hash(0)..=Hash(middle), Hash(middle + 1)..=Hash(u64::MAX)] {
+        let mut successor = Group::default();
+        for row in group.scan(&[], &[u8::MAX], usize::MAX).unwrap() {
+            inherit_row(&row, &mut successor, &range).unwrap();
+        }
+        let own = Vec::from_iter((0..50).filter(|it| range.contains(&Hash::of_host(&host(*it)))));
+        assert_eq!(Vec::from_iter((0..50).filter(|it| successor.owner(*it).is_some())), own);
+        assert_eq!(successor.listed(&service("s")), own.len());
+    }
+}

@@ -1,0 +1,46 @@
+# Custom domains
+
+## The problem
+
+Any entry must turn any of millions of names into a service, with no message for each call and no memory for a dormant name. A name that changes hands must never
+lead to its last owner after the acknowledgment, as that owner would get the new one's cookies.
+
+## How an entry learns a name
+
+Only the chosen option was built. The others were weighed on paper.
+
+| Option | Verdict |
+|---|---|
+| All names in the map | Every node holds every name, and nothing bounds the time that gossip takes. |
+| Send the call to the name's shard, which forwards it | A second hop for every call, with its body. |
+| Leases that the leader tracks and recalls, as for routes | A change is quick, but the leader keeps a row for each name at each entry. A new leader must wait all the same. |
+| **Leases that nobody tracks, as for tokens** | Chosen. A change waits out one whole lease, in the same code as a revocation. |
+
+The lease is 4 s, twice a route lease, and is renewed by a call that finds it 1.5 s old. That leaves 2.5 s for an election.
+A new name could be acknowledged sooner if "no such name" were cached more briefly. But nothing shows that the name was not removed a moment before, and a row's expiry counts from its entry's proposal, not from its commit.
+
+The edge needs the service before the core sees the call, for its tenant's share. So it has a copy of the lease. A body can take minutes to arrive, so the core holds the call to its own lease again.
+
+## A clock that stands still
+
+A check of the clock for each call would be a message for each call. But a hidden pause of over 2 s already stops a call at its holder, by its route lease or by the age of its dispatch.
+So a name lease with over 2 s left needs no check, and a renewed one always has that much. Only its last half needs one, as does a 404, which has no holder.
+A call that waits at its entry through a leap is judged again when it is dispatched.
+
+## A deleted service
+
+Its domains lie in other shards.
+
+| Option | Verdict |
+|---|---|
+| A binding names a generation, which the holder compares with the last deletion | Every route and sublease must carry that deletion, and the rows and certificates stay for ever. |
+| A lookup also asks the service's shard | Twice the round trips, and the same leak. |
+| The request removes the domains first | A delete that is refused has then done harm. |
+| **The deletion leaves a job for its shard's leader, and the service cannot come back until that ends** | Chosen. Until then the old names lead to a 404 anyway, so the delete itself waits for nothing. |
+
+A binding first marks its service, and is good for only 2 s from then. The job waits that out, so no binding lands behind it. A service that never had a domain has no mark and no job.
+
+## The challenge
+
+It is a hash of the name and of a random seed, which is a row of the tenant and is erased with it. Deriving it from the tenant's floor of generations would need no row,
+but a shard that is recovered empty forgets that floor, and the last owner's records would count again.
