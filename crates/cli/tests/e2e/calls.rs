@@ -60,11 +60,12 @@ fn a_guest_gets_the_request_without_hop_by_hop_and_platform_headers() {
 fn a_guest_sets_any_status_and_its_own_headers_but_not_the_platforms() {
     let cluster = probe("");
     let forged = "x-kept: yes\ntorpor-outcome: failure\ntorpor-generation: 9\n\
-        torpor-replayed: true\ntorpor-other: 1\nkeep-alive: timeout=1";
+        torpor-replayed: true\ntorpor-other: 1\ntorpor-call-id: 1\ntorpor-revision: 1\nkeep-alive: timeout=1";
     let answer = cluster.call(0, "probe", "/headers").post(forged).send();
     assert_eq!((answer.text(), answer.header("x-kept")), ("", Some("yes")));
     let platform = answer.headers.iter().filter(|(name, _)| name.as_str().starts_with("torpor-"));
-    assert_eq!((platform.count(), answer.generation()), (2, 1), "{answer:?}");
+    assert_eq!((platform.count(), answer.generation()), (4, 1), "{answer:?}");
+    assert_eq!(["torpor-call-id", "torpor-revision"].map(|it| answer.headers[it].len()), [16, 71]);
     assert_eq!(answer.header("keep-alive"), None);
 
     let answer = cluster.call(0, "probe", "/status/503").send();

@@ -60,10 +60,11 @@ fn a_caller_gets_the_outcomes_that_a_client_would() {
     }
 }
 
-/// The status, the headers in order of their names, and the body. Times are left out.
+/// The status, the headers in order of their names, and the body. Times and IDs are left out.
 fn comparable(text: &str) -> String {
     let (head, body) = text.split_once("\n\n").unwrap();
     let lines = head.lines().filter(|it| !it.starts_with("date:"));
+    let lines = lines.map(|it| if it.starts_with("torpor-call-id: ") { "an ID" } else { it });
     let mut lines = Vec::from_iter(lines.map(|it| it.split(";dur=").next().unwrap()));
     lines.sort();
     format!("{}\n\n{body}", lines.join("\n"))
