@@ -200,7 +200,7 @@ impl Keyed {
 
     fn finish(&mut self, mut call: KeyedCall, mut recorded: Recorded, guard: Guard, io: &mut Io) {
         if let Outcome::Problem(problem) = &recorded.outcome
-            && call.doubts_callees(io)
+            && (call.may_yet_count || call.doubts_callees(io))
             && problem.executed == Executed::No
         {
             call.give_up(problem.clone(), io);
