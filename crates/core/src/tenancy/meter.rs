@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::{Ending, Finished};
 use torpor_model::tenant::{EarlyUsage, Usage};
-use torpor_model::{Executed, Instant, Name, ServiceId};
+use torpor_model::{Executed, Generation, Instant, Name, ServiceId};
 use torpor_state::map::Hash;
 use torpor_state::{Command, Growth, ShardResponse, TenantAction, TenantCommand, Token};
 
@@ -39,6 +39,9 @@ const USUAL_STEP_BYTES: usize = 64;
 /// The journal's first byte.
 const JOURNAL_FORMAT: u8 = 1;
 
+/// The generation tells a deleted tenant from the next one of its name.
+pub(crate) type Payer = (ServiceId, Generation);
+
 #[derive(Default)]
 pub(crate) struct Meter {
     tabs: Table<Name, Tab>,
@@ -60,6 +63,8 @@ pub(crate) struct Meter {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Tab {
     services: BTreeMap<Name, Usage>,
+    /// The oldest of the generations that have used any of that.
+    oldest: Option<Generation>,
     grown_bytes: i64,
     /// From the lowest point that `grown_bytes` has had.
     regrown_bytes: u64,
@@ -90,7 +95,7 @@ enum Step {
     Close,
     /// The tenant is deleted, and the next one of its name must not pay.
     Forget,
-    Use(Name, Usage),
+    Use(Name, Usage, Generation),
 }
 
 /// For the driver's journal of usage.
@@ -134,7 +139,9 @@ impl Meter {
         let mut bytes = vec![JOURNAL_FORMAT];
         let open = self.open.iter().map(|(tenant, (token, tab))| (tenant, tab, Some(*token)));
         for (tenant, tab, token) in open.chain(self.tabs.iter().map(|it| (it.0, it.1, None))) {
-            let uses = tab.services.iter().map(|(name, usage)| Step::Use(name.clone(), *usage));
+            let oldest = tab.oldest.unwrap_or_default();
+            let uses =
+                tab.services.iter().map(|(name, usage)| Step::Use(name.clone(), *usage, oldest));
             let regrown = tab.regrown_bytes as i64;
             let steps = uses
                 .chain([tab.grown_bytes - regrown, regrown].map(Step::Grow))
@@ -158,8 +165,10 @@ impl Meter {
 
     fn carry_out(&mut self, tenant: &Name, step: Step, now: Instant) {
         match step {
-            Step::Use(service, usage) => self.add(tenant, service, usage, now),
-            Step::EarlyUse(service, usage) => self.add(tenant, service, usage.into(), now),
+            Step::Use(service, usage, by) => self.add(tenant, service, usage, by, now),
+            Step::EarlyUse(service, usage) => {
+                self.add(tenant, service, usage.into(), Generation(0), now)
+            }
             Step::Grow(bytes) => self.tab(tenant, now).grow(bytes, now),
             Step::Open(token) => {
                 let mut tab = self.tabs.swap_remove(tenant).unwrap_or_default();
@@ -170,8 +179,10 @@ impl Meter {
                 self.open.insert(tenant.clone(), (token, tab));
             }
             Step::Forget => {
-                let tab = self.tabs.get_mut(tenant);
-                self.services -= tab.map_or(0, |tab| std::mem::take(&mut tab.services).len());
+                if let Some(tab) = self.tabs.get_mut(tenant) {
+                    self.services -= std::mem::take(&mut tab.services).len();
+                    tab.oldest = None;
+                }
             }
             Step::Close => {
                 self.services -= self.open.remove(tenant).map_or(0, |(_, tab)| tab.services.len());
@@ -186,10 +197,11 @@ impl Meter {
         })
     }
 
-    fn add(&mut self, tenant: &Name, service: Name, usage: Usage, now: Instant) {
+    fn add(&mut self, tenant: &Name, service: Name, usage: Usage, by: Generation, now: Instant) {
         let has_room = self.services < SERVICES_MAX;
         let tab = if has_room { Some(self.tab(tenant, now)) } else { self.tabs.get_mut(tenant) };
         let Some(tab) = tab else { return };
+        tab.oldest = Some(tab.oldest.map_or(by, |it| it.min(by)));
         if let Some(sum) = tab.services.get_mut(&service) {
             *sum += usage;
         } else if has_room {
@@ -235,9 +247,10 @@ pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usag
     })
 }
 
-pub(crate) fn record(service: &ServiceId, usage: Usage, io: &mut Io) {
+pub(crate) fn record((service, generation): &Payer, usage: Usage, io: &mut Io) {
     if usage != Usage::default() {
-        io.accounts.meter.take(&service.tenant, Step::Use(service.service.clone(), usage), io.now);
+        let step = Step::Use(service.service.clone(), usage, *generation);
+        io.accounts.meter.take(&service.tenant, step, io.now);
     }
 }
 
@@ -315,7 +328,8 @@ fn send(tenant: Name, guard: Guard, io: &mut Io) {
         added_age: io.now - added_since,
         after_census: quota_grant::census_before(&tenant, added_since, io),
     };
-    let action = TenantAction::Report { node, usage, growth };
+    let action =
+        TenantAction::Report { node, usage, oldest: tab.oldest.unwrap_or_default(), growth };
     let command = TenantCommand { tenant: tenant.clone(), token, action };
     let (hash, op) = (command.hash(), Op::Command(Command::Tenant(command), guard));
     super::ask(hash, op, Purpose::Report(tenant), io.now + CONTROL_TIMEOUT, io);

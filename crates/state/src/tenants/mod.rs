@@ -12,7 +12,7 @@ mod usage;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage};
-use torpor_model::{Code, Digest, Name, Problem};
+use torpor_model::{Code, Digest, Generation, Name, Problem};
 
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
 pub use self::erasure::Erasure;
@@ -91,6 +91,8 @@ pub enum TenantAction {
     Report {
         node: NodeId,
         usage: Vec<(Name, Usage)>,
+        /// The oldest generation in `usage`. If that was a deleted tenant's, none of it is billed.
+        oldest: Generation,
         growth: Growth,
     },
 }
@@ -148,7 +150,7 @@ impl TenantAction {
     pub(super) fn updated(self) -> TenantAction {
         let TenantAction::EarlyReport(node, usage, growth) = self else { return self };
         let usage = usage.into_iter().map(|(service, usage)| (service, usage.into())).collect();
-        TenantAction::Report { node, usage, growth }
+        TenantAction::Report { node, usage, oldest: Generation(0), growth }
     }
 
     fn without_basis(&self) -> &TenantAction {
@@ -289,8 +291,11 @@ impl TenantCommand {
             {
                 Ok(Verdict::Done { created: false })
             }
-            TenantAction::Report { usage, growth, .. } => {
-                usage::add(rows, tenant, usage)?;
+            TenantAction::Report { usage, oldest, growth, .. } => {
+                let floor = lifecycle.standing.floor;
+                if *oldest > floor || floor == Generation(0) {
+                    usage::add(rows, tenant, usage)?;
+                }
                 QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
                 Ok(Verdict::Done { created: false })
             }

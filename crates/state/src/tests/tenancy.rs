@@ -171,6 +171,25 @@ fn neither_a_prune_nor_further_changes_push_an_audit_entry_out() {
 }
 
 #[test]
+fn a_deleted_tenants_late_report_is_billed_to_nobody() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    group.act(TenantAction::Order { state: TenantState::Deleting, unix_ms: 0 });
+    let spread = Progress::Spread;
+    for (number, progress) in [(1, spread), (1, Progress::Erased(Generation(3))), (2, spread)] {
+        group.act(TenantAction::Advance(number, progress));
+    }
+    let counted = [3, 4].map(Generation).map(|oldest| {
+        let usage = vec![(service("s").service, Usage { calls: 1, ..Usage::default() })];
+        let (node, growth) = (crate::map::NodeId(1), Growth::default());
+        group.act(TenantAction::Report { node, usage, oldest, growth });
+        let status = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Status };
+        let Ok(ShardResponse::Tenant { usage, .. }) = query(&group, &status) else { panic!() };
+        usage.calls
+    });
+    assert_eq!(counted, [0, 1]);
+}
+
+#[test]
 fn a_report_counts_once_however_late_it_comes_again() {
     let (mut group, tenant) = (Group::default(), service("s").tenant);
     let reports = [(1, 1, 5), (1, 1, 5), (2, 2, 1), (1, 3, 1), (1, 1, 5), (1, 3, 2), (1, 3, 1)];
@@ -179,6 +198,7 @@ fn a_report_counts_once_however_late_it_comes_again() {
         let action = TenantAction::Report {
             node: crate::map::NodeId(node),
             usage,
+            oldest: Generation(1),
             growth: Growth::default(),
         };
         let token = Token { incarnation: Incarnation(incarnation), number };
@@ -221,7 +241,12 @@ fn room_that_a_census_saw_freed_is_not_freed_again_and_only_a_census_frees_it_fo
     let accounts = reports.map(|(bytes, bytes_max, age_ms)| {
         let freed_age = Duration::from_millis(age_ms);
         let growth = Growth { bytes, bytes_max, freed_age, ..Growth::default() };
-        group.act(TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth });
+        group.act(TenantAction::Report {
+            node: crate::map::NodeId(1),
+            usage: Vec::new(),
+            oldest: Generation(1),
+            growth,
+        });
         let account =
             Query::Tenant { tenant: service("s").tenant, query: TenantQuery::QuotaAccount };
         let Ok(ShardResponse::QuotaAccount(account)) = query(&group, &account) else { panic!() };
@@ -237,7 +262,12 @@ fn growth_that_a_census_may_have_counted_asks_for_another_and_fills_no_quota() {
     let bytes = |storage_bytes| Holdings { services: 0, storage_bytes };
     let report = |after_census| {
         let growth = Growth { bytes: 40, bytes_max: 40, after_census, ..Growth::default() };
-        TenantAction::Report { node: crate::map::NodeId(1), usage: Vec::new(), growth }
+        TenantAction::Report {
+            node: crate::map::NodeId(1),
+            usage: Vec::new(),
+            oldest: Generation(1),
+            growth,
+        }
     };
     let census = Some(Census { counted: bytes(60), charged: bytes(0) });
     let census = || TenantAction::Charge(Charge { census, ..Charge::default() });

@@ -13,7 +13,7 @@ fn the_next_process_has_the_same_sums_and_open_reports_whenever_the_last_one_end
             (0, false) => Step::Open(Token { incarnation: Incarnation(1), number }),
             (0, true) => Step::Close,
             (1, _) => Step::Grow(-5),
-            _ => Step::Use(name(number % 2000), usage),
+            _ => Step::Use(name(number % 2000), usage, Generation(1)),
         };
         meter.take(&tenant, step, now);
         if number % 5000 != 0 {

@@ -155,7 +155,8 @@ impl Cells {
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
         let call = &pinned.accepted.call;
-        self.activations.insert(activation, (host, id, call.service.clone(), call.ids));
+        let payer = (call.service.clone(), pinned.record.generation);
+        self.activations.insert(activation, (host, id, payer, call.ids));
         let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted::new(pinned, stage, repairs));
     }

@@ -20,7 +20,7 @@ use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{CallIds, Reply, Response, Timing};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Digest, Instant, Problem, ServiceId};
+use torpor_model::{Code, Digest, Instant, Problem};
 use torpor_state::map::{GroupId, NodeId};
 
 use self::ending::refuse;
@@ -38,6 +38,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
+use crate::tenancy::meter::Payer;
 use crate::tenancy::quota_grant;
 use crate::timed::{Table, Timed};
 use crate::wire::Load;
@@ -55,7 +56,7 @@ pub(crate) struct Cells {
     awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell. Its call may be gone already.
-    activations: Table<ActivationId, (HostId, CallId, ServiceId, CallIds)>,
+    activations: Table<ActivationId, (HostId, CallId, Payer, CallIds)>,
     /// Failures that wait until their activations can no longer act.
     verdicts: Timed<CallId, (Box<PinnedCall>, Reply)>,
     tentative: TentativeRuns,
@@ -258,7 +259,7 @@ impl Cells {
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (activation, (_, id, service, _)) in lost {
+        for (activation, (_, id, (service, _), _)) in lost {
             self.callers.vacate(activation);
             self.open_streams.vacate(activation, &service);
             self.tentative.vacate(id);

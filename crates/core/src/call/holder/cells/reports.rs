@@ -54,7 +54,9 @@ impl Cells {
         (activation, named): (ActivationId, Option<&torpor_model::ServiceId>),
         io: &mut Io,
     ) -> bool {
-        let Some((on, _, service, _)) = self.activations.get(&activation) else { return false };
+        let Some((on, _, (service, _), _)) = self.activations.get(&activation) else {
+            return false;
+        };
         let is_true = *on == host && named.is_none_or(|named| named == service);
         if !is_true {
             self.distrust(host, io);
@@ -117,15 +119,16 @@ impl Cells {
         if !self.is_on(host, finished.id, io) {
             return false;
         }
-        let (_, id, service, _) = self.activations.swap_remove(&finished.id).expect("it is there");
+        let (_, id, payer, _) = self.activations.swap_remove(&finished.id).expect("it is there");
+        let service = &payer.0;
         self.hosts.vacate(host, finished.cpu, io.now);
         self.callers.vacate(finished.id);
-        self.open_streams.vacate(finished.id, &service);
+        self.open_streams.vacate(finished.id, service);
         self.queue.release(&service.tenant, 1);
         quota_grant::ended(&service.tenant, || self.calls_of(&service.tenant), io);
         let request = self.jobs.get(id).map(|it| &it.pinned.accepted.call.request);
         if let Some(usage) = meter::usage_of(&finished, request.map_or(0, |it| it.body.len())) {
-            self.tentative.bill(id, &service, usage, io);
+            self.tentative.bill(id, &payer, usage, io);
         }
         self.tentative.vacate(id);
         if let Some(admitted) = self.take(id, io) {

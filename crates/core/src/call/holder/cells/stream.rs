@@ -138,7 +138,8 @@ impl Cells {
     ) -> Option<ActivationId> {
         let admitted = self.jobs.get_mut(id)?;
         let Stage::Running { host, activation, .. } = admitted.stage else { return None };
-        let service = admitted.pinned.accepted.call.service.clone();
+        let pinned = &admitted.pinned;
+        let payer = (pinned.accepted.call.service.clone(), pinned.record.generation);
         let stream = admitted.stream(io)?;
         if frame == Frame::AskFence {
             self.give_fence(id, leases, io);
@@ -150,10 +151,10 @@ impl Cells {
         for frame in stream.sequence.order(number, frame) {
             if let Frame::Data(data) = &frame {
                 let usage = Usage { request_bytes: data.len() as u64, ..Usage::default() };
-                meter::record(&service, usage, io);
+                meter::record(&payer, usage, io);
             }
             stream.credits.note_to_guest(&frame);
-            let (end, tenant) = (activation.into(), service.tenant.clone());
+            let (end, tenant) = (activation.into(), payer.0.tenant.clone());
             io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
         }
         admitted.take_extension()

@@ -4,7 +4,6 @@
 //! `host_calls/` and its result in `keyed/`. The ledger's answer then confirms the run, or discards it.
 
 use torpor_fair::may_take;
-use torpor_model::ServiceId;
 use torpor_model::activation::ActivationId;
 use torpor_model::logs::{CallOutput, Output};
 use torpor_model::tenant::Usage;
@@ -15,7 +14,7 @@ use super::{Answer, Cells};
 use crate::call::{CallId, EffectLease, PinnedCall};
 use crate::io::{Io, Signal};
 use crate::telemetry::note::Note;
-use crate::tenancy::meter;
+use crate::tenancy::meter::{self, Payer};
 use crate::timed::Table;
 
 /// For the log lines of all tentative runs. Beyond a run's share of it, its lines are dropped.
@@ -32,7 +31,7 @@ pub(super) struct TentativeRuns {
 struct Withheld {
     outputs: Vec<CallOutput>,
     output_bytes: usize,
-    usage: Option<Box<(ServiceId, Usage)>>,
+    usage: Option<Box<(Payer, Usage)>>,
     /// It is kept only until its host has freed its cell.
     is_discarded: bool,
 }
@@ -60,13 +59,12 @@ impl TentativeRuns {
     }
 
     /// Bills a call, now or once its run is confirmed.
-    pub fn bill(&mut self, id: CallId, service: &ServiceId, usage: Usage, io: &mut Io) {
+    pub fn bill(&mut self, id: CallId, payer: &Payer, usage: Usage, io: &mut Io) {
         match self.runs.get_mut(&id).filter(|_| !io.planted(Bug::BillTentative)) {
             Some(run) => {
-                run.usage.get_or_insert_with(|| (service.clone(), Usage::default()).into()).1 +=
-                    usage
+                run.usage.get_or_insert_with(|| (payer.clone(), Usage::default()).into()).1 += usage
             }
-            None => meter::record(service, usage, io),
+            None => meter::record(payer, usage, io),
         }
     }
 }
@@ -74,8 +72,8 @@ impl TentativeRuns {
 impl Cells {
     /// Bills an activation that is still running.
     pub fn bill(&mut self, activation: ActivationId, usage: Usage, io: &mut Io) {
-        if let Some((_, id, service, _)) = self.activations.get(&activation) {
-            self.tentative.bill(*id, service, usage, io);
+        if let Some((_, id, payer, _)) = self.activations.get(&activation) {
+            self.tentative.bill(*id, payer, usage, io);
         }
     }
 
