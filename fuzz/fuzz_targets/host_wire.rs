@@ -35,13 +35,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     _ = (decode::<Finished>(bytes), decode::<Activation>(bytes), decode::<HostResult>(bytes));
     let Some(FromGuest::Call(_, call)) = decode(bytes) else { return };
     let allowed_outbound_hosts = vec!["http://*.a".into()];
-    let granted = Capabilities { allowed_outbound_hosts, ..Capabilities::default() }.check(&call);
+    let capabilities = Capabilities { allowed_outbound_hosts, ..Capabilities::default() };
+    let granted = capabilities.check(&call, &Default::default());
     match call {
         HostCall::Outbound(outbound) if granted.is_ok() => {
             let authority = outbound.request.authority.to_ascii_lowercase();
             let host = authority.split(':').next().unwrap().trim_end_matches('.');
             assert!(host.ends_with(".a") && !authority.contains(['@', '/', '\\']), "{authority}");
         }
+        HostCall::Socket(_) => assert!(granted.is_err()),
         HostCall::KeyValue(call) => _ = call.validate(),
         _ => {}
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, LedgerStatus, Reply};
-use torpor_model::host_call::{FromGuest, HostCallId, HostResult, Outbound};
+use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
 use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
@@ -217,7 +217,7 @@ pub enum Effect {
     SendOutbound {
         id: HostCallId,
         tenant: Name,
-        outbound: Box<Outbound>,
+        outbound: Box<Egress>,
         valid_until: Instant,
     },
     AbortOutbound(HostCallId),

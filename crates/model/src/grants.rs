@@ -1,5 +1,6 @@
 //! What a revision's capabilities allow. Whatever is not listed is denied.
 
+use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
 use std::str::FromStr;
@@ -9,6 +10,7 @@ use ipnet::IpNet;
 use crate::Capabilities;
 use crate::call::Scheme;
 use crate::host_call::HostCall;
+use crate::host_call::socket::{Resolved, SocketCall};
 use crate::text::{Invalid, quote};
 
 /// For each of the three lists.
@@ -46,7 +48,7 @@ impl Capabilities {
     }
 
     /// The error names the grant that is missing.
-    pub fn check(&self, call: &HostCall) -> Result<(), String> {
+    pub fn check(&self, call: &HostCall, resolved: &Resolved) -> Result<(), String> {
         let (wanted, list) = match call {
             HostCall::Outbound(it) if self.allows(it.request.scheme, &it.request.authority) => {
                 return Ok(());
@@ -57,6 +59,10 @@ impl Capabilities {
                 let origin = format!("{}://{}", it.request.scheme.as_str(), it.request.authority);
                 (origin, "allowed_outbound_hosts")
             }
+            HostCall::Socket(it) => match self.missing_for(it, resolved) {
+                Some(target) => (format!("tcp://{target}"), "allowed_outbound_hosts"),
+                None => return Ok(()),
+            },
             HostCall::Service(it) => (it.service.to_string(), "allowed_services"),
             HostCall::KeyValue(it) => (it.store.clone(), "key_value_stores"),
         };
@@ -64,9 +70,30 @@ impl Capabilities {
     }
 
     fn allows(&self, scheme: Scheme, authority: &str) -> bool {
-        let patterns = self.allowed_outbound_hosts.iter().filter_map(|it| it.parse().ok());
         Origin::new(scheme, authority)
-            .is_some_and(|origin| patterns.into_iter().any(|it: Pattern| it.matches(&origin)))
+            .is_some_and(|origin| self.patterns().any(|it| it.matches(&origin)))
+    }
+
+    /// The host and the port of the grant that it lacks. For a lookup, any port will do.
+    fn missing_for(&self, call: &SocketCall, resolved: &Resolved) -> Option<String> {
+        let allows = |host: Host, port: Option<u16>| {
+            self.patterns().any(|it| it.matches_socket(&host, port))
+        };
+        match call {
+            SocketCall::Lookup(name) => {
+                let is_granted = Host::parse(name).is_some_and(|host| allows(host, None));
+                (!is_granted).then(|| format!("{name}:PORT"))
+            }
+            SocketCall::Connect(to) => {
+                let (hosts, port) = (|| resolved.hosts_of(to.ip()), to.port());
+                let is_granted = hosts().any(|host| allows(host, Some(port)));
+                hosts().next().filter(|_| !is_granted).map(|host| format!("{host}:{port}"))
+            }
+        }
+    }
+
+    fn patterns(&self) -> impl Iterator<Item = Pattern> {
+        self.allowed_outbound_hosts.iter().filter_map(|it| it.parse().ok())
     }
 }
 
@@ -111,8 +138,18 @@ impl Origin {
     }
 }
 
+impl fmt::Display for Host {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Host::Name(name) => name.fmt(to),
+            Host::Address(IpAddr::V4(address)) => address.fmt(to),
+            Host::Address(IpAddr::V6(address)) => write!(to, "[{address}]"),
+        }
+    }
+}
+
 impl Host {
-    fn parse(text: &str) -> Option<Host> {
+    pub fn parse(text: &str) -> Option<Host> {
         if let Some(inner) = text.strip_prefix('[') {
             return Some(Host::Address(inner.strip_suffix(']')?.parse::<Ipv6Addr>().ok()?.into()));
         }
@@ -142,11 +179,21 @@ fn port_number(text: &str) -> Option<u16> {
 
 /// One entry of `allowed_outbound_hosts`.
 struct Pattern {
-    /// None for either.
-    scheme: Option<Scheme>,
     hosts: Hosts,
-    /// None for the scheme's own.
-    ports: Option<Range<u32>>,
+    protocol: Protocol,
+}
+
+/// Neither allows the other. The scheme `*` stands only for those of HTTP.
+enum Protocol {
+    Http {
+        /// None for either.
+        scheme: Option<Scheme>,
+        /// None for the scheme's own.
+        ports: Option<Range<u32>>,
+    },
+    Tcp {
+        ports: Range<u32>,
+    },
 }
 
 enum Hosts {
@@ -157,20 +204,31 @@ enum Hosts {
     Network(IpNet),
 }
 
-impl Pattern {
-    fn matches(&self, origin: &Origin) -> bool {
-        let host = match (&self.hosts, &origin.host) {
+impl Hosts {
+    fn contain(&self, host: &Host) -> bool {
+        match (self, host) {
             (Hosts::Any, _) => true,
             (Hosts::One(one), host) => one == host,
             (Hosts::Under(suffix), Host::Name(name)) => name.ends_with(suffix),
             (Hosts::Network(network), Host::Address(address)) => network.contains(address),
             _ => false,
-        };
-        let port = match &self.ports {
+        }
+    }
+}
+
+impl Pattern {
+    fn matches_socket(&self, host: &Host, port: Option<u16>) -> bool {
+        let Protocol::Tcp { ports } = &self.protocol else { return false };
+        self.hosts.contain(host) && port.is_none_or(|port| ports.contains(&port.into()))
+    }
+
+    fn matches(&self, origin: &Origin) -> bool {
+        let Protocol::Http { scheme, ports } = &self.protocol else { return false };
+        let port = match ports {
             Some(ports) => ports.contains(&origin.port.into()),
             None => origin.port == origin.scheme.port(),
         };
-        host && port && self.scheme.is_none_or(|scheme| scheme == origin.scheme)
+        port && self.hosts.contain(&origin.host) && scheme.is_none_or(|it| it == origin.scheme)
     }
 }
 
@@ -181,12 +239,6 @@ impl FromStr for Pattern {
         let invalid = |rule: &str| Invalid(format!("the outbound host {} {rule}", quote(text)));
         let Some((scheme, rest)) = text.split_once("://") else {
             return Err(invalid("needs a scheme, as in \"https://api.example.com\""));
-        };
-        let scheme = match scheme.to_ascii_lowercase().as_str() {
-            "*" => None,
-            "http" => Some(Scheme::Http),
-            "https" => Some(Scheme::Https),
-            _ => return Err(invalid("needs the scheme http, https or *")),
         };
         let rest = rest.strip_suffix('/').unwrap_or(rest);
         // An IPv6 network has colons of its own.
@@ -201,7 +253,22 @@ impl FromStr for Pattern {
         })?;
         let bad_port = || invalid("needs a port such as 8080, 8000..8100 or *");
         let ports = port.map(|port| ports(port).ok_or_else(bad_port)).transpose()?;
-        Ok(Pattern { scheme, hosts, ports })
+        let tcp = |usual: u32| Protocol::Tcp { ports: ports.clone().unwrap_or(usual..usual + 1) };
+        let protocol = match scheme.to_ascii_lowercase().as_str() {
+            "*" => Protocol::Http { scheme: None, ports },
+            "http" => Protocol::Http { scheme: Some(Scheme::Http), ports },
+            "https" => Protocol::Http { scheme: Some(Scheme::Https), ports },
+            "tcp" => Protocol::Tcp { ports: ports.ok_or_else(bad_port)? },
+            "postgres" => tcp(5432),
+            "mysql" => tcp(3306),
+            "redis" => tcp(6379),
+            _ => {
+                return Err(invalid(
+                    "needs the scheme http, https or *, or for sockets tcp, postgres, mysql or redis",
+                ));
+            }
+        };
+        Ok(Pattern { hosts, protocol })
     }
 }
 
@@ -279,7 +346,9 @@ mod tests {
     fn a_bad_pattern_is_told_its_rule() {
         for (pattern, rule) in [
             ("example.com", "needs a scheme"),
-            ("redis://example.com", "http, https or *"),
+            ("udp://example.com:53", "http, https or *, or for sockets tcp"),
+            ("tcp://example.com", "needs a port"),
+            ("postgres://me@example.com/shop", "no path"),
             ("https://example.com/api", "no path"),
             ("https://a.*.com", "*.name"),
             ("https://example.com:99999", "needs a port"),

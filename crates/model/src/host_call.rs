@@ -3,11 +3,15 @@
 //! A cell host decides nothing and holds no grant. It passes each host call to its node, whose core
 //! checks the activation lease, the grant and the bounds.
 
+pub mod socket;
+
 use std::error::Error;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use self::socket::SocketCall;
 use crate::activation::ActivationId;
 use crate::call::{Reply, Request, Response};
 use crate::key_value::{KeyValueCall, KeyValueReply};
@@ -44,6 +48,14 @@ pub enum HostCall {
     Outbound(Outbound),
     Service(ServiceCall),
     KeyValue(KeyValueCall),
+    Socket(SocketCall),
+}
+
+/// A host call that leaves the cluster. The core treats them all alike.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Egress {
+    Request(Outbound),
+    Socket(SocketCall),
 }
 
 /// A request to a server outside the cluster.
@@ -80,6 +92,12 @@ pub enum HostReply {
     Early(Response),
     /// A server's answer whose body follows in frames.
     Head(Response),
+    /// Those of a name that are open to the guest.
+    Addresses(Vec<IpAddr>),
+    /// Frames follow, as after a head.
+    Connected,
+    /// Both directions of a connection have ended. The guest gets this as its last frame.
+    Closed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +121,7 @@ impl From<NetworkFailure> for HostFailure {
     }
 }
 
-/// How a granted outbound request can fail.
+/// How a granted outbound request, lookup or connection can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NetworkFailure {
     NameUnknown,

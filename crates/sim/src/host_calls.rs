@@ -10,7 +10,7 @@ use torpor_core::event::Event;
 use torpor_model::activation::{Activation, HostId};
 use torpor_model::call::Response;
 use torpor_model::host_call::{
-    HostCall, HostCallId, HostReply, HostResult, NetworkFailure, Outbound,
+    Egress, HostCall, HostCallId, HostReply, HostResult, NetworkFailure, Outbound,
 };
 use torpor_model::stream::Streams;
 use torpor_model::{Instant, OutcomeKind, ServiceId};
@@ -109,7 +109,8 @@ impl World {
     }
 
     /// A request is written once it has a connection, unless its fence has passed by then.
-    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Outbound, fence: Instant) {
+    pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Egress, fence: Instant) {
+        let Egress::Request(it) = it else { unreachable!("no modelled guest has a socket") };
         if it.request.streams == Streams::Both {
             return self.connect_to_server(node, id, it, fence);
         }

@@ -25,6 +25,7 @@ use super::console::Console;
 use super::exchange::Answer;
 use super::mask::Mask;
 use super::memory::Holding;
+use super::sockets::Connections;
 use crate::heap;
 use crate::host::HostCallRouter;
 
@@ -52,6 +53,7 @@ pub(super) struct HostLink {
     pub answered: Notify,
     /// Made by the first host call, so that other calls do not pay for it.
     at_once: OnceLock<Arc<Semaphore>>,
+    pub connections: Connections,
     console: Mutex<Console>,
 }
 
@@ -80,6 +82,7 @@ impl HostLink {
             requests_unanswered: AtomicI32::new(0),
             answered: Notify::new(),
             at_once: OnceLock::new(),
+            connections: Connections::default(),
             console: Mutex::default(),
         }))
     }
@@ -155,6 +158,11 @@ impl HostLink {
 
     pub fn remark(&self, text: impl std::fmt::Display) {
         self.console().remark(|| self.masked(&text.to_string()));
+    }
+
+    /// For [`NetworkFailure::AddressProhibited`], with its text.
+    pub fn remark_on_closed(&self, host: impl std::fmt::Display, why: &str) {
+        self.remark(format_args!("denied: {host} has an address that is closed to guests: {why}"));
     }
 
     pub fn has_remarks_to_spare(&self) -> bool {
@@ -237,6 +245,7 @@ impl Drop for OpenHostLink {
         link.console().close(|| link.mask());
         link.send_lines();
         link.hung_up.store(true, Ordering::Relaxed);
+        link.connections.hang_up();
         if let (Some(at_once), Some(router)) = (link.at_once.get(), link.machine.router()) {
             at_once.close();
             router.hang_up(link.activation);

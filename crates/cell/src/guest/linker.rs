@@ -11,7 +11,9 @@ use wasmtime_wasi_http::p3::bindings::ServicePre;
 
 use super::memory::Initial;
 use super::preemption::Unchecked;
-use super::{Missing, State, clocks, config, direct, exchange, image, key_value, outgoing};
+use super::{
+    Missing, State, clocks, config, direct, exchange, image, key_value, outgoing, sockets,
+};
 use crate::engine::{Executable, Start};
 
 pub(crate) struct Linker {
@@ -53,6 +55,7 @@ impl Linker {
         clocks::link(&mut linker)?;
         exchange::link(&mut linker)?;
         outgoing::link(&mut linker)?;
+        sockets::component::link(&mut linker)?;
         config::link(&mut linker)?;
         key_value::link(&mut linker)?;
         Ok(Linker { components: linker, modules: direct::linker(engine)? })

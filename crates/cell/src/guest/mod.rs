@@ -21,6 +21,7 @@ mod meter;
 mod outgoing;
 pub(crate) mod preemption;
 mod sequel;
+mod sockets;
 mod state;
 mod stream;
 mod upload;
@@ -50,6 +51,7 @@ pub(crate) use self::key_value::has_older_batch;
 pub(crate) use self::linker::{Handler, Linker};
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, Holding};
+use self::sockets::Connections;
 pub(crate) use self::state::State;
 pub(crate) use self::stream::Stream;
 use crate::detail::plain;
@@ -135,13 +137,15 @@ async fn run_instance(
     let guest = async {
         let run =
             async |store: &mut Store<State>| image::run(store, handler, request, collector).await;
-        let Err(error) = fault::supplying(store, handler, run).await else {
-            return Ok(());
-        };
-        if answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))) {
-            return Ok(());
+        if let Err(error) = fault::supplying(store, handler, run).await
+            && !(answer.is_given() && matches!(error.downcast_ref(), Some(I32Exit(0))))
+        {
+            return Err(failure(error, store.data()));
         }
-        Err(failure(error, store.data()))
+        if !link.0.connections.is_empty() {
+            Box::pin(Connections::linger(&link.0)).await;
+        }
+        Ok(())
     };
     let deadline = lease.host_deadline(now, &limits);
     let time_up = sequel::time_up(&*machine, answer, deadline, (now, limits.timeout));

@@ -247,7 +247,7 @@ fn render(
             Ok(reply::render(reply.fenced(valid_until, link.now()), method))
         }
         Ok(HostReply::Head(response)) => Ok(reply::pass_on_head(response, method)),
-        Ok(HostReply::KeyValue(_)) => unreachable!("a reply has the variant of its call"),
+        Ok(_) => unreachable!("a reply has the variant of its call"),
         Err(HostFailure::Denied(_)) => Err(ErrorCode::HttpRequestDenied),
         Err(HostFailure::Problem(problem)) if problem.executed == Executed::No => {
             Err(match problem.code {
@@ -264,7 +264,7 @@ fn render(
         }
         Err(HostFailure::Network(failure, cause)) => {
             if failure == NetworkFailure::AddressProhibited {
-                link.remark(format_args!("denied: {host} has an address that is closed to guests"));
+                link.remark_on_closed(host, &cause);
             } else if !cause.is_empty() && link.has_remarks_to_spare() {
                 link.remark(format_args!("a request to {host} failed: {cause}"));
             }

@@ -1,4 +1,4 @@
-//! A guest's end of [streams](torpor_model::stream): of its own call, or of a request that it has made.
+//! A guest's end of [streams](torpor_model::stream): of its own call, a request that it has made, or a connection.
 //!
 //! The guest writes without waiting, and is told that there is no room while much is unsent. The host's
 //! loop sends the frames after the turn, so small writes leave together. Buffers here count toward the
@@ -48,6 +48,9 @@ struct State {
     /// It is a request's, and that was answered with a head.
     has_head: bool,
     is_closed: bool,
+    /// It is a TCP connection's, whose directions end apart.
+    is_connection: bool,
+    has_stopped_reading: bool,
 }
 
 /// A guest that runs directly is none of these. It is woken for all that happens.
@@ -75,7 +78,11 @@ impl Stream {
     }
 
     pub fn receive(&self, frame: Frame) {
-        self.with(|it| it.duplex.receive(frame));
+        self.with(|it| {
+            it.is_closed |=
+                it.is_connection && matches!(frame, Frame::Reset(_) | Frame::Success(_));
+            it.duplex.receive(frame)
+        });
         self.stir();
         self.wake();
     }
@@ -130,8 +137,11 @@ impl Stream {
     /// None once nobody reads.
     pub(super) fn has_room(&self) -> Option<bool> {
         self.with(|it| {
-            let is_over = it.is_closed || (it.has_head && it.duplex.reader.outcome().is_some());
-            (!is_over).then(|| it.has_room())
+            let is_over = match it.is_connection {
+                true => it.duplex.writer.has_ended(),
+                false => it.has_head && it.duplex.reader.outcome().is_some(),
+            };
+            (!is_over && !it.is_closed).then(|| it.has_room())
         })
     }
 
@@ -232,10 +242,14 @@ impl Stream {
     }
 
     pub(super) fn read(&self) -> Poll<Result<Piece, ErrorCode>> {
+        if self.with(|it| it.has_stopped_reading) {
+            return Poll::Ready(Ok(Piece::End(Headers::default())));
+        }
         Poll::Ready(match ready!(self.reader(|reader, now, reserve| reader.read(now, reserve))) {
             Ok(Piece::Data(bytes)) => Ok(Piece::Data(Lent::bytes(bytes, &self.link.holding))),
             Ok(end) => Ok(end),
             Err(problem) => Err(self.with(|it| match (it.has_head, { problem }.code) {
+                _ if it.is_connection => ErrorCode::ConnectionTerminated,
                 (false, _) => ErrorCode::HttpProtocolError,
                 (true, Code::DeadlineExceeded) => ErrorCode::ConnectionReadTimeout,
                 (true, _) => ErrorCode::HttpResponseIncomplete,
@@ -266,24 +280,64 @@ impl Stream {
     }
 }
 
+/// A TCP connection.
+impl Stream {
+    pub(super) fn for_connection(link: &Arc<HostLink>) -> Arc<Stream> {
+        let stream = Stream::new(link);
+        stream.with(|it| it.is_connection = true);
+        stream
+    }
+
+    /// Gives the first credit, as a server may speak first.
+    pub(super) fn open_window(&self) {
+        self.reader(|reader, now, reserve| reader.open(now, reserve));
+    }
+
+    pub(super) fn stop_reading(&self) {
+        self.with(|it| it.has_stopped_reading = true);
+    }
+
+    /// Ends what the guest writes. False if nothing would be lost by calling the connection off.
+    pub(super) fn end_connection(&self) -> bool {
+        self.end(Ok(Headers::default()));
+        self.writer(|it| it.is_heard() || it.unsent_bytes() > 0)
+    }
+
+    /// Waits until the node has written all up to the end, or never will.
+    pub(super) async fn delivered(&self) {
+        std::future::poll_fn(|context| {
+            self.watch(Waiter::Owner, context.waker());
+            let is_over = self.with(|it| it.is_closed || it.duplex.writer.is_taken());
+            if is_over { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+}
+
 impl State {
+    /// Whether its host call has been answered, or may have been, and still goes on.
+    fn is_under_way(&self) -> bool {
+        match self.is_connection {
+            true => !self.is_closed,
+            false => self.has_head && self.duplex.reader.outcome().is_none(),
+        }
+    }
+
     fn has_room(&self) -> bool {
         self.duplex.writer.unsent_bytes() < self.unsent_bytes_max
     }
 }
 
-/// Calls off a request whose answer is still coming.
+/// Calls off a request whose answer is still coming, or a connection.
 impl Drop for Stream {
     fn drop(&mut self) {
         self.with(|state| {
-            let State { duplex, end, written_bytes, window_bytes, has_head, .. } =
-                std::mem::take(state);
+            let is_under_way = state.is_under_way();
+            let State { end, written_bytes, window_bytes, .. } = std::mem::take(state);
             self.link.holding.take_back(written_bytes + window_bytes);
             let Some((end, router)) = end.zip(self.link.router()) else { return };
             router.streams.remove(end);
-            if let Some(number) =
-                end.host_call.filter(|_| has_head && duplex.reader.outcome().is_none())
-            {
+            if let Some(number) = end.host_call.filter(|_| is_under_way) {
                 router.abandon(HostCallId { activation: end.activation, number });
             }
         });

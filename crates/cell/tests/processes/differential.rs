@@ -69,6 +69,7 @@ fn answer(call: HostCall) -> Option<HostResult> {
                 _ => Ok(HostReply::Outbound(response)),
             }
         }
+        HostCall::Socket(_) => unreachable!("the guest imports no sockets"),
         HostCall::KeyValue(call) => key_value(&call, shown(&call)).map(HostReply::KeyValue),
         HostCall::Service(call) => Err(Code::Overloaded.because(call.service.to_string()).into()),
     })

@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use torpor_model::ServiceId;
 use torpor_model::cluster_file::{ClusterFile, FILE_NAME};
+use torpor_model::{Name, ServiceId};
 use torpor_server::backup::Restoring;
 use torpor_server::{CONFIG_FILE, Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
@@ -69,13 +69,38 @@ impl Shape {
 
 #[derive(Default, clap::Args)]
 pub struct Walls {
-    /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. May be
-    /// repeated, and replaces what the cluster had
-    #[arg(long, value_name = "CIDR")]
-    allow_network: Vec<IpNet>,
+    /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. With
+    /// TENANT=, only that tenant's. May be repeated, and replaces what the cluster had
+    #[arg(long, value_name = "[TENANT=]CIDR", value_parser = opening)]
+    allow_network: Vec<(Option<Name>, IpNet)>,
     /// Run guests even if the kernel has no Landlock. The cluster keeps this
     #[arg(long)]
     unconfined: bool,
+}
+
+fn opening(text: &str) -> anyhow::Result<(Option<Name>, IpNet)> {
+    Ok(match text.split_once('=') {
+        Some((tenant, network)) => (Some(tenant.parse()?), network.parse()?),
+        None => (None, text.parse()?),
+    })
+}
+
+impl Walls {
+    /// `ports` are those of all nodes' listeners, which differ as they share one machine.
+    fn apply(&self, config: &mut NodeConfig, ports: &BTreeSet<u16>) {
+        config.unconfined |= self.unconfined;
+        let outbound = &mut config.outbound;
+        if !self.allow_network.is_empty() {
+            (outbound.allowed_networks, outbound.tenant_networks) = Default::default();
+        }
+        for (tenant, network) in self.allow_network.clone() {
+            match tenant {
+                Some(tenant) => outbound.tenant_networks.entry(tenant).or_default().push(network),
+                None => outbound.allowed_networks.push(network),
+            }
+        }
+        outbound.closed_ports = outbound.opens_networks().then(|| ports.clone());
+    }
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -102,6 +127,14 @@ pub struct FolderNode {
     pub config: NodeConfig,
 }
 
+impl FolderNode {
+    fn ports(&self) -> impl Iterator<Item = u16> {
+        let NodeConfig { calls_listen, control_listen, peer_listen, .. } = &self.config;
+        let port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
+        [calls_listen, control_listen, peer_listen].into_iter().filter_map(port)
+    }
+}
+
 impl Folder {
     /// Reopens the cluster in `dir`, or founds one there.
     pub fn open(dir: &Path, shape: &Shape) -> anyhow::Result<Folder> {
@@ -122,12 +155,10 @@ impl Folder {
         torpor_server::shelve_usage(&dir);
         torpor_server::unshelve_usage(&dir);
         let mut nodes = load(&dir, &cluster)?;
+        let listening = nodes.iter().flat_map(FolderNode::ports).collect();
         for FolderNode { path, config } in &mut nodes {
             let before = config.clone();
-            config.unconfined |= shape.walls.unconfined;
-            if !shape.walls.allow_network.is_empty() {
-                config.outbound.allowed_networks = shape.walls.allow_network.clone();
-            }
+            shape.walls.apply(config, &listening);
             if *config != before {
                 config.save(path)?;
             }

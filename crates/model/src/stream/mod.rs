@@ -62,7 +62,7 @@ pub enum Frame {
     Credit(u32),
     /// The last fence has passed, and the reader has something to pass on.
     AskFence,
-    /// The reader of a guest's response has come to its end.
+    /// The reader of a guest's response has come to its end, or that of a connection has written all of it.
     Taken,
 
     // From the nodes, to the reader of a guest's response.

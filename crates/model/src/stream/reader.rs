@@ -69,7 +69,7 @@ impl Reader {
         self.add(first, 0);
     }
 
-    /// For the body of a guest's request to a server.
+    /// For the body of a guest's request to a server, and for what it writes to a connection.
     pub fn begin_outbound(&mut self, first: Bytes, declared: Option<u64>, fence: Instant) {
         self.is_outbound = true;
         self.begin(first, declared, Some(fence));
@@ -205,11 +205,16 @@ impl Reader {
                 Poll::Ready(Ok(Piece::End(trailers.clone())))
             }
             (_, Some(_)) => {
-                self.taken = self.taken.max(Said::Soon);
+                self.confirm_end();
                 Poll::Pending
             }
             (_, None) => Poll::Pending,
         }
+    }
+
+    /// Sends [`Frame::Taken`], once.
+    pub fn confirm_end(&mut self) {
+        self.taken = self.taken.max(Said::Soon);
     }
 
     /// Whether it has a frame to send.

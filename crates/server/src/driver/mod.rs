@@ -270,7 +270,10 @@ impl Driver {
                 self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
-            Effect::Map(map) => self.outputs.links.follow(map),
+            Effect::Map(map) => {
+                self.outputs.outbound.follow(&map);
+                self.outputs.links.follow(map);
+            }
             Effect::Announce(notice) => self.outputs.links.announce(notice),
             Effect::Note { note, group } => self.outputs.metrics.note(note, group),
         }

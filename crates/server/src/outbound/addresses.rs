@@ -46,11 +46,16 @@ const CLOSED_V6: [Ipv6Net; 4] =
 /// A gateway passes these on to the IPv4 address in their last bits.
 const NAT64: Ipv6Net = v6(0x64, 0xff9b, 96);
 
-pub(super) fn is_open(address: IpAddr, opened: &[IpNet]) -> bool {
-    let address = match address.to_canonical() {
+/// An IPv4 address inside an IPv6 one is judged as itself.
+pub(super) fn destination(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
         IpAddr::V6(it) if NAT64.contains(&it) => Ipv4Addr::from_bits(it.to_bits() as u32).into(),
         address => address,
-    };
+    }
+}
+
+pub(super) fn is_open(address: IpAddr, opened: &[IpNet]) -> bool {
+    let address = destination(address);
     let public = match address {
         IpAddr::V4(it) => !CLOSED_V4.iter().any(|closed| closed.contains(&it)),
         IpAddr::V6(it) => {

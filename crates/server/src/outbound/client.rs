@@ -1,6 +1,6 @@
-//! One outbound request, over HTTP/1.1, within its tenant's share of sockets and bytes.
+//! One outbound request over HTTP/1.1, or one TCP connection, within its tenant's share of sockets and bytes.
 //!
-//! It is sent at most once, and redirects are the guest's to follow. The core ends every wait here at
+//! A request is sent at most once, and redirects are the guest's to follow. The core ends every wait here at
 //! the guest's deadline, by aborting the request.
 
 use std::sync::{Mutex, MutexGuard};
@@ -17,7 +17,8 @@ use torpor_core::event::{Event, Port};
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_http::headers;
 use torpor_model::call::{Request, Response};
-use torpor_model::grants::Origin;
+use torpor_model::grants::{Host, Origin};
+use torpor_model::host_call::socket::SocketCall;
 use torpor_model::host_call::{HostCallId, HostFailure, HostReply, NetworkFailure, Outbound};
 use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
 use torpor_model::stream::{Streams, WHOLE_BYTES_MAX};
@@ -25,12 +26,13 @@ use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
+use super::socket;
 use super::stream::{Download, Upload};
 use crate::budget::{no_room_for, tie};
 use crate::driver::Inputs;
 
 pub(super) struct Client {
-    dialer: Dialer,
+    pub dialer: Dialer,
     idle: Mutex<Idle<Connection>>,
     requests: Budget,
     bytes: Budget,
@@ -53,6 +55,38 @@ impl Client {
         self.idle.lock().expect("a panic ends the process")
     }
 
+    /// None if `valid_until` has passed. A connection's frames go to the core on the way.
+    pub async fn use_socket(
+        &self,
+        guest: (HostCallId, &Inputs),
+        tenant: Name,
+        call: SocketCall,
+        valid_until: Instant,
+    ) -> Failed<Option<HostReply>> {
+        let _request = self.admit(&tenant)?;
+        if now() >= valid_until {
+            return Ok(None);
+        }
+        Ok(Some(match call {
+            SocketCall::Lookup(name) => {
+                let host = Host::parse(&name).ok_or(NetworkFailure::NameUnknown)?;
+                HostReply::Addresses(self.dialer.open_addresses(&tenant, &host).await?)
+            }
+            SocketCall::Connect(to) => {
+                let host = Host::Address(to.ip());
+                let (socket, _) = self.dialer.connect(&tenant, &host, to.port()).await?;
+                let relayed = socket::relay(socket, guest, (&tenant, &self.bytes), valid_until);
+                relayed.await.map_err(|error| NetworkFailure::RequestCut.because(&error))?;
+                HostReply::Closed
+            }
+        }))
+    }
+
+    fn admit(&self, tenant: &Name) -> Result<Permit, Problem> {
+        let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
+        claim.ok_or_else(|| no_room_for("outbound requests"))
+    }
+
     /// None if the connection was ready only after `valid_until`. It is then kept for the next try.
     /// The head of a stream and its frames go to the core on the way.
     pub async fn send(
@@ -62,8 +96,7 @@ impl Client {
         outbound: Outbound,
         valid_until: Instant,
     ) -> Failed<Option<HostReply>> {
-        let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
-        let _request = claim.ok_or_else(|| no_room_for("outbound requests"))?;
+        let _request = self.admit(&tenant)?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
         let place = (tenant.clone(), origin.ok_or_else(malformed)?);

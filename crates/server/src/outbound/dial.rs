@@ -1,7 +1,8 @@
 //! Opens a connection for a guest: resolves the name, keeps the open addresses, and dials those.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,6 @@ use futures_util::stream::FuturesUnordered;
 use http_body_util::{Either, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use ipnet::IpNet;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -27,11 +27,13 @@ use torpor_fair::Budget;
 use torpor_http::headers::HEADERS_PARSED_MAX;
 use torpor_model::call::Scheme;
 use torpor_model::grants::{Host, Origin};
+use torpor_model::host_call::socket::ADDRESSES_MAX;
 use torpor_model::host_call::{HostFailure, NetworkFailure};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Instant, Name};
 
 use super::idle::IDLE_TIME_MAX;
+use super::listeners::Listeners;
 use super::written::Counting;
 use super::{OutboundConfig, addresses};
 use crate::pool::Pool;
@@ -62,14 +64,16 @@ impl Drop for Connection {
 }
 
 pub(super) struct Dialer {
-    opened: Vec<IpNet>,
+    config: OutboundConfig,
+    pub listeners: Listeners,
     tls: TlsConnector,
     lookups: Budget,
     resolvers: Pool,
 }
 
 impl Dialer {
-    pub fn new(config: &OutboundConfig) -> anyhow::Result<Dialer> {
+    /// `ports` are those of this node's listeners.
+    pub fn new(config: &OutboundConfig, ports: BTreeSet<u16>) -> anyhow::Result<Dialer> {
         let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
         if let Some(path) = &config.ca_file {
             let mut add = || {
@@ -87,21 +91,18 @@ impl Dialer {
             .with_no_client_auth();
         // Sessions are kept by the server's name alone, so one tenant would resume another's.
         tls.resumption = Resumption::disabled();
-        let (opened, lookups) = (config.allowed_networks.clone(), Budget::new(LOOKUPS_MAX));
+        let listeners = Listeners::new(config.closed_ports.clone().unwrap_or(ports));
+        let (config, lookups) = (config.clone(), Budget::new(LOOKUPS_MAX));
         let resolvers = Pool::start("outbound-names", LOOKUPS_MAX)?;
-        Ok(Dialer { opened, tls: Arc::new(tls).into(), lookups, resolvers })
+        Ok(Dialer { config, listeners, tls: Arc::new(tls).into(), lookups, resolvers })
+    }
+
+    pub async fn watch_listeners(&self) {
+        self.listeners.keep_resolving(&self.resolvers).await
     }
 
     pub async fn dial(&self, tenant: &Name, origin: &Origin) -> Result<Connection, HostFailure> {
-        let mut addresses = self.resolve(tenant, origin).await?;
-        addresses.retain(|address| addresses::is_open(address.ip(), &self.opened));
-        if addresses.is_empty() {
-            return Err(NetworkFailure::AddressProhibited.into());
-        }
-        let start = now();
-        let socket = first_to_answer(addresses).await;
-        let socket = socket.map_err(|error| NetworkFailure::ConnectionRefused.because(&error))?;
-        let round_trip = now() - start;
+        let (socket, round_trip) = self.connect(tenant, &origin.host, origin.port).await?;
         if origin.scheme == Scheme::Http {
             return speak_http(socket, round_trip).await;
         }
@@ -114,22 +115,61 @@ impl Dialer {
         speak_http(self.tls.connect(name, socket).await.map_err(tls_failure)?, round_trip).await
     }
 
-    async fn resolve(
+    /// With how long connecting took.
+    pub async fn connect(
         &self,
         tenant: &Name,
-        origin: &Origin,
-    ) -> Result<Vec<SocketAddr>, HostFailure> {
-        let target = match &origin.host {
-            Host::Address(address) => return Ok(vec![(*address, origin.port).into()]),
-            Host::Name(name) => (name.clone(), origin.port),
+        host: &Host,
+        port: u16,
+    ) -> Result<(TcpStream, Duration), HostFailure> {
+        let mut targets = Vec::new();
+        for address in self.open_addresses(tenant, host).await? {
+            let target = SocketAddr::new(address, port);
+            if addresses::is_open(address, &[]) || !self.listeners.include(target).await {
+                targets.push(target);
+            }
+        }
+        if targets.is_empty() {
+            return Err(prohibited("it is one of the cluster's own listeners"));
+        }
+        let start = now();
+        let socket = first_to_answer(targets).await;
+        let socket = socket.map_err(|error| NetworkFailure::ConnectionRefused.because(&error))?;
+        Ok((socket, now() - start))
+    }
+
+    pub async fn open_addresses(
+        &self,
+        tenant: &Name,
+        host: &Host,
+    ) -> Result<Vec<IpAddr>, HostFailure> {
+        let OutboundConfig { allowed_networks, tenant_networks, .. } = &self.config;
+        let opened = || [allowed_networks].into_iter().chain(tenant_networks.get(tenant));
+        let mut found = self.resolve(tenant, host).await?;
+        found.retain(|address| opened().any(|networks| addresses::is_open(*address, networks)));
+        found.truncate(ADDRESSES_MAX);
+        match found.is_empty() {
+            true => Err(prohibited("only the operator can open its network")),
+            false => Ok(found),
+        }
+    }
+
+    async fn resolve(&self, tenant: &Name, host: &Host) -> Result<Vec<IpAddr>, HostFailure> {
+        let target = match host {
+            Host::Address(address) => return Ok(vec![*address]),
+            Host::Name(name) => (name.clone(), 0),
         };
         let claim = self.lookups.acquire(Some(tenant.clone()), 1, now()).await;
         let lookup = self.resolvers.run(move || {
             let _until_the_thread_is_free = claim;
-            target.to_socket_addrs().map(Vec::from_iter)
+            target.to_socket_addrs().map(|found| found.map(|it| it.ip()).collect())
         });
         lookup.await.map_err(|error| NetworkFailure::NameUnknown.because(&error))
     }
+}
+
+fn prohibited(why: &str) -> HostFailure {
+    HostFailure::Network(NetworkFailure::AddressProhibited, why.into())
 }
 
 /// The second attempt is in the other address family, in case the first has no working route.

@@ -1,4 +1,4 @@
-//! Guests' requests to servers outside the cluster, which the core has found to be granted.
+//! Guests' requests and connections to servers outside the cluster, which the core has found to be granted.
 //!
 //! They have a runtime of their own, so that handshakes and lookups never delay a call.
 
@@ -6,10 +6,12 @@ mod addresses;
 mod client;
 mod dial;
 mod idle;
+mod listeners;
+mod socket;
 mod stream;
 mod written;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -18,8 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
-use torpor_model::host_call::{self, HostCallId};
+use torpor_model::host_call::{Egress, HostCallId};
 use torpor_model::{Instant, Name};
+use torpor_state::map::ClusterMap;
 
 use self::client::Client;
 use self::dial::Dialer;
@@ -32,11 +35,21 @@ use crate::setup::sizing::Sizing;
 pub struct OutboundConfig {
     /// The networks that are open to every tenant's guests, beside the public internet.
     pub allowed_networks: Vec<IpNet>,
+    /// Those that are open to one tenant's.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tenant_networks: BTreeMap<Name, Vec<IpNet>>,
+    /// In those networks, these ports of the members' machines stay closed, beside their peer
+    /// listeners. Without it, the ports of this node's own listeners.
+    pub closed_ports: Option<BTreeSet<u16>>,
     /// Certificates to trust beside the public roots.
     pub ca_file: Option<PathBuf>,
 }
 
 impl OutboundConfig {
+    pub fn opens_networks(&self) -> bool {
+        !self.allowed_networks.is_empty() || !self.tenant_networks.is_empty()
+    }
+
     pub(crate) fn is_default(&self) -> bool {
         *self == OutboundConfig::default()
     }
@@ -57,7 +70,7 @@ struct Shared {
 
 impl Outbound {
     pub fn start(config: &OutboundConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Self> {
-        let dialer = Dialer::new(config)?;
+        let dialer = Dialer::new(config, BTreeSet::new())?;
         let client = Client::new(dialer, sizing.outbound_connections, sizing.memory.outbound);
         let shared = Arc::new(Shared { client, inputs, tasks: Mutex::default() });
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -72,26 +85,28 @@ impl Outbound {
                 swept.client.idle().sweep(torpor_cell::now());
             }
         });
+        if config.opens_networks() {
+            let shared = shared.clone();
+            runtime.spawn(async move { shared.client.dialer.watch_listeners().await });
+        }
         Ok(Outbound { runtime: Some(runtime), shared })
     }
 
-    pub fn send(
-        &self,
-        id: HostCallId,
-        tenant: Name,
-        outbound: host_call::Outbound,
-        valid_until: Instant,
-    ) {
+    pub fn follow(&self, map: &ClusterMap) {
+        self.shared.client.dialer.listeners.follow(&map.members);
+    }
+
+    pub fn send(&self, id: HostCallId, tenant: Name, outbound: Egress, valid_until: Instant) {
         let shared = self.shared.clone();
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
-            let event = match shared
-                .client
-                .send((id, &shared.inputs), tenant, outbound, valid_until)
-                .await
-                .transpose()
-            {
+            let (client, guest) = (&shared.client, (id, &shared.inputs));
+            let result = match outbound {
+                Egress::Request(it) => client.send(guest, tenant, it, valid_until).await,
+                Egress::Socket(it) => client.use_socket(guest, tenant, it, valid_until).await,
+            };
+            let event = match result.transpose() {
                 Some(result) => Event::Outbound { id, result },
                 None => Event::OutboundFenced(id),
             };

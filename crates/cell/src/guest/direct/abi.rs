@@ -235,6 +235,7 @@ tuple!(A 0);
 tuple!(A 0, B 1);
 tuple!(A 0, B 1, C 2);
 tuple!(A 0, B 1, C 2, D 3);
+tuple!(A 0, B 1, C 2, D 3, E 4, F 5, G 6, H 7);
 
 pub(super) const LIST: Shape = <(u32, u32)>::SHAPE;
 

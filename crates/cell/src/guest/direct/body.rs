@@ -19,10 +19,16 @@ use crate::guest::upload::{self, Pieces, Upload};
 
 /// What is unread of a body that comes to the guest.
 #[derive(Default)]
-pub(super) struct Source {
+pub(in crate::guest) struct Source {
     pub bytes: Bytes,
     /// Brings the rest, if it is not whole.
     pub stream: Option<Arc<Stream>>,
+}
+
+impl From<Arc<Stream>> for Source {
+    fn from(stream: Arc<Stream>) -> Source {
+        Source { bytes: Bytes::new(), stream: Some(stream) }
+    }
 }
 
 impl Source {

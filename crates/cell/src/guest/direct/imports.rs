@@ -21,16 +21,14 @@ use super::{Wasi, fields, key_value, outbound, p2, p3, sockets, system};
 use crate::guest::State;
 
 /// Resources that no import gives a guest, so that any use of one is a trap.
-const UNOBTAINABLE: [&str; 9] = [
+const UNOBTAINABLE: [&str; 7] = [
     "wasi:cli/terminal-input.terminal-input",
     "wasi:cli/terminal-output.terminal-output",
     "wasi:filesystem/types.descriptor",
     "wasi:filesystem/types.directory-entry-stream",
-    "wasi:sockets/tcp.tcp-socket",
     "wasi:sockets/udp.udp-socket",
     "wasi:sockets/udp.incoming-datagram-stream",
     "wasi:sockets/udp.outgoing-datagram-stream",
-    "wasi:sockets/ip-name-lookup.resolve-address-stream",
 ];
 
 pub(super) struct Import {

@@ -34,6 +34,7 @@ use wasmtime::{
 };
 
 use self::abi::{Exports, Parcel};
+pub(super) use self::body::Source;
 pub(crate) use self::imports::find;
 pub(super) use self::imports::linker;
 pub(crate) use self::p3::names;
@@ -168,7 +169,8 @@ impl Wasi {
     /// Guests' executors wait for no time at all to let their requests make progress. Says whether the
     /// import must wait for that, which it need not if there are none.
     fn gives_way(&mut self) -> bool {
-        let gives_way = !self.has_waited && self.link.has_unanswered();
+        let is_busy = || self.link.has_unanswered() || !self.link.connections.is_empty();
+        let gives_way = !self.has_waited && is_busy();
         if gives_way {
             self.set_alarm(Instant(0));
         }

@@ -15,6 +15,7 @@ use super::outbound::Options;
 use super::sockets::Network;
 use super::{p2, p3};
 use crate::guest::key_value::{Bucket, Cas};
+use crate::guest::sockets::{Lookup, Socket};
 
 /// These low bits of a handle are zero here, and never in one of a stream, a future or a set.
 pub(super) const TAG_BITS: u32 = 2;
@@ -53,6 +54,8 @@ objects! {
     Fields(Fields),
     Options(Box<Options>),
     Network(Network),
+    Socket(Box<Socket>),
+    Lookup(Box<Lookup>),
     Bucket(Bucket),
     Cas(Box<Cas>),
     Input(p2::Input),

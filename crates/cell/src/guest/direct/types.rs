@@ -27,6 +27,7 @@ macro_rules! record {
         }
     };
 }
+pub(super) use record;
 
 variant!(both Method: Get, Head, Post, Put, Delete, Connect, Options, Trace, Patch, Other(it: String));
 variant!(both Scheme: Http, Https, Other(it: String));

@@ -13,9 +13,10 @@ use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::{Call, Reply};
+use torpor_model::host_call::socket::{Resolved, SocketCall};
 use torpor_model::host_call::{
-    HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
-    HostResult, OPEN_HOST_CALLS_MAX, Outbound,
+    Egress, HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
+    HostResult, OPEN_HOST_CALLS_MAX,
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::{Code, Instant, Name, Problem};
@@ -44,6 +45,8 @@ pub(crate) struct HostCalls {
     /// The keys of `pending`, to find those of one activation.
     ids: BTreeSet<HostCallId>,
     nested: BTreeMap<RequestId, HostCallId>,
+    /// Of the running activations that have looked a name up.
+    resolved: BTreeMap<ActivationId, (HostId, Resolved)>,
 }
 
 struct Pending {
@@ -69,9 +72,9 @@ enum Work {
     Read,
     /// Holds the operation until it is sent.
     Write(Option<Box<Access>>),
-    /// Holds the request until it is answered, as it may come back unsent.
+    /// Holds the request, lookup or connection until it is answered, as it may come back unsent.
     Outbound {
-        outbound: Box<Outbound>,
+        outbound: Box<Egress>,
         requested: Instant,
     },
     /// Holds the call until it is made. A callee with a key inherits no lease.
@@ -152,7 +155,9 @@ impl HostCalls {
         pinned: &PinnedCall,
         io: &mut Io,
     ) -> Result<Work, HostFailure> {
-        pinned.revision().capabilities.check(&call).map_err(HostFailure::Denied)?;
+        let none = Resolved::default();
+        let resolved = self.resolved.get(&id.activation).map_or(&none, |it| &it.1);
+        pinned.revision().capabilities.check(&call, resolved).map_err(HostFailure::Denied)?;
         self.check_bounds(id, pinned.accepted.tenant(), io)?;
         if pinned.is_tentative() && has_effect(&call) && !io.planted(Bug::ActTentatively) {
             io.signal(Signal::WantClaim(pinned.accepted.id));
@@ -161,7 +166,10 @@ impl HostCalls {
         Ok(match call {
             HostCall::Outbound(mut outbound) => {
                 service::pass_trace(&pinned.accepted.call.request, &mut outbound.request);
-                Work::Outbound { outbound: Box::new(outbound), requested: io.now }
+                Work::Outbound { outbound: Box::new(Egress::Request(outbound)), requested: io.now }
+            }
+            HostCall::Socket(call) => {
+                Work::Outbound { outbound: Box::new(Egress::Socket(call)), requested: io.now }
             }
             HostCall::Service(call) => {
                 let (request, mut call) = service::prepare(call, pinned, io)?;
@@ -387,6 +395,13 @@ impl HostCalls {
 
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
         let Some(pending) = self.pending.get_mut(id) else { return };
+        if let Ok(HostReply::Addresses(addresses)) = &result
+            && let Work::Outbound { outbound, .. } = &pending.work
+            && let Egress::Socket(SocketCall::Lookup(name)) = &**outbound
+        {
+            let first = (pending.host, Resolved::default());
+            self.resolved.entry(id.activation).or_insert(first).1.add(name, addresses);
+        }
         let (host, tenant, is_head) =
             (pending.host, pending.tenant.clone(), stream::is_head(&result));
         io.effects.push(match std::mem::replace(&mut pending.has_head, is_head) {
@@ -435,10 +450,12 @@ impl HostCalls {
     }
 
     pub fn activation_ended(&mut self, activation: ActivationId, io: &mut Io) {
+        self.resolved.remove(&activation);
         self.drop_all(self.of(activation).collect(), io);
     }
 
     pub fn host_down(&mut self, host: HostId, io: &mut Io) {
+        self.resolved.retain(|_, (on, _)| *on != host);
         self.drop_all(self.pending.keys_where(|_, pending| pending.host == host), io);
     }
 

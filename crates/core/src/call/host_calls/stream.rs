@@ -77,7 +77,7 @@ pub(super) fn abort(id: HostCallId, io: &mut Io) {
 pub(super) fn is_head(result: &HostResult) -> bool {
     match result {
         Ok(HostReply::Service { reply, .. }) => reply.ledger_status.is_head(),
-        other => matches!(other, Ok(HostReply::Head(_))),
+        other => matches!(other, Ok(HostReply::Head(_) | HostReply::Connected)),
     }
 }
 

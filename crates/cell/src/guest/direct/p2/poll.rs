@@ -1,6 +1,7 @@
 //! `wasi:io/poll`, and the timers that are made for it.
 
 use std::task::Poll::{Pending, Ready};
+use std::task::Waker;
 
 use torpor_model::Instant;
 use wasmtime::{Result, ensure};
@@ -9,6 +10,7 @@ use super::{FutureResponse, FutureTrailers, Input, Output};
 use crate::guest::direct::Wasi;
 use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::table::{Handle, Own};
+use crate::guest::sockets::{Lookup, Socket};
 
 #[derive(Clone, Copy)]
 pub(in crate::guest::direct) enum Pollable {
@@ -16,6 +18,8 @@ pub(in crate::guest::direct) enum Pollable {
     Trailers(Handle<FutureTrailers>),
     Output(Handle<Output>),
     Response(Handle<FutureResponse>),
+    Socket(Handle<Box<Socket>>),
+    Lookup(Handle<Box<Lookup>>),
     Timer(Instant),
 }
 
@@ -28,6 +32,8 @@ impl Wasi {
             Pollable::Trailers(trailers) => self.table.get(trailers)?.is_ready(),
             Pollable::Output(stream) => self.room(stream)? != Some(0),
             Pollable::Response(response) => self.table.get(response)?.is_ready(),
+            Pollable::Socket(socket) => self.table.get(socket)?.poll(Waker::noop()).is_ready(),
+            Pollable::Lookup(lookup) => self.table.get(lookup)?.poll(Waker::noop()).is_ready(),
             Pollable::Timer(at) => at <= self.link.now(),
         })
     }

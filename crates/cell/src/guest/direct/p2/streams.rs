@@ -1,5 +1,6 @@
-//! `wasi:io/streams`, on the call's bodies and its console.
+//! `wasi:io/streams`, on the call's bodies, its connections and its console.
 
+use std::sync::Arc;
 use std::task::Poll::{self, Pending, Ready};
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ pub(in crate::guest::direct) struct Input(pub Source);
 pub(in crate::guest::direct) enum Output {
     Console(Printing),
     Body(Sink),
+    Socket(Arc<crate::guest::Stream>),
 }
 
 pub(in crate::guest::direct) struct IoError(Box<ErrorCode>);
@@ -86,6 +88,9 @@ impl Wasi {
         Ok(match self.table.get(to)? {
             Output::Console(_) => Some(CALL_BYTES_MAX),
             Output::Body(sink) => sink.room(self.link.holding.write_bytes_max()),
+            Output::Socket(stream) => {
+                stream.has_room().map(|it| if it { self.link.holding.write_bytes_max() } else { 0 })
+            }
         })
     }
 
@@ -95,8 +100,14 @@ impl Wasi {
 
     fn write(&mut self, to: Out, bytes: &[u8], is_blocking: bool) -> Result<Moved> {
         let link = &self.link;
+        let is_permitted = || bytes.len() <= link.holding.write_bytes_max();
         let sink = match self.table.get(to)? {
             Output::Body(sink) => sink,
+            Output::Socket(stream) => {
+                ensure!(is_permitted(), "a write was over its permit");
+                moved!(stream.has_room().ok_or(StreamError::Closed));
+                return Ok(stream.write(bytes).map(Ok)?);
+            }
             Output::Console(printing) => {
                 if printing.write(link, bytes)? && is_blocking {
                     link.answer.set_stopped(true);
@@ -104,7 +115,7 @@ impl Wasi {
                 return Ok(Ok(()));
             }
         };
-        ensure!(bytes.len() <= link.holding.write_bytes_max(), "a write was over its permit");
+        ensure!(is_permitted(), "a write was over its permit");
         Ok(match link.answer.unless_failed(sink.write(bytes)) {
             Some(Ok(())) | None => Ok(()),
             Some(Err(Refusal::Closed)) => Err(StreamError::Closed),
