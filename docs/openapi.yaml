@@ -735,6 +735,40 @@ components:
         stopping: {type: boolean}
         shut_out: {type: boolean, description: "A recovery went on without it, so it serves nothing"}
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        program: {$ref: "#/components/schemas/ProgramStatus"}
+    Program:
+      type: object
+      required: [release, protocol, store_format]
+      properties:
+        release: {type: string}
+        protocol: {type: integer, minimum: 0, description: Only nodes with the same one talk to each other}
+        store_format: {type: integer, minimum: 0, description: The newest that it reads}
+    UpgradeOrder:
+      type: object
+      required: [number, prepare, switch, store_format]
+      properties:
+        number: {type: integer, minimum: 0}
+        prepare: {enum: [installed, next, null]}
+        switch:
+          type: [object, "null"]
+          required: [from, to]
+          properties:
+            from: {$ref: "#/components/schemas/Program"}
+            to: {$ref: "#/components/schemas/Program"}
+        store_format: {type: integer, minimum: 0, description: "The last that was confirmed, or 0"}
+    ProgramStatus:
+      type: object
+      required: [running, order, check, quiet]
+      properties:
+        running: {$ref: "#/components/schemas/Program"}
+        order: {$ref: "#/components/schemas/UpgradeOrder"}
+        check:
+          type: [object, "null"]
+          description: What became of that order here. Null while the node works on it.
+          properties:
+            passed: {$ref: "#/components/schemas/Program"}
+            failed: {type: string}
+        quiet: {type: boolean, description: "It is about to switch, and has no call left"}
     Cells:
       type: object
       required: [total, busy]
@@ -828,6 +862,7 @@ components:
         groups: {type: integer, minimum: 0}
         finishing: {type: boolean, description: "It is being drained or removed, and its calls have yet to end. A drain is done once this is false and `groups` is 0."}
         disk: {enum: [short, hangs, null], description: "Why it is given no replica just now, if that is for its disk"}
+        program: {oneOf: [{$ref: "#/components/schemas/ProgramStatus"}, {type: "null"}], description: Null if it is not heard}
     Group:
       type: object
       required: [group, root, leader, replicas]

@@ -28,6 +28,7 @@ pub struct Config {
     pub incarnation: Incarnation,
     /// Nodes can run each other's native code exactly if this is equal.
     pub engine: u64,
+    pub program: torpor_model::upgrade::Program,
     /// A driver gives the one that the node began with. The node keeps here the one in force.
     pub map: Arc<ClusterMap>,
     pub bounds: Bounds,

@@ -21,6 +21,7 @@ use crate::code::repair::{CodeEffect, CodeEvent};
 use crate::control::{ControlReply, ControlRequest};
 use crate::recovery::Notices;
 use crate::telemetry::note::Note;
+use crate::upgrade::{UpgradeEffect, UpgradeEvent};
 use crate::wire::{Envelope, Lane};
 
 /// The driver's name for a call or a control request, below 2^62 and never used twice in an incarnation.
@@ -126,6 +127,7 @@ pub enum Event {
 
     /// The process is to end. It may do so at any time, and costs no call once `Node::has_left`.
     Stop(Stop),
+    Upgrade(UpgradeEvent),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,6 +228,7 @@ pub enum Effect {
     Map(Arc<ClusterMap>),
     /// Has the driver keep this notice, and show it to every node that it can reach.
     Announce(SignedNotice),
+    Upgrade(UpgradeEffect),
 
     Note {
         note: Note,

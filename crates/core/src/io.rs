@@ -33,6 +33,7 @@ use crate::shard::lease::HeldClaims;
 use crate::shard::rpc::{RpcCaller, Rpcs};
 use crate::telemetry::note::Note;
 use crate::tenancy::Accounts;
+use crate::upgrade::Upgrade;
 use crate::wire::{LeaderMessage, Message, Op, PieceRequest, RpcId};
 
 pub(crate) enum Signal {
@@ -158,6 +159,7 @@ pub(crate) struct Io {
     pub accounts: Accounts,
     pub exports: Exports,
     pub stopping: Stopping,
+    pub upgrade: Upgrade,
     pub bodies: Bodies,
     pub unchecked_results: UncheckedResults,
     pub waiters: BTreeSet<Waiter>,
@@ -178,6 +180,7 @@ impl Io {
             gossip: Gossip::new(config.map.clone()),
             rpcs: Rpcs::default(),
             bodies: Bodies::new(config.bounds.unsent_body_bytes),
+            upgrade: Upgrade::new(config.program),
             config,
             wall_clocks: WallClocks::default(),
             disk: DiskSpace::AMPLE,

@@ -22,6 +22,7 @@ mod shares;
 pub mod telemetry;
 mod tenancy;
 mod timed;
+pub mod upgrade;
 pub mod wire;
 
 pub use call::{refuse_by, refuse_unaddressed_by};

@@ -218,6 +218,9 @@ pub struct NodeStatus {
     /// A recovery went on without it, so it serves nothing.
     #[serde(default)]
     pub shut_out: bool,
+    /// None from a release before 0.4.0.
+    #[serde(default)]
+    pub program: Option<crate::upgrade::ProgramStatus>,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -268,6 +271,9 @@ pub struct MemberStatus {
     /// Why it is given no replica just now, if that is for its disk.
     #[serde(default)]
     pub disk: Option<DiskTrouble>,
+    /// None if it is not heard.
+    #[serde(default)]
+    pub program: Option<crate::upgrade::ProgramStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

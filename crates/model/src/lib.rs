@@ -34,6 +34,7 @@ pub mod tenant;
 mod text;
 pub mod text_file;
 mod time;
+pub mod upgrade;
 
 pub use cron::Cron;
 pub use digest::Digest;

@@ -23,6 +23,7 @@ mod responses;
 mod setup;
 mod stop;
 mod traffic;
+mod upgrade;
 mod workers;
 
 pub use durable::write_durably;

@@ -239,6 +239,7 @@ fn core_config(
         node: credentials.node,
         incarnation: Incarnation(u64::from_le_bytes(token::random())),
         engine: torpor_cell::artifact::fingerprint(),
+        program: crate::upgrade::this_program(),
         map: credentials.charter.map.clone(),
         bounds,
         planted: Planted::default(),

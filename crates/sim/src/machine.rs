@@ -202,6 +202,7 @@ impl World {
             node,
             incarnation: boot,
             engine,
+            program: Default::default(),
             map: self.machines[node].charter.clone(),
             bounds,
             planted: self.plan.planted,

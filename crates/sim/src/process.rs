@@ -260,7 +260,7 @@ impl World {
                 self.set_connecting(node, id, false);
                 self.disconnect_server(node, id);
             }
-            Effect::Map(_) => {}
+            Effect::Map(_) | Effect::Upgrade(_) => {}
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::{MemberChange, Membership};
 use torpor_model::limits::MEMBERS_MAX;
+use torpor_model::upgrade::Order;
 use torpor_model::{Code, Name, Problem};
 
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
@@ -19,6 +20,8 @@ pub enum PlacementCommand {
     GiveUp(GroupId),
     /// Ends the group, and makes these its successors. It is committed, and never applied.
     Release(Vec<Shard>),
+    /// Takes effect only if its number is higher than the last.
+    Upgrade(Order),
 }
 
 /// A new leader learns this from its first entry, so it knows all that its predecessors decided.
@@ -26,6 +29,7 @@ pub enum PlacementCommand {
 pub struct Learned {
     pub map: Option<Arc<ClusterMap>>,
     pub given_up: Option<GroupId>,
+    pub upgrade: Option<Order>,
 }
 
 pub(super) fn map_key() -> Key {
@@ -34,6 +38,10 @@ pub(super) fn map_key() -> Key {
 
 pub(super) fn given_up_key() -> Key {
     Key::new(Space::Map).name("given up")
+}
+
+pub(super) fn upgrade_key() -> Key {
+    Key::new(Space::Map).name("upgrade")
 }
 
 pub(super) fn map(rows: &impl Rows) -> Result<Option<Arc<ClusterMap>>, DiskError> {
@@ -60,7 +68,11 @@ pub fn released_to(data: &[u8]) -> Option<Vec<Shard>> {
 
 impl Learned {
     pub(super) fn load(rows: &impl Rows) -> Result<Option<Box<Learned>>, DiskError> {
-        let learned = Learned { map: map_key().get(rows)?, given_up: given_up_key().get(rows)? };
+        let learned = Learned {
+            map: map_key().get(rows)?,
+            given_up: given_up_key().get(rows)?,
+            upgrade: upgrade_key().get(rows)?,
+        };
         Ok((learned != Learned::default()).then(|| Box::new(learned)))
     }
 }
@@ -94,6 +106,15 @@ impl PlacementCommand {
                 let earlier: Option<GroupId> = given_up_key().get(rows)?;
                 given_up_key().put(rows, &attempt.max(earlier.unwrap_or_default()))?;
                 Ok(ShardResponse::Nothing)
+            }
+            PlacementCommand::Upgrade(order) => {
+                let last: Order = upgrade_key().get(rows)?.unwrap_or_default();
+                if order.number <= last.number && order != last {
+                    let detail = "another step of an upgrade came first";
+                    return Ok(ShardResponse::Rejected(Code::Conflict.because(detail)));
+                }
+                upgrade_key().put(rows, &order)?;
+                Ok(ShardResponse::Stored { created: order != last })
             }
             PlacementCommand::Release(_) => unreachable!("a replica stops short of a release"),
         }

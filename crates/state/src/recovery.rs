@@ -142,6 +142,7 @@ pub fn restore_row(
         Some(key) if unsettled::hash_in(key).is_some_and(|hash| !range.contains(&hash)) => Ok(()),
         Some(key) => unsettled::restore(group, key, &row.value),
         None if row.key == placement::given_up_key().0 => Ok(()),
+        None if row.key == placement::upgrade_key().0 => Ok(()),
         None => home::inherit_row(row, group, range),
     }
 }

@@ -15,7 +15,7 @@ use crate::open::{OpenError, Options};
 
 /// Covers the label, the volume, and the rows and log entries of `torpor_state`. Formats 2 and 3 have
 /// the same layout, and fewer kinds of rows and entries.
-pub(crate) const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 4;
 /// From this format on, each commit raises the witness in memory.
 pub(crate) const REMEMBERING_FORMAT: u32 = 3;
 /// From this format on, each root is on both of its pages.

@@ -18,6 +18,7 @@ use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
+use torpor_model::upgrade;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
 use torpor_state::map::{ClusterMap, Hash};
 use torpor_state::{Access, TenantAction, backup};
@@ -148,6 +149,10 @@ pub enum ControlRequest {
     Cluster,
     /// `Map`, as the root has it after the change.
     Member(MemberChange),
+    /// `Order`: the one that would take this step, if all members are fit for it.
+    DraftOrder(upgrade::Step),
+    /// `Order`, once the root has it.
+    GiveOrder(upgrade::Order),
     /// `Recovery`.
     Recover {
         body: RecoverBody,
@@ -177,6 +182,7 @@ impl ControlRequest {
                 | ControlRequest::Prune { .. }
                 | ControlRequest::WriteKeys { .. }
                 | ControlRequest::Member(_)
+                | ControlRequest::GiveOrder(_)
                 | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
                 | ControlRequest::Domain(
                     DomainRequest::Seed { .. }
@@ -223,6 +229,7 @@ pub enum ControlReply {
     Node(NodeStatus),
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),
+    Order(upgrade::Order),
     Tenant(TenantReply),
     Page(backup::Page),
     Recovery(RecoveryPlan),

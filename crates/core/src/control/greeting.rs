@@ -29,6 +29,7 @@ impl Control {
                 map.shard_at(Hash::of_service(service)).replicas.clone()
             }
             ControlRequest::Cluster
+            | ControlRequest::DraftOrder(_)
             | ControlRequest::Logs { .. }
             | ControlRequest::Activity { .. } => map.members.iter().map(|it| it.id).collect(),
             _ => Vec::new(),

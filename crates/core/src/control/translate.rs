@@ -111,7 +111,13 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
         }
         ControlRequest::Domain(request) => return request.ops(io),
-        ControlRequest::Cluster => return vec![(io.config.map.root.group, Op::Query(Query::Map))],
+        ControlRequest::Cluster | ControlRequest::DraftOrder(_) => {
+            return vec![(io.config.map.root.group, Op::Query(Query::Map))];
+        }
+        ControlRequest::GiveOrder(order) => {
+            let command = Command::Placement(PlacementCommand::Upgrade(order));
+            return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
+        }
         ControlRequest::Member(change) => {
             let command = Command::Placement(PlacementCommand::Member(change));
             return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
@@ -160,6 +166,10 @@ pub(super) fn reply(
         }
         (ControlRequest::Cluster, _) => Ok(own_view(io)),
         (_, ShardResponse::Rejected(problem)) => Err(problem),
+        (ControlRequest::DraftOrder(step), _) => {
+            crate::upgrade::order_for(*step, io).map(ControlReply::Order)
+        }
+        (ControlRequest::GiveOrder(order), _) => Ok(ControlReply::Order(*order)),
         (ControlRequest::Component { service, .. }, ShardResponse::Code(facts)) => {
             let map = &io.config.map;
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
@@ -282,6 +292,11 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
             groups,
             finishing,
             boot: incarnation,
+            program: io
+                .peers
+                .peer_status(id, io.now)
+                .filter(|_| alive)
+                .map(|it| (*it.program).clone()),
             disk,
         }
     };

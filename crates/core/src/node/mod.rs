@@ -12,6 +12,7 @@ mod reshape;
 mod signals;
 mod status;
 mod stop;
+mod switch;
 mod sync_times;
 mod writes;
 
@@ -225,6 +226,7 @@ impl Node {
             Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
             Event::OutboundFenced(id) => self.host_calls.refence(id, &mut self.cells, leases, io),
             Event::Stop(stop) => io.stopping.advance(stop, io.now),
+            Event::Upgrade(event) => self.upgrade_event(event),
         }
         self.settle();
     }
@@ -324,6 +326,7 @@ impl Node {
         let closed_some = self.follow_map();
         if self.stirred || has_news || self.groups.is_any_touched() {
             self.cells.stands_aside = self.should_stand_aside();
+            self.poll_switch();
             if self.io.peers.announce(self.peer_status(), self.io.now) {
                 self.io.resend_rpcs();
             }
@@ -372,5 +375,6 @@ impl Node {
         }
         self.tick_leaving();
         self.tick_stop();
+        self.tick_switch();
     }
 }

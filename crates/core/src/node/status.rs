@@ -71,6 +71,7 @@ impl Node {
                 .copied()
                 .collect(),
             awaits: self.awaits(),
+            program: self.io.upgrade.status.clone(),
             sync_time: self.writes.syncs.announced,
             room: Some(
                 self.io
@@ -105,6 +106,7 @@ impl Node {
             engine: format!("{:016x}", self.io.config.engine),
             stopping: self.io.stopping.has_begun(),
             shut_out: self.recovery.is_shut_out,
+            program: Some((*self.io.upgrade.status).clone()),
             replicas: self.replicas().map(replica).collect(),
         }
     }

@@ -252,6 +252,7 @@ impl Group {
             }
             if let Some(learned) = &applied.placement {
                 learned.map.iter().for_each(|map| io.gossip.learn_decided(map));
+                learned.upgrade.into_iter().for_each(|it| io.upgrade.learn(it, &mut io.effects));
                 let given_up = learned.given_up.map(Verdict::GivenUp);
                 given_up.into_iter().for_each(|it| io.gossip.learn_verdict(self.id, it));
             }

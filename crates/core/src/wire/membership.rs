@@ -69,6 +69,7 @@ pub struct PeerStatus {
     /// What its last few syncs took together, or lately did.
     pub sync_time: Duration,
     pub room: Option<Room>,
+    pub program: Arc<torpor_model::upgrade::ProgramStatus>,
 }
 
 /// How busy a node was at its last tick.

@@ -270,6 +270,7 @@ impl Driver {
                 self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
+            Effect::Upgrade(effect) => self.outputs.links.orders.take(effect),
             Effect::Map(map) => {
                 self.outputs.outbound.follow(&map);
                 self.outputs.links.follow(map);

@@ -75,6 +75,7 @@ struct Peer {
 pub(crate) struct Links {
     pub credentials: Credentials,
     pub notices: Arc<NoticeBoard>,
+    pub orders: crate::upgrade::Orders,
     addresses: BTreeMap<Name, String>,
     map: watch::Sender<Arc<ClusterMap>>,
     /// The members that share a group with this one.
@@ -124,6 +125,7 @@ impl Links {
         let links = Arc::new(Links {
             credentials,
             notices,
+            orders: Default::default(),
             addresses: addresses.clone(),
             map: watch::Sender::new(map),
             mates: Default::default(),

@@ -10,7 +10,7 @@ use crate::settings::Settings;
 
 pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let status: ClusterStatus = settings.client()?.get("/v1/cluster".into()).await?;
-    let heads = ["NODE", "ZONE", "PEER", "MEMBERSHIP", "GROUPS", "STATE"];
+    let heads = ["NODE", "ZONE", "PEER", "MEMBERSHIP", "GROUPS", "RELEASE", "PROTOCOL", "STATE"];
     let members = output::table(heads, status.members.iter().map(member));
     let groups = output::table(["GROUP", "LEADER", "REPLICAS"], status.groups.iter().map(group));
     let moves = match status.moves {
@@ -43,7 +43,7 @@ pub fn obstacles(status: &ClusterStatus) -> BTreeSet<String> {
     disks.chain(lost).collect()
 }
 
-fn member(member: &MemberStatus) -> [String; 6] {
+fn member(member: &MemberStatus) -> [String; 8] {
     let MemberStatus { name, zone, peer, alive, ready, membership, groups, .. } = member;
     let state = match (alive, ready) {
         (false, _) => "silent",
@@ -51,7 +51,12 @@ fn member(member: &MemberStatus) -> [String; 6] {
         (true, true) => "ready",
     };
     let membership = format!("{membership:?}").to_lowercase();
-    [name.to_string(), zone.clone(), peer.clone(), membership, groups.to_string(), state.into()]
+    let (release, protocol) = match member.program.as_ref().map(|it| it.running) {
+        Some(it) => (it.release.to_string(), it.protocol.to_string()),
+        None => ("-".into(), "-".into()),
+    };
+    let (name, groups) = (name.to_string(), groups.to_string());
+    [name, zone.clone(), peer.clone(), membership, groups, release, protocol, state.into()]
 }
 
 fn group(

@@ -16,6 +16,7 @@ impl Crowd {
                 (member.id, Incarnation(member.id.0.into()), Bounds::new(1, 1));
             let (map, planted) = (map.clone(), Default::default());
             Peers::new(&Config {
+                program: Default::default(),
                 node,
                 incarnation,
                 engine: 0,

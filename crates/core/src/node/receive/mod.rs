@@ -11,7 +11,7 @@ use torpor_state::map::NodeId;
 
 use super::Node;
 use crate::telemetry::note::Note;
-use crate::wire::{Envelope, Message};
+use crate::wire::{Envelope, Lane, Message};
 
 impl Node {
     pub(super) fn open(&mut self, from: NodeId, envelope: Envelope) {
@@ -21,6 +21,7 @@ impl Node {
         if let Some(by) = self.io.peers.leap(from, &envelope, self.io.now) {
             self.leap(by);
         }
+        let may_have_status = envelope.lane == Lane::Control;
         let received = self.io.peers.receive(from, envelope, self.io.now);
         self.stirred |= received.restarted;
         if received.restarted {
@@ -35,6 +36,10 @@ impl Node {
             self.retry_waiters();
         }
         self.io.compare_maps(from);
+        if may_have_status {
+            self.compare_orders(from);
+            self.stirred |= self.io.upgrade.wait.is_some();
+        }
         for message in received.messages {
             self.receive(from, message);
             self.settle();

@@ -41,6 +41,7 @@ impl Five {
                 secret_key: None,
                 domain: "localhost".into(),
                 engine: 0,
+                program: Default::default(),
             };
             let (mut io, base) = (Io::new(config, Instant(1)), LogPosition { term: 1, index: 1 });
             let recovered = RecoveredGroup::of_successor(Trust::Whole, Some(base));

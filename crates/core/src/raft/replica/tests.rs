@@ -36,6 +36,7 @@ impl Follower {
             secret_key: None,
             domain: "localhost".into(),
             engine,
+            program: Default::default(),
         };
         let io = Io::new(config, Instant(0));
         let base = Some(LogPosition { term: 1, index: 1 });

@@ -73,6 +73,7 @@ impl Lone {
             secret_key: None,
             domain: "localhost".into(),
             engine: 0,
+            program: Default::default(),
         };
         let (io, first) = (Io::new(config, Instant(0)), LogPosition { term: 1, index: 1 });
         Lone {

@@ -1,0 +1,146 @@
+//! Changing the program of all members at once.
+//!
+//! ```text
+//! prepare ──► each member checks ──► switch ──► each runs the other program ──► confirm ──► stores convert
+//! ```
+//!
+//! Each step is an [`Order`]. The node that takes the operator's request makes it from the last one, if every
+//! member's status allows that, and the root keeps only the first order of each number. Orders then spread
+//! with every status. A driver keeps the latest on disk, and shows it to members of any protocol.
+//!
+//! No promise to a client rests on this: to every other protocol a switch is a restart.
+
+use std::sync::Arc;
+
+use torpor_model::api::Membership;
+use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Step, Switch};
+use torpor_model::{Code, Name, Problem};
+
+use crate::event::Effect;
+use crate::io::Io;
+
+#[derive(Debug)]
+pub enum UpgradeEvent {
+    /// From this node's disk, or from a member to which it has no link.
+    Ordered(Order),
+    /// The end of preparing for the order with this number, or the reason why the node cannot switch.
+    Checked(u64, Check),
+    /// The listeners accept no more.
+    Closing,
+    /// No further `Event::Call` comes. Gets `Proceed` once no member has a call left.
+    Closed,
+    /// The process has taken over from another, and clients wait. Gets `Proceed` once it can answer them.
+    Resuming,
+}
+
+#[derive(Debug)]
+pub enum UpgradeEffect {
+    /// Keep it durably, then convert the store to its format, and then switch or prepare as it says.
+    Follow(Order),
+    /// It may never come, so a driver waits only for so long.
+    Proceed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wait {
+    ForQuiet,
+    ForHolders,
+}
+
+pub(crate) struct Upgrade {
+    pub status: Arc<ProgramStatus>,
+    pub wait: Option<Wait>,
+}
+
+impl Upgrade {
+    pub fn new(running: Program) -> Upgrade {
+        Upgrade { status: Arc::new(ProgramStatus { running, ..Default::default() }), wait: None }
+    }
+
+    pub fn learn(&mut self, order: Order, effects: &mut Vec<Effect>) {
+        if order.number > self.status.order.number {
+            let status = Arc::make_mut(&mut self.status);
+            (status.order, status.check) = (order, None);
+            effects.push(Effect::Upgrade(UpgradeEffect::Follow(order)));
+        }
+    }
+}
+
+type Roll<'a> = [(&'a Name, &'a ProgramStatus)];
+
+/// The order that takes `step`. A silent member that is not active follows when it comes back.
+pub(crate) fn order_for(step: Step, io: &Io) -> Result<Order, Problem> {
+    let (map, mut roll) = (&io.config.map, Vec::new());
+    for member in &map.members {
+        let is_linked = io.peers.is_linked(member.id, io.now);
+        match io.peers.peer_status(member.id, io.now).filter(|_| is_linked) {
+            Some(status) => roll.push((&member.name, &*status.program)),
+            None if map.membership(member.id) != Some(Membership::Active) => {}
+            None => {
+                return Err(Code::Conflict.because(format_args!(
+                    "every member must take part, so start {} or remove it",
+                    member.name
+                )));
+            }
+        }
+    }
+    next_order(step, &io.upgrade.status, &roll)
+}
+
+fn next_order(
+    step: Step,
+    &ProgramStatus { running, order: last, .. }: &ProgramStatus,
+    roll: &Roll,
+) -> Result<Order, Problem> {
+    if step == (Step::Switch {}) && last.prepare.is_none() {
+        let unprepared = || Code::Conflict.because("no program has been prepared");
+        return last.switch.map(|_| last).ok_or_else(unprepared);
+    }
+    for (name, status) in roll {
+        if status.order != last || status.is_switching() {
+            let detail = format_args!("{name} has yet to follow the last order");
+            return Err(Code::ShardUnavailable.because(detail));
+        }
+        if status.running != running {
+            return Err(Code::Conflict.because(format_args!(
+                "all members must run one release, but {name} runs {} and another {running}",
+                status.running
+            )));
+        }
+    }
+    // A member that was away still needs the switch that led here. One that none could follow is dropped.
+    let switch = last.switch.filter(|it| it.to == running);
+    let next = Order { number: last.number + 1, prepare: None, switch, ..last };
+    Ok(match step {
+        Step::Prepare { program } => Order { prepare: Some(program), ..next },
+        Step::Confirm {} => Order { store_format: running.store_format, ..next },
+        Step::Switch {} => {
+            let to = checked_by_all(roll).map_err(|it| Code::Conflict.because(it))?;
+            if to == running {
+                return Err(Code::Conflict.because(format_args!("all members run {to} already")));
+            }
+            if to.store_format < last.store_format {
+                return Err(Code::Conflict.because(format_args!(
+                    "{to} cannot read the stores, which were converted when {running} was confirmed"
+                )));
+            }
+            Order { switch: Some(Switch { from: running, to }), ..next }
+        }
+    })
+}
+
+fn checked_by_all(roll: &Roll) -> Result<Program, String> {
+    let mut first = None;
+    for (name, status) in roll {
+        let program = match &status.check {
+            Some(Check::Passed(program)) => *program,
+            Some(Check::Failed(cause)) => return Err(format!("{name} failed its check: {cause}")),
+            None => return Err(format!("{name} is still preparing")),
+        };
+        let (other, expected) = *first.get_or_insert((name, program));
+        if program != expected {
+            return Err(format!("{name} would run {program}, but {other} {expected}"));
+        }
+    }
+    first.map(|(_, program)| program).ok_or_else(|| "no member has checked a program".into())
+}
