@@ -3,9 +3,11 @@
 //! The settings are read and sent back under `If-Match`, so that a change made meanwhile is not
 //! undone.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
 use torpor_model::api::{Acknowledgment, ChangeBody};
-use torpor_model::{Code, Digest, Generation, Release, Revision, Route, ServiceId};
+use torpor_model::{Code, Digest, Generation, Release, Revision, ServiceId};
 
 use crate::client::Client;
 use crate::{exit, output};
@@ -49,7 +51,7 @@ fn with_settings_of(
     };
     // Taken apart in full, so that a new setting cannot be forgotten here.
     let Revision {
-        routes,
+        mut routes,
         limits,
         variables,
         capabilities,
@@ -59,13 +61,20 @@ fn with_settings_of(
         credential_headers,
         streaming,
     } = replaced;
+    let of_code = routes.iter_mut().filter(|route| route.files.is_none());
+    let old =
+        BTreeSet::from_iter(of_code.map(|it| std::mem::replace(&mut it.component, component)));
     ensure!(
-        routes.iter().all(|route| route.component == routes[0].component),
+        !old.is_empty(),
+        "the service has only files, and no component to replace: deploy a manifest"
+    );
+    ensure!(
+        old.len() == 1,
         "the service has several components, and one cannot replace them: deploy its manifest"
     );
     Ok(ChangeBody {
         component: None,
-        routes: Some(routes.into_iter().map(|route| Route { component, ..route }).collect()),
+        routes: Some(routes),
         limits: Some(limits),
         variables: Some(variables),
         capabilities: Some(capabilities),

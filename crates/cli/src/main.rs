@@ -11,6 +11,7 @@ mod oci;
 mod output;
 mod package;
 mod settings;
+mod site;
 mod timeline;
 mod verbs;
 

@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use toml::Spanned;
+use torpor_model::files::{Files, WrittenFiles};
 use torpor_model::{Capabilities, Limits, Name, Schedule, text_file};
 
 use crate::builds::Build;
 use crate::exit::Exit;
 use crate::package::read_at_most;
+use crate::site::Folder;
 
 pub const FILE_NAME: &str = "torpor.toml";
 const BYTES_MAX: usize = 1 << 20;
@@ -19,8 +22,8 @@ const BYTES_MAX: usize = 1 << 20;
 #[derive(Debug, PartialEq)]
 pub struct Manifest {
     pub name: Name,
-    /// Path prefixes and their components' files.
-    pub routes: Vec<(String, PathBuf)>,
+    /// Each with its path prefix.
+    pub routes: Vec<(String, Source)>,
     /// The top-level one, and then those of the routes.
     pub builds: Vec<Build>,
     pub limits: Limits,
@@ -32,6 +35,12 @@ pub struct Manifest {
     pub streaming: Option<bool>,
 }
 
+#[derive(Debug, PartialEq)]
+pub enum Source {
+    Component(PathBuf),
+    Files(Folder, Arc<Files>),
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Written {
@@ -39,7 +48,7 @@ struct Written {
     source: Option<Spanned<PathBuf>>,
     build: Option<Build>,
     #[serde(default)]
-    routes: Vec<WrittenRoute>,
+    routes: Vec<Spanned<WrittenRoute>>,
     #[serde(default)]
     limits: Limits,
     #[serde(default)]
@@ -59,7 +68,15 @@ struct WrittenRoute {
     /// `route` is Spin's name, and `prefix` the control API's.
     #[serde(alias = "prefix")]
     route: String,
-    source: PathBuf,
+    source: Option<PathBuf>,
+    files: Option<PathBuf>,
+    index: Option<String>,
+    fallback: Option<String>,
+    fallback_status: Option<u16>,
+    precompressed: Option<bool>,
+    headers: Option<BTreeMap<String, String>>,
+    #[serde(default)]
+    publish_hidden: Vec<String>,
     build: Option<Build>,
 }
 
@@ -109,12 +126,19 @@ impl Manifest {
         } = written;
         let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
         let of_route =
-            |it: &mut WrittenRoute| Some(it.build.take()?.within(folder, Some(&it.source)));
-        let builds = own.into_iter().chain(routes.iter_mut().filter_map(of_route));
+            |it: &mut WrittenRoute| Some(it.build.take()?.within(folder, it.source.as_deref()));
+        let builds =
+            own.into_iter().chain(routes.iter_mut().map(Spanned::get_mut).filter_map(of_route));
         let builds = builds.collect::<anyhow::Result<_>>()?;
+        let resolve = |route: Spanned<WrittenRoute>| {
+            let span = Some(route.span());
+            route.into_inner().resolve(folder).map_err(|it| locate(text, span, &it.to_string()))
+        };
         let routes = match (source, routes.is_empty()) {
-            (Some(source), true) => vec![("/".into(), folder.join(source.into_inner()))],
-            (None, false) => routes.into_iter().map(|route| route.resolve(folder)).collect(),
+            (Some(source), true) => {
+                vec![("/".into(), Source::Component(folder.join(source.into_inner())))]
+            }
+            (None, false) => routes.into_iter().map(resolve).collect::<Result<_, _>>()?,
             (None, true) => bail!("give the component as `source = \"FILE.wasm\"`, or [[routes]]"),
             (Some(source), false) => {
                 return Err(locate(text, Some(source.span()), "give this or [[routes]], not both"));
@@ -137,14 +161,48 @@ impl Manifest {
 
 impl WrittenRoute {
     /// Spin writes a prefix as `/api/...`. Here every route is a prefix, with or without the dots.
-    fn resolve(self, folder: &Path) -> (String, PathBuf) {
+    fn resolve(self, folder: &Path) -> anyhow::Result<(String, Source)> {
         let prefix = match self.route.strip_suffix("/...") {
             Some("") => "/",
             // A pattern is refused, and the error should show it as it was written.
             Some(prefix) if !torpor_model::Route::is_pattern(prefix) => prefix,
             _ => &self.route,
         };
-        (prefix.into(), folder.join(self.source))
+        let WrittenRoute {
+            index,
+            fallback,
+            fallback_status,
+            precompressed,
+            headers,
+            publish_hidden,
+            ..
+        } = self;
+        let settings = WrittenFiles { index, fallback, fallback_status, precompressed, headers };
+        ensure!(publish_hidden.is_empty() || self.files.is_some(), "publish_hidden needs `files`");
+        let has_path = publish_hidden.iter().any(|name| name.contains('/'));
+        ensure!(!has_path, "publish_hidden takes names, such as \".htaccess\", and no paths");
+        let source = match (settings.resolve(self.files.is_some())?, self.source, self.files) {
+            (_, Some(source), None) => Source::Component(folder.join(source)),
+            (_, None, Some(path)) if path.as_os_str().is_empty() => {
+                bail!("`files` names no folder")
+            }
+            (Some(settings), None, Some(path)) => {
+                Source::Files(Folder { path: folder.join(path), publish_hidden }, settings)
+            }
+            _ => bail!("a route has either `source = \"FILE.wasm\"` or `files = \"FOLDER\"`"),
+        };
+        Ok((prefix.into(), source))
+    }
+}
+
+impl Source {
+    pub fn exists(&self) -> bool {
+        if let Source::Component(path) = self { path.is_file() } else { self.path().is_dir() }
+    }
+
+    pub fn path(&self) -> &Path {
+        let (Source::Component(path) | Source::Files(Folder { path, .. }, _)) = self;
+        path
     }
 }
 
@@ -178,6 +236,9 @@ fn suggest(message: &str) -> Option<String> {
     const SIMILARITY_MIN: f64 = 0.7;
     let (key, known) = message.strip_prefix("unknown field `")?.rsplit_once("`, expected ")?;
     let known: Vec<&str> = known.split('`').skip(1).step_by(2).collect();
+    if key == "files" && known.contains(&"routes") {
+        return Some("`files` belongs in a [[routes]] table, beside `route = \"/\"`".into());
+    }
     let similarity = |known: &str| strsim::jaro(&key.to_lowercase(), known);
     let nearest = known.iter().max_by(|a, b| similarity(a).total_cmp(&similarity(b)))?;
     Some(match similarity(nearest) >= SIMILARITY_MIN {
@@ -199,7 +260,7 @@ mod tests {
     #[test]
     fn a_source_is_the_route_for_every_path_and_lies_beside_the_manifest() {
         let manifest = parse(HELLO).unwrap();
-        assert_eq!(manifest.routes, [("/".into(), "app/hello.wasm".into())]);
+        assert_eq!(manifest.routes, [("/".into(), Source::Component("app/hello.wasm".into()))]);
         assert_eq!(manifest.limits, Limits { cpu: "1s".parse().unwrap(), ..Limits::default() });
     }
 
@@ -210,6 +271,23 @@ mod tests {
         let manifest = parse(format!("name = 'a'\n{routes}")).unwrap();
         let prefixes: Vec<_> = manifest.routes.iter().map(|(prefix, _)| prefix).collect();
         assert_eq!(prefixes, ["/", "/api", "/b"]);
+    }
+
+    #[test]
+    fn a_route_has_a_component_or_files() {
+        let route = |lines: &str| parse(format!("name = 'a'\n[[routes]]\nroute = '/'\n{lines}"));
+        assert_eq!(route("files = 'dist'").unwrap().routes[0].1.path(), Path::new("app/dist"));
+        for (lines, expected) in [
+            ("", "line 2: a route has either"),
+            ("files = 'a'\nsource = 'b'", "line 2: a route has either"),
+            ("files = ''", "line 2: `files` names no folder"),
+            ("source = 'b'\nfallback = 'c'", "line 2: index, fallback"),
+            ("files = 'a'\npublish_hidden = ['b/.c']", "line 2: publish_hidden takes names"),
+        ] {
+            let error = route(lines).unwrap_err();
+            assert!(error.starts_with(expected), "{error}");
+        }
+        assert!(parse("name = 'a'\nfiles = 'b'").unwrap_err().contains("belongs in a [[routes]]"));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A service as it lies on the user's disk, read whole and checked before anything is sent.
+//! A service as it lies on the user's disk, read and checked before anything is sent.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -13,8 +13,9 @@ use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
 
 use crate::client::Client;
 use crate::exit::{Exit, Stop};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Source};
 use crate::oci::Reference;
+use crate::site::{Site, Stored};
 use crate::{bare, output};
 
 pub struct Package {
@@ -23,6 +24,10 @@ pub struct Package {
     pub change: ChangeBody,
     /// Each with the file or the reference that it came from.
     pub components: BTreeMap<Digest, (String, Bytes)>,
+    /// By their places among the routes. Those get their digests as their files are uploaded.
+    pub sites: BTreeMap<usize, Site>,
+    /// Also those files that the service has already.
+    pub uploads_all: bool,
 }
 
 impl Package {
@@ -51,9 +56,16 @@ impl Package {
         let mut package = Package::named(name.unwrap_or(manifest.name));
         let mut routes = Vec::new();
         for (prefix, source) in manifest.routes {
-            let unbuilt = !manifest.builds.is_empty() && !source.exists();
-            ensure!(!unbuilt, "{} does not exist: run `torpor build`", source.display());
-            routes.push(Route { prefix, component: package.add_file(&source)?, files: None });
+            let unbuilt = !manifest.builds.is_empty() && !source.path().exists();
+            ensure!(!unbuilt, "{} does not exist: run `torpor build`", source.path().display());
+            let (component, files) = match source {
+                Source::Component(path) => (package.add_file(&path)?, None),
+                Source::Files(folder, files) => {
+                    package.sites.insert(routes.len(), Site::read(&folder, &files)?);
+                    (Digest([0; _]), Some(files))
+                }
+            };
+            routes.push(Route { prefix, component, files });
         }
         package.change = ChangeBody {
             routes: Some(routes),
@@ -71,7 +83,8 @@ impl Package {
     }
 
     fn named(name: Name) -> Package {
-        Package { name, change: ChangeBody::default(), components: BTreeMap::new() }
+        let (change, components, sites, uploads_all) = Default::default();
+        Package { name, change, components, sites, uploads_all }
     }
 
     fn add_file(&mut self, path: &Path) -> anyhow::Result<Digest> {
@@ -85,6 +98,11 @@ impl Package {
         digest
     }
 
+    pub fn routes_with_files(&mut self) -> impl Iterator<Item = (&mut Route, &Site)> {
+        let routes = self.change.routes.iter_mut().flatten().enumerate();
+        routes.filter_map(|(place, route)| Some((route, self.sites.get(&place)?)))
+    }
+
     /// The cluster checks the same, but only after the uploads.
     fn validate(&self) -> anyhow::Result<()> {
         Change::try_from(self.change.clone())?;
@@ -94,7 +112,7 @@ impl Package {
     }
 
     pub async fn deploy(
-        &self,
+        mut self,
         client: &Client,
         service: &ServiceId,
         if_generation: Option<Generation>,
@@ -104,6 +122,14 @@ impl Package {
             warn_of(path, code);
             let uploaded = client.upload(service, *digest, code.clone()).await;
             uploaded.with_context(|| format!("cannot upload {path}"))?;
+        }
+        let mut stored = match self.uploads_all || self.sites.is_empty() {
+            true => Stored::distrusted(),
+            false => Stored::of(client, service).await?,
+        };
+        for (route, site) in self.routes_with_files() {
+            let uploaded = site.upload(client, service, &mut stored).await;
+            route.component = uploaded.with_context(|| format!("cannot upload {}", site.origin))?;
         }
         match self.change.component {
             Some(it) => bare::deploy(client, service, (it, &self.change), if_generation).await,

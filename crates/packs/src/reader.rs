@@ -46,6 +46,7 @@ pub enum ReadError {
 #[derive(Clone, Debug)]
 pub struct Reader {
     dir: PathBuf,
+    packs_max: usize,
     open: Arc<Mutex<Open>>,
 }
 
@@ -85,7 +86,12 @@ impl Reader {
     pub const DESCRIPTORS_MAX: usize = 2 * OPEN_PACKS_MAX + 1;
 
     pub fn new(dir: impl Into<PathBuf>) -> Reader {
-        Reader { dir: dir.into(), open: Arc::default() }
+        Reader { dir: dir.into(), packs_max: OPEN_PACKS_MAX, open: Arc::default() }
+    }
+
+    /// For a process that needs its descriptors for sockets.
+    pub fn with_few_descriptors(self) -> Reader {
+        Reader { packs_max: OPEN_PACKS_MAX / 8, ..self }
     }
 
     /// Call it every few seconds: a deleted pack keeps its room for as long as it is open.
@@ -163,7 +169,7 @@ impl Reader {
             File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path);
         let pack = Pack { file, direct: direct.ok().map(Arc::new) };
         let packs = &mut lock(&self.open).packs;
-        packs.drain(..packs.len().saturating_sub(OPEN_PACKS_MAX - 1));
+        packs.drain(..packs.len().saturating_sub(self.packs_max - 1));
         packs.push_back((number, pack.clone()));
         Ok(pack)
     }

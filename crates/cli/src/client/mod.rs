@@ -3,6 +3,7 @@
 //! Every request is safe to repeat. `exit.rs` says what its attempts add up to.
 
 mod domains;
+mod files;
 mod http;
 mod members;
 mod meter;

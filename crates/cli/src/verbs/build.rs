@@ -14,10 +14,11 @@ pub async fn run(project: Project, settings: &Settings) -> anyhow::Result<()> {
         output::progress(format_args!("{} has no [build] table", path.display()));
     }
     builds::run(&builds).await?;
-    let sources: Vec<_> = routes.iter().map(|(_, source)| source.to_string_lossy()).collect();
+    let sources: Vec<_> =
+        routes.iter().map(|(_, source)| source.path().to_string_lossy()).collect();
     for (_, source) in &routes {
         let advice = "`source` must name the file that the command in [build] writes";
-        ensure!(source.is_file(), "no build made {}: {advice}", source.display());
+        ensure!(source.exists(), "no build made {}: {advice}", source.path().display());
     }
     let value = serde_json::json!({"service": name, "sources": sources});
     output::result(settings, &value, format_args!("{name} is built: {}", sources.join(", ")))

@@ -21,7 +21,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let package = arguments.project.package(arguments.name)?;
+    let mut package = arguments.project.package(arguments.name)?;
     let limit = package.change.limits.unwrap_or_default().memory;
     for invalid in package.change.schedules.iter().flatten().filter_map(Schedule::ambiguity) {
         let when = "A deploy is refused unless the service has this schedule already.";
@@ -47,7 +47,16 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
             "warnings": warnings,
         }));
     }
+    let mut folders = Vec::new();
+    for (route, site) in package.routes_with_files() {
+        route.component = site.first_digest()?;
+        let (origin, files, bytes) = (&site.origin, site.files(), site.bytes());
+        text += &format!("{origin}: files: {files}, {} KiB\n", bytes.div_ceil(1024));
+        folders.push(serde_json::json!({"source": origin, "files": files, "size_bytes": bytes}));
+    }
     let (name, change) = (&package.name, &package.change);
-    let value = serde_json::json!({"service": name, "components": components, "change": change});
+    let value = serde_json::json!({
+        "service": name, "components": components, "folders": folders, "change": change,
+    });
     output::result(settings, &value, format_args!("{text}{name} can be deployed"))
 }

@@ -27,12 +27,15 @@ pub struct Arguments {
     /// Also set this secret, to the value of the environment variable of the same name
     #[arg(long = "secret", value_name = "NAME")]
     secrets: Vec<String>,
+    /// Upload all static files, also those that the service has already
+    #[arg(long)]
+    upload_all: bool,
     #[command(flatten)]
     guard: Guard,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let Arguments { project, build, name, canary, secrets, guard } = arguments;
+    let Arguments { project, build, name, canary, secrets, upload_all, guard } = arguments;
     if build {
         builds::run_without(&Manifest::read(&project.manifest()?)?.builds, &secrets).await?;
     }
@@ -44,7 +47,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         }
         None => project.package(name)?,
     };
-    package.change.canary = canary;
+    (package.change.canary, package.uploads_all) = (canary, upload_all);
     if !secrets.is_empty() {
         let secrets = secrets.into_iter().map(super::secret::from_environment);
         package.change.secrets = Some(Secrets(secrets.collect::<Result<_, _>>()?));

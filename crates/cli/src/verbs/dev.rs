@@ -15,7 +15,7 @@ use super::{Project, logs, up};
 use crate::builds::{self, Build};
 use crate::client::{Address, Client, service_path};
 use crate::local::{Folder, Shape, Walls};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Source};
 use crate::output;
 use crate::package::Package;
 use crate::settings::Settings;
@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Arguments {
     #[command(flatten)]
     project: Project,
-    /// Build and deploy again when the manifest, a source or a file of `build.watch` changes
+    /// Build and deploy again when the manifest, a source, a static file or a file of `build.watch` changes
     #[arg(long)]
     watch: bool,
     /// The node's folder, which keeps its port, secrets and key-value data
@@ -136,7 +136,10 @@ fn inputs(manifest: &Manifest) -> Stamps {
 }
 
 fn sources(manifest: &Manifest) -> Stamps {
-    stamp(manifest.routes.iter().map(|(_, source)| source.clone()))
+    stamp(manifest.routes.iter().flat_map(|(_, source)| match source {
+        Source::Component(path) => vec![path.clone()],
+        Source::Files(folder, _) => folder.walk().unwrap_or_default().files.into_values().collect(),
+    }))
 }
 
 fn stamp(paths: impl IntoIterator<Item = PathBuf>) -> Stamps {

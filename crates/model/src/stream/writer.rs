@@ -84,7 +84,14 @@ impl Writer {
 
     /// Whether more would leave at once.
     pub fn has_credit(&self) -> bool {
-        self.unsent_bytes == 0 && self.credit.is_some_and(|it| it > FRAME_BYTES)
+        self.room() > 0
+    }
+
+    /// How much more would leave at once, in one frame or a few.
+    pub fn room(&self) -> usize {
+        self.credit
+            .filter(|_| self.unsent_bytes == 0)
+            .map_or(0, |it| it.saturating_sub(FRAME_BYTES))
     }
 
     /// See [`Frame::Taken`].

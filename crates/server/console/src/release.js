@@ -6,7 +6,8 @@ import { visible, words } from "./format.js";
 const shortDigest = (digest) => digest.slice("sha256:".length).slice(0, 12);
 
 /** @param {Revision} revision */
-const components = ({ routes }) => routes.map((it) => shortDigest(it.component)).join("+");
+const components = ({ routes }) =>
+  routes.map((it) => shortDigest("files" in it ? it.files : it.component)).join("+");
 
 /** As in `torpor history`. @param {Release} release */
 export const codeOf = ({ stable, canary }) =>
@@ -16,6 +17,20 @@ export const codeOf = ({ stable, canary }) =>
 /** @param {Generation} generation */
 export const causeOf = ({ cause }) =>
   typeof cause === "string" ? words(cause) : `Rollback to ${cause.rollback_to}`;
+
+/** @param {Route} route */
+function ofRoute(route) {
+  const name = `Route ${route.prefix}`;
+  if (!("files" in route)) return [[name, route.component]];
+  const { files, index, fallback, fallback_status, precompressed, headers } = route;
+  return [
+    [name, `files ${files}`],
+    [`${name} · index`, index],
+    [`${name} · fallback`, fallback ? `${fallback} (${fallback_status})` : ""],
+    [`${name} · precompressed`, precompressed ? "on" : ""],
+    ...Object.entries(headers).map(([header, it]) => [`${name} · header ${header}`, it]),
+  ];
+}
 
 /** @param {Revision} revision @returns {Map<string, string>} */
 function ofRevision({
@@ -30,7 +45,7 @@ function ofRevision({
   streaming,
 }) {
   const all = [
-    ...routes.map((it) => [`Route ${it.prefix}`, it.component]),
+    ...routes.flatMap(ofRoute),
     [
       "Limits",
       Object.entries(limits)

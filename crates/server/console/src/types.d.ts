@@ -68,8 +68,17 @@ interface AuditEntry {
   service: string | null;
   detail: string;
 }
+interface Files {
+  files: string;
+  index: string;
+  fallback?: string;
+  fallback_status?: number;
+  precompressed: boolean;
+  headers: Record<string, string>;
+}
+type Route = { prefix: string } & ({ component: string } | Files);
 interface Revision {
-  routes: { prefix: string; component: string }[];
+  routes: Route[];
   limits: Record<string, string>;
   variables: Record<string, string>;
   capabilities: Record<string, string[]>;

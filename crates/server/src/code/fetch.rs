@@ -13,6 +13,7 @@ use torpor_model::{Digest, Problem};
 use torpor_packs::{PutError, Record};
 use torpor_state::map::NodeId;
 
+use super::sites::is_of_files;
 use super::transfer::{Client, join_records};
 use super::{CodeService, attempt};
 
@@ -187,6 +188,7 @@ impl CodeService {
                 }
                 _ => {}
             },
+            None if is_of_files(record.header()) => return Ok(false),
             None => self.compile_from(record).await?,
         }
         Ok(true)

@@ -17,6 +17,7 @@ mod read_back;
 mod released;
 mod remains;
 mod sharing;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -47,6 +48,7 @@ pub(crate) use self::files::CodeFiles;
 pub(crate) use self::files::seal_whole;
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
+pub(crate) use self::sites::FileUpload;
 pub(crate) use self::transfer::Asker;
 use self::transfer::Client;
 use crate::budget::tie;
@@ -159,10 +161,7 @@ impl CodeService {
         let (bytes, files, size_bytes) = (component.clone(), self.files.clone(), component.len());
         let (actual, known) =
             self.pool.run(move || (Digest::of(&bytes), files.claim(digest))).await;
-        if actual != digest {
-            let detail = format!("the {size_bytes} bytes have the digest {actual}, not {digest}");
-            return Err(Code::DigestMismatch.because(detail));
-        }
+        check_digest(actual, digest, size_bytes)?;
         let known = if known { self.load(vec![digest]).await.pop() } else { None };
         let record = match known.filter(|record| record.header().note != 0) {
             Some(record) => record,
@@ -260,6 +259,11 @@ async fn deliver(code: Weak<CodeService>, to: NodeId, records: Vec<Record>) -> b
         Ok(true)
     })
     .await
+}
+
+fn check_digest(actual: Digest, claimed: Digest, size_bytes: usize) -> Result<(), Problem> {
+    let detail = format_args!("the {size_bytes} bytes have the digest {actual}, not {claimed}");
+    if actual == claimed { Ok(()) } else { Err(Code::DigestMismatch.because(detail)) }
 }
 
 /// The same record, which keeps `claim` for as long as it lives.

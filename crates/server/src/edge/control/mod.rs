@@ -7,6 +7,7 @@ mod console;
 mod credentials;
 mod domains;
 mod download;
+mod files;
 mod logs;
 mod map;
 mod members;
@@ -182,6 +183,12 @@ impl ControlEdge {
             Route::Upload(service, digest) => {
                 return self.upload(service, digest, seat, body).await;
             }
+            Route::DownloadFiles(service, it) => {
+                return self.download_files(service, it, seat, head).await;
+            }
+            Route::UploadFiles(service, it) => {
+                return self.upload_files(service, it, seat, body).await;
+            }
             Route::Prune(service) => {
                 let PruneBody { keep } = parse::settings(&self.read_json(&seat, body).await?)?;
                 let keep = keep.unwrap_or(PRUNE_KEEP_DEFAULT).get();
@@ -300,6 +307,20 @@ impl ControlEdge {
         Ok(bytes)
     }
 
+    /// Returns a seat for the upload itself.
+    async fn ask_for_room(
+        &self,
+        seat: ControlSeat<'_>,
+        service: &ServiceId,
+        component: Digest,
+        bytes: usize,
+    ) -> Result<ControlSeat<'_>, Problem> {
+        let (service, size_bytes) = (service.clone(), bytes as u64);
+        let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
+        seat.ask(ControlRequest::Room { service, component, size_bytes }, None).await?;
+        self.inputs.bearers_seat(bearer, tenant)
+    }
+
     async fn upload(
         &self,
         service: ServiceId,
@@ -309,12 +330,7 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.permit_max() >> 20 << 20);
         let component = self.read(&seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
-        let size_bytes = component.len() as u64;
-        let question =
-            ControlRequest::Room { service: service.clone(), component: digest, size_bytes };
-        let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
-        seat.ask(question, None).await?;
-        let seat = self.inputs.bearers_seat(bearer, tenant)?;
+        let seat = self.ask_for_room(seat, &service, digest, component.len()).await?;
         let warnings = self.code.warnings(component.clone()).await;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
         let request =

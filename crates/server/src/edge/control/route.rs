@@ -13,6 +13,7 @@ use super::parse;
 use super::recovery::RecoveryRoute;
 use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
+use crate::code::FileUpload;
 use crate::edge::invalid;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub(super) enum Route {
     Prune(ServiceId),
     Upload(ServiceId, Digest),
     Download(ServiceId, Digest),
+    UploadFiles(ServiceId, (FileUpload, Digest)),
+    DownloadFiles(ServiceId, (FileUpload, Digest)),
     History(ServiceId),
     Change(ServiceId),
     Generation(ServiceId, Generation),
@@ -70,6 +73,8 @@ impl Route {
             | Route::Prune(service)
             | Route::Upload(service, _)
             | Route::Download(service, _)
+            | Route::UploadFiles(service, _)
+            | Route::DownloadFiles(service, _)
             | Route::History(service)
             | Route::Change(service)
             | Route::Generation(service, _)
@@ -96,7 +101,7 @@ impl Route {
 
     /// Whether a `GET` of it has the core read what a tenant can make large.
     pub fn reads_records(&self) -> bool {
-        self.owner().is_some() && !matches!(self, Route::Download(..))
+        self.owner().is_some() && !matches!(self, Route::Download(..) | Route::DownloadFiles(..))
     }
 
     /// Where its records lie, if that is in one shard.
@@ -114,6 +119,7 @@ impl Route {
             Route::Logs(_) | Route::Outcome(..) => Scope::Logs,
             Route::Delete(_) | Route::Prune(_) => Scope::Delete,
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
+            Route::UploadFiles(..) | Route::DownloadFiles(..) => Scope::Deploy,
             Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
             Route::Store(..) => Scope::Data,
             Route::Domains(_, DomainRoute::List) => Scope::Read,
@@ -193,6 +199,13 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 ("DELETE", []) => Route::Delete(id()?),
                 ("PUT", ["components", digest]) => Route::Upload(id()?, digest.parse()?),
                 ("GET", ["components", digest]) => Route::Download(id()?, digest.parse()?),
+                ("GET" | "PUT", [kind @ ("parts" | "listings"), digest]) => {
+                    let kind =
+                        if *kind == "parts" { FileUpload::Part } else { FileUpload::Listing };
+                    let route =
+                        if method == "GET" { Route::DownloadFiles } else { Route::UploadFiles };
+                    route(id()?, (kind, digest.parse()?))
+                }
                 ("GET", ["generations"]) => Route::History(id()?),
                 ("POST", ["generations"]) => Route::Change(id()?),
                 ("GET", ["generations", number]) => {

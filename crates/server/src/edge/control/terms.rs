@@ -68,6 +68,7 @@ impl Route {
                 | Route::SetSecret(..)
                 | Route::Store(_, _, StoreRoute::Put(_) | StoreRoute::SetEntries)
                 | Route::Upload(..)
+                | Route::UploadFiles(..)
                 | Route::Prune(_)
                 | Route::Tenant(_, TenantRoute::Put | TenantRoute::AddToken)
                 | Route::Member(MemberRoute::Join(_))

@@ -1,0 +1,160 @@
+//! Which files a route's folder publishes. None lies outside it, and none is hidden unless the manifest names it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use torpor_files::{FILES_MAX, SITE_BYTES_MAX};
+use torpor_model::Size;
+use torpor_model::files::validate_path;
+use walkdir::{DirEntry, WalkDir};
+
+use crate::manifest;
+
+const WELL_KNOWN: &str = ".well-known";
+/// Links between folders can multiply them without any loop.
+const ENTRIES_MAX: usize = 3 * FILES_MAX;
+
+#[derive(Debug, PartialEq)]
+pub struct Folder {
+    pub path: PathBuf,
+    /// Names that are published although they would be hidden.
+    pub publish_hidden: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Published {
+    /// By their paths in the site.
+    pub files: BTreeMap<String, PathBuf>,
+    pub left_out: Vec<PathBuf>,
+}
+
+impl Folder {
+    /// It reads no file, so a folder that is too large fails at once.
+    pub fn walk(&self) -> anyhow::Result<Published> {
+        let shown = self.path.display();
+        let root = self.path.canonicalize().with_context(|| format!("cannot read {shown}"))?;
+        ensure!(root.is_dir(), "`files` must name a folder, and {shown} is none");
+        let (mut published, mut bytes) = (Published::default(), 0_u64);
+        let mut walk = WalkDir::new(&self.path).follow_links(true).min_depth(1).into_iter();
+        for _ in 0..ENTRIES_MAX {
+            let Some(entry) = walk.next() else {
+                ensure!(!published.files.is_empty(), "{shown} has no file to publish");
+                return Ok(published);
+            };
+            let path = entry.as_ref().map_or_else(walkdir::Error::path, |it| Some(it.path()));
+            let relative =
+                path.and_then(|it| it.strip_prefix(&self.path).ok()).unwrap_or("".as_ref());
+            if self.hides(relative) {
+                published.left_out.push(relative.into());
+                if entry.is_ok_and(|it| it.file_type().is_dir()) {
+                    walk.skip_current_dir();
+                }
+                continue;
+            }
+            let (name, entry) = (relative.to_str().map(String::from), entry?);
+            self.check(&entry, &root).with_context(|| entry.path().display().to_string())?;
+            if entry.file_type().is_file() {
+                let name = name
+                    .with_context(|| format!("{:?} has a name that is not UTF-8", entry.path()))?;
+                validate_path(&name).with_context(|| shown.to_string())?;
+                bytes = bytes.saturating_add(entry.metadata()?.len());
+                ensure!(bytes <= SITE_BYTES_MAX, "{shown} has over {}", Size(SITE_BYTES_MAX));
+                ensure!(published.files.len() < FILES_MAX, "{shown} has over {FILES_MAX} files");
+                published.files.insert(name, entry.into_path());
+            }
+        }
+        bail!("{shown} has over {ENTRIES_MAX} files and folders")
+    }
+
+    fn hides(&self, relative: &Path) -> bool {
+        relative.iter().any(|name| {
+            let is_private =
+                name.as_encoded_bytes().starts_with(b".") || name == manifest::FILE_NAME;
+            is_private && name != WELL_KNOWN && !self.publish_hidden.iter().any(|it| name == &**it)
+        })
+    }
+
+    fn check(&self, entry: &DirEntry, root: &Path) -> anyhow::Result<()> {
+        if entry.path_is_symlink() {
+            let target = entry.path().canonicalize()?;
+            let Ok(within) = target.strip_prefix(root) else {
+                bail!(
+                    "this link leads out of the folder, to {}: copy what it names",
+                    target.display()
+                );
+            };
+            ensure!(
+                !self.hides(within),
+                "this link leads to {}, which is hidden",
+                within.display()
+            );
+        }
+        let kind = entry.file_type();
+        ensure!(kind.is_file() || kind.is_dir(), "this is no plain file or folder");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::OsStr;
+    use std::fs;
+    use std::os::unix::ffi::OsStrExt;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    fn walk(prepare: impl FnOnce(&Path)) -> Result<Vec<String>, String> {
+        let outer = tempfile::tempdir().unwrap();
+        let path = outer.path().join("dist");
+        for file in
+            ["../secret", "a/b", ".env", ".git/config", "a/.keep", ".well-known/x", "torpor.toml"]
+        {
+            fs::create_dir_all(path.join(file).parent().unwrap()).unwrap();
+            fs::write(path.join(file), "").unwrap();
+        }
+        prepare(&path);
+        let published = Folder { path, publish_hidden: vec![".keep".into()] }.walk();
+        published.map(|it| it.files.into_keys().collect()).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn hidden_files_stay_out_and_links_within_the_folder_are_followed() {
+        let links = [("a", "latest"), ("a/b", "c"), ("nowhere", ".#lock"), ("..", ".up")];
+        let found =
+            walk(|it| links.iter().for_each(|(to, name)| symlink(to, it.join(name)).unwrap()));
+        assert_eq!(
+            found.unwrap(),
+            [".well-known/x", "a/.keep", "a/b", "c", "latest/.keep", "latest/b"]
+        );
+    }
+
+    #[test]
+    fn whatever_cannot_be_published_is_named() {
+        for (target, fault) in [
+            ("../secret", "leads out of the folder"),
+            ("a/../..", "leads out of the folder"),
+            (".env", "which is hidden"),
+            (".git", "which is hidden"),
+            (".", "loop"),
+            ("nowhere", "No such file"),
+        ] {
+            let error = walk(|it| symlink(target, it.join("link")).unwrap()).unwrap_err();
+            assert!(error.contains("dist/link") && error.contains(fault), "{error}");
+        }
+        let huge = |it: &Path| fs::File::create(it.join("x")).unwrap().set_len(5 << 30).unwrap();
+        let socket =
+            |it: &Path| drop(std::os::unix::net::UnixListener::bind(it.join("x")).unwrap());
+        let named =
+            |name| move |it: &Path| fs::write(it.join(OsStr::from_bytes(name)), "").unwrap();
+        for (result, fault) in [
+            (walk(huge), "has over 4GiB"),
+            (walk(socket), "no plain file"),
+            (walk(named(b"caf\xe9")), "not UTF-8"),
+            (walk(named(b"a\nb")), "control character"),
+        ] {
+            assert!(result.as_ref().is_err_and(|it| it.contains(fault)), "{result:?}");
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! From a request to the head of its answer, and the bytes of which file follow.
+//!
+//! A path is only ever a key of the listing. It meets no file system.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
+use torpor_model::call::{HeadersBuilder, Response};
+use torpor_model::files::{Files, validate_path};
+
+use crate::conditions::{Asked, accepts, evaluate};
+use crate::serve::{Host, Lacking, Site};
+use crate::table::Entry;
+
+const CACHE_CONTROL: &str = "cache-control";
+const CONTENT_TYPE: &str = "content-type";
+/// So that a switch of generations reaches browsers and proxies too.
+const REVALIDATE: &str = "no-cache";
+const METHODS: (&str, &str) = ("allow", "GET, HEAD, OPTIONS");
+/// The best first, each with the ending of its files.
+const CODINGS: [(&str, &str); 2] = [("br", ".br"), ("gzip", ".gz")];
+const USUAL_FIELDS: usize = 8;
+const USUAL_TEXT_BYTES: usize = 256;
+
+pub(crate) struct Found {
+    pub path: String,
+    /// Of its first segment.
+    pub entry: Entry,
+}
+
+pub(crate) struct Answer {
+    pub response: Response,
+    /// Never empty. The response has no body of its own then.
+    pub body: Option<(Found, Range<u64>)>,
+}
+
+impl<H: Host> Site<'_, H> {
+    pub async fn answer(&mut self) -> Result<Answer, Lacking> {
+        let (request, files) = (&self.order.request, &*self.order.files);
+        match request.method.as_str() {
+            "GET" | "HEAD" => {}
+            "OPTIONS" => return Ok(plain(files, 204, &[METHODS], "")),
+            _ => return Ok(plain(files, 405, &[METHODS], "Files can only be read.\n")),
+        }
+        let target = request.target.as_str();
+        let (target, query) = target.split_at(target.find('?').unwrap_or(target.len()));
+        let Some((path, is_folder)) = decode(&target[self.order.prefix_bytes..]) else {
+            return Ok(plain(files, 400, &[], "No file can have this path.\n"));
+        };
+        if !(is_folder || path.is_empty())
+            && let Some(found) = self.find(path.clone()).await?
+        {
+            return self.present(found, 200).await;
+        }
+        let index = [&*path, if path.is_empty() { "" } else { "/" }, &files.index].concat();
+        match self.find(index).await? {
+            Some(found) if is_folder => return self.present(found, 200).await,
+            // Without the slash, the page's relative links would lead out of its folder.
+            Some(_) => {
+                return Ok(plain(files, 301, &[("location", &format!("{target}/{query}"))], ""));
+            }
+            None => {}
+        }
+        if let Some(fallback) = &files.fallback
+            && let Some(found) = self.find(fallback.clone()).await?
+        {
+            return self.present(found, files.fallback_status).await;
+        }
+        Ok(plain(files, 404, &[], "There is no such file.\n"))
+    }
+
+    async fn find(&mut self, path: String) -> Result<Option<Found>, Lacking> {
+        Ok(self.look_up(&path, 0).await?.map(|entry| Found { path, entry }))
+    }
+
+    /// The file that goes in the place of `found`, and its coding.
+    async fn negotiate(&mut self, found: Found) -> Result<(Found, Option<&'static str>), Lacking> {
+        for (coding, ending) in CODINGS {
+            if self.order.files.precompressed
+                && accepts(&self.order.request, coding)
+                && let Some(smaller) = self.find([&found.path, ending].concat()).await?
+            {
+                return Ok((smaller, Some(coding)));
+            }
+        }
+        Ok((found, None))
+    }
+
+    async fn present(&mut self, found: Found, status: u16) -> Result<Answer, Lacking> {
+        let (request, files) = (&self.order.request, &*self.order.files);
+        let content_type = type_of(&found.path);
+        let (found, coding) = self.negotiate(found).await?;
+        let size = found.entry.file_bytes;
+        let etag = ["\"", &hex::encode(found.entry.tag.to_be_bytes()), "\""].concat();
+        let asked = if status == 200 { evaluate(request, &etag, size) } else { Asked::Whole };
+        let (status, range) = match asked {
+            Asked::Whole => (status, 0..size),
+            Asked::Part(range) => (206, range),
+            Asked::NotModified => (304, 0..0),
+            Asked::PreconditionFailed => {
+                return Ok(plain(files, 412, &[], "The file has changed.\n"));
+            }
+            Asked::Unsatisfiable => {
+                let size = ("content-range", &*format!("bytes */{size}"));
+                return Ok(plain(files, 416, &[size], "The file has no such range.\n"));
+            }
+        };
+        let mut headers =
+            common_headers(files, status != 404, (status != 304).then_some(&content_type));
+        let mut push = |name, value: &str| headers.push(name, value.as_bytes());
+        if status != 404 {
+            push("etag", &etag);
+            push("accept-ranges", "bytes");
+        }
+        if status != 304 {
+            push("content-length", &(range.end - range.start).to_string());
+            coding.into_iter().for_each(|coding| push("content-encoding", coding));
+        }
+        if status == 206 {
+            push("content-range", &format!("bytes {}-{}/{size}", range.start, range.end - 1));
+        }
+        if files.precompressed {
+            push("vary", "accept-encoding");
+        }
+        let response = Response { status, headers: headers.build(), body: Bytes::new() };
+        // Nobody reads the answer to a firing.
+        let is_read = request.method == "GET" && request.schedule().is_none() && !range.is_empty();
+        Ok(Answer { response, body: is_read.then_some((found, range)) })
+    }
+}
+
+/// Takes what follows a route's prefix. Returns the path, and whether it ended in a slash.
+fn decode(rest: &str) -> Option<(String, bool)> {
+    if matches!(rest, "" | "/") {
+        return Some((String::new(), rest == "/"));
+    }
+    let (encoded, is_folder) = rest.strip_suffix('/').map_or((rest, false), |it| (it, true));
+    let path = percent_decode_str(encoded.strip_prefix('/')?).decode_utf8().ok()?;
+    // An encoded slash would get past the prefixes of other routes.
+    let has_same_names = path.split('/').count() == encoded.matches('/').count();
+    (has_same_names && validate_path(&path).is_ok()).then(|| (path.into(), is_folder))
+}
+
+fn type_of(path: &str) -> String {
+    let known = mime_guess::from_path(path).first_raw().unwrap_or("application/octet-stream");
+    [known, if known.starts_with("text/") { "; charset=utf-8" } else { "" }].concat()
+}
+
+/// The route's headers, and the defaults that they leave. Its type and caching are only for its files.
+fn common_headers(files: &Files, is_file: bool, content_type: Option<&str>) -> HeadersBuilder {
+    let mut headers = HeadersBuilder::with_capacity(USUAL_FIELDS, USUAL_TEXT_BYTES);
+    let applies = |name: &str| is_file || ![CACHE_CONTROL, CONTENT_TYPE].contains(&name);
+    let defaults = [(CACHE_CONTROL, REVALIDATE), ("x-content-type-options", "nosniff")];
+    for (name, value) in content_type.map(|it| (CONTENT_TYPE, it)).into_iter().chain(defaults) {
+        if !(applies(name) && files.headers.contains_key(name)) {
+            headers.push(name, value.as_bytes());
+        }
+    }
+    for (name, value) in files.headers.iter().filter(|(name, _)| applies(name)) {
+        headers.push(name, value.as_bytes());
+    }
+    headers
+}
+
+/// An answer with no file in it.
+fn plain(files: &Files, status: u16, more: &[(&str, &str)], text: &'static str) -> Answer {
+    let content_type = (!text.is_empty()).then_some("text/plain; charset=utf-8");
+    let mut headers = common_headers(files, false, content_type);
+    more.iter().for_each(|(name, value)| headers.push(name, value.as_bytes()));
+    Answer {
+        response: Response { status, headers: headers.build(), body: text.into() },
+        body: None,
+    }
+}
