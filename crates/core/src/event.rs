@@ -265,10 +265,6 @@ impl FencedReply {
     }
 
     /// Whether a guest answered, and its code did not have to be loaded.
-    pub fn ran_warm(&self) -> bool {
-        matches!(self.reply.outcome, Outcome::Success(_)) && self.reply.timing.wake.is_none()
-    }
-
     /// Whether this very request was turned away for lack of capacity.
     pub(crate) fn overload(&self) -> Option<Overload> {
         let Outcome::Problem(Problem { code: Code::Overloaded, .. }) = self.reply.outcome else {

@@ -141,6 +141,15 @@ impl<K: Clone + Eq + Hash, T> FairQueue<K, T> {
         self.take(tenant, ticket, false)
     }
 
+    /// The same for all items that are `unwanted`. This looks at each.
+    pub fn remove_where(&mut self, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
+        let lines = self.lines.iter();
+        let all = lines.flat_map(|(tenant, line)| line.waiting.iter().map(move |it| (tenant, it)));
+        let found = all.filter(|(_, it)| unwanted(&it.item));
+        let found = Vec::from_iter(found.map(|(tenant, it)| (tenant.clone(), it.ticket)));
+        found.iter().filter_map(|(tenant, ticket)| self.remove(tenant, *ticket)).collect()
+    }
+
     pub fn get_mut(&mut self, tenant: &K, ticket: Ticket) -> Option<&mut T> {
         let line = self.lines.get_mut(tenant)?;
         line.position(ticket).map(|position| &mut line.waiting[position].item)

@@ -23,7 +23,6 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 use super::Input;
 use super::executor::Executor;
 use super::lines::{Lines, STANDING_PARTS};
-use super::warmth::Warmth;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
 
@@ -54,7 +53,6 @@ pub(super) fn behind() -> Problem {
 pub(super) struct CallThread {
     pub seats: Budget,
     room: Room,
-    warmth: Warmth,
     state: Mutex<State>,
     /// Replies from turns on other threads.
     mail: Mutex<Vec<(RequestId, FencedReply)>>,
@@ -80,13 +78,7 @@ struct Client {
 }
 
 impl CallThread {
-    pub fn new(
-        index: usize,
-        call_threads: usize,
-        bounds: &Bounds,
-        room: Room,
-        warmth: Warmth,
-    ) -> CallThread {
+    pub fn new(index: usize, call_threads: usize, bounds: &Bounds, room: Room) -> CallThread {
         let lines = Lines::new(QUEUED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
         let (clients, door, hangups, task) = Default::default();
         CallThread {
@@ -94,7 +86,6 @@ impl CallThread {
                 (bounds.calls / call_threads).max(SEATS_MIN).min(room.seats / call_threads),
             ),
             room,
-            warmth,
             state: Mutex::new(State { next_id: index as u64, clients, lines, door, hangups, task }),
             mail: Mutex::default(),
         }
@@ -125,8 +116,7 @@ impl CallThread {
         let (service, now, mut state) = (call.service.clone(), now(), self.state());
         let id = RequestId(state.next_id);
         let give_up = torpor_core::refuse_by(&call, arrived);
-        let is_warm = self.warmth.is_warm(&service, now);
-        if !state.lines.join(&service.tenant, id, now, give_up, is_warm) {
+        if !state.lines.join(&service.tenant, id, now, give_up) {
             return None;
         }
         let (answer, reply) = oneshot::channel();
@@ -161,9 +151,6 @@ impl CallThread {
             now,
         );
         drop(state);
-        if reply.ran_warm() {
-            self.warmth.ran_warm(&service, now);
-        }
         let place = self.room.place(service, reply.body_bytes());
         let _client_left = answer.send((reply, place));
     }

@@ -23,7 +23,6 @@ use torpor_model::{Instant, Problem};
 use super::call_thread::{CallThread, control_id};
 use super::executor::Executor;
 use super::reads::Reads;
-use super::warmth::Warmth;
 use crate::code::Bundle;
 use crate::metrics::Level;
 use crate::responses::Room;
@@ -114,9 +113,7 @@ pub(crate) fn inputs(
         queues.push(receiver);
         sender
     };
-    let warmth = Warmth::new();
-    let call_thread =
-        |index| CallThread::new(index, call_threads, bounds, room.clone(), warmth.clone());
+    let call_thread = |index| CallThread::new(index, call_threads, bounds, room.clone());
     let executor = Arc::new(Executor::new((0..call_threads).map(call_thread).collect()));
     let reserved_seats = bounds.control_requests / 32;
     let inputs = Inputs {

@@ -1,15 +1,12 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
-//! Those whose first call is warm have at least every other turn, or a storm's thousands of tenants would take all.
 //!
 //! The thread's sockets are the back of the same queue, so a call's wait counts from when it reached them. The queue
 //! stands once most calls have waited too long, for no stall. Such calls of the tenants that have most are then refused.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use torpor_core::event::RequestId;
-use torpor_fair::{Stalls, Tally, may_take};
+use torpor_fair::{FairQueue, Stalls, Tally};
 use torpor_model::{Instant, Name};
 
 use crate::metrics::Level;
@@ -32,13 +29,7 @@ pub(super) struct Lines {
     bound: usize,
     /// A call is late if it, or the first in its line, has waited for longer.
     patience: Duration,
-    len: usize,
-    /// Holds the tenants in `turns`, and no others.
-    lines: HashMap<Name, VecDeque<Lined>>,
-    /// First those whose next call is not known to be warm, and then the others.
-    turns: [VecDeque<Name>; 2],
-    /// Since the last turn of any other line.
-    warm_turns: usize,
+    queue: FairQueue<Name, Lined>,
     /// The calls that were late since the last calm, and when the last one was.
     late: Tally<Name>,
     late_at: Instant,
@@ -53,19 +44,15 @@ struct Lined {
     id: RequestId,
     since: Instant,
     give_up: Instant,
-    is_warm: bool,
 }
 
 impl Lines {
     pub fn new(bound: usize, patience: Duration) -> Lines {
-        let (len, lines, turns, late, late_at) = Default::default();
+        let (queue, late, late_at) = Default::default();
         Lines {
             bound,
             patience,
-            len,
-            lines,
-            turns,
-            warm_turns: 0,
+            queue,
             late,
             late_at,
             late_excess: 0,
@@ -76,7 +63,10 @@ impl Lines {
 
     /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
     fn look(&mut self, wanted: Instant, now: Instant) {
-        self.stalls.runs(if self.len > 0 { wanted.min(self.stalls.ran_at()) } else { wanted }, now);
+        self.stalls.runs(
+            if self.queue.is_empty() { wanted } else { wanted.min(self.stalls.ran_at()) },
+            now,
+        );
     }
 
     /// Ask once for each call, when its head is read.
@@ -106,7 +96,7 @@ impl Lines {
 
     fn is_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
         self.look(arrived, now);
-        let since = self.lines.get(tenant).map_or(arrived, |line| arrived.min(line[0].since));
+        let since = self.queue.oldest_of(tenant).map_or(arrived, |oldest| arrived.min(oldest));
         now - since > self.patience
     }
 
@@ -131,28 +121,16 @@ impl Lines {
     }
 
     fn has_room(&self, tenant: &Name) -> bool {
-        may_take(self.lines.get(tenant).map_or(0, VecDeque::len), self.bound - self.len)
+        self.queue.has_room(tenant, self.bound)
     }
 
     /// False if the call is refused.
-    pub fn join(
-        &mut self,
-        tenant: &Name,
-        id: RequestId,
-        now: Instant,
-        give_up: Instant,
-        is_warm: bool,
-    ) -> bool {
+    pub fn join(&mut self, tenant: &Name, id: RequestId, now: Instant, give_up: Instant) -> bool {
         self.look(now, now);
         if !self.has_room(tenant) {
             return false;
         }
-        let line = self.lines.entry(tenant.clone()).or_insert_with(|| {
-            self.turns[usize::from(is_warm)].push_back(tenant.clone());
-            VecDeque::new()
-        });
-        line.push_back(Lined { id, since: now, give_up, is_warm });
-        self.len += 1;
+        self.queue.push(tenant, Lined { id, since: now, give_up }, 1, now);
         true
     }
 
@@ -167,28 +145,12 @@ impl Lines {
         self.look(now, now);
         let is_in_time = self.is_in_time(now);
         if calls_max == 0 {
-            self.expire(now, |id| each(id, false));
+            self.queue.remove_where(|it| !is_in_time(it)).iter().for_each(|it| each(it.id, false));
         }
-        for _ in 0..calls_max {
-            let Some(tenant) = self.next_turn() else { break };
-            let line = self.lines.get_mut(&tenant).expect("a tenant with a turn has a line");
-            let call = line.pop_front().expect("a line has a call");
-            self.len -= 1;
+        for (_, call) in std::iter::from_fn(|| self.queue.pop()).take(calls_max) {
             each(call.id, is_in_time(&call));
-            match line.front() {
-                None => _ = self.lines.remove(&tenant),
-                Some(next) => self.turns[usize::from(next.is_warm)].push_back(tenant),
-            }
         }
-        self.len > 0
-    }
-
-    /// Where most lines are warm, they share by number, or one crawler would have half of all turns.
-    fn next_turn(&mut self) -> Option<Name> {
-        let [others, warm] = &mut self.turns;
-        let is_warms = self.warm_turns.saturating_mul(others.len()) < warm.len();
-        self.warm_turns = if is_warms { self.warm_turns + 1 } else { 0 };
-        if is_warms { warm.pop_front() } else { others.pop_front() }
+        !self.queue.is_empty()
     }
 
     fn is_in_time(&self, now: Instant) -> impl Fn(&Lined) -> bool + use<> {
@@ -198,22 +160,8 @@ impl Lines {
         }
     }
 
-    fn expire(&mut self, now: Instant, mut each: impl FnMut(RequestId)) {
-        let is_in_time = self.is_in_time(now);
-        self.lines.retain(|_, line| {
-            line.iter().filter(|call| !is_in_time(call)).for_each(|call| each(call.id));
-            line.retain(&is_in_time);
-            !line.is_empty()
-        });
-        for turns in &mut self.turns {
-            turns.retain(|tenant| self.lines.contains_key(tenant));
-        }
-        self.len = self.lines.values().map(VecDeque::len).sum();
-    }
-
     pub fn level(&self, queue: &'static str) -> Level {
-        let firsts = self.lines.values().map(|line| line[0].since);
-        Level::new(queue, self.len, self.bound).waiting_since(firsts.min())
+        Level::new(queue, self.queue.len(), self.bound).waiting_since(self.queue.oldest())
     }
 }
 
@@ -226,9 +174,7 @@ mod tests {
     /// Joins until a call is refused, and returns how many were not.
     fn flood(lines: &mut Lines, now: Instant) -> usize {
         let tenant = "flood".parse().unwrap();
-        (0..)
-            .take_while(|id| lines.join(&tenant, RequestId(*id), now, Instant::NEVER, false))
-            .count()
+        (0..).take_while(|id| lines.join(&tenant, RequestId(*id), now, Instant::NEVER)).count()
     }
 
     /// How many of a thousand calls may join that have lain `unread`.
@@ -241,13 +187,13 @@ mod tests {
         let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
         let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(0));
         assert_eq!(flood(&mut lines, start), 800);
-        assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER, false));
+        assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER));
 
         let mut taken = Vec::new();
         assert!(lines.take(3, start, |id, _| taken.push(id.0)));
         assert_eq!(taken, [0, 1000, 1]);
 
-        assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER, false));
+        assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER));
         assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE / 2), 1000);
         assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE), 1000);
         let later = start + PATIENCE * 3 / 2;
@@ -255,33 +201,7 @@ mod tests {
         assert!(lines.may_join(&modest, later, later));
 
         assert!(!lines.take(usize::MAX, start, |_, _| ()));
-        assert!(
-            lines.len == 0 && lines.lines.is_empty() && lines.turns.iter().all(VecDeque::is_empty)
-        );
-    }
-
-    #[test]
-    fn warm_calls_have_every_other_turn_beside_a_storm_of_tenants() {
-        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
-        for id in 0..503 {
-            let tenant = format!("t{}", id.min(500)).parse().unwrap();
-            assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER, id >= 500));
-        }
-        let mut taken = Vec::new();
-        (0..8).for_each(|_| _ = lines.take(1, now, |id, _| taken.push(id.0)));
-        assert_eq!(taken, [500, 0, 501, 1, 502, 2, 3, 4]);
-    }
-
-    #[test]
-    fn a_crawler_among_warm_tenants_has_no_more_turns_than_each_of_them() {
-        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
-        for id in 0..500 {
-            let tenant = format!("t{}", id % 10).parse().unwrap();
-            assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER, id % 10 > 0));
-        }
-        let mut turns = [0; 10];
-        lines.take(100, now, |id, _| turns[id.0 as usize % 10] += 1);
-        assert_eq!(turns, [10; 10]);
+        assert_eq!(lines.queue.tenants().count(), 0);
     }
 
     #[test]
@@ -336,7 +256,7 @@ mod tests {
     fn a_thread_that_was_stalled_refuses_neither_the_calls_in_line_nor_those_that_lay_unread() {
         let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
         let (start, stall) = (Instant(1 << 40), 8 * PATIENCE);
-        assert!(lines.join(&tenant, RequestId(0), start, start + 5 * stall, false));
+        assert!(lines.join(&tenant, RequestId(0), start, start + 5 * stall));
         assert_eq!(passing(&mut lines, &tenant, stall, start + stall), 1000);
         assert!(!lines.take(1, start + stall, |_, is_in_time| assert!(is_in_time)));
     }

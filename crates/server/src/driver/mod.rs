@@ -13,7 +13,6 @@ mod ports;
 mod reads;
 mod seat;
 mod usage;
-mod warmth;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
