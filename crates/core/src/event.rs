@@ -264,7 +264,6 @@ impl FencedReply {
         }
     }
 
-    /// Whether a guest answered, and its code did not have to be loaded.
     /// Whether this very request was turned away for lack of capacity.
     pub(crate) fn overload(&self) -> Option<Overload> {
         let Outcome::Problem(Problem { code: Code::Overloaded, .. }) = self.reply.outcome else {

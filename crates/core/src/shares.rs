@@ -37,10 +37,6 @@ impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
         self.tally.has_room(tenant, bound)
     }
 
-    pub fn holds_much(&self, tenant: &Name) -> bool {
-        self.tally.holds_much(tenant)
-    }
-
     pub fn holds_none(&self, tenant: &Name) -> bool {
         self.tally.held(tenant) == 0
     }

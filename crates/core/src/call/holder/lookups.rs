@@ -5,6 +5,7 @@
 //! are therefore refused, but for those of tenants that have few: tenants take turns at the disk.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_fair::Tally;
 use torpor_model::{Instant, ServiceId};
@@ -13,8 +14,14 @@ use torpor_state::disk::{Read, ReadId};
 use torpor_state::map::{GroupId, Hash};
 
 use crate::call::CallId;
-use crate::call::keyed::backlog::{ANSWER_MEMORY, BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::{Io, Reader};
+
+/// Reads or commits are behind when one takes this long with this many calls waiting. Either alone
+/// may be only a slow disk, or a burst that one batch will take.
+pub(crate) const BEHIND_WAIT: Duration = Duration::from_millis(50);
+pub(crate) const BEHIND_CALLS: usize = 256;
+/// After this long, a slow read says nothing about the next.
+const ANSWER_MEMORY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(in crate::call) struct Lookups {

@@ -4,7 +4,7 @@ mod callers;
 pub(super) mod cells;
 mod hosts;
 pub(super) mod lease;
-mod lookups;
+pub(super) mod lookups;
 mod open_streams;
 pub(super) mod resolver;
 mod route_cache;

@@ -112,15 +112,12 @@ impl Keyed {
         self.calls.insert(call.id, io.now + TENTATIVE_FOR.min(call.deadline.timeout / 4), call);
     }
 
-    /// Refuses a call that would only wait too long for its ledger.
+    /// Refuses a call whose large outcome would only wait too long for its ledger.
     fn is_refused(&self, call: &mut KeyedCall, io: &mut Io) -> bool {
         let ledger = io.config.map.shard_of(call.ledger);
         let patience = (call.deadline.timeout / 2).min(OUTCOME_WAIT_MAX);
-        let is_backed_up = io.rpcs.is_backed_up(call.tenant(), patience, io.now)
+        let is_refused = io.rpcs.is_backed_up(call.tenant(), patience, io.now)
             && self.habits.of(Hash::of_service(&call.request.service)) == Some(Habit::Bulky);
-        let is_refused = is_backed_up
-            || self.backlog.is_behind(ledger, io.config.map.replicas(ledger).len(), io.now)
-                && self.calls.holds_much(call.tenant());
         if is_refused {
             io.note(Note::LedgerBusy, ledger);
             call.give_up(Overload::Ledger.into(), io);
@@ -150,7 +147,6 @@ impl Keyed {
         }
         claimant.since = io.now;
         io.claims.hold(call.claim(), call.ledger, io.now + LEASE);
-        call.place = Some(self.backlog.join(io.config.map.shard_of(call.ledger), io.now));
         let (mut begin, mut guard) = (claimant.begin.clone(), Guard::None);
         // No commit has shown yet that the generation is not stale, so even a failure needs the fence.
         if let (Run::Ended(ended), Some(fence)) = (&claimant.run, call.lease_ends(leases, io.now))
@@ -254,7 +250,6 @@ impl Keyed {
             io.rpcs.is_settled(&call.request.service, &io.config.map, io.recovery_epoch);
         let outcome = if is_settled { outcome } else { unavailable() };
         let was_sent = call.rpc.take().is_some_and(|rpc| io.rpcs.cancel(rpc));
-        call.place.take().into_iter().for_each(|place| self.backlog.leave(place));
         call.give_up(unavailable(), io);
         match was_sent || is_repeat {
             true => self.finish(call, outcome.into(), Guard::None, io),

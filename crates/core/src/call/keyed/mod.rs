@@ -8,7 +8,6 @@
 //!
 //! Every final reply is a copy of what the ledger holds. Whatever else happens is `undecided`.
 
-pub(super) mod backlog;
 mod claiming;
 mod habits;
 mod parked;
@@ -31,7 +30,6 @@ use torpor_state::{
     CallRecord, Command, Finish, Point, Query, Recorded, ShardResponse, Token, Wrote,
 };
 
-use self::backlog::{Backlog, Place};
 use self::claiming::Claimant;
 use self::habits::Habits;
 use self::parked::{PARKED_FOR, Parked};
@@ -62,7 +60,6 @@ const RECALL_WAIT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Keyed {
     calls: Shared<CallId, KeyedCall>,
-    backlog: Backlog,
     parked: Parked,
     /// Looks in this node's own rows that have not returned.
     reads: usize,
@@ -82,8 +79,6 @@ struct KeyedCall {
     awaited: bool,
     stage: Stage,
     rpc: Option<RpcId>,
-    /// While it is claiming.
-    place: Option<Place>,
     watches: Option<Token>,
     /// Where the ledger had come to at its last answer.
     answered_at: Point,
@@ -165,7 +160,6 @@ impl Keyed {
             awaited: true,
             stage: Stage::Watching,
             rpc: None,
-            place: None,
             watches: None,
             answered_at: Point::default(),
             carried: None,
@@ -272,9 +266,6 @@ impl Keyed {
         io: &mut Io,
     ) {
         call.rpc = None;
-        if let Some(place) = call.place.take() {
-            self.backlog.answered(place, io.now);
-        }
         let claim_ends =
             io.claims.ends(call.claim(), io.now).unwrap_or_default().max(asked + LEASE);
         io.claims.release(call.claim());
