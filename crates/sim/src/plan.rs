@@ -115,6 +115,7 @@ scenarios! {
     Backup          "backup"            1 "Random faults and handovers during a backup, from which a cluster of another size is restored",
     Recover         "recover"           1 "A shard loses its quorum and is recovered amid faults, and then its old replicas come back together",
     RevokedToken    "revoked-token"     3 "Changes are held up while their token is revoked or rotated, and none is made after that",
+    Domains         "domains"           3 "Custom domains move amid faults and pauses, and no call goes by a binding that was replaced",
     Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",
     StaleSurvivor   "stale-survivor"    3 "A recovery with one wrong clock goes on from a cut-off leader, which missed outcomes, ticks and a revocation",
     ForgottenMember "forgotten-member"  3 "A recovery goes on from a node that missed a joining and a removal, and those who know of them are shut out",

@@ -144,6 +144,8 @@ impl World {
             (Request::Tenant(_), Ok(Reply::Stored { .. } | Reply::Tenant(_)))
             | (Request::Room { .. } | Request::Prune { .. }, Ok(Reply::Stored { .. }))
             | (Request::CheckToken { .. } | Request::OperatorToken { .. }, Ok(Reply::Authorized))
+            | (Request::Domain(_), Ok(Reply::Stored { .. }))
+            | (Request::LookUp(_), Ok(Reply::Name(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))

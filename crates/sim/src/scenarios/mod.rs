@@ -10,6 +10,7 @@ mod clocks;
 pub mod code;
 mod damage;
 mod deadlines;
+mod domains;
 #[cfg(test)]
 mod elections;
 mod envelopes;
@@ -74,7 +75,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
         Scenario::Restores => calm(&[1, 3]),
-        Scenario::RevokedToken => calm(&[3, 5, 10, 10]),
+        Scenario::RevokedToken | Scenario::Domains => calm(&[3, 5, 10, 10]),
         Scenario::StaleSurvivor => calm(&[3, 5]),
         Scenario::LoneDisk => calm(&[1, 3]),
         Scenario::ForgottenMember => calm(&[3]),
@@ -182,6 +183,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::WideFlood => return floods::all_over(world),
         Scenario::PowerCutFlood => return floods::power_cut(world),
         Scenario::RevokedToken => revoked::play(world)?,
+        Scenario::Domains => domains::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,
         Scenario::Activity => activity::play(world)?,
         Scenario::Streams => streams::play(world)?,
