@@ -6,7 +6,7 @@
 
 #![allow(
     unsafe_code,
-    reason = "for CPU features, shared memory, loading native code, trimming the heap and TCP_INFO"
+    reason = "for CPU features, shared memory, loading native code, trimming the heap, TCP_INFO and inherited descriptors"
 )]
 
 mod appender;
@@ -16,6 +16,7 @@ mod child;
 mod clock;
 mod combining_lock;
 mod compiler;
+pub mod descriptors;
 mod detail;
 mod deterministic;
 mod engine;

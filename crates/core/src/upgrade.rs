@@ -11,6 +11,7 @@
 //! No promise to a client rests on this: to every other protocol a switch is a restart.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use torpor_model::api::Membership;
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Step, Switch};
@@ -18,6 +19,13 @@ use torpor_model::{Code, Name, Problem};
 
 use crate::event::Effect;
 use crate::io::Io;
+
+/// A node serves on for this long after it has heard of a switch, so that all have heard before any pauses.
+pub const NOTICE: Duration = Duration::from_millis(500);
+/// How long it then waits for calls in flight.
+pub const DRAIN_MAX: Duration = Duration::from_millis(1300);
+/// How long the next program lets clients wait for a cluster that does not answer.
+pub const RESUME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum UpgradeEvent {

@@ -7,6 +7,7 @@
 //! them. So no pack is deleted on the index's word alone. A pack's bytes never change, though its end may be cut off unless a copy links to it, and
 //! a pack's number is never used twice.
 
+mod ahead;
 mod codec;
 mod collect;
 mod index;
@@ -25,6 +26,7 @@ mod walk;
 mod window;
 mod writer;
 
+pub use self::ahead::{Listed, list_records, take_packs};
 pub use self::codec::Codec;
 pub use self::collect::{Collected, Marks};
 pub use self::packs::{Holding, Options, Packs};

@@ -59,7 +59,7 @@ impl Checkpoint {
     }
 
     /// None if it is absent or damaged.
-    fn load(dir: &Path) -> io::Result<Option<Checkpoint>> {
+    pub fn load(dir: &Path) -> io::Result<Option<Checkpoint>> {
         let bytes = fs::read(path(dir)).unwrap_or_default();
         let sealed = bytes.split_last_chunk();
         let Some((body, _)) = sealed.filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum)

@@ -40,3 +40,4 @@ pub use setup::secret_key::{file_from as secret_key_from, issue as issue_secret_
 pub use setup::sizing::machine_cores;
 pub use setup::staging::Staging;
 pub use torpor_store::{forget_witnesses, patiently, shelve_usage, unshelve_usage};
+pub use upgrade::{prepare, this_program};

@@ -3,9 +3,11 @@
 //! Calls, heartbeats, the other peer traffic and the control API each have their own runtime, so
 //! that no amount of one keeps another from a thread.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures_util::FutureExt;
 use tokio::runtime::{Builder, Runtime};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Heap, Hosts, HostsConfig};
 use torpor_core::config::Config;
@@ -25,7 +27,6 @@ use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
 use crate::names::Names;
-use crate::net;
 use crate::outbound::Outbound;
 use crate::pool::Pool;
 use crate::proofs::Proofs;
@@ -37,20 +38,38 @@ use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::stop::{self, Serving, Signals};
 use crate::traffic::Tallies;
+use crate::upgrade::{Follower, Places, Sockets};
 use crate::workers::Workers;
 
-/// Runs a node until SIGTERM or SIGINT. Call it inside [`crate::logged`]. It
+/// Runs a node until SIGTERM or SIGINT, or until another program takes over. Call it inside [`crate::logged`]. It
 /// starts the current executable as `internal cell-host` and `internal compiler`.
-pub fn run(config: NodeConfig) -> anyhow::Result<()> {
-    torpor_cell::ask_for_slices(torpor_cell::Role::Front);
-    log::name_node(config.name.as_str());
-    config.validate()?;
+pub fn run(file: &Path) -> anyhow::Result<()> {
+    let inherited = Sockets::inherited().context("cannot take over the last program's sockets")?;
+    let places = Places::of(file);
+    places.iter().try_for_each(Places::give_way)?;
+    let (config, places) = (NodeConfig::load(file)?, places?);
+    match start(config, (&places, inherited))? {
+        Some((program, sockets)) => sockets.hand_over(&places, &program),
+        None => Ok(()),
+    }
+}
+
+/// The program that is to take over, and what it gets.
+type Successor = Option<(PathBuf, Sockets)>;
+
+pub(crate) fn check_machine(config: &NodeConfig) -> anyhow::Result<()> {
     anyhow::ensure!(
         config.unconfined || torpor_cell::sandbox::has_landlock(),
         "this kernel has no Landlock, which keeps guests' processes from the node's keys and data. To run \
          without it, set `unconfined = true` in the node's file, or give `torpor up` or `torpor dev` --unconfined"
     );
-    config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")?;
+    config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")
+}
+
+fn start(config: NodeConfig, inheritance: (&Places, Sockets)) -> anyhow::Result<Successor> {
+    torpor_cell::ask_for_slices(torpor_cell::Role::Front);
+    log::name_node(config.name.as_str());
+    check_machine(&config)?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));
     let machine = Machine::measure()?;
@@ -87,7 +106,7 @@ pub fn run(config: NodeConfig) -> anyhow::Result<()> {
     }
     let peer_sockets = links::sockets_max(map.members.len());
     let sizing = machine.size(memory, config.cells, peer_sockets)?;
-    serve(config, credentials, sizing, opened, files)
+    serve(config, credentials, sizing, opened, files, inheritance)
 }
 
 fn serve(
@@ -96,17 +115,19 @@ fn serve(
     sizing: Sizing,
     opened: Opened,
     files: Arc<CodeFiles>,
-) -> anyhow::Result<()> {
+    (places, mut inherited): (&Places, Sockets),
+) -> anyhow::Result<Successor> {
     let (workers, call_threads) = Workers::start(sizing.call_threads, sizing.main_call_threads)?;
     let accepting = runtime("accept", 1)?;
     let peers = runtime("links", sizing.link_threads)?;
     let heartbeats = runtime("heartbeats", 1)?;
     let control = runtime("control", 1)?;
-    let call_listener = inside(&accepting, || net::listen("calls_listen", &config.calls_listen))?;
-    let peer_listener = inside(&peers, || net::listen("peer_listen", &config.peer_listen))?;
-    let control_listener =
-        inside(&control, || net::listen("control_listen", &config.control_listen))?;
-    let signals = inside(&control, Signals::listen)?;
+    let mut sockets = Sockets::default();
+    let mut listen = |setting, address| sockets.listen(&inherited, setting, address);
+    let call_listener = inside(&accepting, || listen("calls_listen", &config.calls_listen))?;
+    let peer_listener = inside(&peers, || listen("peer_listen", &config.peer_listen))?;
+    let control_listener = inside(&control, || listen("control_listen", &config.control_listen))?;
+    let mut signals = inside(&control, Signals::listen)?;
 
     let secret_key = secret_key::load(&config.credentials)?;
     let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
@@ -143,8 +164,16 @@ fn serve(
             sizing.memory.to_peers,
         )
     })?;
+    links.orders.learn(places.kept_order());
     peers.block_on(links.inquire_at_start());
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
+    let follower = Follower {
+        places: places.clone(),
+        links: links.clone(),
+        inputs: inputs.clone(),
+        store: disk.store.clone(),
+        files: Pool::start("upgrade-files", 1)?,
+    };
     let outputs = Outputs {
         links: links.clone(),
         disk,
@@ -180,8 +209,10 @@ fn serve(
         let listener = Listener::new(socket, bound)?;
         anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
     };
-    let call_listener = listener(call_listener, sizing.call_connections)?;
-    let control_listener = listener(control_listener, sizing.control_connections)?;
+    let call_listener = listener(call_listener, sizing.call_connections)?
+        .inheriting(std::mem::take(&mut inherited.calls));
+    let control_listener = listener(control_listener, sizing.control_connections)?
+        .inheriting(std::mem::take(&mut inherited.control));
     let watched = Watched {
         calls: call_listener.connection_table(),
         control: control_listener.connection_table(),
@@ -207,6 +238,10 @@ fn serve(
         watched,
     };
     let control_workers = Workers::of([control.handle().clone()]);
+    if inherited.are_any() {
+        control.block_on(follower.resume());
+    }
+    drop(inherited);
     let listeners = [
         Serving(
             call_listener.connection_table(),
@@ -219,10 +254,22 @@ fn serve(
     ];
     announce(&config, sizing);
 
-    control.block_on(stop::when_told(signals, &config, &inputs, listeners));
+    let successor = control.block_on(async {
+        tokio::select! {
+            () = signals.next() => {
+                drop(sockets);
+                stop::gently(signals, &config, &inputs, listeners).await;
+                None
+            }
+            program = follower.until_switch() => {
+                follower.pause(listeners, &mut sockets).await;
+                signals.next().now_or_never().is_none().then_some((program, sockets))
+            }
+        }
+    });
     drop((accepting, call_threads, control, peers, heartbeats));
     core.stop();
-    Ok(())
+    Ok(successor)
 }
 
 fn core_config(
@@ -253,7 +300,7 @@ fn child(role: &str) -> ChildCommand {
     ChildCommand::of_this_program(["internal", role])
 }
 
-fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
+pub(crate) fn start_compilers(sizing: Sizing) -> anyhow::Result<Compiles> {
     let config = CompilerConfig::new(child("compiler"), sizing.compiles.processes);
     Ok(Compiles::new(Compiler::start(config)?, sizing.compiles, sizing.memory.code_in_passing / 2))
 }

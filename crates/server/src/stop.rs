@@ -33,7 +33,7 @@ impl Signals {
         Ok(Signals { terminate, interrupt })
     }
 
-    async fn next(&mut self) {
+    pub async fn next(&mut self) {
         tokio::select! {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
@@ -51,7 +51,8 @@ impl Serving {
     }
 }
 
-pub(crate) async fn when_told(
+/// After the first signal.
+pub(crate) async fn gently(
     mut signals: Signals,
     config: &NodeConfig,
     inputs: &Inputs,
@@ -59,7 +60,6 @@ pub(crate) async fn when_told(
 ) {
     let notice = config.stop_notice.unwrap_or(Span(NOTICE_DEFAULT));
     let timeout = config.stop_timeout.unwrap_or(Span(TIMEOUT_DEFAULT));
-    signals.next().await;
     tracing::info!(event = "Stopping", %notice, %timeout, "stopping; a second signal stops it at once");
     let leave = async {
         inputs.complete(Event::Stop(Stop::Announced)).await;

@@ -13,9 +13,11 @@ use crate::codec::{decode, seal, unseal};
 use crate::disk::{File, Part, failed};
 use crate::open::{OpenError, Options};
 
-/// Covers the label, the volume, and the rows and log entries of `torpor_state`. Formats 2 and 3 have
+/// Covers the label, the volume, and the rows and log entries of `torpor_state`. Formats 2 to 4 have
 /// the same layout, and fewer kinds of rows and entries.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
+/// An earlier store gets this format when it is opened, and any later one only by [`crate::Store::convert`].
+pub(crate) const UNCONFIRMED_FORMAT: u32 = 5;
 /// From this format on, each commit raises the witness in memory.
 pub(crate) const REMEMBERING_FORMAT: u32 = 3;
 /// From this format on, each root is on both of its pages.
@@ -36,7 +38,7 @@ pub(crate) struct Label {
 
 impl Label {
     pub fn new(options: &Options) -> Label {
-        Label { format: FORMAT, cluster: options.cluster.0, node: options.node, commits: 0 }
+        Label { format: options.format, cluster: options.cluster.0, node: options.node, commits: 0 }
     }
 
     /// None if there is no intact label at `offset`.
@@ -78,8 +80,8 @@ impl Label {
     /// Refuses a file that is not this node's to use.
     pub fn check(&self, part: Part, options: &Options) -> Result<(), OpenError> {
         let owner = |node: NodeId, cluster| format!("node {} of cluster {cluster:?}", node.0);
-        if self.format > FORMAT {
-            return Err(OpenError::Newer { part, format: self.format });
+        if self.format > options.format_max {
+            return Err(OpenError::Newer { part, format: self.format, most: options.format_max });
         }
         if (self.node, self.cluster) != (options.node, options.cluster.0) {
             return Err(OpenError::Foreign {

@@ -17,7 +17,7 @@ use torpor_state::planted::Planted;
 
 use crate::database::Database;
 use crate::disk::{Disk, File, Part, damaged, failed};
-use crate::label::{FORMAT, Label, REMEMBERING_FORMAT};
+use crate::label::{FORMAT, Label, REMEMBERING_FORMAT, UNCONFIRMED_FORMAT};
 use crate::state::Step;
 use crate::store::Store;
 use crate::volume::Source;
@@ -40,6 +40,9 @@ pub struct Options {
     pub node: NodeId,
     /// Drawn at random for each open.
     pub entropy: u64,
+    /// The least that the store has once it is open, and the most that it may have.
+    pub format: u32,
+    pub format_max: u32,
     /// Beyond it, indexes and filters that were not used lately are read from the disk again.
     pub cache_bytes: usize,
     /// Changes that take this much memory, or journal, go into a checkpoint. While that is being
@@ -58,6 +61,8 @@ impl Options {
             cluster,
             node,
             entropy,
+            format: UNCONFIRMED_FORMAT,
+            format_max: FORMAT,
             cache_bytes: CACHE_BYTES,
             memory_bytes: MEMORY_BYTES,
             verify_bytes: VERIFY_BYTES,
@@ -112,8 +117,8 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("the {part} belongs to {owner}, but this is {opener}; check the configured paths")]
     Foreign { part: Part, owner: String, opener: String },
-    #[error("the {part} has format {format}, but this torpor reads up to {FORMAT}; upgrade it")]
-    Newer { part: Part, format: u32 },
+    #[error("the {part} has format {format}, but this torpor reads up to {most}; upgrade it")]
+    Newer { part: Part, format: u32, most: u32 },
     #[error("the file that is named as the witness is none; check its path, or delete it")]
     NoWitness,
     #[error("the witness {witness:?} must lie outside the data folder {data:?}")]
@@ -145,6 +150,8 @@ impl Store {
         let file = disk.open(Part::Database).map_err(failed)?;
         let label = Label::of_database(&*file)?;
         label.map_or(Ok(()), |label| label.check(Part::Database, options))?;
+        let format = label.map_or(0, |label| label.format).max(options.format);
+        let options = &Options { format, ..*options };
         let attempt = |file: Box<dyn File>, label: Option<Label>| {
             let witness = Witness::open(&*disk, options)?;
             // The release that wrote it did not raise the witness in memory.
@@ -177,6 +184,11 @@ impl Store {
             }
             opened => opened,
         }
+    }
+
+    /// Durably raises its format, after which programs that read only earlier ones refuse it.
+    pub fn convert(&self, format: u32) -> Result<(), DiskError> {
+        self.database.volume.raise_format(format)
     }
 
     fn start(

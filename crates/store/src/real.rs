@@ -65,6 +65,13 @@ impl RealDisk {
         }
     }
 
+    /// Refuses a database that opening would refuse by its label. Another process may have it open.
+    pub fn check(data: &Path, options: &Options) -> Result<(), OpenError> {
+        let file = RealFile::open(&data.join(DATABASE_NAME), |write| write()).map_err(failed)?;
+        let label = crate::label::Label::of_database(&file)?;
+        label.map_or(Ok(()), |label| label.check(Part::Database, options))
+    }
+
     /// Keeps the node's witness in memory from now on, or returns why it must do without.
     /// Only a store that is being founded, perhaps for another machine, may leave this out.
     pub fn keep_witness(&mut self, options: &Options) -> Result<Option<io::Error>, OpenError> {

@@ -39,7 +39,7 @@ const MEMORY_READ_BYTES_MAX: u64 = 4 * PAGE_BYTES;
 
 pub(crate) struct Volume {
     file: Box<dyn File>,
-    label: Label,
+    label: Mutex<Label>,
     layout: Mutex<Layout>,
     failure: OnceLock<String>,
     damage: OnceLock<String>,
@@ -96,13 +96,23 @@ impl Volume {
         let layout = Mutex::new(Layout { space, size, spare: Vec::new(), spare_piece_bytes: 0 });
         let (failure, damage) = Default::default();
         let summaries = SummaryCache::new(options.cache_bytes);
-        let (label, planted) = (Label::new(options), options.planted);
+        let (label, planted) = (Mutex::new(Label::new(options)), options.planted);
         Ok(Arc::new(Volume { file, label, layout, failure, damage, summaries, planted }))
     }
 
     pub fn relabel(&self) -> Result<(), DiskError> {
         self.check_running()?;
-        self.label.upgrade(&*self.file).inspect_err(|error| self.stop(error))
+        lock(&self.label).upgrade(&*self.file).inspect_err(|error| self.stop(error))
+    }
+
+    pub fn raise_format(&self, format: u32) -> Result<(), DiskError> {
+        let mut label = lock(&self.label);
+        if format <= label.format {
+            return Ok(());
+        }
+        label.format = format;
+        drop(label);
+        self.relabel()
     }
 
     /// Undoes a cut of the file. Whatever of value that took fails its checksum.

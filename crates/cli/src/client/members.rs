@@ -4,6 +4,7 @@ use http::Method;
 use serde::Deserialize;
 use torpor_model::Name;
 use torpor_model::api::{Admission, JoinBody};
+use torpor_model::upgrade::{Order, Step};
 use torpor_server::SignedUpdate;
 
 use super::{Ask, Client, HARMLESS, parse};
@@ -31,6 +32,11 @@ impl Client {
             .send(ask.with_body("application/json", serde_json::to_vec(update)?))
             .await
             .map(drop)?)
+    }
+
+    pub async fn upgrade(&self, step: Step) -> anyhow::Result<Order> {
+        let ask = Ask::new(Method::POST, "/v1/cluster/upgrade".into()).changing(HARMLESS);
+        parse(&self.send(ask.with_body("application/json", serde_json::to_vec(&step)?)).await?)
     }
 
     pub async fn drain_member(&self, name: &Name) -> anyhow::Result<Ordered> {

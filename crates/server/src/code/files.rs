@@ -47,7 +47,13 @@ impl CodeFiles {
 
     /// Comes before any other use. The data folder must be locked.
     pub fn open(&self) -> io::Result<()> {
-        let disk_bytes = disk_bytes(self.dir.parent().expect("it lies in the data folder"));
+        let data = self.dir.parent().expect("it lies in the data folder");
+        torpor_packs::take_packs(
+            &crate::upgrade::ahead::folder(data),
+            &self.dir,
+            artifact::fingerprint(),
+        )?;
+        let disk_bytes = disk_bytes(data);
         let packs =
             Packs::open(&self.dir, Options::new(artifact::fingerprint()).within(disk_bytes))?;
         released::migrate(&packs)?;

@@ -89,7 +89,16 @@ pub(crate) fn found_store(
 
 fn options(charter: &Charter, node: NodeId) -> Options {
     let cluster = Digest::of(charter.cluster_id.as_str().as_bytes());
-    Options::new(cluster, node, u64::from_le_bytes(token::random()))
+    let format_max = crate::upgrade::this_program().store_format;
+    Options { format_max, ..Options::new(cluster, node, u64::from_le_bytes(token::random())) }
+}
+
+pub(crate) fn check_store(
+    config: &NodeConfig,
+    charter: &Charter,
+    node: NodeId,
+) -> Result<(), OpenError> {
+    RealDisk::check(&config.data, &options(charter, node))
 }
 
 enum Job {

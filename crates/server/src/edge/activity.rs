@@ -64,6 +64,8 @@ pub(super) struct Activity {
     pub is_http2: bool,
     /// It is HTTP/1, and its last request was answered before the end of its body.
     pub is_draining: bool,
+    /// Its last byte has been written.
+    pub is_shut: bool,
     /// It has sent a body beyond its tenant's pace. No unread body is discarded before this.
     pub discard_from: Option<Instant>,
     /// This is not HTTP/2, and all requests had their answers at the last flush.
@@ -131,6 +133,7 @@ impl Shared {
             tenant: None,
             is_http2: false,
             is_draining: false,
+            is_shut: false,
             discard_from: None,
             is_quiet: true,
             output: Output::Flushed,

@@ -148,6 +148,13 @@ impl Arrivals {
         }
     }
 
+    /// For a socket that the last program has passed on between two requests. It holds at most one.
+    pub fn passed(socket: &TcpStream) -> Arrivals {
+        let (arrivals, last) =
+            (Arrivals::new(socket), now() - TcpSilence::of(socket.as_fd()).incoming);
+        Arrivals { earliest: arrivals.earliest.max(last), ..arrivals }
+    }
+
     /// For after a proxy's header, which is taken off the socket untimed.
     pub fn await_if_empty(&mut self, socket: &TcpStream) {
         let now = now();

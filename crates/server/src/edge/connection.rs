@@ -7,6 +7,7 @@
 //! `GRACE` is closed.
 
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
@@ -29,6 +30,7 @@ use super::arrival::Arrivals;
 use super::body::Body;
 use super::call::Download;
 use super::linger::Lingering;
+use super::passing::{Origin, PASSING_GRACE};
 use super::payload::Payload;
 use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX, Socket};
 use super::screen::HEADER_LIST_BYTES_MAX;
@@ -89,7 +91,7 @@ pub(super) fn protocols() -> Builder<Eager> {
 }
 
 pub(super) async fn serve(
-    mut socket: TcpStream,
+    (mut socket, mut origin): (TcpStream, Option<Origin>),
     certificates: Option<Arc<Certificates>>,
     proxies: Proxies,
     mut slot: ConnectionSlot,
@@ -98,16 +100,30 @@ pub(super) async fn serve(
 ) {
     let opened_by = Instant::now() + CLIENT_TIMEOUT;
     let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
-    let mut arrivals = Arrivals::new(&socket);
-    let start = proxy_protocol::open(&mut socket, peer, &proxies, &mut arrivals);
-    let Some(start) = opening(&slot, opened_by, start).await else { return };
-    let tls = certificates.filter(|_| start.first_byte == HANDSHAKE_RECORD);
+    let mut arrivals =
+        if origin.is_some() { Arrivals::passed(&socket) } else { Arrivals::new(&socket) };
+    let first_byte = async {
+        if origin.is_none() {
+            origin = Some(proxy_protocol::open(&mut socket, peer, &proxies, &mut arrivals).await?);
+        }
+        proxy_protocol::first_byte(&socket).await
+    };
+    let first_byte = tokio::select! {
+        biased;
+        byte = opening(&slot, opened_by, first_byte) => byte,
+        () = dismissed(&slot, PASSING_GRACE) => None,
+    };
+    let Some((first_byte, start)) = first_byte.zip(origin) else {
+        return socket.into_std().into_iter().for_each(|it| slot.table.passing.add(it, origin));
+    };
+    let plain = Some((socket.as_raw_fd(), start));
+    let tls = certificates.filter(|_| first_byte == HANDSHAKE_RECORD);
     let scheme = if tls.is_some() || start.was_secure { Scheme::Https } else { Scheme::Http };
     slot.private = tls.is_some() || peer.to_canonical().is_loopback();
     slot.client = Client::new(start.address, scheme, &proxies);
     arrivals.opened(tls.is_some());
     let (connection, socket) = (Arc::new(Connection { edge, slot }), Lingering::new(socket));
-    let Some(tls) = tls else { return connection.run(http, socket, arrivals).await };
+    let Some(tls) = tls else { return connection.run(http, socket, arrivals, plain).await };
     // Boxed, so that a plain connection does not pay for the memory that TLS takes.
     Box::pin(async {
         let slot = &connection.slot;
@@ -115,7 +131,7 @@ pub(super) async fn serve(
         let accepted = tls.accept(socket, &mut arrivals);
         let Some(stream) = opening(slot, opened_by, Box::pin(accepted)).await else { return };
         slot.activity.lock().fixed_bytes -= HANDSHAKE_BYTES;
-        connection.run(http, stream, arrivals).await;
+        connection.run(http, stream, arrivals, None).await;
     })
     .await;
 }
@@ -129,13 +145,13 @@ async fn opening<T>(
     tokio::select! {
         biased;
         done = slot.unless_evicted(step) => done?.ok()?.ok(),
-        () = dismissed(slot) => None,
+        () = dismissed(slot, GRACE) => None,
     }
 }
 
-async fn dismissed(slot: &ConnectionSlot) {
+async fn dismissed(slot: &ConnectionSlot, grace_in_passing: Duration) {
     slot.table.closing.begun().await;
-    tokio::time::sleep(GRACE).await;
+    tokio::time::sleep(if slot.table.passing.has_begun() { grace_in_passing } else { GRACE }).await;
 }
 
 struct Connection<E> {
@@ -149,6 +165,7 @@ impl<E: Edge> Connection<E> {
         http: &Builder<Eager>,
         socket: impl Socket + AsyncWrite + Send + 'static,
         arrivals: Arrivals,
+        plain: Option<(RawFd, Origin)>,
     ) {
         let service = service_fn(|request| self.clone().respond(request));
         let socket = TokioIo::new(ConnectionWriter::new(
@@ -162,7 +179,10 @@ impl<E: Edge> Connection<E> {
             _ = slot.unless_evicted(served.as_mut()) => return,
             () = self.dawdled(KEEP_ALIVE) => served.as_mut().graceful_shutdown(),
             () = self.overstayed(), if slot.is_unwelcome() => served.as_mut().graceful_shutdown(),
-            () = dismissed(slot) => served.as_mut().graceful_shutdown(),
+            () = dismissed(slot, PASSING_GRACE) => match plain {
+                Some((socket, origin)) if slot.pass_on(socket, origin) => return,
+                _ => served.as_mut().graceful_shutdown(),
+            },
         }
         let mut served = slot.unless_evicted(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {

@@ -78,6 +78,7 @@ pub(crate) struct ConnectionTable {
     tenants: Budget,
     place_bytes: usize,
     pub(super) closing: Closing,
+    pub(super) passing: super::passing::Passing,
 }
 
 #[derive(Default)]
@@ -122,11 +123,16 @@ impl ConnectionTable {
             tenants: Budget::new(places),
             place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
+            passing: Default::default(),
         }
     }
 
     pub fn close(&self) {
         self.closing.begin();
+    }
+
+    pub(super) fn all(&self, test: impl Fn(&super::activity::Activity) -> bool) -> bool {
+        self.register().present.values().all(|activity| test(&activity.lock()))
     }
 
     pub(super) async fn vacated(&self) {

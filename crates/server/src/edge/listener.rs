@@ -7,7 +7,7 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::closing::{HANDSHAKES_END_WITHIN, refuse_new_connections};
-use super::{Certificates, ConnectionTable, Crowd, Edge, Proxies, connection, roaming};
+use super::{Certificates, ConnectionTable, Crowd, Edge, Passed, Proxies, connection, roaming};
 use crate::net::{self, Backlog};
 use crate::workers::{Workers, is_flooded};
 
@@ -19,6 +19,7 @@ pub(crate) struct Listener {
     table: Arc<ConnectionTable>,
     certificates: Option<Arc<Certificates>>,
     proxies: Proxies,
+    inherited: Vec<Passed>,
 }
 
 impl Listener {
@@ -26,7 +27,13 @@ impl Listener {
         // Its connections inherit this.
         SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         let table = Arc::new(ConnectionTable::new(Backlog::of(&socket)?, bound));
-        Ok(Listener { socket, table, certificates: None, proxies: Proxies::default() })
+        Ok(Listener {
+            socket,
+            table,
+            certificates: None,
+            proxies: Proxies::default(),
+            inherited: Vec::new(),
+        })
     }
 
     /// The same port then takes TLS too.
@@ -38,14 +45,23 @@ impl Listener {
         Listener { proxies, ..self }
     }
 
+    /// It serves these before it accepts any.
+    pub fn inheriting(self, inherited: Vec<Passed>) -> Listener {
+        Listener { inherited, ..self }
+    }
+
     pub fn connection_table(&self) -> Arc<ConnectionTable> {
         self.table.clone()
     }
 
-    /// Returns after [`ConnectionTable::close`], once its connections have ended.
-    pub async fn serve(self, edge: impl Edge, workers: Workers) {
+    /// Returns after [`ConnectionTable::close`], once its connections have ended, or as soon as it passes them on.
+    pub async fn serve(mut self, edge: impl Edge, workers: Workers) {
+        let inherited = std::mem::take(&mut self.inherited);
         let closed = async {
             self.table.closing.begun().await;
+            if self.table.passing.has_begun() {
+                return;
+            }
             if let Err(error) = refuse_new_connections(&self.socket) {
                 tracing::warn!(event = "ListenerClosesAbruptly", %error, "connections may be reset as the listener closes");
             }
@@ -53,24 +69,31 @@ impl Listener {
         };
         tokio::select! {
             biased;
-            () = self.accept(edge, workers) => {}
+            () = self.accept(inherited, edge, workers) => {}
             () = closed => {}
         }
         drop(self.socket);
-        self.table.vacated().await;
+        if !self.table.passing.has_begun() {
+            self.table.vacated().await;
+        }
     }
 
-    async fn accept(&self, edge: impl Edge, workers: Workers) {
+    async fn accept(&self, mut inherited: Vec<Passed>, edge: impl Edge, workers: Workers) {
         let (edge, http) = (Arc::new(edge), Arc::new(connection::protocols()));
         loop {
-            let Ok(socket) = net::accept(&self.socket).await.into_std() else { continue };
+            let (socket, origin) = match inherited.pop() {
+                Some(Passed { socket, origin }) => (Ok(socket), origin),
+                None => (net::accept(&self.socket).await.into_std(), None),
+            };
+            let Ok(socket) = socket else { continue };
             let slot = self.table.admit().await;
             let (edge, http) = (edge.clone(), http.clone());
             let (certificates, proxies) = (self.certificates.clone(), self.proxies.clone());
             roaming::spawn(workers.place(), is_flooded, async move {
                 // A socket is watched by the runtime that it is made in.
                 if let Ok(socket) = TcpStream::from_std(socket) {
-                    connection::serve(socket, certificates, proxies, slot, &http, edge).await;
+                    connection::serve((socket, origin), certificates, proxies, slot, &http, edge)
+                        .await;
                 }
             });
         }

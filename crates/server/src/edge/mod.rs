@@ -18,6 +18,7 @@ mod huffman;
 mod linger;
 mod listener;
 mod padding;
+mod passing;
 mod payload;
 mod proxy_protocol;
 mod reader;
@@ -50,6 +51,7 @@ pub(crate) use self::connection_table::{ConnectionTable, Crowd};
 pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
 use self::early_refusals::Summary;
 pub(crate) use self::listener::Listener;
+pub(crate) use self::passing::{Origin, Passed};
 pub(crate) use self::tls::Certificates;
 
 pub(crate) trait Edge: Send + Sync + 'static {

@@ -9,6 +9,7 @@ use ppp::{HeaderResult, v1, v2};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
+use super::Origin;
 use super::arrival::Arrivals;
 use super::client::Proxies;
 use crate::log::Throttle;
@@ -19,39 +20,34 @@ const SIGNATURES: [&[u8]; 2] = [b"PROXY ", v2::PROTOCOL_PREFIX];
 /// In the first byte of the field about TLS.
 const CLIENT_USED_TLS: u8 = 0x01;
 
-/// The start of a connection.
-pub(super) struct Opening {
-    pub address: IpAddr,
-    /// The client used TLS, and the proxy ended it.
-    pub was_secure: bool,
-    /// What follows any header. It is still unread.
-    pub first_byte: u8,
-}
-
 /// Takes the header off, if there is one, and believes it if `peer` is among the `proxies`.
 pub(super) async fn open(
     socket: &mut TcpStream,
     peer: IpAddr,
     proxies: &Proxies,
     arrivals: &mut Arrivals,
-) -> io::Result<Opening> {
+) -> io::Result<Origin> {
     static IGNORED: Throttle = Throttle::new();
     let mut buffer = [0; HEADER_BYTES_MAX];
     let start = peek(socket, &mut buffer).await?;
-    let mut opening = Opening { address: peer, was_secure: false, first_byte: start[0] };
+    let mut origin = Origin { address: peer, was_secure: false };
     if !SIGNATURES.iter().any(|signature| start.starts_with(signature)) {
-        return Ok(opening);
+        return Ok(origin);
     }
     let (length, address, was_secure) = parse(start).ok_or(io::ErrorKind::InvalidData)?;
     if proxies.include(peer) {
-        (opening.address, opening.was_secure) = (address.unwrap_or(peer), was_secure);
+        origin = Origin { address: address.unwrap_or(peer), was_secure };
     } else if IGNORED.passes() {
         tracing::warn!(event = "ProxyUntrusted", %peer, "a PROXY header is ignored, as trusted_proxies lacks its sender");
     }
     socket.read_exact(&mut buffer[..length]).await?;
     arrivals.await_if_empty(socket);
-    opening.first_byte = peek(socket, &mut buffer[..1]).await?[0];
-    Ok(opening)
+    Ok(origin)
+}
+
+/// What follows any header. It stays unread.
+pub(super) async fn first_byte(socket: &TcpStream) -> io::Result<u8> {
+    Ok(peek(socket, &mut [0]).await?[0])
 }
 
 async fn peek<'a>(socket: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {

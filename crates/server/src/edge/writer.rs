@@ -161,6 +161,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         self.answering.slot().activity.lock().note_progress();
         let ConnectionWriter { stream, gathered, answering, rest, .. } = self.get_mut();
         ready!(gathered.poll_empty(stream, cx))?;
+        answering.slot().activity.lock().is_shut = true;
         if let Some(from) = answering.slot().activity.lock().discard_from.take() {
             *rest = Some(Box::pin(sleep_until(from)));
         }

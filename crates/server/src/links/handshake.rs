@@ -17,7 +17,9 @@ use crate::net::within;
 use crate::setup::credentials::Credentials;
 
 /// Covers the greeting, the framing of lanes, and the requests for code.
-const VERSION: u8 = torpor_core::wire::VERSION;
+fn version() -> u8 {
+    crate::upgrade::this_program().protocol
+}
 /// When many nodes start on few cores, giving up sooner only adds to the handshakes that they owe.
 pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -74,7 +76,7 @@ pub(super) async fn offer(
         let name = credentials.charter.tls_name(peer);
         let mut stream = credentials.keyring.keys().connector.connect(name, socket).await?;
         let [high, low] = credentials.node.0.to_be_bytes();
-        let start = [VERSION, channel.place() as u8, high, low];
+        let start = [version(), channel.place() as u8, high, low];
         stream.write_all(&[&start[..], &session.to_be_bytes()].concat()).await?;
         stream.flush().await?;
         let refused = |error| {
@@ -117,17 +119,17 @@ pub(super) async fn receive(
 
 pub(super) async fn welcome(stream: &mut Stream) -> io::Result<()> {
     within(HANDSHAKE_TIME_MAX, async {
-        stream.write_u8(VERSION).await?;
+        stream.write_u8(version()).await?;
         stream.flush().await
     })
     .await
 }
 
 fn check_version(theirs: u8) -> io::Result<()> {
-    if theirs == VERSION {
+    if theirs == version() {
         return Ok(());
     }
-    let cause = format!("it speaks link format {theirs}, and this node {VERSION}");
+    let cause = format!("it speaks link format {theirs}, and this node {}", version());
     static WARNINGS: Throttle = Throttle::new();
     if WARNINGS.passes() {
         tracing::warn!(
@@ -173,6 +175,8 @@ mod tests {
     fn whichever_end_meets_another_version_logs_both() {
         let (sender, warnings) = mpsc::sync_channel(1);
         tracing::subscriber::with_default(Heard(sender), || check_version(0).unwrap_err());
-        assert!(warnings.recv().unwrap().contains(&format!("format 0, and this node {VERSION}")));
+        assert!(
+            warnings.recv().unwrap().contains(&format!("format 0, and this node {}", version()))
+        );
     }
 }

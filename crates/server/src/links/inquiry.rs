@@ -1,11 +1,12 @@
-//! How the notices of recoveries reach nodes that have no link.
+//! How the notices of recoveries, and the order of an upgrade, reach nodes that have no link.
 //!
 //! No member links to a node that is shut out, and after a rotation neither trusts the other's certificate.
 //! So an inquiry goes to the peer port in the clear: a notice proves itself, and holds no secret. The dialer
 //! shows its latest notice and the one that shut the other end out, which may trust no other's authority. The
 //! answer has all notices.
 //!
-//! A recovery by a release that had no notices has only a member's word, which that member signs.
+//! A recovery by a release that had no notices has only a member's word, which that member signs. So has
+//! an order. A node that has missed a switch speaks another protocol, so an inquiry is the same in all.
 //!
 //! A node asks the members that it has no link to. The root's replicas also ask the machines that a recovery
 //! has removed, as those may have been recovered too, and have removed this side.
@@ -22,6 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use torpor_core::event::Event;
 use torpor_model::recovery::SignedNotice;
+use torpor_model::upgrade::Order;
 use torpor_state::map::{ClusterMap, Member, NodeId, RecoveryEpoch};
 
 use super::Links;
@@ -47,6 +49,20 @@ pub(super) const ALL_NOTICES_BYTES_MAX: u64 = 1024 * NOTICE_BYTES_MAX;
 struct Answer {
     notices: Vec<SignedNotice>,
     unannounced: Option<Word>,
+    #[serde(default)]
+    order: Option<SignedOrder>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedOrder {
+    /// JSON, so that a release which knows fewer of its fields can check the signature.
+    order: String,
+    certificate: Vec<u8>,
+    signature: Vec<u8>,
+}
+
+fn order_message(order: &str) -> Vec<u8> {
+    format!("torpor upgrade order 1 {order}").into()
 }
 
 /// That its signer's map is of this epoch.
@@ -134,12 +150,26 @@ impl Links {
             let (certificate, signature) = signed.map_err(io::Error::other)?;
             unannounced = Some(Word { epoch, certificate, signature });
         }
-        Ok(Answer { notices: known.all(), unannounced })
+        let order = self.orders.latest().map(|order| self.sign_order(order)).transpose()?;
+        Ok(Answer { notices: known.all(), unannounced, order })
+    }
+
+    fn sign_order(&self, order: Order) -> io::Result<SignedOrder> {
+        let order = serde_json::to_string(&order)?;
+        let signed = self.credentials.keyring.keys().sign(&order_message(&order));
+        let (certificate, signature) = signed.map_err(io::Error::other)?;
+        Ok(SignedOrder { order, certificate, signature })
     }
 
     async fn learn_from(&self, answers: Vec<io::Result<(NodeId, Answer)>>) {
-        for (peer, Answer { notices, unannounced }) in answers.into_iter().flatten() {
+        for (peer, Answer { notices, unannounced, order }) in answers.into_iter().flatten() {
             self.learn(notices, ShownBy::Anybody).await;
+            if let Some(SignedOrder { order, certificate, signature }) = order
+                && self.is_from(peer, &certificate, &order_message(&order), &signature)
+                && let Ok(order) = serde_json::from_str(&order)
+            {
+                self.orders.learn(order);
+            }
             if let Some(Word { epoch, .. }) = unannounced.filter(|it| self.is_news_from(peer, it)) {
                 // The core may not have started yet.
                 let inputs = self.inputs.clone();
@@ -150,11 +180,14 @@ impl Links {
     }
 
     fn is_news_from(&self, peer: NodeId, Word { epoch, certificate, signature }: &Word) -> bool {
-        let certificate = certificate.as_slice().into();
-        *epoch > self.history()
-            && self.credentials.charter.proves(&certificate, peer, &self.map())
+        *epoch > self.history() && self.is_from(peer, certificate, &message(*epoch), signature)
+    }
+
+    fn is_from(&self, peer: NodeId, certificate: &[u8], message: &[u8], signature: &[u8]) -> bool {
+        let certificate = certificate.into();
+        self.credentials.charter.proves(&certificate, peer, &self.map())
             && self.credentials.keyring.keys().trust(&certificate).is_ok()
-            && is_signed_by(&certificate, &message(*epoch), signature)
+            && is_signed_by(&certificate, message, signature)
     }
 
     /// Returns once those that are new and genuine are on disk.

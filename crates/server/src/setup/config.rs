@@ -68,6 +68,8 @@ pub struct NodeConfig {
     /// How long a call may last whose streams keep moving, if that is longer than its service's `timeout`.
     pub stream_time: Option<Span>,
     pub cpu_baseline: Option<CpuBaseline>,
+    /// What `torpor cluster upgrade` switches to. Without it, the installed program's path and `.next`.
+    pub next_program: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
     #[serde(default, skip_serializing_if = "CollectionConfig::is_default")]
@@ -134,7 +136,7 @@ impl NodeConfig {
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let always = [&mut self.data, &mut self.credentials, &mut self.witness];
-        always.into_iter().chain(&mut self.outbound.ca_file)
+        always.into_iter().chain(&mut self.next_program).chain(&mut self.outbound.ca_file)
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {

@@ -177,6 +177,7 @@ impl Founder {
             stop_timeout: None,
             stream_time: None,
             cpu_baseline: None,
+            next_program: None,
             outbound: Default::default(),
             peers: BTreeMap::new(),
         };

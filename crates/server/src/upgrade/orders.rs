@@ -19,6 +19,10 @@ impl Orders {
         }
     }
 
+    pub fn latest(&self) -> Option<Order> {
+        Some(*self.latest.borrow()).filter(|order| order.number > 0)
+    }
+
     pub fn learn(&self, order: Order) {
         self.latest.send_if_modified(|latest| {
             let is_later = order.number > latest.number;

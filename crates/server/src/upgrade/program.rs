@@ -16,7 +16,7 @@ static STAMP: Stamp = Stamp(
     *RELEASE.first_chunk().expect("it has that length"),
 );
 
-pub(crate) fn this_program() -> Program {
+pub fn this_program() -> Program {
     let Stamp(_, protocol, store_format, release) = std::hint::black_box(&STAMP);
     let release = String::from_utf8_lossy(release).parse().expect("it is three numbers");
     Program { release, protocol: *protocol, store_format: (*store_format).into() }

@@ -10,6 +10,7 @@ pub mod restore;
 mod rotate;
 pub mod status;
 mod trust_disks;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -52,6 +53,8 @@ pub enum Verb {
     MetricsToken,
     /// Replace the certificates or the operator's token, while the cluster serves
     Rotate(rotate::Arguments),
+    /// Switch all nodes at once to the program that is installed beside theirs, while the cluster serves
+    Upgrade(upgrade::Arguments),
     /// Add a backup of all that the cluster holds to a folder, while it serves
     Backup(backup::Arguments),
     /// Found a new cluster, of any size, from a backup
@@ -70,6 +73,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Init(arguments) => init::run(arguments, settings),
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
+        Verb::Upgrade(arguments) => upgrade::run(arguments, settings).await,
         Verb::MetricsToken => metrics_token::run(settings).await,
         Verb::Status => status::run(settings).await,
         Verb::Balancer(arguments) => balancer::run(arguments, settings).await,

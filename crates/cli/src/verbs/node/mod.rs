@@ -7,8 +7,6 @@ mod seed;
 
 use std::path::PathBuf;
 
-use torpor_server::NodeConfig;
-
 use crate::block_on;
 use crate::settings::Settings;
 
@@ -36,7 +34,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     match verb {
         Verb::Run { config } => {
             crate::local::nodes::die_with_supervisor()?;
-            torpor_server::logged(|| torpor_server::run(NodeConfig::load(&config)?))
+            torpor_server::logged(|| torpor_server::run(&config))
         }
         Verb::Invite(arguments) => block_on(invite::run(arguments, settings)),
         Verb::Seed(arguments) => seed::run(arguments, settings),

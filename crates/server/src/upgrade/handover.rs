@@ -1,0 +1,126 @@
+//! Replacing this process's program by another, which gets its listeners and its idle connections.
+//!
+//! The process keeps its ID, so its supervisor notices nothing. The descriptors stay open across the `exec`,
+//! and a file in memory lists them.
+
+use std::fs::File;
+use std::io::{self, BufReader, Seek, Write};
+use std::net::ToSocketAddrs;
+use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{WaitOptions, wait};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use torpor_cell::descriptors::inherit;
+
+use super::Places;
+use crate::edge::{Origin, Passed};
+use crate::{log, net};
+
+/// The path of the program that the supervisor started.
+const INSTALLED_VARIABLE: &str = "TORPOR_INSTALLED";
+/// The descriptor of the list.
+const SOCKETS_VARIABLE: &str = "TORPOR_SOCKETS";
+
+#[derive(Serialize, Deserialize)]
+struct List {
+    listeners: Vec<RawFd>,
+    calls: Vec<(RawFd, Option<Origin>)>,
+    control: Vec<(RawFd, Option<Origin>)>,
+}
+
+/// Those that a program has inherited, or will leave to the next.
+#[derive(Default)]
+pub(crate) struct Sockets {
+    listeners: Vec<std::net::TcpListener>,
+    pub calls: Vec<Passed>,
+    pub control: Vec<Passed>,
+}
+
+pub(super) fn has_taken_over() -> bool {
+    std::env::var_os(INSTALLED_VARIABLE).is_some()
+}
+
+pub(super) fn installed() -> io::Result<PathBuf> {
+    std::env::var_os(INSTALLED_VARIABLE).map_or_else(std::env::current_exe, |it| Ok(it.into()))
+}
+
+impl Sockets {
+    /// Call it once, before any child is started.
+    pub fn inherited() -> anyhow::Result<Sockets> {
+        let Ok(number) = std::env::var(SOCKETS_VARIABLE) else { return Ok(Sockets::default()) };
+        // The `exec` has killed whatever children were left.
+        while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
+        let list = BufReader::new(File::from(inherit(number.parse()?)?));
+        let List { listeners, calls, control } = serde_json::from_reader(list)?;
+        let take = |(number, origin)| Ok(Passed { socket: inherit(number)?.into(), origin });
+        let [calls, control] =
+            [calls, control].map(|it| it.into_iter().map(take).collect::<io::Result<_>>());
+        let listeners = listeners.into_iter().map(|it| inherit(it).map(Into::into));
+        let listeners = listeners.collect::<io::Result<_>>()?;
+        Ok(Sockets { listeners, calls: calls?, control: control? })
+    }
+
+    pub fn are_any(&self) -> bool {
+        !self.listeners.is_empty()
+    }
+
+    /// Like [`net::listen`], unless a listener at that address is `inherited`. It keeps a copy.
+    pub fn listen(
+        &mut self,
+        inherited: &Sockets,
+        setting: &str,
+        address: &str,
+    ) -> anyhow::Result<TcpListener> {
+        let is_there = |listener: &&std::net::TcpListener| {
+            let mut wanted = address.to_socket_addrs().into_iter().flatten();
+            wanted.any(|wanted| listener.local_addr().is_ok_and(|it| it == wanted))
+        };
+        let listener = match inherited.listeners.iter().find(is_there) {
+            Some(listener) => TcpListener::from_std(listener.try_clone()?)?,
+            None => net::listen(setting, address)?,
+        };
+        self.listeners.push(listener.as_fd().try_clone_to_owned()?.into());
+        Ok(listener)
+    }
+
+    /// Returns only if it fails.
+    pub fn hand_over(self, places: &Places, program: &Path) -> anyhow::Result<()> {
+        let list = self.leave_open().context("cannot pass the sockets on")?;
+        Err(exec(places, program, Some(list)))
+    }
+
+    fn leave_open(self) -> io::Result<RawFd> {
+        let leave = |Passed { socket, origin }| Ok((leave_open(socket)?, origin));
+        let [calls, control] = [self.calls, self.control]
+            .map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
+        let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;
+        let list = List { listeners, calls: calls?, control: control? };
+        let mut file = File::from(memfd_create("sockets", MemfdFlags::CLOEXEC)?);
+        file.write_all(&serde_json::to_vec(&list)?)?;
+        file.rewind()?;
+        leave_open(file)
+    }
+}
+
+fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {
+    let descriptor = descriptor.into();
+    fcntl_setfd(&descriptor, FdFlags::empty())?;
+    Ok(descriptor.into_raw_fd())
+}
+
+/// Call it on the main thread, to which a supervisor's death signal belongs.
+pub(super) fn exec(places: &Places, program: &Path, list: Option<RawFd>) -> anyhow::Error {
+    tracing::info!(event = "HandingOver", program = %program.display(), "runs another program");
+    log::flush();
+    let mut command = std::process::Command::new(program);
+    command.args(["node", "run", "--config"]).arg(&places.file);
+    command.env(INSTALLED_VARIABLE, &places.installed);
+    command.envs(list.map(|number| (SOCKETS_VARIABLE, number.to_string())));
+    anyhow::Error::new(command.exec()).context(format!("cannot run {}", program.display()))
+}

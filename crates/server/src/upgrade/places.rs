@@ -1,0 +1,120 @@
+//! Where a node's two programs and its latest order lie, and asking those programs.
+//!
+//! Only the node's file and its installation decide these paths. No request names a file to run.
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use serde::Deserialize;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use torpor_model::text_file;
+use torpor_model::upgrade::{Order, Program, Slot};
+
+use super::{handover, this_program};
+use crate::durable::{folder_of, write_durably};
+
+const DESCRIBE_TIME_MAX: Duration = Duration::from_secs(20);
+/// The cause of a failure goes to peers with every status.
+const OUTPUT_BYTES_MAX: u64 = 600;
+
+#[derive(Clone)]
+pub(crate) struct Places {
+    pub(super) file: PathBuf,
+    pub(super) data: PathBuf,
+    pub(super) installed: PathBuf,
+    next: PathBuf,
+}
+
+/// The node's file may have other keys that only the program which is to run knows.
+#[derive(Deserialize)]
+struct Keys {
+    data: PathBuf,
+    next_program: Option<PathBuf>,
+}
+
+impl Places {
+    pub fn of(file: &Path) -> anyhow::Result<Places> {
+        let Keys { data, next_program } =
+            toml::from_str(text_file::decode(&std::fs::read(file)?)?)?;
+        let (folder, installed) = (std::path::absolute(folder_of(file))?, handover::installed()?);
+        let next = next_program.unwrap_or_else(|| installed.with_added_extension("next"));
+        let (data, next) = (folder.join(data), folder.join(next));
+        Ok(Places { file: file.into(), data, installed, next })
+    }
+
+    fn order_path(&self) -> PathBuf {
+        self.data.join("upgrade.json")
+    }
+
+    /// Without the file, the node learns it again from any member.
+    pub fn kept_order(&self) -> Order {
+        let bytes = std::fs::read(self.order_path()).unwrap_or_default();
+        serde_json::from_slice(&bytes).unwrap_or_default()
+    }
+
+    pub(super) fn keep(&self, order: Order) -> io::Result<()> {
+        write_durably(&self.order_path(), &serde_json::to_vec(&order)?)
+    }
+
+    /// At a start: becomes the program that the cluster has switched to. Returns if there is no such other
+    /// program here, which the node reports once it runs.
+    pub fn give_way(&self) -> anyhow::Result<()> {
+        let wanted = self.kept_order().replacement(this_program());
+        let Some(wanted) = wanted.filter(|_| !handover::has_taken_over()) else { return Ok(()) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        match runtime.block_on(self.find(wanted)) {
+            Ok(path) => Err(handover::exec(self, &path, None)),
+            Err(_) => Ok(()),
+        }
+    }
+
+    pub(super) async fn find(&self, wanted: Program) -> anyhow::Result<PathBuf> {
+        for path in [&self.next, &self.installed] {
+            if describe(path).await.is_ok_and(|found| found == wanted) {
+                return Ok(path.clone());
+            }
+        }
+        bail!("neither {} nor {} is {wanted}", self.next.display(), self.installed.display())
+    }
+
+    /// Takes as long as compiling all the node's code. Dropping the future stops that.
+    pub(super) async fn prepare(&self, slot: Slot) -> anyhow::Result<Program> {
+        let path = if slot == Slot::Next { &self.next } else { &self.installed };
+        let engine = torpor_cell::artifact::fingerprint().to_string();
+        let prepare = async {
+            describe(path).await?;
+            ask(path, &["prepare".as_ref(), self.file.as_ref(), engine.as_ref()]).await
+        };
+        prepare.await.with_context(|| path.display().to_string())
+    }
+}
+
+async fn describe(path: &Path) -> anyhow::Result<Program> {
+    let late = |_| anyhow!("it did not say what it is within {DESCRIBE_TIME_MAX:?}");
+    tokio::time::timeout(DESCRIBE_TIME_MAX, ask(path, &["describe".as_ref()]))
+        .await
+        .map_err(late)?
+}
+
+async fn ask(path: &Path, arguments: &[&OsStr]) -> anyhow::Result<Program> {
+    let mut command = tokio::process::Command::new(path);
+    command.arg("internal").args(arguments).kill_on_drop(true);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().context("cannot run it")?;
+    let (answer, cause, status) =
+        tokio::join!(start_of(child.stdout.take()), start_of(child.stderr.take()), child.wait());
+    let status = status?;
+    ensure!(status.success(), "{} ({status})", cause?.trim());
+    serde_json::from_str(&answer?).map_err(|_| anyhow!("it is no torpor of 0.4.0 or later"))
+}
+
+async fn start_of(output: Option<impl AsyncRead + Unpin>) -> io::Result<String> {
+    let (mut output, mut bytes) = (output.expect("it is piped"), Vec::new());
+    (&mut output).take(OUTPUT_BYTES_MAX).read_to_end(&mut bytes).await?;
+    tokio::io::copy(&mut output, &mut tokio::io::sink()).await?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}

@@ -1,0 +1,39 @@
+//! `torpor internal prepare`: this program finds out whether it could take over from a running node.
+//!
+//! It changes nothing of that node's.
+
+use std::path::Path;
+
+use anyhow::Context;
+use rustix::process::{Signal, set_parent_process_death_signal};
+use torpor_model::upgrade::Program;
+
+use super::ahead;
+use super::this_program;
+use crate::driver::disk::check_store;
+use crate::process::{check_machine, start_compilers};
+use crate::setup::config::NodeConfig;
+use crate::setup::credentials::Credentials;
+use crate::setup::sizing::Machine;
+
+/// `file` and `engine` are the running node's.
+pub fn prepare(file: &Path, engine: u64) -> anyhow::Result<Program> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let config = NodeConfig::load(file)?;
+    check_machine(&config)?;
+    let Credentials { charter, node, .. } = Credentials::load(&config.credentials, &config.name)?;
+    check_store(&config, &charter, node).context("cannot use the store")?;
+    let machine = Machine::measure()?;
+    let memory = machine.memory(config.cores, config.memory)?;
+    let peer_sockets = crate::links::sockets_max(charter.map.members.len());
+    let sizing = machine.size(memory, config.cells, peer_sockets)?;
+    if engine != torpor_cell::artifact::fingerprint() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(ahead::compile(
+            &config.data,
+            &start_compilers(sizing)?,
+            sizing.compiles.processes,
+        ))?;
+    }
+    Ok(this_program())
+}
