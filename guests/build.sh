@@ -1,8 +1,8 @@
 #!/bin/bash
 # Usage: guests/build.sh [small|large|axum]
 #   small  rebuilds the committed Rust components (needs cargo)
-#   large  builds the Python example, and the test guests in guests/target/large
-#          (needs cargo, Node 20, Python 3 and Go 1.24)
+#   large  builds the Python example, and the guest book and the test guests in guests/target/large
+#          (needs cargo, Node 20, Python 3, Go 1.24 and micromamba)
 #   axum   builds guests/target/axum-guest.wasm, for measurements (needs cargo)
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
@@ -37,6 +37,7 @@ build_small() {
   build_rust guests/flow guests/flow.wasm --features p3
   mv "$root/guests/flow.wasm" "$root/guests/flow_p3.wasm"
   build_rust guests/flow guests/flow.wasm
+  build_rust guests/dial guests/dial.wasm
   build_rust crates/bench/guest crates/bench/guest/template.wasm
   prepare_wasm_tools
   "$tools/bin/wasm-tools" compose "$root/guests/probe.wasm" \
@@ -79,12 +80,17 @@ build_python() (
   done
 )
 
+build_guestbook() {
+  guestbook_cargo build --release
+  cp "$tools/rust/wasm32-wasip2/release/guestbook.wasm" "$large"
+}
+
 build_large() {
   local builds=() large=$tools/large
   # No two snapshots are alike, so each guest is built twice.
   local copies=("" -again)
   mkdir -p "$large"
-  for build in build_javascript_and_go build_python; do
+  for build in build_javascript_and_go build_python build_guestbook; do
     $build &
     builds+=($!)
   done

@@ -10,6 +10,8 @@ for folder in "${rust_guests[@]}"; do
   cargo fmt --check --manifest-path "$root/$folder/Cargo.toml"
   wasm_cargo "" clippy --manifest-path "$root/$folder/Cargo.toml" -- -D warnings
 done
+cargo fmt --check --manifest-path "$root/examples/guestbook/rust/Cargo.toml"
+guestbook_cargo clippy -- -D warnings
 for feature in p3 drafts; do
   wasm_cargo "" clippy --manifest-path "$root/guests/capable/Cargo.toml" --features $feature -- -D warnings
 done
@@ -41,7 +43,7 @@ lint_python() (
 
 prepare_python
 "$tools/python/bin/pip" install --quiet --disable-pip-version-check -r "$root/examples/weather/requirements.txt"
-for folder in examples/weather guests/apps/helpdesk guests/apps/receipts; do
+for folder in examples/guestbook/python examples/weather guests/apps/helpdesk guests/apps/receipts; do
   (cd "$root/$folder" && check_python app.py)
 done
 lint_python examples/hello-py 2 app.py entry.py torpor_runtime

@@ -5,7 +5,7 @@ tools=${root:?}/guests/target
 rust_guests=(
   examples/hello examples/hello-p3 examples/shortener/links
   guests/probe guests/probe-p3 guests/tour guests/tour-p3 guests/capable guests/wander
-  guests/flow guests/axum guests/apps/rates crates/bench/guest
+  guests/flow guests/dial guests/axum guests/apps/rates crates/bench/guest
 )
 
 # Prints its folder. Several scripts may ask at once.
@@ -22,6 +22,19 @@ prepare_sysroot() (
   fi
   echo "$sysroot"
 )
+
+# Lets crates compile C for WASI, and sets `llvm`. Several scripts may ask at once.
+prepare_clang() {
+  local sysroot
+  sysroot=$(prepare_sysroot)
+  llvm=$tools/llvm/bin
+  (
+    flock 9
+    [[ -d $llvm ]] || micromamba create -qy -p "$tools/llvm" -c conda-forge clang-21 llvm-tools-21 zstd
+  ) 9>"$tools/llvm.lock"
+  export CC_wasm32_wasip2=$llvm/clang-21 AR_wasm32_wasip2=$llvm/llvm-ar-21
+  export CFLAGS_wasm32_wasip2="-isystem $sysroot/include"
+}
 
 # Prints the flags that keep this machine's paths out of a component.
 remapping() {
@@ -40,6 +53,13 @@ wasm_cargo() {
   RUSTFLAGS=$flags CARGO_TARGET_DIR=$tools/rust \
     cargo "$subcommand" --quiet --locked --target wasm32-wasip2 "$@"
 }
+
+# guestbook_cargo SUBCOMMAND ARGUMENTS...
+# RUSTFLAGS replaces the flags in that example's .cargo/config.toml.
+guestbook_cargo() (
+  prepare_clang
+  wasm_cargo "--cfg tokio_unstable" "$1" --manifest-path "$root/examples/guestbook/rust/Cargo.toml" "${@:2}"
+)
 
 prepare_wasm_tools() {
   cargo install --quiet --locked --debug --root "$tools" wasm-tools@1.263.0 \

@@ -8,15 +8,12 @@ root=$(realpath ../../..)
 # shellcheck source=guests/tools.sh
 source "$root/guests/tools.sh"
 
-llvm=$tools/llvm/bin
-[[ -d $llvm ]] || micromamba create -qy -p "$tools/llvm" -c conda-forge clang-21 llvm-tools-21 zstd
-sysroot=$(prepare_sysroot)
+prepare_clang
 prepare_npm crates/js/engine
 
 export WEB_BUNDLE=$tools/engine/web.js RQUICKJS_SYS_NO_WASI_SDK=1
-export CC_wasm32_wasip2=$llvm/clang-21 AR_wasm32_wasip2=$llvm/llvm-ar-21
 # The first definition makes QuickJS leave every block to src/heap.rs. The others lead to src/system.rs.
-export CFLAGS_wasm32_wasip2="-isystem $sysroot/include -D__SANITIZE_ADDRESS__ \
+CFLAGS_wasm32_wasip2+=" -D__SANITIZE_ADDRESS__ \
   -Dclock_gettime=engine_clock -Dgetentropy=engine_seed -Dgettimeofday=engine_time_of_day"
 npm run --silent bundle -- --outfile="$WEB_BUNDLE"
 wasm_cargo "$(remapping)" build --release --target-dir "$tools/engine"

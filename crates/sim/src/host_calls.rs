@@ -10,9 +10,8 @@ use torpor_core::event::Event;
 use torpor_model::activation::{Activation, HostId};
 use torpor_model::call::Response;
 use torpor_model::host_call::{
-    Egress, HostCall, HostCallId, HostReply, HostResult, NetworkFailure, Outbound,
+    Egress, HostCall, HostCallId, HostReply, HostResult, NetworkFailure,
 };
-use torpor_model::stream::Streams;
 use torpor_model::{Instant, OutcomeKind, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -110,9 +109,8 @@ impl World {
 
     /// A request is written once it has a connection, unless its fence has passed by then.
     pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Egress, fence: Instant) {
-        let Egress::Request(it) = it else { unreachable!("no modelled guest has a socket") };
-        if it.request.streams == Streams::Both {
-            return self.connect_to_server(node, id, it, fence);
+        if let Some(upload) = self.upload_of(node, id.activation) {
+            return self.connect_to_server((node, id), upload, it, fence);
         }
         // An abort that follows may come too late, so it excuses nothing.
         if self.clients.host_calls.0.get(&(node, id)).is_some_and(|it| it.leased != Some(true)) {
@@ -142,8 +140,8 @@ impl World {
         Some(std::mem::replace(&mut open.connecting, to))
     }
 
-    /// The server echoes the body, sooner or later, or it is down.
-    fn write_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Outbound) {
+    /// The server echoes the body or accepts the connection, sooner or later, or it is down.
+    fn write_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Egress) {
         if let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) {
             let (actor, again) = (open.actor.clone(), std::mem::replace(&mut open.sent, true));
             // Nothing can stop it after its last check.
@@ -155,10 +153,13 @@ impl World {
                 self.fail("SentTwice", format_args!("n{} sent {outbound:?}", node.0));
             }
         }
-        let echo =
-            Response { status: 200, headers: Default::default(), body: outbound.request.body };
+        let echo = |body| Response { status: 200, headers: Default::default(), body };
+        let reply = match outbound {
+            Egress::Request(it) => HostReply::Outbound(echo(it.request.body)),
+            Egress::Socket(_) => HostReply::Connected,
+        };
         let result = match self.dice.percent(80) {
-            true => Ok(HostReply::Outbound(echo)),
+            true => Ok(reply),
             false => Err(NetworkFailure::ConnectionRefused.into()),
         };
         let delay = self.dice.scale(us(100), secs(5));

@@ -1,16 +1,18 @@
 //! Guests as clients: of other services, and of servers outside the cluster.
 //!
-//! The path tells a guest its errand: `/sleep/MS/call/SERVICE/PATH`, or `/sleep/MS/fetch/HOST`. With
-//! `/after` before `/call`, it responds while that call is under way. A call from a guest enters the
+//! The path tells a guest its errand: `/sleep/MS/call/SERVICE/PATH`, `/sleep/MS/fetch/HOST` or `/sleep/MS/connect/HOST`.
+//! With `/after` before `/call`, it responds while that call is under way. A call from a guest enters the
 //! history like any other, so every checker judges it.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use torpor_check::history::Ending;
 use torpor_core::event::RequestId;
 use torpor_model::activation::Activation;
 use torpor_model::call::{Request, header};
+use torpor_model::host_call::socket::SocketCall;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, Outbound, ServiceCall,
 };
@@ -27,6 +29,8 @@ use crate::world::World;
 /// The variable in which a revision repeats what it grants, so that a guest can tell.
 const GRANTS_VARIABLE: &str = "grants";
 const HOSTS: [&str; 2] = ["a.test", "b.test"];
+/// The addresses of those hosts. Only the first has a grant, as for their names.
+const ADDRESSES: [Ipv4Addr; 2] = [Ipv4Addr::new(192, 0, 2, 1), Ipv4Addr::new(192, 0, 2, 2)];
 /// From a guest's call to the step in which its node takes it, and starts to count.
 const PIPE_TIME_MAX: Duration = ms(1);
 
@@ -52,6 +56,10 @@ impl World {
         HOSTS[0]
     }
 
+    pub fn connection_to(address: IpAddr) -> HostCall {
+        HostCall::Socket(SocketCall::Connect(SocketAddr::new(address, 5432)))
+    }
+
     pub(super) fn draft_grants(&mut self, service: &ServiceId, revision: &mut Revision) {
         let percent = self.clients.errands.granted_percent;
         if percent == 0 || !self.dice.percent(percent) {
@@ -62,7 +70,11 @@ impl World {
         let granted: Vec<_> = names.iter().map(Name::as_str).chain([HOSTS[0]]).collect();
         revision.variables.insert(GRANTS_VARIABLE.into(), granted.join(" "));
         revision.capabilities.allowed_services = names;
-        revision.capabilities.allowed_outbound_hosts = vec![format!("http://{}", HOSTS[0])];
+        revision.capabilities.allowed_outbound_hosts = vec![
+            format!("http://{}", HOSTS[0]),
+            format!("postgres://{}", HOSTS[0]),
+            format!("postgres://{}", ADDRESSES[0]),
+        ];
     }
 
     /// Most chains are short, and a few are longer than a node allows.
@@ -78,7 +90,10 @@ impl World {
         }
         let wait = self.dice.scale(ms(1), secs(3)).as_millis();
         match target.is_empty() || self.dice.percent(20) {
-            true => format!("{target}/sleep/{wait}/fetch/{}", self.dice.pick(&HOSTS)),
+            true => {
+                let verb = if wait.is_multiple_of(3) { "connect" } else { "fetch" };
+                format!("{target}/sleep/{wait}/{verb}/{}", self.dice.pick(&HOSTS))
+            }
             false => {
                 let ends = ["/echo".into(), format!("/sleep/{wait}"), self.draft_data_use()];
                 target + &self.dice.pick(&ends)
@@ -97,6 +112,7 @@ impl World {
                 self.call_service(node, (activation, actor), callee, rest)
             }
             ["", "sleep", _, "fetch", host] => self.fetch(node, (activation, actor), host),
+            ["", "sleep", _, "connect", host] => self.dial_for(node, (activation, actor), host),
             _ => {}
         }
     }
@@ -188,6 +204,24 @@ impl World {
             }
         };
         self.host_call(node, (activation, actor), HostCall::Outbound(outbound), Box::new(then));
+    }
+
+    /// The guest leaves the connection open until it ends.
+    fn dial_for(&mut self, node: NodeId, (activation, actor): (&Activation, Actor), host: &str) {
+        let (granted, address) =
+            (is_granted(activation, host), ADDRESSES[usize::from(host != HOSTS[0])]);
+        let then = move |world: &mut World, result: Option<HostResult>| {
+            world.check_grant(granted, &result);
+            if result == Some(Ok(HostReply::Connected)) {
+                world.count_ending("guest's connection: made".into());
+            }
+        };
+        self.host_call(
+            node,
+            (activation, actor),
+            World::connection_to(address.into()),
+            Box::new(then),
+        );
     }
 
     fn check_grant(&mut self, granted: bool, result: &Option<HostResult>) {

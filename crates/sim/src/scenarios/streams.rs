@@ -43,7 +43,9 @@ pub fn play(world: &mut World) -> Script {
     }
     outlast_a_rollout(world, &services)?;
     end_in_time(world, &services[0])?;
-    give_uploads_up(world, &services[0])?;
+    for behaviour in [Behaviour::Uploads(EVENTS), Behaviour::Connects(EVENTS)] {
+        give_uploads_up(world, &services[0], behaviour)?;
+    }
     let others = [
         Fault::Crash,
         Fault::KillHost,
@@ -70,7 +72,7 @@ fn draft(service: &ServiceId, behaviour: Behaviour) -> StreamDraft {
 }
 
 /// Each lasts for longer than its service's timeout.
-fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 7] {
+fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 8] {
     let events = Writing { declares_length: dice.percent(50), ..EVENTS };
     let burst = Writing { pause: ms(1), ..events };
     let bulk = Writing { piece_bytes: dice.number(2000..=9000), ..events };
@@ -90,6 +92,7 @@ fn drafts(dice: &mut Dice, [callee, caller]: &[ServiceId; 2]) -> [StreamDraft; 7
         },
         draft(callee, Behaviour::Uploads(events)),
         draft(callee, Behaviour::Uploads(bulk)),
+        draft(callee, Behaviour::Connects(bulk)),
         draft(caller, Behaviour::Relays(callee.service.clone(), bulk)),
     ]
 }
@@ -165,11 +168,10 @@ fn end_in_time(world: &mut World, service: &ServiceId) -> Script {
 }
 
 /// A client leaves. Then only an entry hears that its link broke, and its word to the holder is slow.
-fn give_uploads_up(world: &mut World, service: &ServiceId) -> Script {
+fn give_uploads_up(world: &mut World, service: &ServiceId, upload: Behaviour) -> Script {
     let replicas = world.map.replicas(world.shard_of(service)).to_vec();
     let Some(entry) = world.nodes().find(|it| !replicas.contains(it)) else { return Ok(()) };
-    let [left, lost] =
-        [(); 2].map(|()| world.open_stream(entry, draft(service, Behaviour::Uploads(EVENTS))));
+    let [left, lost] = [(); 2].map(|()| world.open_stream(entry, draft(service, upload.clone())));
     world.run_for(secs(1));
     world.leave_stream(left);
     world.run_for(secs(1));

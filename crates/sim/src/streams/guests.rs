@@ -4,6 +4,7 @@ use std::task::Poll;
 
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::call::{Request, Response};
+use torpor_model::host_call::socket::SocketCall;
 use torpor_model::host_call::{HostCall, HostCallId, HostReply, HostResult, Outbound, ServiceCall};
 use torpor_model::stream::{Duplex, FREE_BYTES, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Streams};
 use torpor_model::{Code, Instant, Problem};
@@ -22,6 +23,10 @@ pub(super) struct Guest {
     source: Source,
     /// With its number, until its server has answered.
     upload: Option<(u64, Box<Duplex>)>,
+    /// Of its latest host call.
+    number: u32,
+    /// Its next one.
+    connection: Option<HostCall>,
     written_bytes: u64,
     has_sent_head: bool,
     /// Set when it is to end before its time.
@@ -67,9 +72,14 @@ impl World {
         let mut upload = None;
         let source = match self.streaming.scripts[&call].clone() {
             Behaviour::Writes(writing) => Source::Script(writing, Instant(0)),
+            Behaviour::Connects(writing) => {
+                upload = Some((self.start_upload(cell, call), Box::default()));
+                let lookup = HostCall::Socket(SocketCall::Lookup(self.granted_host().into()));
+                self.tell_as_guest(node, HostCallId { activation: id, number: 0 }, lookup);
+                Source::Script(writing, Instant(0))
+            }
             Behaviour::Uploads(writing) => {
-                let number = self.next_id();
-                self.observe_upload_start(number, call);
+                let number = self.start_upload(cell, call);
                 let (connect_timeout, first_byte_timeout, between_bytes_timeout) =
                     Default::default();
                 let request = Request {
@@ -107,10 +117,19 @@ impl World {
             own,
             source,
             upload,
+            number: 0,
+            connection: None,
             written_bytes,
             has_sent_head,
             ending,
         });
+    }
+
+    fn start_upload(&mut self, (node, _, id): Cell, call: u64) -> u64 {
+        let (number, boot) = (self.next_id(), self.process(node).node.incarnation());
+        self.observe_upload_start(number, call);
+        self.streaming.uploads.insert((boot, id), number);
+        number
     }
 
     pub fn is_streaming_guest(&mut self, node: NodeId, id: ActivationId) -> bool {
@@ -120,16 +139,26 @@ impl World {
 
     pub fn pass_to_guest(&mut self, node: NodeId, host: HostId, end: GuestEnd, frame: Frame) {
         self.order((node, host, end.activation), move |guest| {
+            if let (Some(1), Frame::Reset(problem)) = (end.host_call, &frame) {
+                guest.ending = Some(trapped(problem.clone()));
+            }
             match end.host_call.and(guest.other_end()) {
                 Some(duplex) => duplex.receive(frame),
-                None => guest.own.receive(frame),
+                None if end.host_call.is_none() => guest.own.receive(frame),
+                None => {}
             }
+            guest.upload.take_if(|(_, it)| it.writer.is_taken());
         });
     }
 
     pub fn answer_streaming_guest(&mut self, cell: Cell, result: HostResult) {
         self.order(cell, |guest| {
             let Source::Callee { duplex, has_head, .. } = &mut guest.source else {
+                if let Ok(HostReply::Addresses(found)) = &result {
+                    return guest.connection = Some(World::connection_to(found[0]));
+                } else if result == Ok(HostReply::Connected) {
+                    return;
+                }
                 let failure = result.err().map(|it| Code::Forbidden.because(format!("{it:?}")));
                 return (guest.upload, guest.ending) = (None, failure.map(trapped));
             };
@@ -198,8 +227,12 @@ impl World {
             self.respond(node, host, Responded { id, response, is_head: true, waited, wake, run });
         }
         self.send_frames(cell, None, &mut guest.own);
-        if let Some(duplex) = guest.other_end() {
-            self.send_frames(cell, Some(0), duplex);
+        if let Some(call) = guest.connection.take() {
+            guest.number += 1;
+            self.tell_as_guest(node, HostCallId { activation: id, number: guest.number }, call);
+        }
+        if let (number, Some(duplex)) = (guest.number, guest.other_end()) {
+            self.send_frames(cell, Some(number), duplex);
         }
         let boot = self.process(node).node.incarnation();
         self.streaming.guests.insert((boot, id), guest);

@@ -28,6 +28,8 @@ pub struct Streaming {
     clients: BTreeMap<u64, clients::Client>,
     pub endings: BTreeMap<u64, StreamEnding>,
     guests: BTreeMap<(Incarnation, ActivationId), guests::Guest>,
+    /// The number of each guest's upload. Its node may still send it when the guest has ended.
+    uploads: BTreeMap<(Incarnation, ActivationId), u64>,
     servers: BTreeMap<(Incarnation, HostCallId), servers::Server>,
 }
 
@@ -39,6 +41,8 @@ pub enum Behaviour {
     Relays(Name, Writing),
     /// Writes the same to a server, and ends its response once that has answered.
     Uploads(Writing),
+    /// The same over TCP, after a lookup. It ends its response once the node has written all.
+    Connects(Writing),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -1,44 +1,66 @@
-//! A server that takes a guest's upload, together with its node's outbound connection.
+//! A server that takes a guest's upload over HTTP or plain TCP, together with its node's outbound connection.
 
 use std::task::Poll;
 use std::time::Duration;
 
 use torpor_core::event::{Event, Port};
 use torpor_model::Instant;
+use torpor_model::activation::ActivationId;
 use torpor_model::call::Response;
-use torpor_model::host_call::{HostCallId, HostReply, NetworkFailure, Outbound};
+use torpor_model::host_call::socket::SocketCall;
+use torpor_model::host_call::{Egress, HostCallId, HostReply, NetworkFailure};
 use torpor_model::stream::{Duplex, Frame, Piece};
 use torpor_state::map::NodeId;
 
 use crate::dice::ms;
-use crate::guests::call_of;
 use crate::process::Input;
 use crate::world::World;
 
 /// After each piece. It is slower than any guest, so pieces lie at the connection when a fault comes.
 const READ_PAUSE: Duration = ms(220);
+/// No grant has it, so only a lookup opens it.
+const ADDRESS: [u8; 4] = [192, 0, 2, 9];
 
 pub(super) struct Server {
     upload: u64,
     duplex: Duplex,
     is_resting: bool,
+    is_socket: bool,
 }
 
 impl World {
+    pub fn upload_of(&mut self, node: NodeId, guest: ActivationId) -> Option<u64> {
+        let boot = self.process(node).node.incarnation();
+        self.streaming.uploads.get(&(boot, guest)).copied()
+    }
+
     pub fn connect_to_server(
         &mut self,
-        node: NodeId,
-        id: HostCallId,
-        it: Outbound,
+        (node, id): (NodeId, HostCallId),
+        upload: u64,
+        it: Egress,
         fence: Instant,
     ) {
         if self.clock(node) >= fence {
             return self.tell(node, Event::OutboundFenced(id));
         }
-        let (upload, mut duplex) = (call_of(&it.request), Duplex::default());
-        duplex.reader.begin_outbound(it.request.body, None, fence);
+        let (is_socket, mut duplex) = (matches!(it, Egress::Socket(_)), Duplex::default());
+        let mut answer = |reply| self.tell(node, Event::Outbound { id, result: Ok(reply) });
+        let first = match it {
+            Egress::Request(it) => it.request.body,
+            Egress::Socket(SocketCall::Lookup(_)) => {
+                return answer(HostReply::Addresses(vec![ADDRESS.into()]));
+            }
+            Egress::Socket(SocketCall::Connect(_)) => {
+                answer(HostReply::Connected);
+                Default::default()
+            }
+        };
+        duplex.reader.begin_outbound(first, None, fence);
         let boot = self.process(node).node.incarnation();
-        self.streaming.servers.insert((boot, id), Server { upload, duplex, is_resting: false });
+        self.streaming
+            .servers
+            .insert((boot, id), Server { upload, duplex, is_resting: false, is_socket });
         self.serve(node, id, |_| {});
     }
 
@@ -65,6 +87,9 @@ impl World {
             false => server.duplex.reader.read(self.clock(node), |_| true),
             true => Poll::Pending,
         };
+        if server.is_socket && matches!(read, Poll::Ready(Ok(Piece::End(_)))) {
+            server.duplex.reader.confirm_end();
+        }
         while let Some(frame) = server.duplex.transmit() {
             self.give(node, Input::Frame(Port::Server(id), frame));
         }
@@ -80,6 +105,7 @@ impl World {
                 self.streaming.servers.insert(key, Server { is_resting: true, ..server });
                 return self.rest_server(node, id);
             }
+            Poll::Ready(Ok(Piece::End(_))) if server.is_socket => Ok(HostReply::Closed),
             Poll::Ready(Ok(Piece::End(headers))) => {
                 Ok(HostReply::Outbound(Response { status: 200, headers, body: Default::default() }))
             }

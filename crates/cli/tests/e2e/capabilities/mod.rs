@@ -1,12 +1,14 @@
 //! What guests can do once it is granted, and cannot do before. Each runs in WASI 0.2 and 0.3.
 
 mod abandoned;
+mod databases;
 mod drafts;
 mod limits;
 mod logs;
 mod outbound;
 mod services;
 mod shortener;
+mod sockets;
 mod threads;
 mod together;
 mod uploads;

@@ -37,7 +37,13 @@ fn duplicates(world: &mut World, service: &ServiceId) -> Script {
     nodes.iter().for_each(|node| world.machines[*node].disk_lag = lag);
     let callee = format!("/sleep/500/call/{}/echo", service.service);
     let logging = ["/echo/logs", "/sleep/200/logs", "/sleep/200/after/logs"];
-    let acting = ["/sleep/500/data", "/sleep/500/after/data", "/sleep/500/fetch/a.test", &callee];
+    let acting = [
+        "/sleep/500/data",
+        "/sleep/500/after/data",
+        "/sleep/500/fetch/a.test",
+        "/sleep/500/connect/a.test",
+        &callee,
+    ];
     for target in logging.into_iter().chain(acting) {
         let draft = keyed(world, service, target);
         nodes.iter().for_each(|node| _ = world.call(*node, draft.clone(), Box::new(|_, _| {})));

@@ -1,0 +1,121 @@
+//! The guest book, with its ordinary drivers, against real servers.
+
+mod servers;
+
+use std::fs;
+
+use self::servers::{Database, PASSWORD};
+use super::sockets::await_line;
+use crate::guests::Streamed;
+use crate::harness::{Cluster, OPEN_LOOPBACK, repo, run, wait_until};
+
+const SERVICE: &str = "guestbook";
+
+fn deploy_rust(cluster: &Cluster, grant: &str, secrets: &[(&str, &str)]) {
+    let grants = format!("capabilities.allowed_outbound_hosts = [{grant:?}]");
+    cluster.manifest(SERVICE, "guests/target/large/guestbook.wasm", &grants);
+    let mut deploy = cluster.command(&["deploy"]);
+    for (name, value) in secrets {
+        deploy.args(["--secret", name]).env(name, value);
+    }
+    run(&mut deploy).ok();
+}
+
+fn grant(database: &Database) -> String {
+    format!("postgres://localhost:{}", database.port)
+}
+
+#[track_caller]
+fn sign(cluster: &Cluster, text: &str) -> String {
+    let answer = cluster.call(0, SERVICE, "/").post(text.to_owned()).send();
+    assert_eq!(answer.status, 200, "{}", cluster.cli(&["logs", SERVICE]).ok());
+    answer.whole().into()
+}
+
+#[track_caller]
+fn assert_fails(cluster: &Cluster, cause: &str) {
+    assert_eq!(cluster.call(0, SERVICE, "/").send().status, 503);
+    await_line(cluster, SERVICE, cause);
+}
+
+/// The guest answers for itself, and works again once the database is back.
+fn outlive(cluster: &Cluster, postgres: &mut Database) {
+    postgres.sql("ALTER TABLE entries ADD CHECK (text <> 'slow' OR pg_sleep(900) IS NULL)").ok();
+    let slow = cluster.call(0, SERVICE, "/").post("slow");
+    let slow = std::thread::spawn(move || slow.send());
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until("the statement to run", || postgres.sql(sleepers).ok() == "1\n");
+    postgres.kill();
+    assert_eq!(slow.join().unwrap().body, "The guest book cannot be reached just now.\n");
+    assert_fails(cluster, "failed: Connection refused");
+    postgres.start_postgres();
+    assert!(sign(cluster, "back").starts_with("back\n"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and the components that `guests/build.sh large` builds"]
+fn rust_uses_postgresql_with_and_without_tls_and_outlives_it() {
+    let (cluster, mut postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let (url, ca) = (postgres.url() + "?sslmode=require", postgres.read("data/server.crt"));
+    let deploy = |url: &str, ca: &str| {
+        deploy_rust(&cluster, &grant(&postgres), &[("database_url", url), ("database_ca", ca)])
+    };
+    let tls_logins = || postgres.read("log").matches("database=postgres SSL enabled").count();
+    deploy(&url.replace("require", "disable"), &ca);
+    assert_eq!((sign(&cluster, "plain"), tls_logins()), ("plain\n".into(), 0));
+    deploy(&url.replace(PASSWORD, "wrong"), &ca);
+    assert_fails(&cluster, "password authentication failed");
+    deploy(&url, &rcgen::generate_simple_self_signed(["localhost".into()]).unwrap().cert.pem());
+    assert_fails(&cluster, "invalid peer certificate");
+    deploy(&url, &ca);
+    let long = "é".repeat(1 << 20);
+    assert!(sign(&cluster, &long) == long + "\nplain\n");
+    assert_eq!(tls_logins(), 1);
+    outlive(&cluster, &mut postgres);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, PgBouncer, and the components that `guests/build.sh large` builds"]
+fn a_pooler_serves_many_calls_with_few_logins() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let pooler = Database::pgbouncer(&postgres);
+    deploy_rust(&cluster, &grant(&pooler), &[("database_url", &pooler.url())]);
+    let logins = || postgres.read("log").matches("connection authorized").count();
+    let before = logins();
+    for number in 0..30 {
+        assert!(sign(&cluster, &number.to_string()).starts_with(&format!("{number}\n")));
+    }
+    assert!(logins() - before <= 10, "{}", postgres.read("log"));
+}
+
+#[test]
+#[ignore = "needs Redis, and the components that `guests/build.sh large` builds"]
+fn rust_uses_redis() {
+    let (cluster, mut redis) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::redis());
+    let url = format!("redis://:{PASSWORD}@localhost:{}", redis.port);
+    deploy_rust(&cluster, &format!("redis://localhost:{}", redis.port), &[("redis_url", &url)]);
+    let visit = || cluster.call(0, SERVICE, "/visits").send();
+    assert_eq!([visit().text(), visit().text()], ["1\n", "2\n"]);
+    redis.kill();
+    assert_eq!(visit().status, 503);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn python_uses_postgresql_and_outlives_it() {
+    let (cluster, mut postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    cluster.cli(&["new", SERVICE, "--language", "python"]).ok();
+    let example = |file| fs::read_to_string(repo(&format!("examples/guestbook/python/{file}")));
+    fs::write(cluster.path("guestbook/app.py"), example("app.py").unwrap()).unwrap();
+    for (from, to) in [("more.toml", "torpor.toml"), ("requirements.txt", "requirements.txt")] {
+        let more = example(from).unwrap().replace("postgres://localhost", &grant(&postgres));
+        let path = cluster.path(SERVICE).join(to);
+        fs::write(&path, fs::read_to_string(&path).unwrap() + &more).unwrap();
+    }
+    let mut deploy = cluster.command(&["deploy", "--build", SERVICE, "--secret", "database_url"]);
+    run(deploy.env("database_url", postgres.url())).ok();
+    assert_eq!(sign(&cluster, "first"), "first\n");
+    let long = "é".repeat(1 << 20);
+    assert!(sign(&cluster, &long) == long + "\nfirst\n");
+    outlive(&cluster, &mut postgres);
+}
