@@ -22,8 +22,8 @@ are not its own, so nothing is pinned.
 
 ## One thread keeps a busy core
 
-A thread of its own for all turns [was tried before](call-path.md#why-a-call-costs-more-on-many-cores), and costs a sparse call two more wakeups. So the thread that keeps the core's time now takes over only
-when a call thread has had three turns in a row. It then takes all turns until no news has come for 100 µs. While it does, nobody needs to wake it. A node with fewer than six call threads never does this.
+A thread of its own for all turns [was tried before](call-path.md#why-a-call-costs-more-on-many-cores), and costs a sparse call two more wakeups. So in `03555b71` the thread that keeps the core's time took over only
+when a call thread had had three turns in a row. It then took all turns until no news had come for 100 µs. A node with fewer than six call threads never did this.
 
 `de97aae0` with and without it, in three alternating runs of 1 s. The machine's host was busy: on 2 cores, where both builds behave alike, they differed by up to 14%.
 
@@ -32,5 +32,36 @@ when a call thread has had three turns in a row. It then takes all turns until n
 | 8 | 75, 78, 100 | 84, 94, 96 | 81, 80, 61 | 72, 68, 66 |
 | 16 | 101, 97, 124 | 128, 141, 139 | 97, 100, 81 | 78, 76, 77 |
 
-That is 12% to 45% more on 16 cores, and least in the quietest run. A third of the cores is still idle, and we did not find what limits them now. The keeper also encodes the orders and wakes
-the other threads, which it could leave to the call threads. Splitting the core was not tried.
+That is 12% to 45% more on 16 cores, and least in the quietest run. We kept it, and that was wrong.
+
+### On a quiet host it loses
+
+Wakes at 70% of the capacity then had a p99 of 28 ms, where `d21bcdd2` had 6.4. We ran both builds in turn on a quiet host, and then `dae2c48c` with and without the keeper on another. No build had LTO.
+
+| | `d21bcdd2` | `dae2c48c` | Without the keeper | With |
+|---|---|---|---|---|
+| 16 cores, thousands a second | 125, 121, 126 | 110, 112, 114 | 111, 123, 115 | 118, 113, 104 |
+| 8 cores | | | 83, 88, 79 | 77, 86, 69 |
+| Two nodes of 8 cores at once | | | 171, 144, 149 | 138, 139, 134 |
+| Wake p99 at 70%, ms | 5.7, 6.4, 4.8 | 16.4, 5.9, 6.8 | 16.5, 11.7, 4.1 | 20.3, 22.7, 12.3 |
+| At 35% | 3.4, 9.5, 3.2 | 5.6, 4.3, 3.7 | 2.3, 2.2, 2.4 | 3.1, 3.4, 3.4 |
+
+The last two columns had ten senders in place of four. Of those runs, only the third without the keeper and the second with it had a quiet host.
+
+The keeper encoded the orders and woke other threads while it held the core. A call thread does both after its turn, beside the next one. So the keeper lengthened the serial part,
+and gained only while the host took cores away in mid-turn. **We removed it.**
+
+## Pinning, again
+
+In those six runs we pinned each of the 16 busy threads to a core, between two measurements of one node. It then answered 0.76, 1.00 and 1.00 times as much without the keeper,
+and 0.86, 0.91 and 0.99 with it. The runs under 0.9 had a busy host. So pinning does not pay, even on cores that are the node's own.
+
+## Splitting the core
+
+Two nodes on eight cores each share nothing, so they bound what a core in two halves could give. They answer 1.54, 1.18 and 1.30 times as much as one node on those 16 cores.
+A real split gives less: leases, cells, tenants' shares and usage belong to the whole node, and each call touches them all.
+
+**It would pay on 16 cores and more, by about a third at most, and we did not build it.** Nodes of up to 8 cores would gain nothing, and a larger machine can run a node for each 8.
+
+More callers do not raise the cap: 2,048 got what 512 got. In one profile of the keeper, a quarter of the samples were in the allocator, which we put down to blocks that other threads had freed.
+Look-ups in tables had 13%, and the clock 8%.

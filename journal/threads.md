@@ -86,7 +86,7 @@ Peers' lanes never move.
 
 Nothing is pinned. From outside, it saved 6% at saturation in the first table, and 25% and 12% in two other races, whose ranges overlapped. At 750 a second it
 went from 6% worse to 10% better. On a machine whose idle time goes to builds, that decides nothing.
-A node would also have to know that its cores are its own, which its affinity does not tell it.
+On a machine of its own, it [gained nothing](core-lock.md#pinning-again).
 
 ## What is left
 

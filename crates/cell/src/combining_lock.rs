@@ -37,11 +37,6 @@ impl<T> CombiningLock<T> {
         Some(state)
     }
 
-    /// For the holder, which must work once more if so.
-    pub fn take_want(&self) -> bool {
-        self.wanted.load(SeqCst) && self.wanted.swap(false, SeqCst)
-    }
-
     pub fn is_wanted(&self) -> bool {
         // Orders this look after the unlock before it, and the lock after it.
         fence(SeqCst);

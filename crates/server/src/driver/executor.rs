@@ -4,16 +4,14 @@
 //! the next. So a lone call crosses threads only to its cell host and back, and under load each turn
 //! serves many threads' calls. What can be done after a turn is: encoding, and waking other threads.
 //!
-//! One more thread keeps the core's time, and takes over from a thread that has done its share. On a large
-//! node it then keeps the core for as long as news keeps coming: see `journal/core-lock.md`.
+//! One more thread keeps the core's time, and takes over from a thread that has done its share.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
-use torpor_cell::{CombiningLock, HostChannels, HostEvent, now};
+use torpor_cell::{CombiningLock, HostChannels, HostEvent};
 use torpor_core::event::{FencedReply, RequestId};
 
 use super::alarm::AlarmListener;
@@ -25,12 +23,6 @@ use crate::workers;
 
 /// In a row, for a thread that has other things to do.
 const TURNS_MAX: usize = 3;
-/// Fewer cannot keep the core busy, and their node has no processor to spare for the keeper.
-const KEPT_CALL_THREADS_MIN: usize = 6;
-/// The keeper gives the core back after a pause this long, which is about what waking it would take.
-const KEPT_PAUSE_MAX: Duration = Duration::from_micros(100);
-/// Then it looks at its alarm and at the hosts' lives.
-const KEPT_TIME_MAX: Duration = Duration::from_millis(20);
 /// A millisecond or two of the core's work. Beyond it, new calls wait on their threads, in fair queues.
 const POSTED_INPUTS_FULL: usize = 1024;
 /// New calls in a turn while the `Inbox` has more than a turn takes: what is under way goes first.
@@ -45,8 +37,6 @@ pub(super) struct Executor {
     /// The last turn left something in them.
     inbox_behind: AtomicBool,
     keeper: Notify,
-    /// The keeper waits for the present turn to end, and will take the next.
-    is_claimed: AtomicBool,
     channels: OnceLock<Arc<HostChannels>>,
     pub call_threads: Box<[CallThread]>,
 }
@@ -62,18 +52,9 @@ pub(super) struct DeferredWork {
 
 impl Executor {
     pub fn new(call_threads: Box<[CallThread]>) -> Executor {
-        let (posted, inbox_filled, inbox_behind, keeper, is_claimed, channels) = Default::default();
+        let (posted, inbox_filled, inbox_behind, keeper, channels) = Default::default();
         let driver = CombiningLock::new(None);
-        Executor {
-            driver,
-            posted,
-            inbox_filled,
-            inbox_behind,
-            keeper,
-            is_claimed,
-            channels,
-            call_threads,
-        }
+        Executor { driver, posted, inbox_filled, inbox_behind, keeper, channels, call_threads }
     }
 
     /// News that came earlier waits for the keeper's first turn.
@@ -123,9 +104,6 @@ impl Executor {
     pub fn work(&self) {
         let mut deferred = DeferredWork::default();
         for _ in 0..TURNS_MAX {
-            if self.is_claimed.load(SeqCst) {
-                return;
-            }
             let Some(mut guard) = self.driver.take_if_wanted() else { return };
             let Some(driver) = &mut *guard else { return };
             self.take_inputs(&mut driver.inbox, &mut driver.batch);
@@ -136,33 +114,6 @@ impl Executor {
         if self.driver.is_wanted() {
             self.keeper.notify_one();
         }
-    }
-
-    /// Takes all turns until there is a pause, so that the core's state stays in one processor's cache.
-    fn work_alone(&self) {
-        self.is_claimed.store(true, SeqCst);
-        let mut guard = self.driver.wait();
-        self.is_claimed.store(false, SeqCst);
-        let Some(driver) = &mut *guard else { return };
-        let (mut deferred, until) = (DeferredWork::default(), now() + KEPT_TIME_MAX);
-        loop {
-            self.take_inputs(&mut driver.inbox, &mut driver.batch);
-            driver.turn(&mut deferred);
-            self.run_deferred(&mut deferred);
-            if !self.is_wanted_by(until.min(now() + KEPT_PAUSE_MAX)) {
-                return;
-            }
-        }
-    }
-
-    fn is_wanted_by(&self, time: torpor_model::Instant) -> bool {
-        while now() < time {
-            if self.driver.take_want() {
-                return true;
-            }
-            std::hint::spin_loop();
-        }
-        false
     }
 
     /// Fills the empty `batch` for one turn. What renews leases comes before new calls.
@@ -218,12 +169,7 @@ impl Executor {
                 // Behind all that a host reported, which is posted before it is said to be down.
                 Some(event) = lives.recv() => self.post([Input::Host(event)].into_iter()),
                 // A thread that is always wanted must still hear the alarm.
-                () = self.keeper.notified() => {
-                    tokio::task::yield_now().await;
-                    if self.call_threads.len() >= KEPT_CALL_THREADS_MIN {
-                        self.work_alone();
-                    }
-                }
+                () = self.keeper.notified() => tokio::task::yield_now().await,
             }
             self.work();
         }
