@@ -20,7 +20,9 @@ use crate::resident;
 /// What a component of a megabyte takes, and the least that any job gets.
 pub(crate) const JOB_BYTES_MIN: usize = 48 << 20;
 /// Go, JavaScript and Python take 19 to 27 times their size.
-const BYTES_PER_SOURCE_BYTE: usize = 28;
+const BYTES_PER_COMPONENT_BYTE: usize = 28;
+/// A skeleton has no data, which costs little. The interpreters' take 33 to 39 times their size.
+const BYTES_PER_SKELETON_BYTE: usize = 44;
 const GROWTH: usize = 4;
 /// Borrowed memory goes back when less than one part in this many of the node's is free.
 const FREE_PARTS: usize = 8;
@@ -65,7 +67,7 @@ impl Compiles {
     pub async fn compile(&self, tenant: Tenant, source: Source) -> Result<Compiled, Problem> {
         source.check()?;
         let ticket = Ticket(&self.queue, lock(&self.queue).join(tenant.clone()));
-        let mut bytes = JOB_BYTES_MIN.max(BYTES_PER_SOURCE_BYTE * source.bytes().len());
+        let mut bytes = JOB_BYTES_MIN.max(likely_bytes(&source));
         loop {
             let turn = lock(&self.queue).wait(ticket.1, bytes.min(self.bytes_max), now());
             let turn = patiently(turn).await?.expect("a job stays until it leaves");
@@ -124,6 +126,13 @@ impl Compiles {
     pub fn levels(&self) -> [Level; 3] {
         let [compiles, bytes] = lock(&self.queue).levels();
         [compiles, bytes, Level::of_awaited("artifact_bytes", &self.artifacts)]
+    }
+}
+
+fn likely_bytes(source: &Source) -> usize {
+    match source {
+        Source::Component(bytes) => BYTES_PER_COMPONENT_BYTE * bytes.len(),
+        Source::Skeleton(bytes) => BYTES_PER_SKELETON_BYTE * bytes.len(),
     }
 }
 

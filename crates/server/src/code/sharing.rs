@@ -4,7 +4,7 @@
 //! otherwise from a compiler. If that fails, the upload is compiled whole.
 //!
 //! Nodes that want a large one at the same time ask one member, chosen by its name, who was first. They
-//! wait for that node. This only saves work: after any failure each compiles for itself.
+//! wait for that node while it answers. This only saves work: after any failure each compiles for itself.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::OnceCell;
+use tokio::time::{sleep, timeout};
 use torpor_cell::Source;
 use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
 use torpor_fair::Tenant;
@@ -26,7 +27,9 @@ use super::{CodeService, attempt, lock};
 const PEERS_ASKED_MAX: usize = 8;
 /// About as long as compiling an interpreter takes.
 const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
-const MAKER_TIMEOUT: Duration = Duration::from_secs(60);
+/// On a busy node a compile gets a tenth of a core. Its peers are likely to be as busy.
+const MAKER_TIMEOUT: Duration = Duration::from_secs(300);
+const MAKER_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const MAKERS_MAX: usize = 1024;
 
 pub(super) struct Sharing {
@@ -117,11 +120,20 @@ impl CodeService {
         let rank = |node: &NodeId| Digest::of(format!("{name} {node:?}").as_bytes());
         let asked = lock(&self.clients).keys().copied().chain([self.node]).max_by_key(rank);
         let maker = match asked.and_then(|node| self.client(node)) {
-            Some(peer) => tokio::time::timeout(ASKING_TIMEOUT, peer.maker(name)).await??,
+            Some(peer) => timeout(ASKING_TIMEOUT, peer.maker(name)).await??,
             None => self.sharing.maker(name, self.node),
         };
         let Some(maker) = self.client(maker) else { return Ok(false) };
-        let engine = maker.awaited(name, &self.incoming).await?;
+        let falls_silent = async {
+            let answers = || timeout(MAKER_CHECK_INTERVAL, maker.get(&[], &self.incoming));
+            while let Ok(Ok(_)) = answers().await {
+                sleep(MAKER_CHECK_INTERVAL).await;
+            }
+        };
+        let engine = tokio::select! {
+            engine = maker.awaited(name, &self.incoming) => engine?,
+            () = falls_silent => anyhow::bail!("the node that compiles it does not answer"),
+        };
         Ok(!engine.is_empty() && self.store(engine).await.is_ok())
     }
 
