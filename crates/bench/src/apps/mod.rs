@@ -2,6 +2,7 @@
 
 mod catalog;
 mod costs;
+mod steady;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,9 @@ use crate::relay::Network;
 use crate::{replay, runtime};
 
 const LOADER: &str = include_str!("../../../../guests/apps/workerd.js");
+/// An app's row calls its copies one at a time.
+const ROW_COPIES_MAX: usize = 32;
+const STEADY_CALLERS_PER_CORE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -42,7 +46,7 @@ pub struct Options {
     /// The server's cores. Calls are sent from the others
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1024))]
     cores: u32,
-    /// How long to measure each app's warm calls
+    /// How long to measure each app's warm calls. The steady mix gets that long for each app
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(..=3_600_000))]
     warm_ms: u64,
     /// Also measure the JavaScript apps on this program, from the npm package `workerd`
@@ -117,9 +121,12 @@ impl Run<'_> {
         let entries = described.entries()?;
         let (address, control) = (entries.nodes[0].calls, Control::new(entries, described.token));
         control.settle().await?;
-        for pioneer in self.pioneers() {
+        let (first, further): (Vec<_>, Vec<_>) =
+            self.pioneers().into_iter().partition(|it| it.number == 0);
+        for pioneer in first {
             self.deploy(&control, &[pioneer]).await?;
         }
+        self.deploy(&control, &further).await?;
         let mut deploys = Vec::new();
         for copies in self.measured() {
             let before = usage(&cluster)?;
@@ -159,7 +166,12 @@ impl Run<'_> {
         for (copies, deploy) in self.measured().zip(deploys) {
             println!("{} {deploy} |", self.row(Server { process, address }, copies).await?);
         }
-        println!();
+        let apps: Arc<[_]> = self.measured().cloned().collect();
+        let lasting = Duration::from_millis(self.options.warm_ms) * apps.len() as u32;
+        let callers = STEADY_CALLERS_PER_CORE * self.options.cores as usize;
+        let server = Server { process, address };
+        let steady = server.steady(apps, callers, lasting, self.sender_cores).await?;
+        println!("\nThe steady mix, {callers} callers: {steady}");
         for &rate in &self.options.rates {
             restart(&mut cluster).await?;
             println!("All routes, {rate}/s: {}", wake_mix(rate, |it| it.number as usize).await?);
@@ -168,6 +180,7 @@ impl Run<'_> {
     }
 
     async fn row(&self, server: Server<'_>, copies: &[Service]) -> Result<String> {
+        let copies = &copies[..copies.len().min(ROW_COPIES_MAX)];
         let costs = server.costs(copies, Duration::from_millis(self.options.warm_ms)).await?;
         Ok(format!("| {} | {costs} |", copies[0].app.name))
     }

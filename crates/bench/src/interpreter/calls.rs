@@ -23,9 +23,9 @@ use crate::figures::{Ms, Percentiles};
 use crate::pool::{Pool, Protocol};
 
 const WARM_SENDERS: usize = 4;
-const CALLS_PER_WARM_SENDER: usize = 16;
+const WARM_CALLERS: usize = 64;
 /// For a service to spread to every cell host, and to be mapped there.
-const WARM_UP: Duration = Duration::from_secs(2);
+pub const WARM_UP: Duration = Duration::from_secs(2);
 
 /// For each call, the time from when it was due to its last byte. None if it was refused.
 pub struct Wakes(Vec<Option<(Ms, ServerTiming)>>);
@@ -83,18 +83,38 @@ where
 
 /// Right answers a second.
 pub async fn warm(to: SocketAddr, service: u32, lasting: Duration, cores: CpuSet) -> Result<f64> {
+    let call = move |pool| async move { call(&pool, service).await };
+    saturate(to, WARM_CALLERS, lasting, cores, call).await
+}
+
+/// The same for any calls. Each caller sends again once it is answered.
+pub async fn saturate<F>(
+    to: SocketAddr,
+    callers: usize,
+    lasting: Duration,
+    cores: CpuSet,
+    call: impl Fn(Arc<Pool>) -> F + Clone + Send + 'static,
+) -> Result<f64>
+where
+    F: Future<Output = Result<Option<ServerTiming>>> + Send + 'static,
+{
     let counted = clock::now() + WARM_UP..clock::now() + WARM_UP + lasting;
-    let caller = move |pool: Arc<Pool>| async move {
-        let mut answered = 0;
-        while clock::now() < counted.end {
-            let is_answered = call(&pool, service).await?.is_some();
-            answered += u32::from(is_answered && clock::now() >= counted.start);
+    let caller = |pool: Arc<Pool>| {
+        let (call, counted) = (call.clone(), counted.clone());
+        async move {
+            let mut answered = 0;
+            while clock::now() < counted.end {
+                let answer = call(pool.clone());
+                let is_answered = answer.await?.is_some();
+                answered += u32::from(is_answered && counted.contains(&clock::now()));
+            }
+            anyhow::Ok(answered)
         }
-        anyhow::Ok(answered)
     };
     let sender = |_| {
         let pool = Pool::new(to, Protocol::Http1);
-        on_own_thread(cores, try_join_all((0..CALLS_PER_WARM_SENDER).map(|_| caller(pool.clone()))))
+        let own = (0..callers.div_ceil(WARM_SENDERS)).map(|_| caller(pool.clone()));
+        on_own_thread(cores, try_join_all(own))
     };
     let answered: u32 = try_join_all((0..WARM_SENDERS).map(sender)).await?.iter().flatten().sum();
     Ok(f64::from(answered) / lasting.as_secs_f64())
