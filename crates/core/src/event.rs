@@ -9,6 +9,7 @@ use std::time::Duration;
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
 use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::files::FileOrder;
 use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
@@ -118,6 +119,8 @@ pub enum Event {
     Responded(HostId, Responded),
     Finished(HostId, Finished),
     Guest(HostId, FromGuest),
+    /// A call for files finds this record missing or damaged. Gets `Effect::FilesRepaired`, unless it is cancelled.
+    FilesLack(ActivationId, Digest),
     Outbound {
         id: HostCallId,
         result: HostResult,
@@ -199,6 +202,12 @@ pub enum Effect {
     Run {
         host: HostId,
         activation: Box<Activation>,
+    },
+    /// The same, on `HostId::FILES`.
+    ServeFiles(Box<FileOrder>),
+    FilesRepaired {
+        id: ActivationId,
+        whole: bool,
     },
     Cancel {
         host: HostId,

@@ -42,6 +42,10 @@ impl<K: Clone + Eq + Hash> Tally<K> {
         self.held.len()
     }
 
+    pub fn holders(&self) -> impl Iterator<Item = &K> {
+        self.held.keys()
+    }
+
     pub fn held(&self, tenant: &K) -> usize {
         self.held.get(tenant).copied().unwrap_or(0)
     }

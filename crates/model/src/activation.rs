@@ -13,6 +13,11 @@ use crate::{Digest, Generation, Instant, Limits, Problem, ServiceId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HostId(pub u16);
 
+impl HostId {
+    /// The driver itself, for [orders to serve files](crate::files::FileOrder).
+    pub const FILES: HostId = HostId(u16::MAX);
+}
+
 /// Names one use of one cell, and is never used again within a boot of its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ActivationId(pub u64);

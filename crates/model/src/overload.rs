@@ -51,6 +51,7 @@ causes! {
     Ledger            "ledger"             "the key's ledger is behind",
     Leader            "leader"             "the shard's leader has too much to do",
     QuotaShare        "quota_share"        "the tenant's shard did not say in time whether its quota has room",
+    FileCalls         "file_calls"         "the tenant has its share of the calls that read files",
     CellQueue         "cell_queue"         "no cell will come free in time for this tenant",
     CellWait          "cell_wait"          "no cell came free in time",
     CalleeCells       "callee_cells"       "the tenant's last cells are kept for the services that its guests call",

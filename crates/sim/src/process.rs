@@ -236,6 +236,9 @@ impl World {
             }
             Effect::Frame(Port::Client(id), frame) => self.pass_to_client(id, frame),
             Effect::Frame(Port::Server(id), frame) => self.pass_to_server(node, id, frame),
+            Effect::ServeFiles(_) | Effect::FilesRepaired { .. } => {
+                unreachable!("no route has files")
+            }
             Effect::GuestFrame { host, end, frame, .. } => {
                 self.pass_to_guest(node, host, end, frame)
             }

@@ -215,6 +215,7 @@ impl Node {
                     self.host_calls.activation_ended(activation, io);
                 }
             }
+            Event::FilesLack(id, name) => self.cells.files_lack(id, name, io),
             Event::Guest(host, message) if !self.cells.believes(host, &message, io) => {}
             Event::Guest(_, FromGuest::Call(id, call)) => {
                 self.host_calls.call(id, call, &mut self.cells, leases, io);

@@ -129,7 +129,7 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 15] {
+    pub fn gauges(&self) -> [(&'static str, usize); 16] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
@@ -137,6 +137,7 @@ impl Node {
             ("resolving_calls", self.resolver.len()),
             ("keyed_calls", self.keyed.len()),
             ("admitted_calls", self.cells.len() + self.io.unchecked_results.len()),
+            ("file_calls", self.cells.file_calls()),
             ("peer_bodies", self.io.bodies.len()),
             ("host_calls", self.host_calls.len()),
             ("hot_services", self.leases.subleases.len()),

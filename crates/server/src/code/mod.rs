@@ -38,7 +38,7 @@ use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Problem};
-use torpor_packs::{Marks, PutError, Record};
+use torpor_packs::{Marks, PutError, Reader, Record};
 use torpor_state::map::NodeId;
 
 use self::batches::Batches;
@@ -90,6 +90,8 @@ impl Bundle {
 pub(crate) struct CodeService {
     node: NodeId,
     files: Arc<CodeFiles>,
+    /// For static files.
+    pub reader: Reader,
     compiles: Compiles,
     sharing: Sharing,
     pool: Pool,
@@ -125,10 +127,12 @@ impl CodeService {
         bytes: usize,
         runtime: &Handle,
     ) -> io::Result<CodeService> {
-        upkeep::start(Arc::downgrade(&files))?;
+        let reader = Reader::new(files.dir()).with_few_descriptors();
+        upkeep::start(Arc::downgrade(&files), reader.clone())?;
         Ok(CodeService {
             node,
             files,
+            reader,
             compiles,
             sharing: Sharing::new(bytes / 4),
             pool: Pool::start("code-files", FILE_THREADS)?,

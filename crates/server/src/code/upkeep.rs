@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use torpor_packs::Scrubbed;
+use torpor_packs::{Reader, Scrubbed};
 
 use super::CodeFiles;
 
@@ -16,11 +16,12 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 /// A node that has just started has better uses for its disk.
 const SCRUB_DELAY: Duration = Duration::from_secs(60);
 
-pub(super) fn start(files: Weak<CodeFiles>) -> io::Result<()> {
+pub(super) fn start(files: Weak<CodeFiles>, reader: Reader) -> io::Result<()> {
     let work = move || {
         let _left_to_calls = files.upgrade().map(|files| files.read_index_ahead());
         let (mut scrub_due, mut failed) = (Instant::now() + SCRUB_DELAY, false);
         while let Some(files) = files.upgrade() {
+            reader.close_deleted();
             let done = step(&files, &mut scrub_due);
             if let Err(error) = &done
                 && !failed

@@ -7,6 +7,7 @@ mod alarm;
 mod call_thread;
 pub(crate) mod disk;
 mod executor;
+mod files;
 mod inputs;
 mod lines;
 mod ports;
@@ -26,6 +27,7 @@ use torpor_cell::{Heap, HostEvent, Hosts, now};
 use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
 use torpor_core::event::{Effect, Event, RequestId};
+use torpor_model::activation::HostId;
 use torpor_model::{Digest, Instant};
 use torpor_state::disk::Recovered;
 use torpor_state::map::NodeId;
@@ -35,6 +37,7 @@ use self::alarm::Alarm;
 use self::call_thread::CallThread;
 use self::disk::DiskThreads;
 use self::executor::DeferredWork;
+use self::files::FileHost;
 use self::inputs::ControlClient;
 pub(crate) use self::inputs::{Inbox, Input, Inputs, Inspection, LaneInput, inputs};
 pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
@@ -77,6 +80,7 @@ struct Driver {
     bounds: Bounds,
     inputs: Inputs,
     outputs: Outputs,
+    files: FileHost,
     inbox: Inbox,
     alarm: Alarm,
     usage: UsageWriter,
@@ -111,11 +115,14 @@ pub(crate) fn start(
         Alarm::new()?
     };
     let (batch, effects, controls, dropped) = Default::default();
+    let files =
+        FileHost::start(outputs.code.reader.clone(), inputs.clone(), workers.without_spares())?;
     executor.open(Driver {
         node,
         bounds,
         inputs,
         outputs,
+        files,
         inbox,
         alarm,
         usage: UsageWriter::new(usage),
@@ -224,9 +231,16 @@ impl Driver {
 
     fn carry_out(&mut self, effect: Effect, deferred: &mut DeferredWork) {
         let Outputs { links, disk, hosts, code, .. } = &self.outputs;
+        let files = &self.files;
         match effect {
             Effect::Reply { id, reply } => deferred.replies.push((id, reply)),
             Effect::Frame(to, frame) => self.inputs.ports.deliver(to, frame, &mut deferred.tasks),
+            Effect::ServeFiles(order) => files.serve(order),
+            Effect::FilesRepaired { id, whole } => deferred.tasks.extend(files.repaired(id, whole)),
+            Effect::Cancel { host: HostId::FILES, id } => deferred.tasks.extend(files.cancel(id)),
+            Effect::GuestFrame { host: HostId::FILES, end, frame, .. } => {
+                deferred.tasks.extend(files.pass_frame(end.activation, frame))
+            }
             Effect::GuestFrame { host, end, tenant, frame } => {
                 hosts.pass_frame(host, end, tenant, frame)
             }

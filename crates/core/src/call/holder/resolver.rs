@@ -284,9 +284,11 @@ fn pin(
     if request.streams == Streams::Declined && revision.streaming {
         revision = release.revisions().find(|it| !it.streaming).unwrap_or(revision);
     }
+    let route = revision.route(&request.target);
+    let has_files = route.is_some_and(|it| it.files.is_some());
     let allowed = match accepted.call.key {
         Some(_) => Streams::Neither,
-        None if revision.streaming => Streams::Both,
+        None if revision.streaming || has_files => Streams::Both,
         None => Streams::Announced,
     };
     let streams = &mut accepted.call.request.streams;
@@ -300,7 +302,7 @@ fn pin(
     if accepted.id.entry == io.config.node && accepted.call.key.is_none() && !has_data {
         io.peers.clock.check(accepted.arrival.received);
     }
-    let Some(component) = revision.component(&accepted.call.request.target) else {
+    let Some(component) = route.map(|route| route.component) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         return unrouted(accepted, problem, io);
     };

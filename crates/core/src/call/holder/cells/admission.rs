@@ -41,9 +41,9 @@ impl Cells {
         may_take(head.held, free_cells).then_some((*head.item, head.since))
     }
 
-    /// The calls of a tenant that have a cell or wait for one.
+    /// The calls of a tenant that have a cell, wait for one, or read files.
     pub(super) fn calls_of(&self, tenant: &Name) -> usize {
-        self.queue.held_by(tenant) + self.queue.len_of(tenant)
+        self.queue.held_by(tenant) + self.queue.len_of(tenant) + self.files.tenants.held(tenant)
     }
 
     /// Why `pinned` is refused, if it can neither start nor wait.
@@ -75,7 +75,7 @@ impl Cells {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if self.has_cell_for(pinned.accepted.tenant(), 0) {
+        if pinned.files().is_some() || self.has_cell_for(pinned.accepted.tenant(), 0) {
             return self.start(pinned, repairs, io.now, leases, io);
         }
         if let Some(problem) = self.refusal(&pinned, io) {
@@ -110,6 +110,9 @@ impl Cells {
         let start_by = lease_ends.min(wanted_until).min(deadline);
         if io.now >= start_by {
             return refuse(pinned, too_late(), io);
+        }
+        if pinned.files().is_some() {
+            return self.serve_files(pinned, io);
         }
         if !self.open_streams.leave_room_for(&pinned.accepted.call.service) {
             return refuse(pinned, Overload::StreamCells.into(), io);

@@ -6,6 +6,7 @@
 
 mod admission;
 mod ending;
+mod files;
 mod progress;
 mod quota;
 mod reports;
@@ -24,6 +25,7 @@ use torpor_model::{Code, Digest, Instant, Problem};
 use torpor_state::map::{GroupId, NodeId};
 
 use self::ending::refuse;
+use self::files::FileCalls;
 use self::progress::Progress;
 use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
@@ -55,13 +57,14 @@ pub(crate) struct Cells {
     queue: FairQueue<torpor_model::Name, CallId>,
     awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
-    /// One for each busy cell. Its call may be gone already.
+    /// One for each busy cell, and each call for files. Its call may be gone already.
     activations: Table<ActivationId, (HostId, CallId, Payer, CallIds)>,
     /// Failures that wait until their activations can no longer act.
     verdicts: Timed<CallId, (Box<PinnedCall>, Reply)>,
     tentative: TentativeRuns,
     callers: Callers,
     open_streams: OpenStreams,
+    files: FileCalls,
     pressure: Pressure,
     progress: Progress,
     load: Load,
@@ -105,6 +108,7 @@ impl Cells {
             tentative: TentativeRuns::default(),
             callers: Callers::default(),
             open_streams: OpenStreams::new(bounds),
+            files: FileCalls::default(),
             pressure: Pressure::default(),
             progress: Progress::default(),
             load: Load::default(),
@@ -227,6 +231,7 @@ impl Cells {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
+        self.files.repaired(component, whole, &mut io.effects);
         let waiting = self.awaiting_code.iter().filter(|(wanted, _)| *wanted == component);
         for id in waiting.map(|(_, id)| *id).collect::<Vec<_>>() {
             let Admitted { pinned, repairs, .. } = self.take(id, io).expect("it waits");
@@ -323,10 +328,8 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
-        quota_grant::sample(
-            self.queue.tenants().map(|(it, waiting, cells)| (it, waiting + cells)),
-            io,
-        );
+        let tenants = self.queue.tenants().map(|it| it.0).chain(self.files.tenants.holders());
+        quota_grant::sample(tenants.map(|it| (it, self.calls_of(it))), io);
         let free_cells = self.hosts.free_cells() as u32;
         let CellCounts { busy, total } = self.counts();
         self.load =

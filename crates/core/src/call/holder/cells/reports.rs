@@ -35,6 +35,7 @@ impl Cells {
     }
 
     pub fn distrust(&mut self, host: HostId, io: &mut Io) {
+        assert!(host != HostId::FILES, "the driver keeps the rules for hosts");
         io.note(Note::HostLied, None);
         self.hosts.kill(host, io);
     }
@@ -121,10 +122,14 @@ impl Cells {
         }
         let (_, id, payer, _) = self.activations.swap_remove(&finished.id).expect("it is there");
         let service = &payer.0;
-        self.hosts.vacate(host, finished.cpu, io.now);
-        self.callers.vacate(finished.id);
-        self.open_streams.vacate(finished.id, service);
-        self.queue.release(&service.tenant, 1);
+        if host == HostId::FILES {
+            self.files.vacate(finished.id, &service.tenant);
+        } else {
+            self.hosts.vacate(host, finished.cpu, io.now);
+            self.callers.vacate(finished.id);
+            self.open_streams.vacate(finished.id, service);
+            self.queue.release(&service.tenant, 1);
+        }
         quota_grant::ended(&service.tenant, || self.calls_of(&service.tenant), io);
         let request = self.jobs.get(id).map(|it| &it.pinned.accepted.call.request);
         if let Some(usage) = meter::usage_of(&finished, request.map_or(0, |it| it.body.len())) {

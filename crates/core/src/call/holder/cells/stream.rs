@@ -76,7 +76,9 @@ impl Cells {
             _ => return self.distrust(host, io),
         }
         let Admitted { pinned, stream: Some(stream), stage, .. } = admitted else { unreachable!() };
-        if let (Stage::Running { activation, .. }, true) = (stage, pinned.streams()) {
+        if let (Stage::Running { activation, .. }, true) =
+            (stage, pinned.streams() && host != HostId::FILES)
+        {
             self.open_streams.add(*activation, &pinned.accepted.call.service);
         }
         match pinned.stream_fence(leases, io) {

@@ -1,0 +1,96 @@
+//! Calls to routes with files. Each is an activation on [`HostId::FILES`], and so takes no cell.
+//!
+//! All else is as for a guest: quotas, leases, fences, streams and usage.
+
+use std::sync::Arc;
+
+use torpor_fair::Tally;
+use torpor_model::activation::{ActivationId, HostId};
+use torpor_model::call::Request;
+use torpor_model::files::{FileOrder, Files};
+use torpor_model::overload::Overload;
+use torpor_model::{Digest, Name};
+
+use super::{Admitted, Cells, Stage, refuse};
+use crate::call::PinnedCall;
+use crate::event::Effect;
+use crate::io::{Io, Signal};
+use crate::shares::OfTenant;
+use crate::telemetry::note::Note;
+use crate::timed::Table;
+
+/// They may be this part of the calls that any stage of a node holds.
+const CALL_PARTS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct FileCalls {
+    pub tenants: Tally,
+    /// Those that wait for a record to be fetched.
+    lacking: Table<ActivationId, Digest>,
+}
+
+impl FileCalls {
+    pub fn vacate(&mut self, activation: ActivationId, tenant: &Name) {
+        self.tenants.remove(tenant);
+        self.lacking.swap_remove(&activation);
+    }
+
+    pub fn repaired(&mut self, name: Digest, whole: bool, effects: &mut Vec<Effect>) {
+        let waiting = self.lacking.extract_if(.., |_, lacked| *lacked == name);
+        effects.extend(waiting.map(|(id, _)| Effect::FilesRepaired { id, whole }));
+    }
+}
+
+impl PinnedCall {
+    /// If its route has files: its prefix and its settings.
+    pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
+        // A call that was declined as a stream may have left the revision that it drew.
+        let others = self.record.release.iter().flat_map(|release| release.revisions());
+        let revisions = std::iter::once(self.revision()).chain(others);
+        let mut routes = revisions
+            .filter(|it| it.routes.iter().any(|route| route.files.is_some()))
+            .filter_map(|it| it.route(&self.accepted.call.request.target));
+        let route = routes.find(|route| route.component == self.component)?;
+        Some((&route.prefix, route.files.as_ref()?))
+    }
+}
+
+impl Cells {
+    pub fn file_calls(&self) -> usize {
+        self.files.tenants.total()
+    }
+
+    /// The call's route has files, and its lease lets it start.
+    pub(super) fn serve_files(&mut self, pinned: Box<PinnedCall>, io: &mut Io) {
+        let (accepted, bound) = (&pinned.accepted, io.config.bounds.calls.div_ceil(CALL_PARTS));
+        if !self.files.tenants.has_room(accepted.tenant(), bound) {
+            return refuse(pinned, Overload::FileCalls.into(), io);
+        }
+        self.files.tenants.add(accepted.tenant());
+        let (host, activation) = (HostId::FILES, ActivationId(io.number()));
+        let (prefix, files) = pinned.files().expect("its route has files");
+        io.effects.push(Effect::ServeFiles(Box::new(FileOrder {
+            id: activation,
+            service: accepted.call.service.clone(),
+            generation: pinned.record.generation,
+            listing: pinned.component,
+            prefix_bytes: prefix.trim_end_matches('/').len(),
+            files: files.clone(),
+            refuse_by: accepted.deadline.refuse_by(),
+            response_bytes_max: pinned.response_bytes_max(),
+            request: Request { body: Default::default(), ..accepted.call.request.clone() },
+        })));
+        let (id, deadline) = (accepted.id, accepted.deadline.at());
+        let payer = (accepted.call.service.clone(), pinned.record.generation);
+        self.activations.insert(activation, (host, id, payer, accepted.call.ids));
+        let stage = Stage::Running { host, activation, entered: io.now, since: io.now };
+        self.jobs.insert(id, deadline, Admitted::new(pinned, stage, 0));
+    }
+
+    pub fn files_lack(&mut self, activation: ActivationId, name: Digest, io: &mut Io) {
+        let Some((_, pinned)) = self.running(activation) else { return };
+        io.note(Note::CodeAwaited, None);
+        io.signal(Signal::CodeUnusable(name, pinned.lease.group));
+        self.files.lacking.insert(activation, name);
+    }
+}
