@@ -44,3 +44,15 @@ A binding first marks its service, and is good for only 2 s from then. The job w
 
 It is a hash of the name and of a random seed, which is a row of the tenant and is erased with it. Deriving it from the tenant's floor of generations would need no row,
 but a shard that is recovered empty forgets that floor, and the last owner's records would count again.
+
+## Figures
+
+Three nodes of a development build and one client shared three cores of a busy machine. Runs of 3 s took turns, with one call at a time.
+
+| Host | CPU of the front processes for a call, µs | p50, ms |
+|---|---|---|
+| The service's own | 227, 291, 260 | 0.34, 0.43, 0.40 |
+| A custom domain | 262, 281, 270 | 0.41, 0.42, 0.39 |
+
+The difference is within the noise. Beside 16 connections that sent 5,000 invented hosts a second, neither host had a refusal, and their p99 was 8.4 and 8.8 ms. Adding a domain took 4.14 s.
+Millions of names were not tried.
