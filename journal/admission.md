@@ -122,7 +122,7 @@ succeeded, against 38% with no window. So none starts until a thread sees 1,000 
 
 With that rule, and each build offered three times its own capacity, three runs in turn kept 66, 61 and 56% of a trivial flood against 40, 40 and 44%. With keys they kept
 87, 87 and 60% against 43, 76 and 42%. Calls of 1 ms with keys kept only 70 to 82% there, and the old build was not run with them. On an idle machine, three runs
-of `6250175` gave [the figures in the manual](../docs/performance.md#overload).
+of `6250175` gave [the figures in the manual](earlier-figures.md#overload).
 
 90% is still out of reach for trivial calls. A refusal costs about 5 µs, nearly all of it in HTTP/2 and the kernel, and a success 47 µs. Two refusals for each
 call of the capacity thus take a fifth of it.

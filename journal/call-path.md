@@ -108,7 +108,7 @@ to cost a twentieth of a call, so trivial calls miss that target. Only our own H
 ## Forwarded calls, and TCP against QUIC
 
 We first read 1.26 times the CPU of a local call from one busy service on ten nodes, where batches hid the link. `scenario forwarded` spreads its
-calls over 1,000 services and 25 links, so that few share a write, and gives [1.7 times](../docs/performance.md#forwarded-calls).
+calls over 1,000 services and 25 links, so that few share a write, and gives [1.7 times](earlier-figures.md#forwarded-calls).
 
 A profile of its forwarded phase, with `--services 10000` at 8,000 calls a second on eight cores (*shared*), as shares of the busy time:
 

@@ -8,7 +8,7 @@ We looked for the next large part to remove, and found none. This entry records 
 ## Where it goes
 
 One node on two cores of a 32-core AMD EPYC virtual machine, beside builds, without LTO. Each column is one `perf` profile of all its processes. The sparse load is the trace of
-[that comparison](../docs/performance.md#against-release-14d1862), over HTTP/2, and its shares are scaled to those 393 µs. The saturated one is `hello` over HTTP/1.1. The profiler inflates the first row.
+[that comparison](earlier-figures.md#against-release-14d1862), over HTTP/2, and its shares are scaled to those 393 µs. The saturated one is `hello` over HTTP/1.1. The profiler inflates the first row.
 
 | | Sparse, share | Sparse, µs | Saturated, share |
 |---|---|---|---|

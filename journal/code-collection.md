@@ -49,7 +49,7 @@ In an hour's soak the disk's peaks rose from 470 to 900 MiB. The pause was a tho
 time includes rewriting packs and waiting for a busy machine. So a round with much garbage puts off the next, which then has more. Only the
 cap of 36 pauses bounds that. We inferred this from the times of the rounds, and did not time the rounds themselves.
 
-A round that frees room is now followed by the usual pause. In [two more soaks](../docs/performance.md#a-one-hour-soak), the disks ended at 474 to 624 MiB.
+A round that frees room is now followed by the usual pause. In [two more soaks](earlier-figures.md#a-one-hour-soak), the disks ended at 474 to 624 MiB.
 
 ## A group that the node has not heard of
 

@@ -6,7 +6,7 @@ At 750 calls a second, a call takes about nine times the CPU that it takes in a 
 
 ## How it was measured
 
-One node on two cores of a 32-core AMD EPYC virtual machine gets the sparse trace of [that comparison](../docs/performance.md#against-release-14d1862), over HTTP/2. All builds in a table ran
+One node on two cores of a 32-core AMD EPYC virtual machine gets the sparse trace of [that comparison](earlier-figures.md#against-release-14d1862), over HTTP/2. All builds in a table ran
 at the same time on the same cores, each from a file of its own. Two links to one file share their pages, which made each look 14% better than a private copy.
 
 ## Changes to the source

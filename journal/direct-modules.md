@@ -99,7 +99,7 @@ One host's CPU for a call in µs, by the `hop` example, in five alternating runs
 
 A wake runs the same code both ways. We take the last row for noise, though it leans one way.
 
-Thousands of calls a second through a node, in three runs on an otherwise idle virtual machine whose host was busy. The peer's figures are in [Performance](../docs/performance.md#warm-calls).
+Thousands of calls a second through a node, in three runs on an otherwise idle virtual machine whose host was busy. The peer's figures are in [The record of that build](earlier-figures.md#warm-calls).
 
 | | 1 core | 8 cores | 16 cores |
 |---|---|---|---|

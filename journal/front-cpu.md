@@ -80,7 +80,7 @@ Tokio wakes its driver for each earlier timer, and other threads take turns too.
 
 The machine's load changed between rows, so compare only within one. **The aim of 90 µs is missed by more than twice.**
 
-On an idle machine, with all processes counted, `0074bab4` took 393 µs for such a call against the release's 556. [Performance](../docs/performance.md#against-release-14d1862) has that comparison.
+On an idle machine, with all processes counted, `0074bab4` took 393 µs for such a call against the release's 556. [The record of that build](earlier-figures.md#against-release-14d1862) has that comparison.
 There, 16 cores answer only a fifth more calls though each takes 28% less CPU, which fits the limit of the lock below. We did not find out why 40 nodes fail up to 7 calls in 10,000, where the release failed none.
 
 ## The roofline

@@ -38,4 +38,4 @@ With no restart, 20 s after the import, it is still 1,227 bytes at this size, ag
 It seemed to grow from 10% of a core to 26% at 100,000 services, even after the store's check had ended. That was the import's
 receipts, which expire a minute later. With nothing left to apply it is the same at every size.
 
-[docs/performance.md](../docs/performance.md#a-large-catalog) has the figures.
+[docs/performance.md](earlier-figures.md#a-large-catalog) has the figures.

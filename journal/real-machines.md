@@ -3,7 +3,7 @@
 ## The problem
 
 Everything about size had been shown on one machine or in the simulator, where a packet is nearly free. The figures of the
-real runs are in [performance](../docs/performance.md#real-machines). This is how they were made, and what they changed.
+real runs are in [the record of that build](earlier-figures.md#real-machines). This is how they were made, and what they changed.
 
 ## How to load 400 machines
 
@@ -141,7 +141,7 @@ Sixty then give the figures that the earlier release has.
 **Fifteen**, on `ff28737b`, in one run: every call succeeded at 750 a second, and all but 2 of 227,086 at 1,500. Wakes took 12 ms at the median and 83 at p99, against the floor's 4 and 21.
 A call took 765 µs, and 586 with no keys. So a key adds about 1,600 µs. By the map, 3% were refused at 2,400 a second.
 
-**Sixty** are in [performance](../docs/performance.md#60-machines). With no keys, a call took these segments:
+**Sixty** are in [the record of that build](earlier-figures.md#60-machines). With no keys, a call took these segments:
 
 | | Torpor | The floor | Ratio, for a target of 1.25 |
 |---|---|---|---|
@@ -164,7 +164,7 @@ Six machines first try the scripts, and the JavaScript and Python services that 
 **Six** found that the first JavaScript and Python uploads did not end in 120 s beside an import. The compile ran out of its first allowance of memory and began again, and the nodes that waited for it
 gave up and compiled too. So we gave each of the 400 both interpreters first, which took 40 to 53 s.
 
-**The steady rate** is in [performance](../docs/performance.md#400-machines-at-the-targets-rate). A call costs what it does on 60. Of the refusals at 300,000 a second, 95% were for a standing line before the core, and half of the nodes had none.
+**The steady rate** is in [the record of that build](earlier-figures.md#400-machines-at-the-targets-rate). A call costs what it does on 60. Of the refusals at 300,000 a second, 95% were for a standing line before the core, and half of the nodes had none.
 Two load tools saw 2,838 late answers there, and all saw 206,231 while the rate by the map rose to 900,000.
 
 **The run with faults collapsed twice.** It is one run of `b656cc0c`, from cold. Its 50 load tools also probed each node 200 times a second.
@@ -210,7 +210,7 @@ The earlier build had no cold restart, freeze or power cut.
 
 **The earlier build did not collapse on 150, so our guess of the size was wrong, and the question stood.** Only 400 are known to show it. The shortest run that answers has a tenth of the services, and ends soon after the power cut.
 
-**On 400, neither collapse came back** in [one run](../docs/performance.md#400-machines-at-the-targets-rate) with [the bounds](crowds.md). It had other machines and a smaller catalog than the run that collapsed.
+**On 400, neither collapse came back** in [one run](earlier-figures.md#400-machines-at-the-targets-rate) with [the bounds](crowds.md). It had other machines and a smaller catalog than the run that collapsed.
 The steady rate still loses 0.5%, a third of it at one entry. Over the whole run, the gate's cause `network` made two thirds of the refusals.
 
 ## Earlier runs on fewer machines

@@ -43,7 +43,7 @@ own clock, which is this problem again. It is worth weighing again only if greet
 ## What a local call pays
 
 Three nodes and the load tool shared four cores of a busy AMD EPYC virtual machine, on loopback, built without LTO. Each cell has three runs of 8 s, taken in turns.
-[Performance](../docs/performance.md#the-second-clock) has the commands.
+[The record of that build](earlier-figures.md#the-second-clock) has the commands.
 
 | Calls a second | `trust_clock` | p50, ms | p99, ms | CPU a call, µs | Segments a call |
 |---|---|---|---|---|---|

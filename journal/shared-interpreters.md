@@ -7,7 +7,7 @@ section by section showed that two JavaScript apps differ only in their data sec
 adapter's stack pointer. So a service should cost its data, and the code should cost once.
 
 The first tables come from a throwaway script on a machine **shared with builds**. Current figures are in
-[performance](../docs/performance.md#shared-interpreters).
+[the record of that build](earlier-figures.md#shared-interpreters).
 
 ## How to store an image
 

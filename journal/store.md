@@ -137,4 +137,4 @@ outcomes and 200 older ones were replayed.
 A loop device has no cache to lose, so this says nothing about a disk that ignores flushes. That opening drops what Linux
 cached after a failed sync is still untested, since each new mount emptied the cache.
 
-[docs/performance.md](../docs/performance.md#the-store) has the figures.
+[docs/performance.md](earlier-figures.md#the-store) has the figures.
