@@ -34,6 +34,7 @@ fn run(line: &str, open: &mut Vec<TcpStream>) -> io::Result<Option<String>> {
         "timeout" => last().set_read_timeout(Some(Duration::from_millis(number())))?,
         "shutdown" => last().shutdown(Shutdown::Write)?,
         "close" => _ = open.pop(),
+        "orphan" => tour::orphan(),
         "tour" => return Ok(Some(tour::run(number() as u16))),
         _ => panic!("{command} is no command"),
     }

@@ -51,6 +51,11 @@ pub fn run(port: u16) -> String {
     "toured".into()
 }
 
+/// Drops a socket before its pollable, which is a trap.
+pub fn orphan() {
+    std::mem::forget(create_tcp_socket(Ipv4).unwrap().subscribe());
+}
+
 fn settings(it: &TcpSocket) {
     assert_eq!(it.set_hop_limit(0), Err(InvalidArgument));
     let results = [

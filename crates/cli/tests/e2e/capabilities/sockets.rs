@@ -113,6 +113,9 @@ fn a_socket_keeps_the_rules_of_its_interface() {
         let run = |script: &str| run(&cluster, way, script);
         let connect = format!("connect 127.0.0.1:{port}; ");
         assert_eq!(run(&format!("tour {port}")), "toured");
+        // Only the words of this trap tell the two ways apart.
+        let trap = ask(&cluster, way, "orphan").send().problem(502, "guest_trapped");
+        assert_eq!(trap.contains("given up before its children"), way == "direct", "{trap}");
         assert_eq!(run(&format!("{connect}write abc; shutdown; read 9")), "abc");
         assert_eq!(
             run(&format!("{connect}write a; {connect}write b; read 1; close; read 1")),
