@@ -131,6 +131,10 @@ impl Workers {
         Workers { main: all.len(), all }
     }
 
+    pub fn main_threads(&self) -> usize {
+        self.main
+    }
+
     pub fn without_spares(&self) -> Workers {
         Workers::of(self.all[..self.main].iter().map(|worker| worker.runtime.clone()))
     }

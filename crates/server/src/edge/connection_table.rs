@@ -78,6 +78,7 @@ pub(crate) struct ConnectionTable {
     tenants: Budget,
     place_bytes: usize,
     pub(super) closing: Closing,
+    pub catching_up: super::catching_up::CatchingUp,
     pub(super) passing: super::passing::Passing,
 }
 
@@ -123,6 +124,7 @@ impl ConnectionTable {
             tenants: Budget::new(places),
             place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
+            catching_up: Default::default(),
             passing: Default::default(),
         }
     }

@@ -57,6 +57,9 @@ impl Listener {
     /// Returns after [`ConnectionTable::close`], once its connections have ended, or as soon as it passes them on.
     pub async fn serve(mut self, edge: impl Edge, workers: Workers) {
         let inherited = std::mem::take(&mut self.inherited);
+        if crate::upgrade::has_inherited_sockets() {
+            self.table.catching_up.begin(workers.main_threads());
+        }
         let closed = async {
             self.table.closing.begun().await;
             if self.table.passing.has_begun() {

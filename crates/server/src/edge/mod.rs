@@ -4,6 +4,7 @@ mod activity;
 mod arrival;
 mod body;
 mod call;
+mod catching_up;
 mod client;
 mod closing;
 mod connection;

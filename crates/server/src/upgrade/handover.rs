@@ -46,6 +46,10 @@ pub(super) fn has_taken_over() -> bool {
     std::env::var_os(INSTALLED_VARIABLE).is_some()
 }
 
+pub(crate) fn has_inherited_sockets() -> bool {
+    std::env::var_os(SOCKETS_VARIABLE).is_some()
+}
+
 pub(super) fn installed() -> io::Result<PathBuf> {
     std::env::var_os(INSTALLED_VARIABLE).map_or_else(std::env::current_exe, |it| Ok(it.into()))
 }

@@ -44,6 +44,7 @@ impl CallEdge {
         body: &mut Body,
         slot: &ConnectionSlot,
     ) -> Result<Ended, Problem> {
+        let _place = slot.table.catching_up.place(&call, body.arrival.earliest).await;
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.arrival.earliest, now());
         slot.serve(Some(tenant))?;
