@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use torpor_files::{FILES_MAX, SITE_BYTES_MAX};
 use torpor_model::Size;
 use torpor_model::files::validate_path;
@@ -52,7 +52,8 @@ impl Folder {
                 }
                 continue;
             }
-            let (name, entry) = (relative.to_str().map(String::from), entry?);
+            let (name, entry) =
+                (relative.to_str().map(String::from), entry.map_err(|it| anyhow!("{it}"))?);
             self.check(&entry, &root).with_context(|| entry.path().display().to_string())?;
             if entry.file_type().is_file() {
                 let name = name
@@ -108,9 +109,16 @@ mod tests {
     fn walk(prepare: impl FnOnce(&Path)) -> Result<Vec<String>, String> {
         let outer = tempfile::tempdir().unwrap();
         let path = outer.path().join("dist");
-        for file in
-            ["../secret", "a/b", ".env", ".git/config", "a/.keep", ".well-known/x", "torpor.toml"]
-        {
+        for file in [
+            "../secret",
+            "../private/a",
+            "a/b",
+            ".env",
+            ".git/config",
+            "a/.keep",
+            ".well-known/x",
+            "torpor.toml",
+        ] {
             fs::create_dir_all(path.join(file).parent().unwrap()).unwrap();
             fs::write(path.join(file), "").unwrap();
         }
@@ -134,7 +142,8 @@ mod tests {
     fn whatever_cannot_be_published_is_named() {
         for (target, fault) in [
             ("../secret", "leads out of the folder"),
-            ("a/../..", "leads out of the folder"),
+            ("a/../../private", "leads out of the folder"),
+            ("..", "loop"),
             (".env", "which is hidden"),
             (".git", "which is hidden"),
             (".", "loop"),
