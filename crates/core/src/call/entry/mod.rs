@@ -22,7 +22,7 @@ pub(crate) use self::dispatched::Client;
 use self::dispatched::{Dispatched, Questions};
 use self::gate::{Gate, Transit, Verdict};
 use self::heat::Heat;
-use self::spill::{Given, SlowHolders, choose_holder};
+use self::spill::{Given, OwnRuns, SlowHolders, choose_holder};
 use super::timeouts::LastTimeouts;
 use super::{Cells, Deadline, FencedResult, ROUTE_WAIT, is_nested};
 use crate::config::max_elapsed;
@@ -58,6 +58,7 @@ pub(crate) struct Entry {
     at_holders: BTreeMap<NodeId, Given>,
     heat: Heat,
     gate: Gate,
+    own_runs: OwnRuns,
     slow_holders: SlowHolders,
     questions: Questions,
     last_timeouts: LastTimeouts,
@@ -268,10 +269,11 @@ impl Entry {
         // A call is better refused than run for a result that no peer is there to check.
         let leased_here = leased_here && io.peers.has_witness(io.now);
         let own = (leased_here && cells.can_run()).then(|| cells.load());
-        // The share sinks slowly, and behind a door no other holder fills up enough to send calls back.
-        let is_idle = |load: Load| load.spare_percent > 0 && cells.counts().busy == 0;
-        let own =
-            own.map(|load| if is_idle(load) { Load { spare_percent: 0, ..load } } else { load });
+        let is_prompt = |load: Load| {
+            load.spare_percent > 0
+                && self.own_runs.is_prompt(cells.counts(), io.config.bounds.hosts.into())
+        };
+        let own = own.map(|it| if is_prompt(it) { Load { spare_percent: 0, ..it } } else { it });
         // A node whose cell hosts all seem stuck offers nothing, but is still better than nobody.
         let holder =
             choose_holder(service, group, own, look, draw, io).or(leased_here.then_some(node));
@@ -335,6 +337,9 @@ impl Entry {
             matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::ServiceNotFound);
         if is_missing || reply.generation.is_some() {
             self.gate.learn(&dispatched.service.tenant, !is_missing);
+        }
+        if from == io.config.node {
+            self.own_runs.observe(reply.timing);
         }
         self.count_heat(dispatched, &reply, io);
         if still_running {

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use torpor_fair::may_take;
 use torpor_model::Instant;
+use torpor_model::api::CellCounts;
+use torpor_model::call::Timing;
 use torpor_state::map::{GroupId, Hash, NodeId};
 
 use crate::config::TICK;
@@ -31,6 +33,10 @@ const CROWDED_CEILING: u8 = 75;
 const AT_EASE_WAIT: Duration = Duration::from_millis(1);
 const AT_EASE_PERCENT: u64 = 50;
 const SINK_PERCENT_PER_TICK: u8 = 2;
+/// One call moves the mean time of an entry's own by one part in this many of the difference.
+const RUN_PARTS: u32 = 4;
+/// Half of what a host lets a call wait in an overload.
+const OWN_WAIT_MAX: Duration = Duration::from_millis(5);
 /// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
 /// the first is about to refuse calls.
 const ADVANTAGE_PERCENT: u8 = 25;
@@ -40,6 +46,8 @@ const SLOW_MIN: Duration = Duration::from_millis(4);
 /// One result moves a holder's lateness by one part in this many of the difference, so that a single
 /// hiccup moves no call.
 const LATENESS_PARTS: u32 = 8;
+/// A holder that was avoided and is late again has had no hiccup.
+const RETRIED_PARTS: u32 = 2;
 const LATENESS_MAX: Duration = Duration::from_millis(200);
 /// It loses one part in this many each tick, and so half in 2 s: an avoided holder cannot show that it is well.
 const FADING_PARTS: u32 = 30;
@@ -88,6 +96,23 @@ impl Pressure {
     }
 }
 
+/// How long the calls take that an entry runs itself. With its busy cells that shows its wait at once, where its share is ticks old.
+#[derive(Default)]
+pub(in crate::call) struct OwnRuns(Duration);
+
+impl OwnRuns {
+    pub fn observe(&mut self, Timing { run, wake, .. }: Timing) {
+        if !run.is_zero() {
+            self.0 = self.0 - self.0 / RUN_PARTS + (run + wake.unwrap_or_default()) / RUN_PARTS;
+        }
+    }
+
+    /// Such a node keeps its own calls. Behind doors, no other would fill up enough to send it any in their place.
+    pub fn is_prompt(&self, CellCounts { busy, total }: CellCounts, hosts: u32) -> bool {
+        busy * 100 <= AT_EASE_PERCENT * total && self.0 * busy as u32 <= OWN_WAIT_MAX * hosts
+    }
+}
+
 /// What an entry has given one holder.
 #[derive(Default)]
 pub(in crate::call) struct Given {
@@ -110,8 +135,8 @@ impl Given {
 /// Holders that are behind with their packets or that stall, which their own load does not show.
 #[derive(Default)]
 pub(in crate::call) struct SlowHolders {
-    /// At most one for each member.
-    lateness: BTreeMap<NodeId, Duration>,
+    /// At most one for each member, with whether that was avoided since its last result.
+    lateness: BTreeMap<NodeId, (Duration, bool)>,
     /// Of those, as of the last tick.
     median: Duration,
 }
@@ -119,19 +144,24 @@ pub(in crate::call) struct SlowHolders {
 impl SlowHolders {
     /// `excess` is how much longer a result's transit was than the quickest of late.
     pub fn observe(&mut self, holder: NodeId, excess: Duration, _: Instant) {
-        let mean = self.lateness.entry(holder).or_default();
-        *mean = *mean - *mean / LATENESS_PARTS + excess.min(LATENESS_MAX) / LATENESS_PARTS;
+        let (mean, was_avoided) = self.lateness.entry(holder).or_default();
+        let parts = if std::mem::take(was_avoided) && excess > *mean {
+            RETRIED_PARTS
+        } else {
+            LATENESS_PARTS
+        };
+        *mean = *mean - *mean / parts + excess.min(LATENESS_MAX) / parts;
     }
 
     /// Each yes wears the holder's lateness down.
     pub fn contains(&mut self, holder: NodeId) -> bool {
-        let slow = self.lateness.get_mut(&holder).filter(|it| **it > SLOW_MIN + 2 * self.median);
-        slow.map(|mean| *mean -= *mean / WEAR_PARTS).is_some()
+        let slow = self.lateness.get_mut(&holder).filter(|it| it.0 > SLOW_MIN + 2 * self.median);
+        slow.map(|it| *it = (it.0 - it.0 / WEAR_PARTS, true)).is_some()
     }
 
     pub fn tick(&mut self, _: Instant) {
-        self.lateness.values_mut().for_each(|mean| *mean -= *mean / FADING_PARTS);
-        let mut all: Vec<_> = self.lateness.values().copied().collect();
+        self.lateness.values_mut().for_each(|(mean, _)| *mean -= *mean / FADING_PARTS);
+        let mut all: Vec<_> = self.lateness.values().map(|it| it.0).collect();
         if let Some(last) = all.len().checked_sub(1) {
             self.median = *all.select_nth_unstable(last / 2).1;
         }
