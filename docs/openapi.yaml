@@ -520,6 +520,47 @@ paths:
           description: A page
           content: {application/json: {schema: {$ref: "#/components/schemas/LogPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/requests:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: listRequests
+      summary: Read records of recent calls
+      parameters:
+        - $ref: "#/components/parameters/seconds"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/ofGeneration"
+        - $ref: "#/components/parameters/ofRevision"
+        - $ref: "#/components/parameters/ofCanary"
+        - $ref: "#/components/parameters/ofStatus"
+        - $ref: "#/components/parameters/limit"
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/CallId"}}
+        - {name: min_ms, in: query, description: The least total time, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: What the members that answered have
+          content: {application/json: {schema: {$ref: "#/components/schemas/Requests"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/stats:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: stats
+      summary: Count and time recent calls by revision and status
+      parameters:
+        - $ref: "#/components/parameters/seconds"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/ofGeneration"
+        - $ref: "#/components/parameters/ofRevision"
+        - $ref: "#/components/parameters/ofCanary"
+        - $ref: "#/components/parameters/ofStatus"
+      responses:
+        "200":
+          description: What the members that answered have
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stats"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/prune:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -668,6 +709,12 @@ components:
       scheme: bearer
       description: The operator's token is good for everything, and a tenant's for that tenant's services.
   parameters:
+    seconds: {name: seconds, in: query, description: "How far back. By default 300 for stats, and 3600 for records.", schema: {type: integer, minimum: 1, maximum: 3600}}
+    since: {name: since_unix_ms, in: query, description: In place of `seconds`, schema: {type: integer, minimum: 0}}
+    ofGeneration: {name: generation, in: query, schema: {type: integer, minimum: 1}}
+    ofRevision: {name: revision, in: query, schema: {$ref: "#/components/schemas/Digest"}}
+    ofCanary: {name: canary, in: query, schema: {type: boolean}}
+    ofStatus: {name: status, in: query, description: Such as 404 or 5xx, schema: {type: string, pattern: "^[1-9]([0-9]{2}|xx)$"}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     service: {name: service, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     member: {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -1278,21 +1325,114 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/ScheduleStatus"}}
         next: {type: [string, "null"]}
+    Requests:
+      type: object
+      required: [items, silent]
+      properties:
+        items: {type: array, description: Newest first, items: {$ref: "#/components/schemas/RequestRecord"}}
+        silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
+    RequestRecord:
+      type: object
+      required: [id, unix_us, node, origin, caller, trace_id, method, path, status, outcome, code, detail, replayed, generation, revision, canary, total_us, parts]
+      properties:
+        id: {$ref: "#/components/schemas/CallId"}
+        unix_us: {type: integer, minimum: 0}
+        node: {$ref: "#/components/schemas/Name"}
+        origin: {enum: [client, service, schedule]}
+        caller: {oneOf: [{$ref: "#/components/schemas/CallId"}, {type: "null"}]}
+        trace_id: {type: [string, "null"]}
+        method: {type: string}
+        path: {type: string}
+        status: {type: integer, minimum: 0}
+        outcome: {oneOf: [{$ref: "#/components/schemas/OutcomeKind"}, {type: "null"}]}
+        code: {type: [string, "null"]}
+        detail: {type: [string, "null"]}
+        replayed: {type: boolean}
+        generation: {type: [integer, "null"]}
+        revision: {oneOf: [{$ref: "#/components/schemas/Digest"}, {type: "null"}]}
+        canary: {type: boolean}
+        total_us: {type: integer, minimum: 0}
+        parts: {$ref: "#/components/schemas/TimeParts"}
+    TimeParts:
+      type: object
+      required: [queue_us, wake_us, guest_us, host_us]
+      properties:
+        queue_us: {type: integer, minimum: 0}
+        wake_us: {type: integer, minimum: 0}
+        guest_us: {type: integer, minimum: 0}
+        host_us: {type: integer, minimum: 0}
+    Times:
+      type: object
+      required: [p50_us, p90_us, p99_us, max_us, mean]
+      properties:
+        p50_us: {type: integer, minimum: 0}
+        p90_us: {type: integer, minimum: 0}
+        p99_us: {type: integer, minimum: 0}
+        max_us: {type: integer, minimum: 0}
+        mean: {$ref: "#/components/schemas/TimeParts"}
+    Stats:
+      type: object
+      required: [calls, failed, times, revisions, silent, partial]
+      properties:
+        calls: {type: integer, minimum: 0}
+        failed: {type: integer, minimum: 0, description: With a status of 500 or above}
+        times: {oneOf: [{$ref: "#/components/schemas/Times"}, {type: "null"}]}
+        revisions: {type: array, description: Newest first, items: {$ref: "#/components/schemas/RevisionStats"}}
+        silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
+        partial: {type: boolean, description: Some calls may be missing}
+    RevisionStats:
+      type: object
+      required: [generation, revision, canary, calls, failed, times, statuses]
+      properties:
+        generation: {type: [integer, "null"]}
+        revision: {oneOf: [{$ref: "#/components/schemas/Digest"}, {type: "null"}]}
+        canary: {type: boolean}
+        calls: {type: integer, minimum: 0}
+        failed: {type: integer, minimum: 0, description: With a status of 500 or above}
+        times: {oneOf: [{$ref: "#/components/schemas/Times"}, {type: "null"}]}
+        statuses: {type: array, description: Lowest first, items: {$ref: "#/components/schemas/StatusStats"}}
+    StatusStats:
+      type: object
+      required: [status, code, calls, failed, times]
+      properties:
+        status: {type: integer, minimum: 0}
+        code: {type: [string, "null"]}
+        calls: {type: integer, minimum: 0}
+        failed: {type: integer, minimum: 0, description: With a status of 500 or above}
+        times: {oneOf: [{$ref: "#/components/schemas/Times"}, {type: "null"}]}
     Activity:
       type: object
-      required: [points, silent, nodes, busiest]
+      required: [points, silent, nodes, busiest, failing_tenants, failing_services]
       properties:
         points: {type: array, description: Oldest first, items: {$ref: "#/components/schemas/ActivityPoint"}}
         silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
         nodes: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/NodeActivity"}}
         busiest: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/TenantActivity"}}
+        failing_tenants: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/FailingTenant"}}
+        failing_services: {type: array, description: Of the last five minutes, items: {$ref: "#/components/schemas/FailingService"}}
+    FailingTenant:
+      type: object
+      required: [tenant, failed]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+        failed: {type: integer, minimum: 0}
+    FailingService:
+      type: object
+      required: [tenant, service, failed]
+      properties:
+        tenant: {$ref: "#/components/schemas/Name"}
+        service: {$ref: "#/components/schemas/Name"}
+        failed: {type: integer, minimum: 0}
     ActivityPoint:
       type: object
-      required: [unix_ms, calls, problems, warm, wake, partial]
+      required: [unix_ms, calls, problems, guest_errors, hang_ups, total, warm, wake, partial]
       properties:
         unix_ms: {type: integer, minimum: 0, description: When its step began}
         calls: {type: integer, minimum: 0}
         problems: {type: object, description: Calls by their code, additionalProperties: {type: integer, minimum: 1}}
+        guest_errors: {type: integer, minimum: 0}
+        hang_ups: {type: integer, minimum: 0}
+        total: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
         warm: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
         wake: {oneOf: [{$ref: "#/components/schemas/Latency"}, {type: "null"}]}
         partial: {type: boolean, description: Some calls may be missing}
@@ -1316,8 +1456,9 @@ components:
     TenantActivity:
       description: Of the last minute
       type: object
-      required: [tenant, calls, problems]
+      required: [tenant, calls, problems, succeeded]
       properties:
+        succeeded: {type: integer, minimum: 0}
         tenant: {$ref: "#/components/schemas/Name"}
         calls: {type: integer, minimum: 0}
         problems: {type: integer, minimum: 0}

@@ -66,6 +66,10 @@ enum Verb {
     Schedules(verbs::schedules::Arguments),
     /// Show what a service's guests printed, from all nodes
     Logs(verbs::logs::Arguments),
+    /// Show records of a service's recent calls, with where their time went
+    Requests(verbs::requests::Arguments),
+    /// Show a service's calls and times by revision and status, or judge a canary by them
+    Stats(verbs::stats::Arguments),
     /// Call a service and print the body of its answer
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
@@ -127,6 +131,8 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::History(arguments) => block_on(verbs::history::run(arguments, settings)),
         Verb::Schedules(arguments) => block_on(verbs::schedules::run(arguments, settings)),
         Verb::Logs(arguments) => block_on(verbs::logs::run(arguments, settings)),
+        Verb::Requests(arguments) => block_on(verbs::requests::run(arguments, settings)),
+        Verb::Stats(arguments) => block_on(verbs::stats::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
         Verb::Domain(verb) => block_on(verbs::domain::run(verb, settings)),

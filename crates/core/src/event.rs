@@ -7,13 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
-use torpor_model::activity::Traffic;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::files::FileOrder;
 use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
-use torpor_model::{Code, Digest, Instant, Name, Outcome, Problem};
+use torpor_model::{Code, Digest, Generation, Instant, Name, Outcome, Problem, ServiceId};
 use torpor_state::disk::{Read, ReadId, ReadResult, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::room::DiskSpace;
@@ -21,6 +20,7 @@ use torpor_state::room::DiskSpace;
 use crate::code::repair::{CodeEffect, CodeEvent};
 use crate::control::{ControlReply, ControlRequest};
 use crate::recovery::Notices;
+use crate::telemetry::calls::{Record, Survey, Surveyed};
 use crate::telemetry::note::Note;
 use crate::upgrade::{UpgradeEffect, UpgradeEvent};
 use crate::wire::{Envelope, Lane};
@@ -88,11 +88,7 @@ pub enum Event {
     Unread {
         calls: u32,
     },
-    /// What the driver answered to its clients in the slot that has just ended, if anything.
-    Traffic {
-        start_seconds: u64,
-        traffic: Box<Traffic>,
-    },
+    Surveyed(Surveyed),
 
     Written(Written),
     Read {
@@ -238,6 +234,16 @@ pub enum Effect {
     /// Has the driver keep this notice, and show it to every node that it can reach.
     Announce(SignedNotice),
     Upgrade(UpgradeEffect),
+
+    /// A guest's call or a firing has ended. The driver records its own clients' calls.
+    Called(ServiceId, Box<Record>),
+    /// Gets `Event::Surveyed` from the driver's [history](crate::telemetry::calls::History). May be ignored.
+    Survey(Box<Survey>),
+    /// For that history too. May be ignored.
+    ForgetCalls {
+        tenant: Name,
+        up_to: Generation,
+    },
 
     Note {
         note: Note,

@@ -3,67 +3,86 @@
 //! Tallies only add, so those of any threads, nodes and spans of time merge without loss.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::api::CellCounts;
-use crate::call::{LedgerStatus, Reply};
-use crate::{Code, Name, Outcome};
+use crate::call::requests::{HUNG_UP, Parts, Summary, Times, is_failed};
+use crate::{Code, Name, ServiceId};
 
 /// Calls are tallied by slots of this length, which start at its multiples since the Unix epoch.
 pub const SLOT_SECONDS: u64 = 5;
 pub const KEPT_SECONDS: u64 = 3600;
 pub const STEP_SECONDS_MAX: u64 = 120;
 const POINTS_MAX: u64 = 120;
-/// Each doubling of a latency has four buckets, so a percentile is off by an eighth at most.
-const BUCKET_BITS: u32 = 2;
+/// Each doubling of a latency has eight buckets, so a percentile is off by a sixteenth at most.
+const BUCKET_BITS: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub calls: u64,
-    marks: BTreeMap<Mark, u64>,
+    /// In their order.
+    marks: Vec<(Mark, u64)>,
+    spent: Parts,
+    max_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Mark {
     Problem(Code),
-    /// With the bucket of the time that the call spent outside its guest.
+    GuestError,
+    HungUp,
+    /// With the bucket of the call's whole time.
+    Total(u8),
+    /// With that of the time that it spent outside its guest.
     Warm(u8),
     Wake(u8),
 }
 
-/// What one node answered in one slot.
-#[derive(Clone, Debug, Default)]
-pub struct Traffic {
-    pub tenants: Vec<(Name, Tally)>,
-    /// Calls that named no tenant.
-    pub nameless: Tally,
-    /// Calls of tenants for which there was no room.
-    pub crowded_out: Tally,
-}
-
 impl Tally {
-    pub fn count(&mut self, reply: &Reply) {
+    /// Without a `problem`, the status is a guest's, or says that the client hung up.
+    pub fn count(&mut self, status: u16, problem: Option<Code>) {
         self.calls += 1;
-        if let Outcome::Problem(problem) = &reply.outcome {
-            *self.marks.entry(Mark::Problem(problem.code)).or_default() += 1;
+        match problem {
+            Some(code) => self.mark(Mark::Problem(code), 1),
+            None if is_failed(status) => self.mark(Mark::GuestError, 1),
+            None if status == HUNG_UP => self.mark(Mark::HungUp, 1),
+            None => {}
         }
-        // A replay carries the times of the call that ran.
-        if reply.ledger_status != LedgerStatus::Replayed && reply.timing.run > Duration::ZERO {
-            let mark = match reply.timing.wake {
-                Some(wake) => Mark::Wake(bucket_of(reply.timing.queue + wake)),
-                None => Mark::Warm(bucket_of(reply.timing.queue)),
-            };
-            *self.marks.entry(mark).or_default() += 1;
+    }
+
+    pub fn time(&mut self, total_us: u64, parts: Parts) {
+        self.mark(Mark::Total(bucket_of(total_us)), 1);
+        self.spent = self.spent.combine(parts, u64::saturating_add);
+        self.max_us = self.max_us.max(total_us);
+        if parts.guest_us + parts.host_us > 0 {
+            let outside = bucket_of(parts.queue_us + parts.wake_us);
+            self.mark(if parts.wake_us > 0 { Mark::Wake(outside) } else { Mark::Warm(outside) }, 1);
+        }
+    }
+
+    fn mark(&mut self, mark: Mark, count: u64) {
+        match self.marks.binary_search_by_key(&mark, |(it, _)| *it) {
+            Ok(at) => self.marks[at].1 += count,
+            Err(at) => self.marks.insert(at, (mark, count)),
         }
     }
 
     pub fn add(&mut self, other: &Tally) {
         self.calls += other.calls;
-        for (mark, count) in &other.marks {
-            *self.marks.entry(*mark).or_default() += count;
-        }
+        other.marks.iter().for_each(|(mark, count)| self.mark(*mark, *count));
+        self.spent = self.spent.combine(other.spent, u64::saturating_add);
+        self.max_us = self.max_us.max(other.max_us);
+    }
+
+    pub fn sum<'a>(tallies: impl Iterator<Item = &'a Tally>) -> Tally {
+        let mut sum = Tally::default();
+        tallies.for_each(|tally| sum.add(tally));
+        sum
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.marks.capacity() * size_of::<(Mark, u64)>()
     }
 
     pub fn problems(&self) -> impl Iterator<Item = (Code, u64)> {
@@ -73,37 +92,80 @@ impl Tally {
         })
     }
 
+    pub fn failed(&self) -> u64 {
+        let failures = self.problems().filter(|(code, _)| is_failed(code.status()));
+        self.marked(Mark::GuestError) + failures.map(|(_, count)| count).sum::<u64>()
+    }
+
+    pub fn problem_count(&self) -> u64 {
+        self.problems().map(|(_, count)| count).sum()
+    }
+
+    pub fn succeeded(&self) -> u64 {
+        self.calls
+            - self.problem_count()
+            - self.marked(Mark::GuestError)
+            - self.marked(Mark::HungUp)
+    }
+
+    fn marked(&self, mark: Mark) -> u64 {
+        self.marks.binary_search_by_key(&mark, |(it, _)| *it).map_or(0, |at| self.marks[at].1)
+    }
+
     pub fn point(&self, start_seconds: u64, partial: bool) -> Point {
+        let latency = |kind| {
+            let (calls, [p50_us, p99_us]) = self.percentiles(kind, [50, 99])?;
+            Some(Latency { calls, p50_us, p99_us })
+        };
         Point {
             unix_ms: start_seconds * 1000,
             calls: self.calls,
             problems: self.problems().collect(),
-            warm: self.latency(Mark::Warm),
-            wake: self.latency(Mark::Wake),
+            guest_errors: self.marked(Mark::GuestError),
+            hang_ups: self.marked(Mark::HungUp),
+            total: latency(Mark::Total),
+            warm: latency(Mark::Warm),
+            wake: latency(Mark::Wake),
             partial,
         }
     }
 
-    fn latency(&self, kind: fn(u8) -> Mark) -> Option<Latency> {
-        let buckets = || self.marks.range(kind(0)..=kind(u8::MAX));
-        let calls: u64 = buckets().map(|(_, count)| count).sum();
+    pub fn summary(&self) -> Summary {
+        let times =
+            self.percentiles(Mark::Total, [50, 90, 99]).map(|(timed, [p50_us, p90_us, p99_us])| {
+                let mean = self.spent.combine(self.spent, |sum, _| sum / timed);
+                Times { p50_us, p90_us, p99_us, max_us: self.max_us, mean }
+            });
+        Summary { calls: self.calls, failed: self.failed(), times }
+    }
+
+    /// With the number of calls that have such a mark, unless there is none.
+    fn percentiles<const N: usize>(
+        &self,
+        kind: fn(u8) -> Mark,
+        percents: [u64; N],
+    ) -> Option<(u64, [u64; N])> {
+        let buckets = self.marks.iter().filter_map(|&(mark, count)| match mark {
+            Mark::Total(it) | Mark::Warm(it) | Mark::Wake(it) if mark == kind(it) => {
+                Some((it, count))
+            }
+            _ => None,
+        });
+        let calls: u64 = buckets.clone().map(|(_, count)| count).sum();
         let percentile = |percent: u64| {
             let mut left = (calls * percent).div_ceil(100);
-            let reached = buckets().find(|(_, count)| {
-                left = left.saturating_sub(**count);
+            let reached = buckets.clone().find(|(_, count)| {
+                left = left.saturating_sub(*count);
                 left == 0
             });
-            match reached?.0 {
-                Mark::Warm(bucket) | Mark::Wake(bucket) => Some(middle_us(*bucket)),
-                Mark::Problem(_) => unreachable!("it lies outside the range"),
-            }
+            middle_us(reached.expect("they hold all calls").0).min(self.max_us)
         };
-        Some(Latency { calls, p50_us: percentile(50)?, p99_us: percentile(99)? })
+        (calls > 0).then(|| (calls, percents.map(percentile)))
     }
 }
 
-fn bucket_of(time: Duration) -> u8 {
-    let micros = time.as_micros().clamp(1 << BUCKET_BITS, u32::MAX.into()) as u32;
+fn bucket_of(micros: u64) -> u8 {
+    let micros = micros.clamp(1 << BUCKET_BITS, u32::MAX.into()) as u32;
     let shift = micros.ilog2() - BUCKET_BITS;
     ((shift << BUCKET_BITS) + (micros >> shift) - (1 << BUCKET_BITS)) as u8
 }
@@ -136,9 +198,11 @@ pub struct Activity {
     pub points: Vec<Point>,
     /// The members that did not answer.
     pub silent: Vec<Name>,
-    /// Empty for a tenant, like `busiest`.
+    /// Empty for a tenant, like the next two.
     pub nodes: Vec<NodeActivity>,
     pub busiest: Vec<TenantActivity>,
+    pub failing_tenants: Vec<FailingTenant>,
+    pub failing_services: Vec<FailingService>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -147,9 +211,14 @@ pub struct Point {
     pub unix_ms: u64,
     pub calls: u64,
     pub problems: BTreeMap<Code, u64>,
+    /// Guests' own answers of 500 and above.
+    pub guest_errors: u64,
+    pub hang_ups: u64,
+    /// From arrival to end. The other two are of the time outside the guest.
+    pub total: Option<Latency>,
     pub warm: Option<Latency>,
     pub wake: Option<Latency>,
-    /// A node had too many tenants to keep this one's calls for certain.
+    /// Some calls may be missing.
     pub partial: bool,
 }
 
@@ -178,40 +247,58 @@ pub struct TenantActivity {
     pub tenant: Name,
     pub calls: u64,
     pub problems: u64,
+    /// Answered by their guests, with a status below 500.
+    pub succeeded: u64,
+}
+
+/// Of the last five minutes, like the next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FailingTenant {
+    pub tenant: Name,
+    pub failed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FailingService {
+    #[serde(flatten)]
+    pub service: ServiceId,
+    pub failed: u64,
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::call::Timing;
 
     #[test]
-    fn a_bucket_stands_for_its_times_to_an_eighth() {
-        for micros in (4..5000).chain((12..32).map(|bits| (1 << bits) - 1)) {
-            let middle = middle_us(bucket_of(Duration::from_micros(micros)));
-            assert!(middle.abs_diff(micros) <= micros.div_ceil(8), "{micros}: {middle}");
+    fn a_bucket_stands_for_its_times_to_a_sixteenth() {
+        for micros in (8..5000).chain((12..32).map(|bits| (1 << bits) - 1)) {
+            let middle = middle_us(bucket_of(micros));
+            assert!(middle.abs_diff(micros) <= micros.div_ceil(16), "{micros}: {middle}");
         }
-        assert!(bucket_of(Duration::ZERO) < bucket_of(Duration::MAX));
+        assert!(bucket_of(0) < bucket_of(u64::MAX));
     }
 
     #[test]
-    fn percentiles_are_of_all_merged_calls_and_replays_have_none() {
-        let us = Duration::from_micros;
-        let ran = |queue, wake| Reply {
-            timing: Timing { queue, wake, run: us(9000), host: us(0) },
-            ..Reply::unrecorded(Code::GuestTrapped.because(""), false)
+    fn percentiles_are_of_all_merged_calls_and_a_guests_500_has_failed() {
+        let ran = |tally: &mut Tally, status, queue_us, wake_us| {
+            tally.count(status, None);
+            let parts = Parts { queue_us, wake_us, guest_us: 2_000_000, host_us: 0 };
+            tally.time(queue_us + wake_us + parts.guest_us, parts);
         };
         let (mut fast, mut slow) = (Tally::default(), Tally::default());
-        (0..98).for_each(|_| fast.count(&ran(us(72), None)));
-        (0..2).for_each(|_| slow.count(&ran(us(1152), None)));
-        slow.count(&ran(us(76), Some(us(500))));
-        slow.count(&Reply { ledger_status: LedgerStatus::Replayed, ..ran(us(1), None) });
-        slow.count(&Reply::unrecorded(Code::Overloaded.because(""), false));
+        (0..98).for_each(|_| ran(&mut fast, 200, 76, 0));
+        (0..2).for_each(|_| ran(&mut slow, 500, 1216, 0));
+        ran(&mut slow, 404, 108, 500);
+        slow.count(503, Some(Code::Overloaded));
+        slow.count(429, Some(Code::QuotaExceeded));
         fast.add(&slow);
-        let point = fast.point(0, false);
-        assert_eq!(point.warm, Some(Latency { calls: 100, p50_us: 72, p99_us: 1152 }));
-        assert_eq!(point.wake, Some(Latency { calls: 1, p50_us: 576, p99_us: 576 }));
-        assert_eq!(point.problems, [(Code::Overloaded, 1), (Code::GuestTrapped, 102)].into());
-        assert_eq!((point.calls, Tally::default().point(0, false).warm), (103, None));
+        let (point, summary) = (fast.point(0, false), fast.summary());
+        assert_eq!(point.warm, Some(Latency { calls: 100, p50_us: 76, p99_us: 1216 }));
+        assert_eq!(point.wake, Some(Latency { calls: 1, p50_us: 608, p99_us: 608 }));
+        assert_eq!(point.total, Some(Latency { calls: 101, p50_us: 2_001_216, p99_us: 2_001_216 }));
+        assert_eq!(point.problems, [(Code::Overloaded, 1), (Code::QuotaExceeded, 1)].into());
+        assert_eq!((summary.calls, summary.failed, point.guest_errors), (103, 3, 2));
+        assert_eq!(summary.times.unwrap().mean.guest_us, 2_000_000);
+        assert_eq!(Tally::default().point(0, false).warm, None);
     }
 }

@@ -55,12 +55,29 @@ pub struct CallOutput {
 
 /// The part of a `traceparent` header that all calls of one trace share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TraceId([u8; 16]);
+pub struct TraceId(pub [u8; 16]);
 serde_as_text!(TraceId);
 
 impl TraceId {
     pub fn of(traceparent: &[u8]) -> Option<TraceId> {
         str::from_utf8(traceparent).ok()?.split('-').nth(1)?.parse().ok()
+    }
+}
+
+/// A `traceparent` header: the trace that a call belongs to, and the span that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TraceParent {
+    pub trace: TraceId,
+    pub span: Option<[u8; 8]>,
+}
+
+impl TraceParent {
+    pub fn parse(header: &[u8]) -> Option<TraceParent> {
+        let span = header
+            .split(|byte| *byte == b'-')
+            .nth(2)
+            .and_then(|it| hex::FromHex::from_hex(it).ok());
+        Some(TraceParent { trace: TraceId::of(header)?, span })
     }
 }
 

@@ -73,7 +73,7 @@ pub struct Problem {
 macro_rules! codes {
     ($($variant:ident $text:literal $status:literal $kind:ident $executed:ident,)*) => {
         /// Stored by position in recorded outcomes: add new codes at the end.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub enum Code { $(#[serde(rename = $text)] $variant,)* }
 
         impl Code {

@@ -18,11 +18,11 @@ mod outbound;
 mod pool;
 mod process;
 mod proofs;
+mod recorder;
 mod resident;
 mod responses;
 mod setup;
 mod stop;
-mod traffic;
 mod upgrade;
 mod workers;
 

@@ -30,6 +30,7 @@ use crate::names::Names;
 use crate::outbound::Outbound;
 use crate::pool::Pool;
 use crate::proofs::Proofs;
+use crate::recorder::Recorder;
 use crate::responses::Room;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
@@ -37,7 +38,6 @@ use crate::setup::notices::NoticeBoard;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::stop::{self, Serving, Signals};
-use crate::traffic::Tallies;
 use crate::upgrade::{Follower, Places, Sockets};
 use crate::workers::Workers;
 
@@ -174,7 +174,9 @@ fn serve(
         store: disk.store.clone(),
         files: Pool::start("upgrade-files", 1)?,
     };
+    let recorder = Recorder::start(sizing.call_threads, sizing.memory.records, inputs.clone())?;
     let outputs = Outputs {
+        recorder: recorder.clone(),
         links: links.clone(),
         disk,
         hosts,
@@ -188,14 +190,12 @@ fn serve(
     let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
     let calls_port = call_listener.local_addr()?.port();
-    let tallies = Tallies::new(sizing.call_threads);
-    control.spawn(tallies.clone().report(inputs.clone()));
     let names = Names::new(inputs.clone());
     control.spawn(names.clone().forget_old());
     let call_edge = CallEdge {
         names: names.clone(),
         cluster: keyring.cluster.clone(),
-        tallies,
+        recorder,
         domain: config.domain.clone(),
         inputs: inputs.clone(),
         room: room.clone(),

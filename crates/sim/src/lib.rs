@@ -24,6 +24,7 @@ mod observer;
 mod plan;
 mod process;
 mod rare;
+mod recorder;
 mod report;
 mod restart;
 mod run;

@@ -131,6 +131,7 @@ scenarios! {
     WideFlood       "wide-flood"       41 "All machines get twice the packets that they can take, and then the usual again",
     PowerCutFlood   "power-cut-flood"  41 "Half the machines stop under load, and all the others look for holders",
     QuietPairs      "quiet-pairs"      20 "Calls go between nodes that have long been quiet: long ones, short ones, through a cut and after a hidden pause",
+    CallRecords     "call-records"      3 "Any node shows each call once, and none to its tenant's next owner",
     Activity        "activity"          3 "One node sums up the recent calls of all, and names a frozen one as silent",
     Schedules       "schedules"         3 "Schedules go through wrong clocks, a failover and an outage",
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use torpor_core::Node;
 use torpor_core::config::Bounds;
 use torpor_core::event::{Effect, Event, Port};
+use torpor_core::telemetry::calls::History;
 use torpor_model::Instant;
 use torpor_model::activation::HostId;
 use torpor_model::stream::{Frame, GuestEnd};
@@ -39,6 +40,7 @@ pub struct Process {
     pub node: Node,
     pub store: Store,
     pub hosts: Vec<Host>,
+    pub calls: History,
     pub heard: Rc<Heard>,
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
@@ -57,10 +59,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, store: Store, bounds: Bounds, nodes: usize) -> Process {
+    pub fn new(node: Node, store: Store, bounds: Bounds, nodes: usize, now: Instant) -> Process {
         Process {
             node,
             store,
+            calls: History::new(now, crate::recorder::BYTES_MAX),
             hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
@@ -264,6 +267,11 @@ impl World {
                 self.disconnect_server(node, id);
             }
             Effect::Map(_) | Effect::Upgrade(_) => {}
+            Effect::Called(service, record) => self.record_call(node, service, *record),
+            Effect::Survey(survey) => self.survey_calls(node, &survey),
+            Effect::ForgetCalls { tenant, up_to } => {
+                self.process(node).calls.forget(&tenant, up_to)
+            }
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

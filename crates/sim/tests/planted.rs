@@ -30,6 +30,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         | Bug::EndIsSuccess
         | Bug::EndlessUploadFence
         | Bug::CutUploadEnds => Scenario::Streams,
+        Bug::HeirSeesCalls => Scenario::CallRecords,
         Bug::TrustQuietPeer => Scenario::QuietPairs,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,

@@ -188,6 +188,8 @@ bugs! {
     EndlessUploadFence,
     /// The body of an outbound request ends when its guest does.
     CutUploadEnds,
+    /// A node that has missed a tenant's deletion shows its calls to the name's next owner.
+    HeirSeesCalls,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

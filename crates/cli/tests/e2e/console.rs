@@ -36,7 +36,10 @@ fn any_node_sums_up_all_calls_and_shows_a_tenant_only_its_own() {
     let all = wait_for("the calls of all nodes", || {
         Some(cluster.control(1, "/v1/activity").send().json(200)).filter(|it| refused(it) == 3)
     });
-    assert_eq!(all["busiest"], json!([{"tenant": "default", "calls": 3, "problems": 3}]));
+    assert_eq!(
+        all["busiest"],
+        json!([{"tenant": "default", "calls": 3, "problems": 3, "succeeded": 0}])
+    );
 
     let as_acme = |path| cluster.anonymous(2, path).token(token.trim()).send();
     let own = as_acme("/v1/tenants/acme/activity").json(200);

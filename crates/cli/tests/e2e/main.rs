@@ -38,6 +38,7 @@ mod overload;
 mod processes;
 mod proxies;
 mod reboots;
+mod records;
 mod recover;
 mod registry;
 mod released;

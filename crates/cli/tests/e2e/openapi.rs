@@ -126,6 +126,8 @@ impl Described {
         self.cluster.call(0, "a", "/").key("k").post("print\n").send();
         for (list, filled) in [
             ("S/logs", "/items/0"),
+            ("S/requests", "/items/0"),
+            ("S/stats", "/revisions/0"),
             ("S/schedules", "/items/0/recent/0"),
             ("T/usage", "/items/0"),
             ("/v1/activity", "/busiest/0"),

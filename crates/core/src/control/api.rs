@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::activation::ComponentFacts;
-use torpor_model::activity::{Activity, Window};
 use torpor_model::api::{
     Acknowledgment, Change, ClusterStatus, MemberChange, NodeStatus, Page, ServiceSummary,
     TrustDisksBody,
@@ -26,6 +25,7 @@ use torpor_state::{Access, TenantAction, backup};
 use super::{DomainRequest, TenantReply, TenantRequest};
 use crate::config::LEASE;
 use crate::names::{NAME_LEASE, NameLease};
+use crate::telemetry::calls::{Answer, Question};
 
 /// Whose token a request came with.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -137,11 +137,14 @@ pub enum ControlRequest {
         service: ServiceId,
         after: Option<Cursor>,
         limit: usize,
+        /// As for `Calls`.
+        for_operator: bool,
     },
-    /// `Activity`: of one tenant, or of all. The window is valid.
-    Activity {
-        tenant: Option<Name>,
-        window: Window,
+    /// `Calls`.
+    Calls {
+        question: Question,
+        /// Only the operator gets an answer while nobody can say which generations were an earlier owner's.
+        for_operator: bool,
     },
     /// `Node`.
     Node,
@@ -225,7 +228,7 @@ pub enum ControlReply {
     Scopes(BTreeSet<Scope>),
     Component { size_bytes: u64, replicas: Vec<torpor_state::map::NodeId> },
     Logs(LogPage),
-    Activity(Activity),
+    Calls(Box<Answer>),
     Node(NodeStatus),
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),

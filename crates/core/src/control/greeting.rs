@@ -31,7 +31,7 @@ impl Control {
             ControlRequest::Cluster
             | ControlRequest::DraftOrder(_)
             | ControlRequest::Logs { .. }
-            | ControlRequest::Activity { .. } => map.members.iter().map(|it| it.id).collect(),
+            | ControlRequest::Calls { .. } => map.members.iter().map(|it| it.id).collect(),
             _ => Vec::new(),
         };
         awaited.retain(|node| io.peers.greet(*node, io.now) || io.peers.is_present(*node, io.now));

@@ -163,7 +163,7 @@ impl Control {
                 self.greet(id, *request, io);
             }
             ControlRequest::Tenant(request) => self.tasks.serve(id, request, io),
-            ControlRequest::Activity { .. } => {
+            ControlRequest::Calls { ref question, .. } if question.tenant().is_none() => {
                 io.signal(Signal::Gather(id, request.into(), Generation(0)));
             }
             request => match translate::ops(&request, io).as_slice() {
@@ -316,7 +316,10 @@ impl Control {
                 let Some(token) = asking.token.take_if(|_| asking.rpcs.is_empty()) else { return };
                 translate::reply(request, *token, io)
             }
-            (ControlRequest::Logs { .. }, ShardResponse::Lifecycle(lifecycle)) => {
+            (
+                ControlRequest::Logs { .. } | ControlRequest::Calls { .. },
+                ShardResponse::Lifecycle(lifecycle),
+            ) => {
                 let request = self.asking.remove(id).expect("just found").request;
                 return io.signal(Signal::Gather(id, request.into(), lifecycle.standing.floor));
             }
@@ -379,8 +382,11 @@ impl Control {
         while let Some((id, asking)) = self.asking.pop_due(io.now) {
             let result = match (cancel(&asking.rpcs, io) && asking.changes, asking.request) {
                 (_, ControlRequest::Cluster) => Ok(own_view(io)),
-                // The tenant's own token cannot be checked either, so this is the operator.
-                (_, request @ ControlRequest::Logs { .. }) => {
+                (
+                    _,
+                    request @ (ControlRequest::Logs { for_operator: true, .. }
+                    | ControlRequest::Calls { for_operator: true, .. }),
+                ) => {
                     io.signal(Signal::Gather(id, request.into(), Generation(0)));
                     continue;
                 }

@@ -36,7 +36,9 @@ const OPTIONAL_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) fn timeout(request: &ControlRequest) -> Duration {
     match request {
-        ControlRequest::Cluster | ControlRequest::Logs { .. } => OPTIONAL_WAIT,
+        ControlRequest::Cluster | ControlRequest::Logs { .. } | ControlRequest::Calls { .. } => {
+            OPTIONAL_WAIT
+        }
         _ => CONTROL_TIMEOUT,
     }
 }
@@ -87,6 +89,11 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let query = TenantQuery::Lifecycle;
             (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
         }
+        ControlRequest::Calls { question, .. } => {
+            let (tenant, query) =
+                (question.tenant().expect("taken earlier").clone(), TenantQuery::Lifecycle);
+            (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
+        }
         ControlRequest::ReadKeys(access) => {
             (access.hash(), Op::Query(Query::KeyValue { access, bytes_max: KEYS_ANSWER_BYTES_MAX }))
         }
@@ -131,8 +138,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::LookUp(_)
         | ControlRequest::Recover { .. }
         | ControlRequest::TrustDisks(_)
-        | ControlRequest::Node
-        | ControlRequest::Activity { .. } => {
+        | ControlRequest::Node => {
             unreachable!("taken earlier")
         }
     };

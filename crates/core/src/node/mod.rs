@@ -45,7 +45,7 @@ use crate::names::Names;
 use crate::raft::Replica;
 use crate::schedule;
 use crate::shard::lease::{RouteLeases, renew_claims};
-use crate::telemetry::activity::Activities;
+use crate::telemetry::calls::{Gathering, OwnCalls};
 use crate::telemetry::logs::Logs;
 use crate::tenancy;
 
@@ -66,7 +66,8 @@ pub struct Node {
     host_calls: HostCalls,
     control: Control,
     logs: Logs,
-    activities: Activities,
+    gathering: Gathering,
+    own_calls: OwnCalls,
     repair: Repair,
     reshape: Reshape,
     recovery: Recovering,
@@ -102,7 +103,8 @@ impl Node {
             host_calls: HostCalls::default(),
             control: Control::default(),
             logs: Logs::default(),
-            activities: Activities::new(now),
+            gathering: Gathering::default(),
+            own_calls: OwnCalls::default(),
             repair: Repair::new(recovered.wanted_count, &io),
             reshape: Reshape::default(),
             recovery: Recovering::default(),
@@ -190,9 +192,7 @@ impl Node {
             }
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
             Event::DiskSpace(disk) => io.disk = disk,
-            Event::Traffic { start_seconds, traffic } => {
-                self.activities.add(start_seconds, *traffic)
-            }
+            Event::Surveyed(surveyed) => Gathering::surveyed(surveyed, io),
             Event::Written(written) => self.written(written),
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
@@ -258,7 +258,7 @@ impl Node {
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
-            self.activities.poll(io);
+            self.gathering.poll(io);
             if !self.stirred && !self.groups.is_any_touched() && io.signals.is_empty() {
                 break;
             }
@@ -300,7 +300,7 @@ impl Node {
             self.host_calls.next_due(),
             self.io.former_firings.next_due(),
             self.logs.next_due(),
-            self.activities.next_due(),
+            self.gathering.next_due(),
             self.control.next_due(),
             self.names.next_due(),
             self.io.unchecked_results.next_due(),

@@ -1,5 +1,7 @@
 //! Hands each signal to the protocol that it is for.
 
+use torpor_model::call::requests::Origin;
+
 use super::Node;
 use crate::control::ControlRequest;
 use crate::io::Signal;
@@ -47,18 +49,27 @@ impl Node {
                     self.cells.screen(id, *output).into_iter().for_each(|it| self.logs.add(it, io))
                 }
                 Signal::Fire { client, call, holder } => {
+                    self.own_calls.open(client.id, &call, Origin::Schedule, io);
                     self.entry.dispatch(client, call, holder, io)
                 }
                 Signal::Fired(id, reply) => {
+                    self.own_calls.replied(id, &reply, io);
                     self.with_firing(id, |firings, io| firings.replied(id, reply, io))
                 }
                 Signal::Nest(client, call) => {
+                    self.own_calls.open(client.id, &call, Origin::Service, io);
                     self.entry.call(client, call, &self.cells, leases, io)
                 }
                 Signal::Inherit(id, until) => self.entry.renew_call_lease(id, until, io),
                 Signal::Extend(id, until) => self.entry.extend(id, until, io),
-                Signal::Nested(id, reply) => self.host_calls.replied(id, reply, io),
-                Signal::HangUp(id) => self.entry.hung_up(id, io),
+                Signal::Nested(id, reply) => {
+                    self.own_calls.replied(id, &reply, io);
+                    self.host_calls.replied(id, reply, io)
+                }
+                Signal::HangUp(id) => {
+                    self.own_calls.hung_up(id, io);
+                    self.entry.hung_up(id, io)
+                }
                 Signal::Answer(id, result) => {
                     self.host_calls.answer(id, result, &mut self.cells, io)
                 }
@@ -66,11 +77,11 @@ impl Node {
                 Signal::CarryOut(tenant) => self.control.carry_out(tenant, io),
                 Signal::Retire(retirement) => self.names.retirements.carry_out(retirement, io.now),
                 Signal::Gather(id, request, floor) => match *request {
-                    ControlRequest::Logs { service, after, limit } => {
+                    ControlRequest::Logs { service, after, limit, .. } => {
                         self.logs.request(id, (service, floor), after, limit, io);
                     }
-                    ControlRequest::Activity { tenant, window } => {
-                        self.activities.request(id, tenant, window, io);
+                    ControlRequest::Calls { question, .. } => {
+                        self.gathering.request(id, question, floor, io);
                     }
                     other => unreachable!("{other:?} does not ask every node"),
                 },

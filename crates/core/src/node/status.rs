@@ -133,7 +133,7 @@ impl Node {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
-            ("entry_calls", self.entry.len()),
+            ("entry_calls", self.entry.len().max(self.own_calls.len())),
             ("resolving_calls", self.resolver.len()),
             ("keyed_calls", self.keyed.len()),
             ("admitted_calls", self.cells.len() + self.io.unchecked_results.len()),
@@ -142,7 +142,7 @@ impl Node {
             ("host_calls", self.host_calls.len()),
             ("hot_services", self.leases.subleases.len()),
             ("subleases", self.leases.sublessor.len()),
-            ("control_requests", self.control.len() + self.logs.len() + self.activities.len()),
+            ("control_requests", self.control.len() + self.logs.len() + self.gathering.len()),
             ("name_leases", self.names.len()),
             ("asks", self.io.rpcs.len()),
             ("reads", self.io.reads.len()),

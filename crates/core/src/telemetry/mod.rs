@@ -1,5 +1,5 @@
 //! What a node shows of its work. No decision depends on it.
 
-pub(crate) mod activity;
+pub mod calls;
 pub(crate) mod logs;
 pub mod note;

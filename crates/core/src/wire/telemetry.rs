@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 use torpor_model::{Generation, Name};
 
-use crate::telemetry::activity::ActivityMessage;
+use crate::telemetry::calls::GatherMessage;
 use crate::telemetry::logs::LogMessage;
 use crate::tenancy::limited::LimitedMessage;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TelemetryMessage {
     Logs(LogMessage),
-    Activity(ActivityMessage),
+    Calls(GatherMessage),
     Limited(LimitedMessage),
     /// The tenant that had the generations `up_to` this is deleted.
     Forget {

@@ -1,13 +1,25 @@
 // The calls of the cluster or of one tenant over time: rates, latencies, and problems by cause.
 
-import { get } from "./api.js";
+import { get, place } from "./api.js";
 import { chart } from "./chart.js";
 import { fill, h } from "./dom.js";
 import { clock, count, micros, percent, rate } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
-import { card, figure, here, notice, remark, silence } from "./widgets.js";
+import {
+  card,
+  empty,
+  figure,
+  here,
+  link,
+  meter,
+  notice,
+  remark,
+  silence,
+  table,
+} from "./widgets.js";
 
 const POINTS = 60;
+const FAILING_SHOWN = 5;
 /** The seconds of a step, for each span that can be chosen. */
 const STEPS = new Map([
   ["5m", 5],
@@ -22,6 +34,7 @@ const REFUSALS = [
   "service_not_found",
   "invalid_request",
   "body_too_large",
+  "tenant_suspended",
 ];
 
 /** @param {URLSearchParams} query */
@@ -69,8 +82,15 @@ const problems = (point, refusals) =>
     ),
   );
 
+/** @param {Point} point @returns {Record<string, number>} */
+const causesOf = ({ problems, guest_errors, hang_ups }) => ({
+  ...problems,
+  ...(guest_errors && { guest_5xx: guest_errors }),
+  ...(hang_ups && { hung_up: hang_ups }),
+});
+
 /** @param {Point} point */
-const successes = (point) => point.calls - sum(Object.values(point.problems));
+const successes = (point) => point.calls - sum(Object.values(causesOf(point)));
 
 /** @param {Point[]} points @param {number} step */
 function figures(points, step) {
@@ -78,7 +98,7 @@ function figures(points, step) {
   const minutes = `${(step * POINTS) / 60} min`;
   const atLeast = points.some((it) => it.partial) ? "at least " : "";
   const good = sum(points.map(successes));
-  /** @param {string} label @param {"warm" | "wake"} kind */
+  /** @param {string} label @param {"total" | "warm" | "wake"} kind */
   function latency(label, kind) {
     const point = points.findLast((it) => it[kind]);
     if (!point?.[kind]) return figure(label, "–", `none in ${minutes}`);
@@ -93,19 +113,33 @@ function figures(points, step) {
       `${atLeast}${count(calls - good)} did not, in ${minutes}`,
       good < 0.99 * calls ? "warn" : "plain",
     ),
-    latency("Warm latency", "warm"),
-    latency("Wake latency", "wake"),
+    latency("Call time", "total"),
+    latency("Warm overhead", "warm"),
+    latency("Wake overhead", "wake"),
   ];
 }
 
 /** The causes that occur. A colour stays with its cause. @param {Point[]} points @param {number} step */
 function causes(points, step) {
-  const codes = new Set(points.flatMap((it) => Object.keys(it.problems)));
+  const codes = new Set(points.flatMap((it) => Object.keys(causesOf(it))));
   return [...codes].sort().map((name) => ({
     name,
     color: `var(--${name}, var(--muted))`,
-    values: points.map((it) => (it.problems[name] ?? 0) / step),
+    values: points.map((it) => (causesOf(it)[name] ?? 0) / step),
   }));
+}
+
+export const FAILING = "with a status of 500 or above, in the last 5 min";
+
+/** @param {string} title @param {Failing[]} worst */
+export function failing(title, worst) {
+  const rows = worst
+    .slice(0, FAILING_SHOWN)
+    .map(({ tenant, service, failed }) => [
+      link(place(tenant, service), service ? `${tenant}/${service}` : tenant),
+      meter(failed / worst[0].failed, count(failed), "var(--guest_trapped)"),
+    ]);
+  return rows.length ? table([title, "Failed calls"], rows) : empty("No call has failed");
 }
 
 /**
@@ -121,8 +155,10 @@ export function activity(path, visit, more = () => []) {
     rate,
     "Nothing was refused, and nothing failed",
   );
-  const warm = chart("lines", "Warm latency", micros, "No warm calls in this time");
-  const wake = chart("lines", "Wake latency", micros, "Nothing woke in this time");
+  const total = chart("lines", "Call time", micros, "No calls in this time");
+  const services = h("div", { class: "stack" });
+  const warm = chart("lines", "Warm overhead", micros, "No warm calls in this time");
+  const wake = chart("lines", "Wake overhead", micros, "Nothing woke in this time");
   const [notices, top] = [
     h("div", { class: "stack", role: "status" }),
     h("div", { class: "figures" }),
@@ -135,8 +171,10 @@ export function activity(path, visit, more = () => []) {
       { class: "columns" },
       card("Calls", remark("by outcome"), calls.element),
       card("Refusals and failures", remark("by cause"), refusals.element),
-      card("Warm latency", remark("time outside the guest"), warm.element),
-      card("Wake latency", remark("with loading the code"), wake.element),
+      card("Call time", remark("from arrival to answer"), total.element),
+      card("Failing services", remark(FAILING), services),
+      card("Warm overhead", remark("time outside the guest"), warm.element),
+      card("Wake overhead", remark("with loading the code"), wake.element),
     ),
   ];
 
@@ -150,7 +188,7 @@ export function activity(path, visit, more = () => []) {
       color: `var(--${color})`,
       values: points.map((it) => value(it) ?? null),
     });
-    /** @param {"warm" | "wake"} kind */
+    /** @param {"total" | "warm" | "wake"} kind */
     const percentiles = (kind) => [
       series("p50", "accent", (it) => it[kind]?.p50_us),
       series("p99", "tail", (it) => it[kind]?.p99_us),
@@ -158,9 +196,15 @@ export function activity(path, visit, more = () => []) {
     calls.show(times, [
       series("succeeded", "accent", (it) => successes(it) / step),
       series("refused", "overloaded", (it) => problems(it, true) / step),
-      series("failed", "guest_trapped", (it) => problems(it, false) / step),
+      series(
+        "failed",
+        "guest_trapped",
+        (it) => (it.calls - successes(it) - problems(it, true)) / step,
+      ),
     ]);
     refusals.show(times, causes(points, step));
+    total.show(times, percentiles("total"));
+    fill(services, failing("Service", answer.failing_services));
     warm.show(times, percentiles("warm"));
     wake.show(times, percentiles("wake"));
     const partial = points.some((it) => it.partial);
@@ -170,7 +214,7 @@ export function activity(path, visit, more = () => []) {
       partial &&
         notice(
           "plain",
-          "Some points may be low. A node has no history from before it started or its clock was set, and a busy one keeps that of its busiest tenants only. Usage is counted apart from this.",
+          "Some points may be low. A node has no history from before it started or its clock was set, and a busy one drops the oldest of each tenant. Usage is counted apart from this.",
         ),
     );
     fill(top, ...more(answer), ...figures(points, step));

@@ -23,7 +23,7 @@ const gapRow = ({ node, cause }) =>
   notice("warn", `Lines from ${node} may be missing here: ${GAP_CAUSES[cause]}.`);
 
 /** @param {LogLine} line */
-function row({ unix_us, node, generation, stream, text }) {
+function row({ unix_us, node, generation, call_id, stream, text }) {
   const ms = Math.floor(unix_us / 1000);
   return h(
     "div",
@@ -32,7 +32,7 @@ function row({ unix_us, node, generation, stream, text }) {
       "span",
       { class: "origin" },
       h("time", { title: date(ms) }, `${clock(ms)}.${String(ms % 1000).padStart(3, "0")}`),
-      ` ${node} g${generation} ${stream}`,
+      ` ${node} g${generation} ${call_id} ${stream}`,
     ),
     h("span", { class: "text" }, visible(text)),
   );

@@ -1,6 +1,6 @@
 // The operator's first page: the whole cluster at a glance.
 
-import { activity, spanChooser, sum } from "./activity.js";
+import { FAILING, activity, failing, spanChooser, sum } from "./activity.js";
 import { get, place } from "./api.js";
 import { nodeTable, nodesOf, shardsOf } from "./cluster.js";
 import { fill, h } from "./dom.js";
@@ -13,10 +13,10 @@ const SHARDS_SHOWN = 192;
 
 /** @param {Activity} activity */
 function busiestTenants({ busiest }) {
-  const rows = busiest.map(({ tenant, calls, problems }) => [
+  const rows = busiest.map(({ tenant, calls, succeeded }) => [
     link(place(tenant), tenant),
     meter(calls / busiest[0].calls, rate(calls / 60)),
-    percent(calls - problems, calls),
+    percent(succeeded, calls),
   ]);
   const body = rows.length
     ? table(["Tenant", "Calls", ">Succeeded"], rows)
@@ -63,7 +63,11 @@ export function overviewPage(visit) {
   function heard(answer) {
     known.activity = answer;
     drawNodes();
-    fill(tenants, busiestTenants(answer));
+    fill(
+      tenants,
+      card("Failing tenants", remark(FAILING), failing("Tenant", answer.failing_tenants)),
+      busiestTenants(answer),
+    );
     const [up, down] = [answer.nodes.length, answer.silent.length];
     const cells = answer.nodes.map((it) => it.cells);
     const waiting = sum(answer.nodes.map((it) => it.queued_calls));

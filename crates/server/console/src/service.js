@@ -1,4 +1,4 @@
-// One service: its generations, what one of them holds, and its logs.
+// One service: its generations, what one of them holds, its calls and its logs.
 
 import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
@@ -6,6 +6,7 @@ import { date } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
 import { causeOf, codeOf, settingsOf } from "./release.js";
+import { requests, stats } from "./requests.js";
 import { confirmRollback } from "./rollback.js";
 import {
   badge,
@@ -87,7 +88,7 @@ export function servicePage(visit, tenant, service) {
     h("div", {}),
     h("code", { class: "remark" }),
   ];
-  const log = h("div", {});
+  const calls = h("div", { class: "stack" });
   let reading = new AbortController();
   /** The generation that the news tells of. */
   let told = Infinity;
@@ -134,7 +135,8 @@ export function servicePage(visit, tenant, service) {
             "Roll back",
           ),
     ]);
-    if (!log.firstChild) log.append(logs(path, visit.signal));
+    if (!calls.firstChild)
+      calls.append(...[stats, requests, logs].map((it) => it(path, visit.signal)));
     const history = card(
       "Generations",
       remark("newest first"),
@@ -160,5 +162,5 @@ export function servicePage(visit, tenant, service) {
     () => address.remove(),
   );
   const crumbs = [!ownTenant() && link("tenants", "Tenants"), link(place(tenant), tenant)];
-  return [heading(crumbs, service, address), news, body, log];
+  return [heading(crumbs, service, address), news, body, calls];
 }

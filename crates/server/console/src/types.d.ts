@@ -13,6 +13,9 @@ interface Point {
   unix_ms: number;
   calls: number;
   problems: Record<string, number>;
+  guest_errors: number;
+  hang_ups: number;
+  total: Latency | null;
   warm: Latency | null;
   wake: Latency | null;
   partial: boolean;
@@ -29,7 +32,53 @@ interface Activity {
   points: Point[];
   silent: string[];
   nodes: NodeActivity[];
-  busiest: { tenant: string; calls: number; problems: number }[];
+  busiest: { tenant: string; calls: number; problems: number; succeeded: number }[];
+  failing_tenants: Failing[];
+  failing_services: Failing[];
+}
+interface Failing {
+  tenant: string;
+  service?: string;
+  failed: number;
+}
+interface TimeParts {
+  queue_us: number;
+  wake_us: number;
+  guest_us: number;
+  host_us: number;
+}
+interface Ran {
+  generation: number | null;
+  revision: string | null;
+  canary: boolean;
+}
+interface Summary {
+  calls: number;
+  failed: number;
+  times: { p50_us: number; p99_us: number; mean: TimeParts } | null;
+}
+interface Stats {
+  revisions: (Ran &
+    Summary & { statuses: (Summary & { status: number; code: string | null })[] })[];
+  silent: string[];
+  partial: boolean;
+}
+interface RequestRecord extends Ran {
+  id: string;
+  unix_us: number;
+  caller: string | null;
+  method: string;
+  path: string;
+  status: number;
+  code: string | null;
+  detail: string | null;
+  replayed: boolean;
+  total_us: number;
+  parts: TimeParts;
+}
+interface Requests {
+  items: RequestRecord[];
+  silent: string[];
 }
 interface Member {
   name: string;
@@ -106,6 +155,7 @@ interface LogLine {
   unix_us: number;
   node: string;
   generation: number;
+  call_id: string;
   stream: string;
   text: string;
 }

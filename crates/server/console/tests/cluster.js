@@ -31,36 +31,36 @@ export async function startCluster() {
   }
   /** @type {{token: string, nodes: {calls: string, control: string, pid: number}[]}} */
   const { token, nodes } = JSON.parse(await readFile(clusterFile, "utf8"));
-  const code = await readFile(join(ROOT, "guests/capable.wasm"));
-  const component = `sha256:${createHash("sha256").update(code).digest("hex")}`;
 
   /** As the operator. @param {string} method @param {string} path @param {object} [body] @returns {Promise<any>} */
   async function api(method, path, body) {
     const answer = await fetch(`http://${nodes[0].control}/v1/${path}`, {
       method,
       headers: { authorization: `Bearer ${token}` },
-      body: body === code ? code : JSON.stringify(body),
+      body: body instanceof Blob ? body : JSON.stringify(body),
     });
     const json = await answer.json();
     assert(answer.ok, `${method} ${path}: ${JSON.stringify(json)}`);
     return json;
   }
 
-  /** Deploys the test guest for capabilities. @param {string} tenant @param {string} service @param {object} settings */
-  async function deploy(tenant, service, settings = {}) {
+  /** Deploys a test guest. @param {string} tenant @param {string} service @param {object} settings */
+  async function deploy(tenant, service, settings = {}, guest = "capable") {
+    const code = await readFile(join(ROOT, `guests/${guest}.wasm`));
+    const component = `sha256:${createHash("sha256").update(code).digest("hex")}`;
     const path = `tenants/${tenant}/services/${service}`;
-    await api("PUT", `${path}/components/${component}`, code);
+    await api("PUT", `${path}/components/${component}`, new Blob([code]));
     await api("POST", `${path}/generations`, { component, ...settings });
   }
 
   /** @param {number} node @param {string} name `service.tenant` @param {string} command */
-  async function call(node, name, command) {
-    const options = { method: "POST", headers: { host: `${name}.localhost` } };
+  async function call(node, name, command, path = "/") {
+    const options = { method: "POST", path, headers: { host: `${name}.localhost` } };
     const [answer] = await once(
       request(`http://${nodes[node].calls}/`, options).end(command),
       "response",
     );
-    return { status: answer.statusCode, body: await text(answer) };
+    return { status: answer.statusCode, headers: answer.headers, body: await text(answer) };
   }
 
   async function stop() {

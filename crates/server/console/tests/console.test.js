@@ -44,7 +44,7 @@ visit(
     await shows(page, "Refusals and failures", /guest_trapped.*service_not_found/);
     await shows(page, "Busiest tenants", /rival.*0%acme.*100%/);
     await shows(page, "Shards", /\d+ healthy/);
-    for (const chart of ["Warm latency", "Wake latency"]) {
+    for (const chart of ["Warm overhead", "Wake overhead"]) {
       assert.match(
         (await page
           .getByRole("region", { name: chart })

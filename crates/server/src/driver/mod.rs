@@ -47,6 +47,7 @@ use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
+use crate::recorder::{Recorder, Task};
 use crate::responses::Room;
 use crate::workers::Workers;
 
@@ -60,6 +61,7 @@ pub(crate) struct Outputs {
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
+    pub recorder: Recorder,
 }
 
 pub(crate) struct CoreThread {
@@ -289,6 +291,11 @@ impl Driver {
                 self.outputs.links.follow(map);
             }
             Effect::Announce(notice) => self.outputs.links.announce(notice),
+            Effect::Called(service, record) => self.outputs.recorder.add(Some(service), *record),
+            Effect::Survey(survey) => self.outputs.recorder.ask(Task::Survey(survey)),
+            Effect::ForgetCalls { tenant, up_to } => {
+                self.outputs.recorder.ask(Task::Forget(tenant, up_to))
+            }
             Effect::Note { note, group } => self.outputs.metrics.note(note, group),
         }
     }

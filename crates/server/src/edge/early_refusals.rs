@@ -31,6 +31,8 @@ pub(super) type Judge<'a> = Option<&'a dyn Fn(&Summary) -> Option<Reply>>;
 #[derive(Default)]
 pub(crate) struct Summary<'a> {
     pub authority: &'a str,
+    pub method: &'a str,
+    pub target: &'a str,
     pub has_key: bool,
     pub timeout_ms: Option<u64>,
 }
@@ -44,6 +46,8 @@ impl Summary<'_> {
             match name {
                 b":authority" => summary.authority = str::from_utf8(value).ok()?,
                 b":method" if value == b"HEAD" => return None,
+                b":method" => summary.method = str::from_utf8(value).ok()?,
+                b":path" => summary.target = str::from_utf8(value).ok()?,
                 b"content-length" => length = number(value),
                 _ if name == header::TIMEOUT_MS.as_bytes() => summary.timeout_ms = number(value),
                 _ => summary.has_key |= name == header::IDEMPOTENCY_KEY.as_bytes(),

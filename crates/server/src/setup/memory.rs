@@ -36,6 +36,8 @@ pub(crate) struct Memory {
     pub code_in_passing: usize,
     /// A quarter each for routes, guests' logs, the store's cache, and its changes.
     pub caches: usize,
+    /// The history of its calls.
+    pub records: usize,
     /// The tails of its groups' logs.
     pub logs: usize,
     /// Compiles may borrow more.
@@ -71,6 +73,7 @@ impl Memory {
         let from_peers = take(64, 8, 256);
         let code_in_passing = take(32, 16, 1024);
         let caches = take(32, 16, 128);
+        let records = take(256, 2, 64);
         let logs = take(32, 16, 256);
         let compiles = take(24, 2 * JOB_BYTES_MIN / MIB, 4096);
         let loaded_code = (rest / 5).min(cores * 1024 * MIB);
@@ -84,6 +87,7 @@ impl Memory {
             from_peers,
             code_in_passing,
             caches,
+            records,
             logs,
             compiles,
             loaded_code,

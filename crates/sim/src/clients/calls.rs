@@ -5,6 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_check::history::{self, Answer, Ending};
 use torpor_core::event::{Event, FencedReply, RequestId};
+use torpor_core::telemetry::calls::Begun;
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallIds, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
 use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
@@ -48,6 +50,8 @@ impl CallDraft {
 
 pub struct OpenCall {
     record: history::Call,
+    /// None for a guest's call, which its node records.
+    begun: Option<Begun>,
     /// The client's own timeout.
     asked: Duration,
     deployed: bool,
@@ -84,6 +88,8 @@ impl World {
     ) -> RequestId {
         let (id, call) = self.open_call(entry, draft, then);
         let (arrived, is_awake) = (self.clock(entry), self.machines[entry].is_awake());
+        self.clients.calls.get_mut(&id).expect("it is open").begun =
+            Some(Begun::of(&call, Origin::Client, arrived));
         if !is_awake || self.clients.doors.admits(entry, id, &call, arrived) {
             self.tell(entry, Event::Call { id, call, arrived });
         } else {
@@ -137,7 +143,7 @@ impl World {
             self.observer.effects.keys.insert(id.0, (service.clone(), key.clone()));
         }
         trace!(self, "client sends call {} to n{}", id.0, entry.0);
-        self.clients.calls.insert(id, OpenCall { record, asked, deployed, then });
+        self.clients.calls.insert(id, OpenCall { record, begun: None, asked, deployed, then });
         (
             id,
             Call {
@@ -192,6 +198,9 @@ impl World {
         let open = &self.clients.calls[&id];
         let (service, key) = (open.record.service.clone(), open.record.key.clone());
         let (entry, answer) = (NodeId(open.record.entry as u16 + 1), answer_of(&reply));
+        if let Some(begun) = open.begun.clone() {
+            self.record_call(entry, service.clone(), begun.answered(&reply, self.clock(entry)));
+        }
         if let Some(guest) = &answer.guest {
             self.observe_result(&service, key.as_ref(), guest.nonce, entry, confirmed.is_some());
         }
@@ -218,7 +227,7 @@ impl World {
     }
 
     pub(super) fn end_call(&mut self, id: RequestId, ending: Ending) {
-        let OpenCall { mut record, asked, deployed, then } =
+        let OpenCall { mut record, asked, deployed, then, .. } =
             self.clients.calls.remove(&id).expect("it is open");
         self.clients.doors.end_call(NodeId(record.entry as u16 + 1), id, &record.service);
         // A key is looked up even while there is no service, and so no timeout of a service.

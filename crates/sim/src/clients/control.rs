@@ -152,7 +152,7 @@ impl World {
             | (Request::TrustDisks(_), Ok(Reply::DisksTrusted(_)))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Logs { .. }, Ok(Reply::Logs(_)))
-            | (Request::Activity { .. }, Ok(Reply::Activity(_)))
+            | (Request::Calls { .. }, Ok(Reply::Calls(_)))
             | (Request::Cluster, Ok(Reply::Cluster(_)))
             | (_, Err(_)) => {}
             (request, Ok(reply)) => {

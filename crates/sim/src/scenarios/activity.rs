@@ -1,12 +1,12 @@
 //! Any node sums up the traffic of all, also of those that it never talks to, and names the silent.
 //!
-//! The script plays the edges, which tally calls before the core hears of them.
+//! The script plays the edges, which refuse calls before the core hears of them.
 
 use std::collections::BTreeSet;
 
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_core::event::Event;
-use torpor_model::activity::{SLOT_SECONDS, Tally, Traffic, Window};
+use torpor_core::telemetry::calls::{Answer, Begun, Question};
+use torpor_model::activity::{Activity, SLOT_SECONDS, Window};
 use torpor_model::call::Reply;
 use torpor_model::{Code, Name, ServiceId};
 use torpor_state::map::NodeId;
@@ -34,21 +34,27 @@ pub fn play(world: &mut World) -> Script {
     let nodes: Vec<_> = world.nodes().collect();
     // Long enough for the pairs that share nothing to fall silent.
     world.run_for(secs(35));
-    for &node in &nodes {
-        tally_two_slots(world, node);
+    for _ in 0..2 {
+        nodes.iter().for_each(|node| refuse_calls(world, *node));
+        world.run_for(secs(SLOT_SECONDS));
     }
-    world.run_for(secs(1));
+    world.run_for(secs(2 * SLOT_SECONDS));
     let (reader, frozen) = (world.dice.pick(&nodes[1..]), nodes[0]);
     world.setup.weather = Weather { duplicate_percent: 30, ..world.setup.weather };
     read(world, reader, None)?;
 
     let window = Window { step_seconds: 60, points: 60 };
-    let greedy = ControlRequest::Activity { tenant: Some(name("busy")), window };
-    let answered = (0..20).filter(|_| ask(world, reader, greedy.clone()).is_ok()).count();
+    let answered =
+        (0..20).filter(|_| activity(world, reader, Some("busy"), window).is_ok()).count();
     measure(world, "of 20 quick reads of an hour answered", answered as u64, 8)?;
     read(world, reader, None)?;
 
-    let logs = ControlRequest::Logs { service: services[0].clone(), after: None, limit: 1 };
+    let logs = ControlRequest::Logs {
+        service: services[0].clone(),
+        after: None,
+        limit: 1,
+        for_operator: true,
+    };
     world.run_for(secs(5));
     let ControlReply::Logs(page) = ask(world, reader, logs)? else { unreachable!("it was logs") };
     measure(world, "nodes silent to a reader of logs", page.silent.len() as u64, 0)?;
@@ -66,7 +72,7 @@ pub fn play(world: &mut World) -> Script {
     // Each of these waits for the frozen node.
     let logs = |tenant| {
         let service = ServiceId { tenant: name(tenant), service: name("s") };
-        ControlRequest::Logs { service, after: None, limit: 1 }
+        ControlRequest::Logs { service, after: None, limit: 1, for_operator: true }
     };
     (0..100).for_each(|_| world.control(reader, logs("busy"), Box::new(|_, _| {})));
     ask(world, reader, logs("calm"))?;
@@ -79,10 +85,7 @@ fn lose_member(world: &mut World, reader: NodeId, member: NodeId) -> Script {
     let began_ms = world.machines[reader].clock.unix_ms(world.now);
     let whole_steps = |world: &mut World| -> Script<u64> {
         let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 60 };
-        let request = ControlRequest::Activity { tenant: None, window };
-        let ControlReply::Activity(got) = ask(world, reader, request)? else {
-            unreachable!("it was activity")
-        };
+        let got = activity(world, reader, None, window)?;
         Ok(got.points.iter().filter(|it| it.unix_ms < began_ms && !it.partial).count() as u64)
     };
     let none_whole = whole_steps(world)? == 0;
@@ -94,18 +97,32 @@ fn lose_member(world: &mut World, reader: NodeId, member: NodeId) -> Script {
     measure(world, "steps that pass for whole without a removed member", whole, 0)
 }
 
-fn tally_two_slots(world: &mut World, node: NodeId) {
-    let refusal = Reply::unrecorded(Code::Overloaded.because(""), false);
-    let tally = |tenant| {
-        let mut tally = Tally::default();
-        (0..calls_at(node, tenant)).for_each(|_| tally.count(&refusal));
-        (name(tenant), tally)
-    };
-    let traffic = Traffic { tenants: TENANTS.map(tally).into(), ..Traffic::default() };
-    let slot = world.machines[node].clock.unix_ms(world.now) / 1000 / SLOT_SECONDS;
-    for start_seconds in [(slot - 3) * SLOT_SECONDS, (slot - 2) * SLOT_SECONDS] {
-        world.tell(node, Event::Traffic { start_seconds, traffic: traffic.clone().into() });
+fn refuse_calls(world: &mut World, node: NodeId) {
+    let (refusal, now) =
+        (Reply::unrecorded(Code::Overloaded.because(""), false), world.clock(node));
+    let record =
+        Begun::by_client(Default::default(), ("GET", "/"), None, now).answered(&refusal, now);
+    for tenant in TENANTS {
+        let service = ServiceId { tenant: name(tenant), service: name("s") };
+        (0..calls_at(node, tenant))
+            .for_each(|_| world.record_call(node, service.clone(), record.clone()));
     }
+}
+
+fn activity(
+    world: &mut World,
+    node: NodeId,
+    tenant: Option<&str>,
+    window: Window,
+) -> Script<Activity> {
+    let question = Question::Activity(tenant.map(name), window);
+    if let ControlReply::Calls(answer) =
+        ask(world, node, ControlRequest::Calls { question, for_operator: true })?
+        && let Answer::Activity(activity) = *answer
+    {
+        return Ok(activity);
+    }
+    unreachable!("it was activity")
 }
 
 fn ask(world: &mut World, node: NodeId, request: ControlRequest) -> Script<ControlReply> {
@@ -119,10 +136,7 @@ fn read(world: &mut World, reader: NodeId, frozen: Option<NodeId>) -> Script {
     let silent = frozen.and_then(|node| world.map.member(node)).map(|it| it.name.clone());
     for tenant in [None, Some("calm")] {
         let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 12 };
-        let request = ControlRequest::Activity { tenant: tenant.map(name), window };
-        let ControlReply::Activity(got) = ask(world, reader, request)? else {
-            unreachable!("it was activity")
-        };
+        let got = activity(world, reader, tenant, window)?;
         let refused = got.points.iter().filter_map(|it| it.problems.get(&Code::Overloaded)).sum();
         let busiest: Vec<_> = got.busiest.iter().map(|it| (it.tenant.as_str(), it.calls)).collect();
         let nodes = got.nodes.iter().map(|node| &node.name).collect::<BTreeSet<_>>().len();
@@ -162,7 +176,12 @@ mod tests {
         let service = ServiceId { tenant: name("t"), service: name("s") };
         for gap_ms in (4000..4600).step_by(25) {
             world.run_for(ms(gap_ms));
-            let logs = ControlRequest::Logs { service: service.clone(), after: None, limit: 1 };
+            let logs = ControlRequest::Logs {
+                service: service.clone(),
+                after: None,
+                limit: 1,
+                for_operator: true,
+            };
             let Ok(ControlReply::Logs(page)) = ask(world, NodeId(1), logs) else { panic!() };
             assert_eq!(page.silent, [], "after {gap_ms} ms");
         }

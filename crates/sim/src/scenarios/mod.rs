@@ -4,6 +4,7 @@ mod activity;
 mod alone;
 mod backup;
 mod broken_recovery;
+mod call_records;
 mod catalog;
 mod claims;
 mod clocks;
@@ -123,6 +124,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::StopAll => calm(&[3, 10, 25]),
         Scenario::DrainFirings => placement::setup(calm(&[4, 5])),
         Scenario::LatePeers => hot::without(calm(&[20, 30])),
+        Scenario::CallRecords => calm(&[10]),
         Scenario::Activity => calm(&[25]),
         Scenario::Traffic => traffic::setup(calm(&[20])),
         Scenario::Envelopes => envelopes::setup(calm(&[20])),
@@ -185,6 +187,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::Domains => domains::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,
+        Scenario::CallRecords => call_records::play(world)?,
         Scenario::Activity => activity::play(world)?,
         Scenario::Streams => streams::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,

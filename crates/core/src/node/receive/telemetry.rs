@@ -1,7 +1,8 @@
-//! Readers' questions about logs and activity, and the answers to them.
+//! Readers' questions about logs and calls, and the answers to them.
 
 use torpor_state::map::NodeId;
 
+use crate::event::Effect;
 use crate::node::Node;
 use crate::tenancy::limited;
 use crate::wire::TelemetryMessage;
@@ -18,13 +19,13 @@ impl Node {
             TelemetryMessage::Forget { tenant, up_to } => {
                 self.cells.end_calls_of(&tenant, up_to, io);
                 self.logs.forget(&tenant, up_to);
-                self.activities.forget(&tenant);
                 io.accounts.meter.forget(&tenant, io.now);
+                io.effects.push(Effect::ForgetCalls { tenant, up_to });
             }
             TelemetryMessage::Logs(message) => self.logs.receive(from, message, io),
-            TelemetryMessage::Activity(message) => {
+            TelemetryMessage::Calls(message) => {
                 let status = self.status_at(self.io.now);
-                self.activities.receive(from, message, status, &mut self.io);
+                self.gathering.receive(from, message, status, &mut self.io);
             }
         }
     }

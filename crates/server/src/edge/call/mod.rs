@@ -5,26 +5,29 @@ mod admission;
 mod domains;
 mod response;
 mod stream;
+mod underway;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_model::call::{Call, CallIds, LedgerStatus, Reply};
-use torpor_model::{Instant, Name, Problem};
+use torpor_core::telemetry::calls::Begun;
+use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 use self::response::{Ended, account, rejection};
 pub(super) use self::stream::Download;
+use self::underway::{Opened, Underway, begin, new_ids};
 use super::arrival::ArrivalTime;
 use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
 use crate::driver::Inputs;
 use crate::metrics::Metrics;
 use crate::names::Names;
+use crate::recorder::Recorder;
 use crate::responses::{Room, UNCOUNTED_BYTES_MAX};
-use crate::traffic::Tallies;
 
 pub(crate) struct CallEdge {
     pub cluster: Name,
@@ -33,7 +36,7 @@ pub(crate) struct CallEdge {
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,
-    pub tallies: Tallies,
+    pub recorder: Recorder,
 }
 
 impl Edge for CallEdge {
@@ -43,34 +46,36 @@ impl Edge for CallEdge {
 
     async fn answer(&self, head: &Parts, body: &mut Body, slot: &ConnectionSlot) -> Answer {
         let ArrivalTime { earliest: arrived, uncertainty, .. } = body.arrival;
-        let ids = new_ids();
-        let (reply, timeout, service) = match self.address(head, arrived).await {
+        let addressed = self.address(head, arrived).await;
+        let service =
+            addressed.as_ref().map_or_else(|_| self.named(head), |it| Some(it.service.clone()));
+        let underway = Underway::new(&self.recorder, (service, begin(head, arrived)));
+        let ids = underway.opened().1.ids;
+        let (reply, timeout) = match addressed {
             Ok(call) => {
                 // For `account`, which must not call a refusal late that may be in time.
                 let timeout = call.timeout.map(|timeout| timeout + uncertainty);
-                let service = Some(call.service.clone());
                 (
                     self.call(Call { ids, uncertainty, ..call }.into(), head, body, slot).await,
                     timeout,
-                    service,
                 )
             }
-            Err(problem) => (Err(problem), None, None),
+            Err(problem) => (Err(problem), None),
         };
         let unrun = |problem| Ended { reply: rejection(head, problem), redirects: 0, stream: None };
         let Ended { mut reply, redirects, mut stream } = reply.unwrap_or_else(unrun);
         if let Some((id, end, _)) =
             stream.take_if(|_| reply.ledger_status == LedgerStatus::Announced)
         {
-            let service = service.clone().expect("it was called");
+            let service = underway.opened().0.clone().expect("it was called");
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
         }
         reply.call.get_or_insert(ids.own);
-        let reply = account(reply, now() - arrived, timeout);
-        let tenant = service.map(|it| it.tenant);
+        let (opened, ended) = (underway.end(), now());
+        let reply = account(reply, ended - arrived, timeout);
         let mut answer = match stream {
-            None => self.render(head, tenant, reply),
-            Some(stream) => Box::pin(self.begin_download((head, tenant), reply, stream)).await,
+            None => self.render(head, opened, reply, ended),
+            Some(stream) => Box::pin(self.begin_download((head, opened), reply, stream)).await,
         };
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
@@ -79,9 +84,9 @@ impl Edge for CallEdge {
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
-        let service = headers::authority(head).ok().and_then(|it| self.service_at_hand(it));
-        let tenant = service.map(|it| it.tenant);
-        self.render(head, tenant, Reply { call: Some(new_ids().own), ..rejection(head, problem) })
+        let begun = begin(head, now());
+        let reply = Reply { call: Some(begun.ids.own), ..rejection(head, problem) };
+        self.render(head, (self.named(head), begun), reply, now())
     }
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
@@ -90,13 +95,11 @@ impl Edge for CallEdge {
         let timeout = head.timeout_ms.map(|it| Duration::from_millis(it) + arrival.uncertainty);
         let reply =
             account(Reply::unrecorded(problem, head.has_key), now - arrival.earliest, timeout);
-        self.count(Some(service.tenant), &reply);
-        Some(Reply { call: Some(new_ids().own), ..reply })
+        let begun = Begun::by_client(new_ids(), (head.method, head.target), None, arrival.earliest);
+        let reply = Reply { call: Some(begun.ids.own), ..reply };
+        self.count((Some(service), begun), &reply, now);
+        Some(reply)
     }
-}
-
-fn new_ids() -> CallIds {
-    CallIds::new(fastrand::u64(1..))
 }
 
 impl CallEdge {
@@ -105,13 +108,18 @@ impl CallEdge {
         address(head, self.service(head, arrived).await?)
     }
 
-    fn render(&self, head: &Parts, tenant: Option<Name>, reply: Reply) -> Answer {
-        self.count(tenant, &reply);
+    /// The service of a request that is turned away, if no look-up is needed for that.
+    fn named(&self, head: &Parts) -> Option<ServiceId> {
+        self.service_at_hand(headers::authority(head).ok()?)
+    }
+
+    fn render(&self, head: &Parts, opened: Opened, reply: Reply, now: Instant) -> Answer {
+        self.count(opened, &reply, now);
         reply::render(reply, &head.method)
     }
 
-    fn count(&self, tenant: Option<Name>, reply: &Reply) {
-        self.tallies.count(tenant, reply);
+    fn count(&self, (service, begun): Opened, reply: &Reply, now: Instant) {
+        self.recorder.add(service, begun.answered(reply, now));
         self.metrics.count_reply(reply);
     }
 }

@@ -13,17 +13,18 @@ use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_fair::{Limit, Permit};
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::stream::{Piece, Reader, Streams};
-use torpor_model::{Instant, Name, Problem, ServiceId};
+use torpor_model::{Instant, Problem, ServiceId};
 
 use super::addressing::request;
+use super::underway::Opened;
 use super::{CallEdge, SEAT_BYTES};
 use crate::budget::tie;
 use crate::driver::{End, Inputs, OpenEnd, Seat};
 use crate::edge::upload::{Invitation, Upload};
 use crate::edge::{Answer, Body, Client, ConnectionSlot, reply};
 use crate::metrics::Metrics;
+use crate::recorder::Recorder;
 use crate::responses::Place;
-use crate::traffic::Tallies;
 
 /// The core's reply, with the call's end if its request has needed one.
 pub(super) type Replied = (RequestId, FencedReply, Place, Option<OpenEnd>);
@@ -46,7 +47,8 @@ pub(in crate::edge) struct Download {
     head: Reply,
     since: Instant,
     metrics: Arc<Metrics>,
-    tallies: Tallies,
+    recorder: Recorder,
+    opened: Opened,
 }
 
 impl CallEdge {
@@ -117,16 +119,16 @@ impl CallEdge {
     /// Ends directly after the head has passed its fence. The answer's extensions have the [`Download`].
     pub(super) async fn begin_download(
         &self,
-        (head, tenant): (&Parts, Option<Name>),
+        (head, opened): (&Parts, Opened),
         reply: Reply,
         (id, end, fence): (RequestId, OpenEnd, Instant),
     ) -> Answer {
         let mut answer = reply::render(reply.clone(), &head.method);
         end.0.reader(|it| reply::begin_reading(&mut answer, Some(fence), it));
-        let mut permit = self.room.bodies.open(tenant);
+        let mut permit = self.room.bodies.open(opened.0.as_ref().map(|it| it.tenant.clone()));
         permit.resize(SEAT_BYTES);
-        let (inputs, metrics, tallies) =
-            (self.inputs.clone(), self.metrics.clone(), self.tallies.clone());
+        let (inputs, metrics, recorder) =
+            (self.inputs.clone(), self.metrics.clone(), self.recorder.clone());
         let (permit, since) = (permit.into(), now());
         let download = Download {
             line: Line { id, end, inputs },
@@ -134,7 +136,8 @@ impl CallEdge {
             head: reply,
             since,
             metrics,
-            tallies,
+            recorder,
+            opened,
         };
         download.line.end.0.reader(|it| it.open(now(), download.reserve()));
         let fenced =
@@ -200,8 +203,11 @@ impl Drop for HangUp<'_> {
 
 impl Drop for Download {
     fn drop(&mut self) {
-        let Some(reply) = self.ending() else { return };
-        self.tallies.count(self.permit().tenant().clone(), &reply);
+        let (service, begun) = self.opened.clone();
+        let Some(reply) = self.ending() else {
+            return self.recorder.add(service, begun.hung_up(Some(&self.head), now()));
+        };
+        self.recorder.add(service, begun.answered(&reply, now()));
         self.metrics.count_reply(&reply);
     }
 }

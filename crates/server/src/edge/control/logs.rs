@@ -9,7 +9,7 @@ use torpor_core::control::ControlRequest;
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Problem, ServiceId};
 
-use super::{Answer, ControlEdge, parse, render};
+use super::{Answer, ControlEdge, author, parse, render};
 use crate::budget::no_room_for;
 use crate::driver::ControlSeat;
 
@@ -27,7 +27,9 @@ impl ControlEdge {
         let permit =
             tokio::time::timeout(WAIT_MAX, self.log_lines.acquire(seat.tenant(), limit, now()));
         let _permit = permit.await.map_err(|_| no_room_for("readers of logs"))?;
-        let reply = seat.ask(ControlRequest::Logs { service, after, limit }, None).await?;
+        let for_operator = author(&seat).is_none();
+        let reply =
+            seat.ask(ControlRequest::Logs { service, after, limit, for_operator }, None).await?;
         Ok(render::reply(reply, None, &head.method))
     }
 }

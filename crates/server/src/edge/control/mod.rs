@@ -14,12 +14,14 @@ mod members;
 mod parse;
 mod recovery;
 mod render;
+mod requests;
 mod route;
 mod schedules;
 mod secrets;
 mod stores;
 mod tenants;
 mod terms;
+mod upgrade;
 mod vitals;
 mod watch;
 
@@ -34,6 +36,7 @@ use serde::Serialize;
 use serde_json::json;
 use torpor_core::config::LEASE;
 use torpor_core::control::{Bearer, ControlRequest};
+use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
 use torpor_model::files::Role;
@@ -218,14 +221,17 @@ impl ControlEdge {
             }
             Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Activity(tenant) => {
-                ControlRequest::Activity { tenant, window: parse::window(head)? }
+                calls(Question::Activity(tenant, parse::window(head)?), &seat)
             }
+            Route::Stats(service) => calls(requests::stats(service, head)?, &seat),
+            Route::Requests(service) => calls(requests::records(service, head)?, &seat),
             Route::Credentials => return Ok(self.holder()),
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Recovery(route) => return self.recovery(route, seat, body).await,
             Route::MetricsToken => {
                 return Ok(render::json(StatusCode::OK, &json!({ "token": self.metrics_token() })));
             }
+            Route::Upgrade => return self.upgrade(seat, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => return Ok(render::json(StatusCode::OK, &self.view(seat).await?)),
             Route::Map => {
@@ -393,6 +399,10 @@ fn author(seat: &ControlSeat<'_>) -> Option<TokenId> {
         Some(Bearer::Tenant { token, .. }) => Some(TokenId::of(token)),
         _ => None,
     }
+}
+
+fn calls(question: Question, seat: &ControlSeat<'_>) -> ControlRequest {
+    ControlRequest::Calls { question, for_operator: author(seat).is_none() }
 }
 
 fn unix_ms() -> u64 {

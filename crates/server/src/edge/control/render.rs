@@ -62,7 +62,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Outcome(reply) => json(OK, &recorded(reply)),
         ControlReply::Schedules(items) => json(OK, &Page { items, next: None }),
         ControlReply::Logs(page) => json(OK, &page),
-        ControlReply::Activity(activity) => json(OK, &activity),
+        ControlReply::Calls(answer) => json(OK, &answer),
         ControlReply::Tenant(reply) => json(OK, &reply),
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::DisksTrusted(trusted) => json(OK, &trusted),

@@ -30,6 +30,7 @@ pub(super) enum Route {
     UpdateCredentials,
     Cluster,
     Map,
+    Upgrade,
     Member(MemberRoute),
     Recovery(RecoveryRoute),
     Tenants,
@@ -48,6 +49,8 @@ pub(super) enum Route {
     Outcome(ServiceId, CallKey),
     Schedules(ServiceId),
     Logs(ServiceId),
+    Requests(ServiceId),
+    Stats(ServiceId),
     Domains(ServiceId, DomainRoute),
     Store(ServiceId, String, StoreRoute),
     SetSecret(ServiceId, String),
@@ -84,6 +87,8 @@ impl Route {
             | Route::SetSecret(service, _)
             | Route::DeleteSecret(service, _)
             | Route::Logs(service)
+            | Route::Requests(service)
+            | Route::Stats(service)
             | Route::Outcome(service, _) => Some(service),
             _ => None,
         }
@@ -108,7 +113,7 @@ impl Route {
     pub fn home(&self) -> Option<Hash> {
         match self {
             Route::Outcome(service, key) => Some(Hash::of_call(service, key)),
-            Route::Logs(_) => None,
+            Route::Logs(_) | Route::Requests(_) | Route::Stats(_) => None,
             _ => self.service().map(Hash::of_service),
         }
     }
@@ -116,7 +121,7 @@ impl Route {
     /// What its owner's token must have.
     pub fn scope(&self) -> Scope {
         match self {
-            Route::Logs(_) | Route::Outcome(..) => Scope::Logs,
+            Route::Logs(_) | Route::Requests(_) | Route::Outcome(..) => Scope::Logs,
             Route::Delete(_) | Route::Prune(_) => Scope::Delete,
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
             Route::UploadFiles(..) | Route::DownloadFiles(..) => Scope::Deploy,
@@ -127,7 +132,9 @@ impl Route {
             Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
                 Scope::Read
             }
-            Route::History(_) | Route::Generation(..) | Route::Schedules(_) => Scope::Read,
+            Route::Stats(_) | Route::History(_) | Route::Generation(..) | Route::Schedules(_) => {
+                Scope::Read
+            }
             // These have no owner.
             Route::Health
             | Route::Ready
@@ -139,6 +146,7 @@ impl Route {
             | Route::UpdateCredentials
             | Route::Cluster
             | Route::Map
+            | Route::Upgrade
             | Route::Member(_)
             | Route::Recovery(_)
             | Route::Tenants => Scope::Read,
@@ -182,6 +190,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("PUT", ["v1", "node", "credentials"]) => Route::UpdateCredentials,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
         ("GET", ["v1", "cluster", "metrics-token"]) => Route::MetricsToken,
+        ("POST", ["v1", "cluster", "upgrade"]) => Route::Upgrade,
         ("GET", ["v1", "map"]) => Route::Map,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));
@@ -214,6 +223,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 }
                 ("POST", ["prune"]) => Route::Prune(id()?),
                 ("GET", ["logs"]) => Route::Logs(id()?),
+                ("GET", ["requests"]) => Route::Requests(id()?),
+                ("GET", ["stats"]) => Route::Stats(id()?),
                 ("GET", ["schedules"]) => Route::Schedules(id()?),
                 ("PUT", ["secrets", name]) => Route::SetSecret(id()?, secret_name(name)?),
                 ("DELETE", ["secrets", name]) => Route::DeleteSecret(id()?, secret_name(name)?),

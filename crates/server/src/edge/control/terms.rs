@@ -47,6 +47,8 @@ impl Route {
                 | Route::List(_)
                 | Route::History(_)
                 | Route::Logs(_)
+                | Route::Requests(_)
+                | Route::Stats(_)
                 | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries)
                 | Route::Schedules(_)
                 | Route::Domains(_, DomainRoute::List)

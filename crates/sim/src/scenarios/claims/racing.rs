@@ -57,7 +57,12 @@ fn duplicates(world: &mut World, service: &ServiceId) -> Script {
     let is_run = |it: &&Record| matches!(it, Record::Run(run) if run.start >= since);
     let (runs, keys) = (world.history.iter().filter(is_run).count(), logging.len() + acting.len());
     measure(world, "runs short of two for each key", (2 * keys).saturating_sub(runs) as u64, 0)?;
-    let logs = ControlRequest::Logs { service: service.clone(), after: None, limit: 100 };
+    let logs = ControlRequest::Logs {
+        service: service.clone(),
+        after: None,
+        limit: 100,
+        for_operator: true,
+    };
     let Ok(ControlReply::Logs(page)) = world.ask(None, &logs)? else { unreachable!("it was logs") };
     measure(
         world,

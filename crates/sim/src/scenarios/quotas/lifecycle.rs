@@ -86,7 +86,12 @@ fn play(world: &mut World) -> Script {
     await_erasure(world, &services)?;
     let earlier = world.clients.acknowledged[&services[0]];
     world.deploy(&services[0], None)?;
-    let logs = ControlRequest::Logs { service: services[0].clone(), after: None, limit: 10 };
+    let logs = ControlRequest::Logs {
+        service: services[0].clone(),
+        after: None,
+        limit: 10,
+        for_operator: false,
+    };
     let has_no_lines =
         matches!(world.ask(None, &logs)?, Ok(ControlReply::Logs(it)) if it.items.is_empty());
     if !has_no_lines || world.clients.acknowledged[&services[0]] <= earlier {

@@ -1,0 +1,98 @@
+//! Keeps the history of the calls that this node answers, on a thread of its own.
+//!
+//! Each call thread adds to its own batch, whose lock is contended only when that is collected: at the end of
+//! a slot, when it is due, and before each read. So a reader sees every call that has been answered.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use torpor_cell::{Heap, now};
+use torpor_core::event::Event;
+use torpor_core::telemetry::calls::{Batch, Clock, History, Record, Survey};
+use torpor_model::activity::SLOT_SECONDS;
+use torpor_model::{Generation, Name, ServiceId};
+
+use crate::driver::Inputs;
+use crate::workers;
+
+/// Beyond it a task is dropped. Its reader then names this node as silent, and each later read repeats a `Forget`.
+const TASKS_MAX: usize = 1024;
+
+#[derive(Clone)]
+pub(crate) struct Recorder {
+    batches: Arc<[OpenBatch]>,
+    tasks: Sender<Task>,
+}
+
+#[repr(align(128))]
+struct OpenBatch(Mutex<Batch>);
+
+pub(crate) enum Task {
+    Collect,
+    Survey(Box<Survey>),
+    Forget(Name, Generation),
+}
+
+impl OpenBatch {
+    fn lock(&self) -> MutexGuard<'_, Batch> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Recorder {
+    /// Its thread ends with the last clone.
+    pub fn start(
+        call_threads: usize,
+        bytes_max: usize,
+        inputs: Inputs,
+    ) -> std::io::Result<Recorder> {
+        let batches: Arc<[_]> =
+            (0..call_threads).map(|_| OpenBatch(Batch::new(false).into())).collect();
+        let (tasks, queue) = crossbeam_channel::bounded(TASKS_MAX);
+        let recorder = Recorder { batches: batches.clone(), tasks };
+        let history = History::new(now(), bytes_max);
+        std::thread::Builder::new().name("records".into()).spawn(move || {
+            Heap::enable_thread_cache();
+            keep(history, &batches, &queue, &inputs);
+        })?;
+        Ok(recorder)
+    }
+
+    pub fn add(&self, service: Option<ServiceId>, record: Record) {
+        let is_due = self.batches[workers::index().unwrap_or(0)].lock().add(service, record);
+        if is_due {
+            self.ask(Task::Collect);
+        }
+    }
+
+    pub fn ask(&self, task: Task) {
+        let _is_full = self.tasks.try_send(task);
+    }
+}
+
+pub(crate) fn clock() -> Clock {
+    Clock { now: now(), unix: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
+}
+
+fn keep(mut history: History, batches: &[OpenBatch], tasks: &Receiver<Task>, inputs: &Inputs) {
+    let mut collected = clock();
+    loop {
+        let slot_ends =
+            Duration::from_secs((collected.unix.as_secs() / SLOT_SECONDS + 1) * SLOT_SECONDS);
+        let task = tasks.recv_timeout(collected.now + (slot_ends - collected.unix) - now());
+        collected = clock();
+        for open in batches {
+            let batch = std::mem::replace(&mut *open.lock(), Batch::new(false));
+            history.add(batch, clock());
+        }
+        match task {
+            Ok(Task::Survey(survey)) => {
+                inputs.complete_blocking(Event::Surveyed(history.survey(&survey, clock())))
+            }
+            Ok(Task::Forget(tenant, up_to)) => history.forget(&tenant, up_to),
+            Ok(Task::Collect) | Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
