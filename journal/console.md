@@ -22,6 +22,8 @@ counting functions had 0.15% of the samples. Nodes send buckets and not percenti
 After the load tool's 66,764 calls and its audit of 1,000 services, the points summed to 67,764. The steps' warm medians were
 0.29 to 0.42 ms, and the tool's own median of `queue` was 0.35 ms. Summing three nodes' five minutes took 1.6 ms.
 
+The history has since [moved out of the core, and counts by service](call-records.md).
+
 ## What went wrong
 
 - The gathering was modelled on that of logs, which skips peers that are not present. In a large cluster most pairs are
