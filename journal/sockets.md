@@ -8,6 +8,7 @@ A cell host must hold none, and could check no fence on one.
 ## One path for all that leaves
 
 A lookup and a connection are host calls that the core treats as outbound requests. So the claim of a key, the check of the clock, later fences and calling off needed no new rule.
+The two planted bugs of uploads therefore apply, and a test shows that a connection alone catches each.
 The bytes are the frames and credit of [streams](streams.md). We built only the chosen option of each table.
 
 ### A grant has a name, and a guest connects to an address
@@ -43,6 +44,16 @@ Closing Torpor's ports everywhere would close 443 on each private server. So bot
 - `pg8000` 1.31.8 does not build, as its `scramp` imports `ssl`. We pin the versions before that. A stand-in for `ssl` would mislead each package that probes for it.
 - **We expected a pooler to make a connection cheap, and by itself it did not.** The cost is SCRAM's 4,096 rounds, which a fresh instance repeats for each call.
   Through PgBouncer, a Rust call took 11 to 15 ms with SCRAM, against 15 to 23 without the pooler, and 2.7 to 4.1 with MD5. [The guide](../docs/databases.md#what-a-connection-costs) has the rest.
+
+## What calls without sockets pay
+
+Python's engine now links the methods of a socket, which were traps. We ran `torpor-bench interpreter` on 100 services and two cores of a busy machine, in turns.
+The later build has other changes too.
+
+| Python | Before | After |
+|---|---|---|
+| A cold call, p50 in ms | 7.1, 8.8, 7.0 | 6.8, 7.5, 7.4 |
+| Warm calls a second | 6,140, 6,335, 6,657 | 6,249, 6,379, 6,464 |
 
 ## Not built
 

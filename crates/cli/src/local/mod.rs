@@ -127,14 +127,6 @@ pub struct FolderNode {
     pub config: NodeConfig,
 }
 
-impl FolderNode {
-    fn ports(&self) -> impl Iterator<Item = u16> {
-        let NodeConfig { calls_listen, control_listen, peer_listen, .. } = &self.config;
-        let port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
-        [calls_listen, control_listen, peer_listen].into_iter().filter_map(port)
-    }
-}
-
 impl Folder {
     /// Reopens the cluster in `dir`, or founds one there.
     pub fn open(dir: &Path, shape: &Shape) -> anyhow::Result<Folder> {
@@ -155,7 +147,7 @@ impl Folder {
         torpor_server::shelve_usage(&dir);
         torpor_server::unshelve_usage(&dir);
         let mut nodes = load(&dir, &cluster)?;
-        let listening = nodes.iter().flat_map(FolderNode::ports).collect();
+        let listening = nodes.iter().flat_map(|it| it.config.ports()).collect();
         for FolderNode { path, config } in &mut nodes {
             let before = config.clone();
             shape.walls.apply(config, &listening);

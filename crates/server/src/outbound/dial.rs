@@ -1,6 +1,5 @@
 //! Opens a connection for a guest: resolves the name, keeps the open addresses, and dials those.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
@@ -72,8 +71,7 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    /// `ports` are those of this node's listeners.
-    pub fn new(config: &OutboundConfig, ports: BTreeSet<u16>) -> anyhow::Result<Dialer> {
+    pub fn new(config: &OutboundConfig) -> anyhow::Result<Dialer> {
         let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
         if let Some(path) = &config.ca_file {
             let mut add = || {
@@ -91,7 +89,8 @@ impl Dialer {
             .with_no_client_auth();
         // Sessions are kept by the server's name alone, so one tenant would resume another's.
         tls.resumption = Resumption::disabled();
-        let listeners = Listeners::new(config.closed_ports.clone().unwrap_or(ports));
+        let listeners =
+            Listeners::new(config.closed_ports.as_ref().unwrap_or(&config.own_ports).clone());
         let (config, lookups) = (config.clone(), Budget::new(LOOKUPS_MAX));
         let resolvers = Pool::start("outbound-names", LOOKUPS_MAX)?;
         Ok(Dialer { config, listeners, tls: Arc::new(tls).into(), lookups, resolvers })

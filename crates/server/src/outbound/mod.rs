@@ -39,8 +39,11 @@ pub struct OutboundConfig {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub tenant_networks: BTreeMap<Name, Vec<IpNet>>,
     /// In those networks, these ports of the members' machines stay closed, beside their peer
-    /// listeners. Without it, the ports of this node's own listeners.
+    /// listeners. Without it, `own_ports` do.
     pub closed_ports: Option<BTreeSet<u16>>,
+    /// Those of this node's listeners, from the rest of its file.
+    #[serde(skip)]
+    pub(crate) own_ports: BTreeSet<u16>,
     /// Certificates to trust beside the public roots.
     pub ca_file: Option<PathBuf>,
 }
@@ -70,7 +73,7 @@ struct Shared {
 
 impl Outbound {
     pub fn start(config: &OutboundConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Self> {
-        let dialer = Dialer::new(config, BTreeSet::new())?;
+        let dialer = Dialer::new(config)?;
         let client = Client::new(dialer, sizing.outbound_connections, sizing.memory.outbound);
         let shared = Arc::new(Shared { client, inputs, tasks: Mutex::default() });
         let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -105,6 +105,9 @@ impl NodeConfig {
             for path in config.paths() {
                 *path = folder.join(&path);
             }
+            if config.outbound.opens_networks() {
+                config.outbound.own_ports = config.ports().collect();
+            }
             config.validate().map(|()| config)
         };
         read().with_context(|| format!("cannot use the node's file {}", path.display()))
@@ -132,6 +135,12 @@ impl NodeConfig {
         let [data, credentials, witness] =
             ["data", "credentials", "witness"].map(|it| dir.join(it));
         NodeConfig { data, credentials, witness, ..self }
+    }
+
+    /// Those of its listeners.
+    pub fn ports(&self) -> impl Iterator<Item = u16> {
+        let port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
+        [&self.calls_listen, &self.control_listen, &self.peer_listen].into_iter().filter_map(port)
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

@@ -211,9 +211,35 @@ fn in_bad_weather(world: &mut World, services: &[ServiceId; 2]) -> Script {
 
 #[cfg(test)]
 mod tests {
+    use torpor_state::planted::{Bug, Planted};
+
     use super::*;
     use crate::clients::CallDraft;
     use crate::{Plan, Scenario};
+
+    /// In the whole scenario, an upload over HTTP would show them first.
+    #[test]
+    fn a_connection_alone_shows_the_bugs_in_its_fence_and_its_end() {
+        for (bug, rule) in [
+            (Bug::EndlessUploadFence, "ActedAfterFailure"),
+            (Bug::CutUploadEnds, "FailedStreamLooksComplete"),
+        ] {
+            let plan = Plan {
+                scenario: Scenario::Streams,
+                planted: Planted::with(bug),
+                ..Plan::default()
+            };
+            let mut world = World::new(plan, setup(Setup::calm(10)), Dice::new(0), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            world.clients.errands.granted_percent = 100;
+            let service = add_tenant(&mut world, "app", 1).unwrap().remove(0);
+            world.nodes().try_for_each(|node| world.call_until_success(node, &service)).unwrap();
+            let _is_cut_short = give_uploads_up(&mut world, &service, Behaviour::Connects(EVENTS));
+            let failures = &world.report.failures;
+            assert!(failures.iter().any(|it| it.rule == rule), "{bug:?}: {failures:?}");
+        }
+    }
 
     #[test]
     fn streams_leave_cells_for_their_tenants_other_services_and_for_other_streams() {

@@ -197,6 +197,21 @@ fn a_network_is_opened_to_one_tenant_without_the_clusters_listeners() {
 }
 
 #[test]
+fn a_nodes_own_ports_are_closed_unless_its_file_names_others() {
+    let (mut cluster, port) = (granted(1), echo_port());
+    let node = cluster.file.nodes[0].clone();
+    let targets = [node.calls, node.control, format!("127.0.0.1:{port}")];
+    let others = format!("closed_ports = [{port}]");
+    for (more, expected) in [("", [DENIED, DENIED, ""]), (&others, ["", "", DENIED])] {
+        let outbound = format!("tenant_networks.default = ['127.0.0.1/32']\n{more}");
+        cluster.configure(0, "outbound", outbound.parse::<toml::Table>().unwrap());
+        cluster.power_cut();
+        let connect = |target| run(&cluster, "whole", &format!("connect {target}"));
+        assert_eq!(targets.each_ref().map(connect), expected);
+    }
+}
+
+#[test]
 fn large_transfers_need_little_memory_and_no_last_write_is_lost() {
     let (cluster, server) = (granted(1), Server::new());
     let large = Vec::from_iter((0..LARGE_PIECES).map(|it| [it as u8; 1 << 16])).concat();
