@@ -228,7 +228,10 @@ impl World {
     fn trusts_clocks(&self) -> bool {
         let may_pause = matches!(
             self.plan.scenario,
-            Scenario::HiddenPause | Scenario::StaleReplay | Scenario::RacingKeys
+            Scenario::Domains
+                | Scenario::HiddenPause
+                | Scenario::StaleReplay
+                | Scenario::RacingKeys
         ) || self.setup.faults.contains(&Fault::HiddenPause);
         !may_pause && self.plan.seed % TRUSTING_SEEDS == TRUSTING_SEEDS - 1
     }
