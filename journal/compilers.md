@@ -41,3 +41,22 @@ Beside four slow uploads on a node that uses one core, a small upload took 0.29 
 
 - Running out of memory was confirmed by a second attempt. That doubled the time to a refusal, and the verdict is never `invalid_component` anyway.
 - An interpreter on a node of 512 MiB is still refused only once it has used the memory up, after 10 to 15 s. Size alone cannot tell, since data costs little.
+
+## An interpreter beside an import
+
+On two-core machines, the first JavaScript and Python uploads [did not end in 120 s](real-machines.md#the-targets-rate-on-400) beside a bulk import. We repeated that with one node on two cores of a busy machine, without LTO.
+Three seconds into an import of 200,000 services, it got a Hono API from componentize-js, and then a Python app. The import begins with the services that need a compile.
+
+| Seconds for each deploy | JavaScript | Python |
+|---|---|---|
+| Before | 138, 137, 134, 147 | 10.5, in the one run that had it |
+| With enough memory at the first attempt | 21, 20, 21 | 107, 116, 106 |
+| And images yield to that compile | 23, 26, 27, 33 | 15, 45, 12, 12 |
+
+- **Every first compile ran twice.** An engine is compiled from a skeleton, which has no data. That takes 33 to 39 times its size, so it ran out of its 28 near the end. It now gets 44.
+  On an idle node, the deploys went from 12.4 and 10.2 s to 8.4 and 5.3, in one run each.
+- **The import starved it.** We first took the second row for the cure, but it only moved the wait: Python now met the import's templates, and got 7% of a core. Images were made on eight threads of the front's priority.
+  While a large engine compiles, two threads of the compilers' priority now make them. Doing that always would slow every deploy on a busy node.
+- **Its peers gave up after a minute,** and began the same compile on cores that were as busy. They now wait for up to five minutes, and ask every 20 s whether its node still answers. That was not timed, and no test makes them wait so long.
+
+Calls still outrank a compile, so on a node that they fill it takes about ten times as long.

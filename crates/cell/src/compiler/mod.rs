@@ -111,6 +111,9 @@ pub struct Compiler {
 }
 
 impl Compiler {
+    /// Far below the cell hosts, which get about nine tenths of a core that both want.
+    pub const NICENESS: i32 = 15;
+
     pub fn start(config: CompilerConfig) -> io::Result<Compiler> {
         let CompilerConfig { command, processes, time_max } = config;
         let (jobs, queue) = mpsc::channel(processes);

@@ -5,15 +5,13 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Allowance, Compiled, Source, Verdict, build, direct, trial};
+use super::{Allowance, Compiled, Compiler, Source, Verdict, build, direct, trial};
 use crate::engine::{Executable, Profile};
 use crate::guest::Linker;
 use crate::sandbox;
 use crate::wire::Wire;
 use crate::{Role, artifact, ask_for_slices, child, engine, parts};
 
-/// Far below the cell hosts, which get about nine tenths of a core that both want.
-const NICENESS: i32 = 15;
 /// The kernel counts the tables and stacks of the pool of one cell, though nothing touches them.
 const UNTOUCHED_BYTES: usize = 28 << 20;
 
@@ -29,7 +27,7 @@ pub fn compiler_main() -> anyhow::Result<()> {
 
 async fn serve(mut wire: Wire, (): ()) -> anyhow::Result<()> {
     // Threads inherit the priority, so it is lowered before they start.
-    rustix::process::nice(NICENESS)?;
+    rustix::process::nice(Compiler::NICENESS)?;
     // When the machine runs out of memory, the kernel should take a compile, which can start again.
     let _not_everywhere = std::fs::write("/proc/self/oom_score_adj", "1000");
     // It is looked up once, in ways that the sandbox forbids.

@@ -134,7 +134,7 @@ impl CodeService {
             files,
             reader,
             compiles,
-            sharing: Sharing::new(bytes / 4),
+            sharing: Sharing::new(bytes / 4)?,
             pool: Pool::start("code-files", FILE_THREADS)?,
             readers: Pool::start("code-reads", READ_THREADS)?,
             searching: Default::default(),

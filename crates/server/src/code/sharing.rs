@@ -14,14 +14,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
-use torpor_cell::Source;
 use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
+use torpor_cell::{Compiler, Source};
 use torpor_fair::Tenant;
 use torpor_model::{Code, Digest, Name, Problem};
 use torpor_packs::{PutError, Record};
 use torpor_state::map::NodeId;
 
 use super::{CodeService, attempt, lock};
+use crate::pool::Pool;
 
 /// Every replica of any of its services has an engine, so one that is in use is soon found.
 const PEERS_ASKED_MAX: usize = 8;
@@ -31,6 +32,7 @@ const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAKER_TIMEOUT: Duration = Duration::from_secs(300);
 const MAKER_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const MAKERS_MAX: usize = 1024;
+const YIELDING_THREADS: usize = 2;
 
 pub(super) struct Sharing {
     packer: Arc<Packer>,
@@ -40,6 +42,10 @@ pub(super) struct Sharing {
     building: Mutex<HashMap<(Tenant, Digest), Weak<Build>>>,
     /// The oldest first.
     makers: Mutex<VecDeque<(Digest, NodeId)>>,
+    /// Each compile of a large engine holds a reference.
+    large_compiles: Arc<()>,
+    /// Makes images meanwhile, at the compilers' priority. An import would otherwise starve that compile.
+    yielding: Pool,
 }
 
 /// What equal uploads share.
@@ -59,7 +65,9 @@ impl CodeService {
             let (tenant, upload) = (tenant.clone(), upload.clone());
             let memory = self.compiles.claim_memory(Some(tenant.clone()), bytes).await?;
             let plan = move || (packer.plan(&files, &tenant, digest, &upload), memory).0;
-            self.pool.run(plan).await.map_err(no_room)
+            let must_yield = Arc::strong_count(&self.sharing.large_compiles) > 1;
+            let pool = if must_yield { &self.sharing.yielding } else { &self.pool };
+            pool.run(plan).await.map_err(no_room)
         };
         let mut planned = plan().await?;
         if let Plan::Engine { name, skeleton } = planned {
@@ -95,12 +103,14 @@ impl CodeService {
         {
             return Ok(());
         }
+        let is_large = parts::is_large_engine(&skeleton);
         if tenant.is_some()
-            && parts::is_large_engine(&skeleton)
+            && is_large
             && attempt("obtain", name, MAKER_TIMEOUT, self.engine_from_maker(name)).await
         {
             return Ok(());
         }
+        let _counted = is_large.then(|| self.sharing.large_compiles.clone());
         match self.compiles.compile(tenant, Source::Skeleton(skeleton.clone())).await {
             Ok(compiled) => {
                 tracing::info!(event = "EngineCompiled", %name, "compiled code that services share");
@@ -152,9 +162,11 @@ impl CodeService {
 }
 
 impl Sharing {
-    pub(super) fn new(bases_bytes: usize) -> Sharing {
-        let (obtaining, building, makers) = Default::default();
-        Sharing { packer: Arc::new(Packer::new(bases_bytes)), obtaining, building, makers }
+    pub(super) fn new(bases_bytes: usize) -> std::io::Result<Sharing> {
+        let (obtaining, building, makers, large_compiles) = Default::default();
+        let packer = Arc::new(Packer::new(bases_bytes));
+        let yielding = Pool::start_below("code-images", YIELDING_THREADS, Compiler::NICENESS)?;
+        Ok(Sharing { packer, obtaining, building, makers, large_compiles, yielding })
     }
 
     pub(super) fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
