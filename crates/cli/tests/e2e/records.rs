@@ -8,7 +8,7 @@ use torpor_model::Digest;
 
 use crate::harness::process::{self, Signal};
 use crate::harness::{
-    Answer, Ask, Cluster, Flow, HELLO, Haproxy, PROBE, repo, wait_for, wait_until,
+    Answer, Ask, Cluster, Flow, HELLO, Haproxy, PROBE, Ran, repo, wait_for, wait_until,
 };
 
 const CAPABLE: &str = "guests/capable.wasm";
@@ -40,6 +40,15 @@ fn record(cluster: &Cluster, service: &str, id: &str) -> Value {
     records(cluster, service, &format!("id={id}")).pop().unwrap()
 }
 
+/// Unlike other failures, it comes after a result.
+#[track_caller]
+fn assert_verdict(ran: Ran, code: i32, cause: &str) {
+    assert!(
+        ran.code == Some(code) && ran.stderr.contains(cause) && ran.stdout.contains("FAILED"),
+        "{ran:?}"
+    );
+}
+
 fn ms(value: &Value, pointer: &str) -> u64 {
     value.pointer(pointer).unwrap().as_u64().unwrap() / 1000
 }
@@ -52,7 +61,7 @@ fn a_canary_that_answers_500_to_a_fifth_of_all_calls_is_counted_exactly_and_judg
     cluster.manifest("shop", PROBE, "");
     cluster.change(&["deploy", "--canary", "20"]);
     let judge = |cluster: &Cluster, max| cluster.cli(&["stats", "--canary", "--max-failed", max]);
-    judge(&cluster, "1").fails(5, "there were 0 calls");
+    assert_verdict(judge(&cluster, "1"), 5, "there were 0 calls");
 
     let haproxy = Haproxy::start(&cluster, str::to_owned);
     let doors = cluster.file.nodes.iter().map(|it| &it.calls).chain([&haproxy.plain]);
@@ -80,8 +89,8 @@ fn a_canary_that_answers_500_to_a_fifth_of_all_calls_is_counted_exactly_and_judg
     wait_until("the overview to name it", || {
         cluster.control(1, "/v1/activity").send().json(200)["failing_services"] == failing
     });
-    judge(&cluster, "1").fails(1, "calls failed, which is over 1%");
-    cluster.cli(&["stats", "--max-p99", "1us"]).fails(1, "99th percentile");
+    assert_verdict(judge(&cluster, "1"), 1, "calls failed, which is over 1%");
+    assert_verdict(cluster.cli(&["stats", "--max-p99", "1us"]), 1, "99th percentile");
     let passed =
         wait_for("a verdict", || Some(judge(&cluster, "100")).filter(|it| it.code != Some(5)));
     assert!(passed.ok().contains(&format!("{} canary", &digest(PROBE)[7..19])));
@@ -89,11 +98,11 @@ fn a_canary_that_answers_500_to_a_fifth_of_all_calls_is_counted_exactly_and_judg
     cluster.kill(2);
     let stats = cluster.cli(&["stats", "--canary", "--json"]).json();
     assert_eq!(json!([stats["silent"], stats["partial"]]), json!([["n3"], true]));
-    judge(&cluster, "100").fails(5, "n3 does not answer");
+    assert_verdict(judge(&cluster, "100"), 5, "n3 does not answer");
     cluster.restart(2);
     cluster.wait_ready(2);
     assert!(read(&cluster, "shop/stats")["calls"].as_u64() <= Some(175));
-    judge(&cluster, "100").fails(5, "some calls may be missing");
+    assert_verdict(judge(&cluster, "100"), 5, "some calls may be missing");
 }
 
 #[test]

@@ -37,10 +37,10 @@ pub fn play(world: &mut World) -> Script {
     check_log(world, &service, &records)?;
 
     let reader = world.map.replicas(world.shard_of(&service))[0];
-    let unaware = world.nodes().find(|it| {
-        world.map.followed_by(*it).into_iter().all(|group| group != world.shard_of(&service))
-    });
-    let unaware = unaware.expect("not all are its replicas");
+    // A replica hears of the deletion from its log, so it is another node if there is one.
+    let is_replica = |node: &NodeId| world.map.replicas(world.shard_of(&service)).contains(node);
+    let unaware =
+        world.nodes().filter(|it| *it != reader).min_by_key(is_replica).expect("there are three");
     world.strike(Fault::Isolate, unaware, secs(25));
     order(world, Some(reader), &service, TenantState::Deleting)?;
     await_free_name(world, reader, &service)?;
