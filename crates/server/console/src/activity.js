@@ -171,7 +171,7 @@ export function activity(path, visit, more = () => []) {
       { class: "columns" },
       card("Calls", remark("by outcome"), calls.element),
       card("Refusals and failures", remark("by cause"), refusals.element),
-      card("Call time", remark("from arrival to answer"), total.element),
+      card("Call time", remark("from request to answer"), total.element),
       card("Failing services", remark(FAILING), services),
       card("Warm overhead", remark("time outside the guest"), warm.element),
       card("Wake overhead", remark("with loading the code"), wake.element),
