@@ -178,6 +178,85 @@ paths:
           description: The plan
           content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/certificates/{name}:
+    parameters:
+      - $ref: "#/components/parameters/certificate"
+    get:
+      operationId: getCertificate
+      summary: Read a name's certificate and order, without the key
+      responses:
+        "200":
+          description: What the name has
+          content: {application/json: {schema: {$ref: "#/components/schemas/CertificateStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putCertificate
+      summary: Store a chain with its private key (the operator, or the domain's tenant)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/x-pem-file: {schema: {type: string}}}
+      responses:
+        "200":
+          description: Every node shows it
+          content: {application/json: {schema: {$ref: "#/components/schemas/CertificateStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteCertificate
+      summary: Delete a name's certificate
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: No node shows it
+          content: {application/json: {schema: {$ref: "#/components/schemas/CertificateStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/certificates/{name}/renew:
+    parameters:
+      - $ref: "#/components/parameters/certificate"
+    post:
+      operationId: renewCertificate
+      summary: Order a custom domain's certificate now
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The order is due
+          content: {application/json: {schema: {$ref: "#/components/schemas/CertificateStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/acme:
+    get:
+      operationId: getAcme
+      summary: Read where certificates are ordered (operator only)
+      responses:
+        "200":
+          description: Both fields are null while ACME is off
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acme"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putAcme
+      summary: Name an ACME directory, and agree to its terms (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AcmeDirectory"}}}
+      responses:
+        "200":
+          description: The account is made
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acme"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteAcme
+      summary: Turn ACME off (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: It is off
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acme"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/members/{member}:
     parameters:
       - $ref: "#/components/parameters/member"
@@ -748,6 +827,34 @@ components:
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?$"}
     Digest: {type: string, pattern: "^sha256:[0-9a-fA-F]{64}$"}
+    CertificateStatus:
+      type: object
+      required: [certificate, order]
+      properties:
+        certificate:
+          type: [object, "null"]
+          properties:
+            source: {enum: [operator, tenant, acme]}
+            digest: {$ref: "#/components/schemas/Digest"}
+            starts_unix_ms: {type: integer}
+            expires_unix_ms: {type: integer}
+        order:
+          type: [object, "null"]
+          properties:
+            next_unix_ms: {type: [integer, "null"], description: Null while an order is under way or due}
+            failures: {type: integer}
+            error: {type: [string, "null"]}
+    AcmeDirectory:
+      type: object
+      required: [directory]
+      properties:
+        directory: {type: string}
+        directory_ca: {type: [string, "null"], description: PEM that is trusted for the directory's own HTTPS}
+    Acme:
+      type: object
+      properties:
+        directory: {type: [string, "null"]}
+        account: {type: [string, "null"]}
     Size: {type: string, examples: [128MiB]}
     Duration: {type: string, examples: [30s]}
     Strings: {type: object, additionalProperties: {type: string}}

@@ -77,6 +77,9 @@ enum Verb {
     /// Add, list and remove a service's custom domains
     #[command(subcommand)]
     Domain(verbs::domain::Verb),
+    /// Upload certificates for HTTPS, or have them issued by ACME
+    #[command(subcommand)]
+    Certificate(verbs::certificate::Verb),
     /// Read, change, export and import a service's key-value data
     #[command(subcommand)]
     Kv(verbs::kv::Verb),
@@ -135,6 +138,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Stats(arguments) => block_on(verbs::stats::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
+        Verb::Certificate(verb) => block_on(verbs::certificate::run(verb, settings)),
         Verb::Domain(verb) => block_on(verbs::domain::run(verb, settings)),
         Verb::Kv(verb) => block_on(verbs::kv::run(verb, settings)),
         Verb::Secret(verb) => block_on(verbs::secret::run(verb, settings)),

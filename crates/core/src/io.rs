@@ -20,7 +20,7 @@ use crate::call::{
     AcceptedCall, Bodies, CallId, Client, FencedResult, PinnedCall, UncheckedResults,
 };
 use crate::config::Config;
-use crate::control::ControlRequest;
+use crate::control::{CertificateOutlooks, ControlRequest};
 use crate::event::{Effect, FencedReply, RequestId};
 use crate::membership::gossip::Gossip;
 use crate::membership::peers::Peers;
@@ -157,6 +157,7 @@ pub(crate) struct Io {
     pub claims: HeldClaims,
     pub former_firings: FormerFirings,
     pub accounts: Accounts,
+    pub certificates: CertificateOutlooks,
     pub exports: Exports,
     pub stopping: Stopping,
     pub upgrade: Upgrade,
@@ -187,6 +188,7 @@ impl Io {
             claims: HeldClaims::default(),
             former_firings: FormerFirings::default(),
             accounts: Accounts::default(),
+            certificates: CertificateOutlooks::default(),
             exports: Exports::default(),
             stopping: Stopping::default(),
             unchecked_results: UncheckedResults::default(),

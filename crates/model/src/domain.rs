@@ -104,6 +104,7 @@ impl fmt::Display for Host {
 pub struct DomainSummary {
     pub host: Host,
     pub created_unix_ms: u64,
+    pub tls: crate::certificate::CertificateStatus,
 }
 
 /// The DNS TXT record by which one tenant proves that it owns one name.

@@ -7,6 +7,7 @@ pub mod activation;
 pub mod activity;
 pub mod api;
 pub mod call;
+pub mod certificate;
 pub mod cluster_file;
 pub mod cron;
 mod digest;

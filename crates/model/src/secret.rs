@@ -20,6 +20,7 @@ pub const SECRETS_MAX: usize = 64;
 /// The names and the sealed values of one revision together.
 pub const SECRETS_BYTES_MAX: usize = 32 << 10;
 const NAME_BYTES_MAX: usize = 128;
+const PRIVATE_KEY: &str = "private key";
 
 /// The same on every node of a cluster, and never in a data folder.
 #[derive(Clone, PartialEq, Eq)]
@@ -44,6 +45,16 @@ impl SecretKey {
 
     fn open(&self, service: &ServiceId, name: &str, sealed: &Sealed) -> Option<String> {
         String::from_utf8(self.cipher().decrypt(binding(service, name), &sealed.0).ok()?).ok()
+    }
+
+    /// With two headers, it opens as no secret, and only for the same `purpose`.
+    pub fn seal_private_key(&self, purpose: &str, der: &[u8]) -> Sealed {
+        let sealed = self.cipher().encrypt([PRIVATE_KEY, purpose], der);
+        Sealed(sealed.expect("two headers are few enough").into())
+    }
+
+    pub fn open_private_key(&self, purpose: &str, sealed: &Sealed) -> Option<Vec<u8>> {
+        self.cipher().decrypt([PRIVATE_KEY, purpose], &sealed.0).ok()
     }
 
     /// A keyed hash of a call's credentials. It differs between calls, so it links none of them.

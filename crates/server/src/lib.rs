@@ -4,6 +4,7 @@
 
 pub mod backup;
 mod budget;
+mod certificates;
 mod code;
 mod driver;
 mod durable;

@@ -35,6 +35,13 @@ impl Names {
         Some(row)
     }
 
+    pub async fn look_up(&self, host: &Host) -> Result<NameRow, Problem> {
+        match self.at_hand(host) {
+            Some(row) => Ok(row),
+            None => self.ask(host, None).await,
+        }
+    }
+
     /// All names whose tenants are not known share the `payer` that is none.
     pub async fn ask(&self, host: &Host, payer: Tenant) -> Result<NameRow, Problem> {
         let seat = self.inputs.lookup_seat(payer)?;

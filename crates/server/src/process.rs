@@ -17,11 +17,12 @@ use torpor_state::Incarnation;
 use torpor_state::planted::Planted;
 use torpor_store::{Condition, Opened};
 
+use crate::certificates::Orderer;
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
 use crate::edge::{
-    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Watched,
+    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Stored, Watched,
 };
 use crate::links::{self, Links};
 use crate::log;
@@ -192,6 +193,8 @@ fn serve(
     let calls_port = call_listener.local_addr()?.port();
     let names = Names::new(inputs.clone());
     control.spawn(names.clone().forget_old());
+    let orderer = Orderer::new(inputs.clone(), secret_key.clone());
+    control.spawn(orderer.clone().run());
     let call_edge = CallEdge {
         names: names.clone(),
         cluster: keyring.cluster.clone(),
@@ -202,8 +205,9 @@ fn serve(
         metrics: metrics.clone(),
     };
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
-    let certificates =
-        Certificates::open(&config.credentials, keyring.clone(), sizing.call_threads)?;
+    let stored =
+        Stored::new(names.clone(), inputs.clone(), secret_key.clone(), sizing.memory.certificates);
+    let certificates = Certificates::open(&config, keyring.clone(), stored, sizing.call_threads)?;
     let proxies = Proxies::new(&config.trusted_proxies);
     let listener = |socket, bound| {
         let listener = Listener::new(socket, bound)?;
@@ -222,6 +226,7 @@ fn serve(
         calls_queued_max,
         data: config.data.clone(),
         certificates,
+        orderer,
     };
     let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {

@@ -114,6 +114,7 @@ scenarios! {
     RootDown        "root-down"         15 "The root is lost in the middle of a move, and calls and deploys go on",
     Backup          "backup"            1 "Random faults and handovers during a backup, from which a cluster of another size is restored",
     Recover         "recover"           1 "A shard loses its quorum and is recovered amid faults, and then its old replicas come back together",
+    Certificates    "certificates"      3 "Orders for certificates meet dead nodes, new owners, moves and a tenant with many names",
     RevokedToken    "revoked-token"     3 "Changes are held up while their token is revoked or rotated, and none is made after that",
     Domains         "domains"           3 "Custom domains move amid faults and pauses, and no call goes by a binding that was replaced",
     Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",

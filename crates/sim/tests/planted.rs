@@ -18,6 +18,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
             Scenario::GivenUp
         }
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
+        Bug::CertifyAnyName | Bug::OrderWithoutClaim | Bug::UnpacedOrders => Scenario::Certificates,
         Bug::ForgottenBody => Scenario::GivenUp,
         Bug::NoLeap | Bug::LeapToBound | Bug::LeapEndsWaits | Bug::ReadPastLeap => {
             Scenario::HiddenPause

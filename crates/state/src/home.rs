@@ -17,6 +17,7 @@ impl Command {
             Command::RecordCode { service, .. } => Hash::of_service(service),
             Command::Code(command) => return command.home(),
             Command::Domain(command) => return command.home(),
+            Command::Certificates(change, _) => change.hash(),
             Command::Change(change) => Hash::of_service(&change.service),
             Command::KeyValue(command) => command.access.hash(),
             Command::Prune(command) => Hash::of_service(&command.service),
@@ -68,6 +69,7 @@ impl Query {
             Query::KeyValue { access, .. } => access.hash(),
             Query::Holds { home, .. } => *home,
             Query::Name(host) => Hash::of_host(host),
+            Query::Certificates(query) => query.hash(),
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),
             Query::Growth(change) | Query::GrowthWithin(change, _) => {
@@ -101,16 +103,23 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
     let (space, rest) = key.split_first().ok_or_else(unknown)?;
     let hash = |bytes: Option<&[u8; 8]>| bytes.map(|it| Hash(u64::from_be_bytes(*it)));
     let found = match Space::of(*space).ok_or_else(unknown)? {
-        Space::Clock | Space::Collection | Space::Timeline | Space::Map | Space::Standing => {
+        Space::Clock
+        | Space::Collection
+        | Space::Timeline
+        | Space::Map
+        | Space::Standing
+        | Space::OrderPace => {
             return Ok(Home::Everywhere);
         }
         Space::Usage | Space::Stored => return Ok(Home::Recounted),
         Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
         Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
         Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit | Space::Roster | Space::PendingOrder | Space::DomainListing => {
-            hash(rest.last_chunk())
-        }
+        Space::Audit
+        | Space::Roster
+        | Space::PendingOrder
+        | Space::DomainListing
+        | Space::CertificateTime => hash(rest.last_chunk()),
         Space::Generation
         | Space::Code
         | Space::Unused
@@ -129,6 +138,8 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         | Space::HasDomains
         | Space::Retirement
         | Space::ChallengeSeed
+        | Space::Certificate
+        | Space::Certified
         | Space::AuditIndex
         | Space::Schedule => hash(rest.first_chunk()),
     };

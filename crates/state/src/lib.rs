@@ -8,6 +8,7 @@
 mod audit;
 pub mod backup;
 mod catalog;
+pub mod certificates;
 mod change;
 mod code;
 pub mod disk;
@@ -57,6 +58,9 @@ use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Pr
 
 pub use self::catalog::StoredGeneration;
 pub use self::catalog::count_within;
+use self::certificates::{
+    CertificateChange, CertificateOutlook, CertificateQuery, CertificateReply,
+};
 pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::{CodeCommand, Retention};
 pub use self::domains::retirement::Retirement;
@@ -150,6 +154,7 @@ pub enum Command {
     Standing(Name, Standing),
     Erase(Erasure),
     Domain(Box<DomainCommand>),
+    Certificates(Box<CertificateChange>, Token),
 }
 
 impl Command {
@@ -267,6 +272,7 @@ pub enum Query {
         after: Option<Host>,
         limit: usize,
     },
+    Certificates(CertificateQuery),
 }
 
 /// What a query found, or what a command left behind.
@@ -333,6 +339,7 @@ pub enum ShardResponse {
     },
     Name(NameRow),
     Domains(DomainResponse),
+    Certificates(Box<CertificateReply>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -347,6 +354,8 @@ pub struct Applied {
     pub pending_orders: Option<Vec<Name>>,
     /// The same for deleted services that have yet to lose their domains.
     pub retirements: Option<Vec<Retirement>>,
+    /// The same for the next times that matter to certificates.
+    pub certificates: Option<Box<CertificateOutlook>>,
     pub clock: GroupClock,
     pub schedules: Option<Box<Outlook>>,
     pub placement: Option<Box<Learned>>,
@@ -402,6 +411,8 @@ pub fn apply(
     let concerns_orders = entry.data.is_empty()
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
+    let concerns_certificates = entry.data.is_empty()
+        || matches!(command, Command::Certificates(..) | Command::Domain(_) | Command::Erase(_));
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
@@ -445,6 +456,7 @@ pub fn apply(
         }
         Command::Erase(erasure) => erasure.apply(rows)?,
         Command::Domain(command) => command.apply(rows, &mut clock)?,
+        Command::Certificates(change, token) => change.apply(rows, &mut clock, token, planted)?,
         Command::Recovery(command) => {
             command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
         }
@@ -480,6 +492,7 @@ pub fn apply(
         retirements: concerns_retirements
             .then(|| domains::retirement::pending(rows))
             .transpose()?,
+        certificates: concerns_certificates.then(|| CertificateOutlook::read(rows)).transpose()?,
         growth: charged.settle_entry()?,
         work_bytes: entry.data.len() + measured.bytes(),
         is_accounted,
@@ -550,6 +563,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Domains { service, after, limit } => {
             domains::list(rows, service, after.as_ref(), *limit)?
         }
+        Query::Certificates(query) => query.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => code::find(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,

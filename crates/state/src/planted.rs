@@ -190,6 +190,12 @@ bugs! {
     CutUploadEnds,
     /// A node that has missed a tenant's deletion shows its calls to the name's next owner.
     HeirSeesCalls,
+    /// A tenant sets the certificate of a name that is not its own.
+    CertifyAnyName,
+    /// An order stores its certificate after a later claim, an upload or a change of owner.
+    OrderWithoutClaim,
+    /// One tenant's orders for certificates all start at once.
+    UnpacedOrders,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -120,6 +120,10 @@ spaces! {
     HasDomains = 52,
     Retirement = 53,
     ChallengeSeed = 54,
+    Certificate = 60,
+    Certified = 61,
+    CertificateTime = 62,
+    OrderPace = 63,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

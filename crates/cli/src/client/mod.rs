@@ -2,6 +2,7 @@
 //!
 //! Every request is safe to repeat. `exit.rs` says what its attempts add up to.
 
+mod certificates;
 mod domains;
 mod files;
 mod http;

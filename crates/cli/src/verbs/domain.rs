@@ -45,6 +45,12 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
 async fn list(service: Service, settings: &Settings) -> anyhow::Result<()> {
     let path = format!("{}/domains", service_path(&service.id(settings)?));
     let domains: Vec<DomainSummary> = settings.client()?.list(path).await?;
-    let rows = domains.iter().map(|it| [it.host.to_string(), output::time(it.created_unix_ms)]);
-    output::result(settings, &domains, output::table(["DOMAIN", "ADDED"], rows))
+    let rows = domains.iter().map(|it| {
+        [
+            it.host.to_string(),
+            output::time(it.created_unix_ms),
+            super::certificate::describe(&it.tls),
+        ]
+    });
+    output::result(settings, &domains, output::table(["DOMAIN", "ADDED", "CERTIFICATE"], rows))
 }

@@ -2,6 +2,7 @@
 
 pub mod build;
 pub mod call;
+pub mod certificate;
 pub mod check;
 pub mod cluster;
 pub mod completions;

@@ -11,6 +11,7 @@ mod bare_component;
 mod bodies;
 mod calls;
 mod capabilities;
+mod certificates;
 mod changes;
 mod client;
 mod code;

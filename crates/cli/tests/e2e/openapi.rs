@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use torpor_model::Digest;
 use torpor_server::{Rotated, Rotation, Step};
 
+use crate::certificates::{Made, mock_directory};
 use crate::harness::{Answer, Cluster, repo, wait_until};
 
 const METHODS: [&str; 4] = ["get", "put", "post", "delete"];
@@ -145,6 +146,20 @@ impl Described {
         self.ok("get S/generations", Value::Null);
     }
 
+    fn use_certificates(&mut self) {
+        let (name, path) = ("certified.test", "/v1/certificates/{name}");
+        self.cluster.deploy_hello("hi");
+        self.cluster.cli(&["domain", "add", "hello", name]).ok();
+        self.set("{name}", name);
+        self.ok(&format!("post {path}/renew"), Value::Null);
+        self.send(&format!("put {path}"), Made::new(name).pem());
+        self.ok("put /v1/cluster/acme", mock_directory());
+        for path in ["/v1/cluster/acme", path] {
+            self.ok(&format!("get {path}"), Value::Null);
+            self.ok(&format!("delete {path}"), Value::Null);
+        }
+    }
+
     fn use_a_tenant(&mut self) {
         self.ok("put T", json!({"services": 10}));
         self.ok("put T", json!({"storage_bytes": null}));
@@ -202,6 +217,7 @@ fn the_description_matches_the_server() {
     let (cluster, values) = (Cluster::start(1), values.collect());
     let mut api = Described { cluster, document, values, succeeded: BTreeSet::new() };
     api.use_a_service();
+    api.use_certificates();
     api.use_a_tenant();
     api.use_the_cluster();
 

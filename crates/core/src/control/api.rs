@@ -19,10 +19,11 @@ use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::upgrade;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
+use torpor_state::certificates::CertificateReply;
 use torpor_state::map::{ClusterMap, Hash};
 use torpor_state::{Access, TenantAction, backup};
 
-use super::{DomainRequest, TenantReply, TenantRequest};
+use super::{CertificateRequest, DomainRequest, TenantReply, TenantRequest};
 use crate::config::LEASE;
 use crate::names::{NAME_LEASE, NameLease};
 use crate::telemetry::calls::{Answer, Question};
@@ -125,6 +126,8 @@ pub enum ControlRequest {
     },
     Tenant(TenantRequest),
     Domain(DomainRequest),
+    /// `Certificates`.
+    Certificates(CertificateRequest),
     /// `Name`, with a lease on the machine's clock. It needs no token.
     LookUp(Host),
     /// `Authorized`, or `Scopes` if it has only those.
@@ -185,6 +188,7 @@ impl ControlRequest {
                 | ControlRequest::Prune { .. }
                 | ControlRequest::WriteKeys { .. }
                 | ControlRequest::Member(_)
+                | ControlRequest::Certificates(CertificateRequest::Change(..))
                 | ControlRequest::GiveOrder(_)
                 | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
                 | ControlRequest::Domain(
@@ -205,6 +209,7 @@ impl ControlRequest {
             ControlRequest::Domain(DomainRequest::Bind { .. } | DomainRequest::Unbind { .. }) => {
                 Some(NAME_LEASE)
             }
+            ControlRequest::Certificates(request) => request.outwaits_names().then_some(NAME_LEASE),
             _ => None,
         }
     }
@@ -220,6 +225,7 @@ pub enum ControlReply {
     Domains(Page<DomainSummary>),
     Seed(Digest),
     Name(NameLease),
+    Certificates(Box<CertificateReply>),
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     KeyValue(KeyValueReply),

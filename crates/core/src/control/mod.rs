@@ -1,6 +1,7 @@
 //! Control requests at the node that took them: each becomes RPCs to the leaders concerned.
 
 mod api;
+mod certificates;
 mod domains;
 mod greeting;
 mod listing;
@@ -20,6 +21,8 @@ use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
 use torpor_state::{Command, DomainResponse, Query, ShardResponse, TenantQuery, UploadQuery};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
+pub(crate) use self::certificates::CertificateOutlooks;
+pub use self::certificates::CertificateRequest;
 pub(crate) use self::domains::BIND_WITHIN;
 pub use self::domains::DomainRequest;
 pub use self::greeting::GREETING_WAIT;
@@ -153,6 +156,10 @@ impl Control {
                 let replicas = io.config.map.shard_at(hash).replicas.clone();
                 reply(id, Ok(ControlReply::Replicas(replicas)), io);
             }
+            ControlRequest::Certificates(CertificateRequest::Outlook) => {
+                reply(id, Ok(certificates::outlook(io)), io);
+            }
+            ControlRequest::Certificates(CertificateRequest::Claim) => self.claim_order(id, io),
             ControlRequest::OperatorToken { serial } => {
                 io.rpcs.token_leases.void_operators_before(serial);
                 reply(id, Ok(ControlReply::Authorized), io);

@@ -117,6 +117,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let op = Op::Query(Query::Services { tenant, after, limit: limit + 1 });
             return io.config.map.shards.iter().map(|shard| (shard.group, op.clone())).collect();
         }
+        ControlRequest::Certificates(request) => request.op(io.token()),
         ControlRequest::Domain(request) => return request.ops(io),
         ControlRequest::Cluster | ControlRequest::DraftOrder(_) => {
             return vec![(io.config.map.root.group, Op::Query(Query::Map))];
@@ -193,6 +194,7 @@ pub(super) fn reply(
         }
         (_, ShardResponse::Map(map)) => Ok(ControlReply::Map(map)),
         (_, ShardResponse::Domains(DomainResponse::Seed(seed))) => Ok(ControlReply::Seed(seed)),
+        (_, ShardResponse::Certificates(found)) => Ok(ControlReply::Certificates(found)),
         (_, ShardResponse::Page(page)) => Ok(ControlReply::Page(page)),
         (_, ShardResponse::Token(token)) if has_expired(&token, io) => {
             Err(Code::Unauthorized.because("the token has expired"))

@@ -242,6 +242,9 @@ impl Group {
             if let Some(retirements) = applied.retirements.take() {
                 self.retirements = retirements;
             }
+            if let Some(outlook) = applied.certificates.take() {
+                io.certificates.set(self.id, *outlook, &io.config.map);
+            }
             if let Some(tenants) = applied.pending_orders.take() {
                 self.pending_orders = tenants;
             }

@@ -232,7 +232,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         | Query::Erased { tenant, .. }
         | Query::Holds { tenant, .. } => Some(tenant),
         Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
-        Query::Name(_) => Some(&HOST_NAMES),
+        Query::Name(_) | Query::Certificates(_) => Some(&HOST_NAMES),
         // Anybody can name a tenant in a token, and must not fill its line that way.
         Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
     }

@@ -53,7 +53,7 @@ pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
 use self::early_refusals::Summary;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::passing::{Origin, Passed};
-pub(crate) use self::tls::Certificates;
+pub(crate) use self::tls::{Certificates, Stored};
 
 pub(crate) trait Edge: Send + Sync + 'static {
     /// A request's task and its stream, from its head until its answer is written.

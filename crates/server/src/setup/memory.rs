@@ -36,6 +36,8 @@ pub(crate) struct Memory {
     pub code_in_passing: usize,
     /// A quarter each for routes, guests' logs, the store's cache, and its changes.
     pub caches: usize,
+    /// Those that clients have asked for.
+    pub certificates: usize,
     /// The history of its calls.
     pub records: usize,
     /// The tails of its groups' logs.
@@ -74,6 +76,7 @@ impl Memory {
         let code_in_passing = take(32, 16, 1024);
         let caches = take(32, 16, 128);
         let records = take(256, 2, 64);
+        let certificates = take(256, 1, 256);
         let logs = take(32, 16, 256);
         let compiles = take(24, 2 * JOB_BYTES_MIN / MIB, 4096);
         let loaded_code = (rest / 5).min(cores * 1024 * MIB);
@@ -87,6 +90,7 @@ impl Memory {
             from_peers,
             code_in_passing,
             caches,
+            certificates,
             records,
             logs,
             compiles,

@@ -264,7 +264,11 @@ mod tests {
                 sizing.call_connections.bytes + sizing.control_connections.bytes,
                 sizing.seats * SEAT_BYTES + sizing.body_bytes / 4 * 5,
                 memory.uploads + memory.outbound + memory.to_peers + memory.from_peers,
-                memory.code_in_passing + memory.caches + memory.logs + memory.records,
+                memory.code_in_passing
+                    + memory.caches
+                    + memory.certificates
+                    + memory.logs
+                    + memory.records,
             ];
             assert!(parts.iter().sum::<usize>() < mib * MIB, "{sizing:?}");
             assert!(guest_bytes_per_host >= 48 * MIB, "{sizing:?}");

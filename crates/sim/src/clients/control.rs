@@ -146,6 +146,7 @@ impl World {
             | (Request::CheckToken { .. } | Request::OperatorToken { .. }, Ok(Reply::Authorized))
             | (Request::Domain(_), Ok(Reply::Stored { .. }))
             | (Request::LookUp(_), Ok(Reply::Name(_)))
+            | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))

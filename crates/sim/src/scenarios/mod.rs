@@ -6,6 +6,7 @@ mod backup;
 mod broken_recovery;
 mod call_records;
 mod catalog;
+mod certificates;
 mod claims;
 mod clocks;
 pub mod code;
@@ -75,6 +76,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::HotFaults => hot::always(Setup::draw(dice, plan.nodes.or(Some(10)))),
         Scenario::Collection => code::setup(Setup::draw(dice, plan.nodes), dice),
         Scenario::Recover => recovery::setup(calm(&[1, 2, 3, 3, 3, 4, 5, 5, 10, 12]), dice),
+        Scenario::Certificates => calm(&[3, 3, 5]),
         Scenario::Restores => calm(&[1, 3]),
         Scenario::RevokedToken | Scenario::Domains => calm(&[3, 5, 10, 10]),
         Scenario::StaleSurvivor => calm(&[3, 5]),
@@ -184,6 +186,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::HotFlood => return floods::hot(world),
         Scenario::WideFlood => return floods::all_over(world),
         Scenario::PowerCutFlood => return floods::power_cut(world),
+        Scenario::Certificates => certificates::play(world)?,
         Scenario::RevokedToken => revoked::play(world)?,
         Scenario::Domains => domains::play(world)?,
         Scenario::QuietPairs => quiet_pairs::play(world)?,

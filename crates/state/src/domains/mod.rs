@@ -5,12 +5,15 @@
 
 pub(crate) mod retirement;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use torpor_model::domain::{DomainSummary, Host};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Digest, Generation, Name, ServiceId};
 
 use self::retirement::Retirement;
+use crate::certificates::{self, Certified};
 use crate::expiry::GroupClock;
 use crate::map::Hash;
 use crate::once::once_for_client;
@@ -18,7 +21,7 @@ use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
 use crate::{ShardResponse, Standing, Token};
 
 /// What a domain is charged to its tenant's storage, with room for a certificate.
-pub(crate) const DOMAIN_BYTES: u64 = 8 << 10;
+pub(crate) const DOMAIN_BYTES: u64 = 24 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
@@ -32,6 +35,7 @@ pub struct Binding {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameRow {
     pub service: Option<ServiceId>,
+    pub certified: Option<Arc<Certified>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +88,10 @@ pub(crate) fn replace(
     if let Some(earlier) = &earlier {
         rows.delete(&listing_key(earlier, host).0)?;
     }
+    if earlier.as_ref().map(|it| &it.tenant) != next.map(|it| &it.service.tenant) {
+        earlier.iter().try_for_each(|_| certificates::released(rows, host))?;
+        next.iter().try_for_each(|_| certificates::acquired(rows, host))?;
+    }
     let Some(next) = next else { return rows.delete(&key(host).0) };
     listing_key(&next.service, host).put(rows, host)?;
     key(host).put(rows, next)
@@ -98,7 +106,7 @@ impl NameRow {
         {
             service = None;
         }
-        Ok(NameRow { service })
+        Ok(NameRow { service, certified: Certified::read(rows, host)?.map(Arc::new) })
     }
 }
 
@@ -126,7 +134,11 @@ pub(crate) fn list(
 ) -> Result<ShardResponse, DiskError> {
     let mut listed = Vec::new();
     for (host, Binding { created_unix_ms, .. }) in bindings(rows, service, after, limit)? {
-        listed.push(DomainSummary { host, created_unix_ms });
+        listed.push(DomainSummary {
+            tls: certificates::status(rows, &host)?,
+            host,
+            created_unix_ms,
+        });
     }
     Ok(ShardResponse::Domains(DomainResponse::Listed(listed)))
 }

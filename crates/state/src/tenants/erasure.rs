@@ -28,7 +28,7 @@ enum Layout {
 }
 
 /// In the order of their keys. Totals go with what they add up, and the tenant's own row with the end of its order.
-const SPACES: [(Space, Layout); 19] = [
+const SPACES: [(Space, Layout); 20] = [
     (Space::Generation, Layout::ByService),
     (Space::Listing, Layout::UnderName),
     (Space::Code, Layout::ByService),
@@ -48,6 +48,7 @@ const SPACES: [(Space, Layout); 19] = [
     (Space::HasDomains, Layout::ByService),
     (Space::Retirement, Layout::ByService),
     (Space::ChallengeSeed, Layout::UnderHash),
+    (Space::OrderPace, Layout::UnderName),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ impl Scope {
                 | Command::Tenant(_)
                 | Command::Code(_)
                 | Command::Erase(_)
+                | Command::Certificates(..)
                 | Command::Placement(_),
                 _,
             ) => None,
@@ -74,6 +75,7 @@ impl Scope {
                 | Query::Code { .. }
                 | Query::Upload(_)
                 | Query::Name(_)
+                | Query::Certificates(_)
                 | Query::Domains { .. }
                 | Query::Map,
             ) => None,

@@ -32,6 +32,7 @@ fn applied(work_bytes: usize) -> Applied {
         route: None,
         standing: None,
         pending_orders: None,
+        certificates: None,
         retirements: None,
         clock: GroupClock::default(),
         schedules: None,

@@ -3,6 +3,7 @@
 //! No body is read before its sender has shown a token that is good for the path.
 
 mod access;
+mod certificates;
 mod console;
 mod credentials;
 mod domains;
@@ -123,7 +124,7 @@ impl ControlEdge {
         }
         let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
-        let (bearer, route) = match route {
+        let (bearer, mut route) = match route {
             Ok(Route::Health) => return Ok(self.health()),
             Ok(Route::Ready) => return self.ready().await,
             Ok(Route::Console(route)) => return Ok(route.answer()),
@@ -136,6 +137,7 @@ impl ControlEdge {
             }
         };
         if let Bearer::Tenant { tenant, .. } = &bearer {
+            route.come_from(tenant);
             route.admit(tenant)?;
         }
         let only_reads = head.method.is_safe()
@@ -219,6 +221,10 @@ impl ControlEdge {
             Route::Domains(service, route) => {
                 return self.domains((service, route), seat, head).await;
             }
+            Route::Certificate(_, name, route) => {
+                return self.certificate((name, route), seat, head, body).await;
+            }
+            Route::Acme(route) => return Box::pin(self.acme(route, seat, head, body)).await,
             Route::Member(route) => return self.change_member(route, seat, body).await,
             Route::Activity(tenant) => {
                 calls(Question::Activity(tenant, parse::window(head)?), &seat)

@@ -76,6 +76,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::Replicas(_)
         | ControlReply::Seed(_)
         | ControlReply::Name(_)
+        | ControlReply::Certificates(_)
         | ControlReply::Stored { .. }
         | ControlReply::Component { .. }
         | ControlReply::Scopes(_)

@@ -2,10 +2,12 @@
 
 use http::Method;
 use percent_encoding::percent_decode_str;
+use torpor_model::certificate::CertificateName;
 use torpor_model::tenant::Scope;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 use torpor_state::map::Hash;
 
+use super::certificates::{AcmeRoute, CertificateRoute};
 use super::console::ConsoleRoute;
 use super::domains::DomainRoute;
 use super::members::MemberRoute;
@@ -32,6 +34,9 @@ pub(super) enum Route {
     Map,
     Upgrade,
     Member(MemberRoute),
+    /// With the tenant that asks, unless the operator does.
+    Certificate(Option<Name>, CertificateName, CertificateRoute),
+    Acme(AcmeRoute),
     Recovery(RecoveryRoute),
     Tenants,
     Tenant(Name, TenantRoute),
@@ -98,7 +103,7 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
-            Route::Activity(owner) => owner.as_ref(),
+            Route::Activity(owner) | Route::Certificate(owner, ..) => owner.as_ref(),
             Route::Tenant(owner, route) => Some(owner).filter(|_| route.is_the_tenants()),
             _ => self.service().map(|service| &service.tenant),
         }
@@ -135,6 +140,7 @@ impl Route {
             Route::Stats(_) | Route::History(_) | Route::Generation(..) | Route::Schedules(_) => {
                 Scope::Read
             }
+            Route::Certificate(.., route) => route.scope(),
             // These have no owner.
             Route::Health
             | Route::Ready
@@ -148,8 +154,16 @@ impl Route {
             | Route::Map
             | Route::Upgrade
             | Route::Member(_)
+            | Route::Acme(_)
             | Route::Recovery(_)
             | Route::Tenants => Scope::Read,
+        }
+    }
+
+    /// A path that names no tenant may be the business of the one that asks.
+    pub fn come_from(&mut self, tenant: &Name) {
+        if let Route::Certificate(asker, ..) = self {
+            *asker = Some(tenant.clone());
         }
     }
 
@@ -191,6 +205,15 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["v1", "cluster"]) => Route::Cluster,
         ("GET", ["v1", "cluster", "metrics-token"]) => Route::MetricsToken,
         ("POST", ["v1", "cluster", "upgrade"]) => Route::Upgrade,
+        ("GET", ["v1", "cluster", "acme"]) => Route::Acme(AcmeRoute::Get),
+        ("PUT", ["v1", "cluster", "acme"]) => Route::Acme(AcmeRoute::Put),
+        ("DELETE", ["v1", "cluster", "acme"]) => Route::Acme(AcmeRoute::Delete),
+        (_, ["v1", "certificates", name, rest @ ..]) => {
+            match CertificateRoute::find(method, rest) {
+                Some(route) => Route::Certificate(None, name.parse()?, route),
+                None => return Ok(None),
+            }
+        }
         ("GET", ["v1", "map"]) => Route::Map,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));

@@ -1,7 +1,7 @@
 //! Secrets are sealed here, at the edge, so that nothing behind it ever holds one in the clear.
 
 use torpor_model::api::Change;
-use torpor_model::secret::Sealed;
+use torpor_model::secret::{Sealed, SecretKey};
 use torpor_model::{Invalid, Problem, ServiceId};
 
 use super::ControlEdge;
@@ -14,13 +14,16 @@ impl ControlEdge {
         name: &str,
         value: &str,
     ) -> Result<Sealed, Invalid> {
-        let key = self.secret_key.as_ref().ok_or_else(|| {
+        self.sealing_key()?.seal(service, name, value)
+    }
+
+    pub(super) fn sealing_key(&self) -> Result<&SecretKey, Invalid> {
+        self.secret_key.as_ref().ok_or_else(|| {
             Invalid(format!(
                 "the node {} has no secrets.key: its operator makes one with `torpor secret key`",
                 self.health.name
             ))
-        })?;
-        key.seal(service, name, value)
+        })
     }
 
     /// The body is the value, byte for byte.

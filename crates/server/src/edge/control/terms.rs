@@ -18,6 +18,7 @@ use http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
 use torpor_model::{Code, Problem};
 
+use super::certificates::{AcmeRoute, CertificateRoute};
 use super::domains::DomainRoute;
 use super::members::MemberRoute;
 use super::route::Route;
@@ -72,6 +73,8 @@ impl Route {
                 | Route::Upload(..)
                 | Route::UploadFiles(..)
                 | Route::Prune(_)
+                | Route::Certificate(.., CertificateRoute::Put)
+                | Route::Acme(AcmeRoute::Put)
                 | Route::Tenant(_, TenantRoute::Put | TenantRoute::AddToken)
                 | Route::Member(MemberRoute::Join(_))
                 | Route::Recovery(_)

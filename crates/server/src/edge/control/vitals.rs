@@ -30,7 +30,11 @@ pub(super) fn of_cluster(
 }
 
 /// Waits for the disk.
-pub(super) fn of_files(data: &Path, certificates: &Certificates) -> Vec<Reading> {
+pub(super) fn of_files(
+    data: &Path,
+    certificates: &Certificates,
+    stored_expiry: Option<u64>,
+) -> Vec<Reading> {
     let mut readings = Vec::new();
     if let Ok(disk) = rustix::fs::statvfs(data) {
         readings.extend([
@@ -38,9 +42,10 @@ pub(super) fn of_files(data: &Path, certificates: &Certificates) -> Vec<Reading>
             ("disk_free_bytes", "The room left on it", disk.f_bavail * disk.f_frsize),
         ]);
     }
-    let survey = certificates.survey();
+    let survey = certificates.folder.survey();
+    let expiry = survey.expiry.into_iter().chain(stored_expiry).min();
     let help = "When the first certificate that clients are shown expires";
-    readings.extend(survey.expiry.map(|unix| ("certificate_expiry_timestamp_seconds", help, unix)));
+    readings.extend(expiry.map(|unix| ("certificate_expiry_timestamp_seconds", help, unix)));
     readings.push((
         "certificates_unusable",
         "Files of certificates that it cannot use",

@@ -8,6 +8,7 @@ use http::header::ACCEPT;
 use http::request::Parts;
 
 use super::{ControlEdge, vitals};
+use crate::certificates::Orderer;
 use crate::driver::Inspection;
 use crate::edge::{Answer, Certificates, ConnectionTable, answer_of};
 use crate::links::Links;
@@ -24,12 +25,22 @@ pub(crate) struct Watched {
     pub calls_queued_max: usize,
     pub data: PathBuf,
     pub certificates: Arc<Certificates>,
+    pub orderer: Arc<Orderer>,
 }
 
 impl ControlEdge {
     pub(super) async fn metrics(&self, head: &Parts) -> Answer {
-        let Watched { calls, control, links, room, metrics, calls_queued_max, data, certificates } =
-            &self.watched;
+        let Watched {
+            calls,
+            control,
+            links,
+            room,
+            metrics,
+            calls_queued_max,
+            data,
+            certificates,
+            orderer,
+        } = &self.watched;
         self.inputs.greet_members().await;
         let Inspection { status, cluster, tables, mut levels, .. } = self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
@@ -41,6 +52,7 @@ impl ControlEdge {
         ]));
         levels.extend(room.levels());
         levels.extend(links.levels());
+        levels.extend(certificates.stored.levels());
         levels.extend(self.code.levels());
         levels.extend([
             Level::of("upload_bytes", &self.uploads),
@@ -56,10 +68,11 @@ impl ControlEdge {
             ("groups_led", "Groups that it leads", leads as u64),
             ("peers_linked", "Peers with a session", links.peers_linked() as u64),
         ];
-        let (data, certificates) = (data.clone(), certificates.clone());
-        let of_files = self.files.run(move || vitals::of_files(&data, &certificates)).await;
+        let (data, certificates, expiry) =
+            (data.clone(), certificates.clone(), orderer.first_expiry());
+        let of_files = self.files.run(move || vitals::of_files(&data, &certificates, expiry)).await;
         let of_cluster = vitals::of_cluster(&cluster);
-        let readings = [readings.into(), of_cluster, of_files].concat();
+        let readings = [readings.into(), of_cluster, of_files, orderer.readings().into()].concat();
         let accept = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let (content_type, text) =
             metrics::negotiate(metrics.render(&tables, &levels, &readings), accept);

@@ -23,7 +23,7 @@ use crate::pool::Pool;
 const NICENESS: i32 = 10;
 
 /// The listeners' connections bound those that wait.
-pub(super) struct Handshakes {
+pub(crate) struct Handshakes {
     threads: Pool,
     turns: Budget,
 }
@@ -43,7 +43,7 @@ impl Handshakes {
     }
 
     /// Answers a client's hello, and completes its handshake.
-    pub async fn finish(
+    pub(super) async fn finish(
         &self,
         tenant: Tenant,
         start: StartHandshake<Lingering>,
@@ -73,7 +73,7 @@ impl Handshakes {
         }
     }
 
-    async fn in_turn<T: Send + 'static>(
+    pub async fn in_turn<T: Send + 'static>(
         &self,
         tenant: &Tenant,
         work: impl FnOnce() -> T + Send + 'static,

@@ -7,11 +7,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::{fs, io};
 
-use anyhow::{Context, ensure};
-use rustls::pki_types::{CertificateDer, DnsName};
+use anyhow::ensure;
+use rustls::pki_types::DnsName;
 use torpor_model::Digest;
 
-use super::{Certificates, is_absent, read_file};
+use super::{Folder, is_absent, read_file};
 
 #[derive(Default)]
 pub(crate) struct Survey {
@@ -23,7 +23,7 @@ pub(crate) struct Survey {
 /// The expiry of each usable content of the last survey, since checking a key is slow.
 pub(super) type Expiries = HashMap<Digest, u64>;
 
-impl Certificates {
+impl Folder {
     /// Waits for the disk. It logs the first file that cannot be used.
     pub fn survey(&self) -> Survey {
         let mut known = self.expiries.lock().expect("a panic ends the process");
@@ -79,20 +79,4 @@ fn check_name(file: &str) -> anyhow::Result<()> {
         "name it in lower case and with no \"*.\", as in acme.example.com.pem"
     );
     Ok(())
-}
-
-/// RFC 5280: `tbsCertificate`, its `validity`, and `notAfter` in either of its two forms.
-pub(super) fn expiry(certificate: &CertificateDer<'_>) -> anyhow::Result<u64> {
-    /// The tag of `version`, which the first version leaves out.
-    const VERSION: u8 = 0xa0;
-    let items =
-        |der: &[u8]| yasna::parse_der(der, |it| it.collect_sequence_of(|it| it.read_der())).ok();
-    let read = || {
-        let fields = items(items(certificate)?.first()?)?;
-        let end = items(fields.iter().filter(|it| it[0] != VERSION).nth(3)?)?.pop()?;
-        let short = yasna::parse_der(&end, |it| Ok(*it.read_utctime()?.datetime()));
-        let long = |_| yasna::parse_der(&end, |it| Ok(*it.read_generalized_time()?.datetime()));
-        Some(short.or_else(long).ok()?.unix_timestamp().max(0) as u64)
-    };
-    read().context("a certificate of its chain is damaged")
 }
