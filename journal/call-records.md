@@ -40,3 +40,7 @@ A replay must name the call whose lines are in the log, and the revision that ra
 ## Time in host calls
 
 The holder times them, and not the cell host, because the call that matters most is cut off at its deadline by the holder. The price is that an open connection counts as a host call while the guest computes.
+
+## What is left
+
+The cost for a call has not been measured against its 2%. Nothing exports records or guests' logs, by OTLP or otherwise.
