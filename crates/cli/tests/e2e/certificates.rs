@@ -203,3 +203,16 @@ fn a_certificate_that_is_unfit_or_somebody_elses_is_refused_with_its_cause() {
     }
     cluster.anonymous(0, "/v1/cluster/acme").token(owner.trim()).send().problem(403, "forbidden");
 }
+
+#[test]
+fn a_certificate_is_restored_only_with_the_key_that_sealed_it() {
+    let (mut cluster, made) = (Cluster::start(1), Made::new(DOMAIN));
+    made.put(&cluster, DOMAIN, &cluster.file.token).ok();
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.down();
+    fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
+    crate::backup::restore(&cluster, &[]).fails(2, "the keys of certificates are sealed");
+    crate::backup::restore(&cluster, &["--key", "old", "--nodes", "1"]).ok();
+    cluster.up(&[]);
+    assert!(made.is_shown(&cluster, 0, DOMAIN));
+}

@@ -67,10 +67,13 @@ pub struct KeyFit {
     pub is_the_clusters: Option<bool>,
     /// Whether any outcome is replayed only with the cluster's key.
     pub guards_outcomes: bool,
+    /// Whether any certificate or ACME account opens only with it.
+    pub guards_certificates: bool,
 }
 
 impl KeyFit {
     fn add(&mut self, row: &Row, key: Option<&SecretKey>) {
+        self.guards_certificates |= row.has_private_key();
         self.guards_outcomes |= row.call().is_some_and(|call| call.request.needs_key());
         let Some((service, record)) = row.generation() else { return };
         let revisions = record.release.iter().flat_map(|release| release.revisions());

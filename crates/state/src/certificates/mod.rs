@@ -232,6 +232,13 @@ impl CertificateQuery {
     }
 }
 
+impl crate::Row {
+    /// Whether it is of no use without the key of secrets.
+    pub fn has_private_key(&self) -> bool {
+        self.key.starts_with(&[Space::Certificate as u8])
+    }
+}
+
 impl Certified {
     /// None if there is nothing to know.
     pub(crate) fn read(rows: &impl Rows, host: &Host) -> Result<Option<Certified>, DiskError> {

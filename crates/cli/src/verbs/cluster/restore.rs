@@ -189,6 +189,7 @@ fn judge_key(key: &Path, fit: KeyFit) -> anyhow::Result<()> {
 fn do_without_key(fit: KeyFit) -> Result<(), Stop> {
     let need = match fit.locked {
         Some(service) => format!("{service} has secrets"),
+        None if fit.guards_certificates => "the keys of certificates are sealed".into(),
         None if fit.guards_outcomes => {
             "some outcomes are replayed only with the key of secrets".into()
         }

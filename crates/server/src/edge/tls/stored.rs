@@ -10,7 +10,7 @@ use std::time::Duration;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustls::ServerConfig;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use torpor_cell::now;
 use torpor_core::control::CertificateRequest;
 use torpor_core::names::NAME_LEASE;
@@ -19,6 +19,7 @@ use torpor_model::certificate::CertificateName;
 use torpor_model::domain::Host;
 use torpor_model::secret::SecretKey;
 use torpor_model::{Digest, Instant};
+use torpor_state::NameRow;
 use torpor_state::certificates::{CertificateQuery, CertificateReply};
 
 use super::Certificates;
@@ -31,6 +32,7 @@ use crate::names::Names;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The same, if this node has a certificate that it could show instead.
 const PATIENCE_WITH_SPARE: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// Each takes one of the node's places for lookups.
 const FETCHES_MAX: usize = 128;
 /// Beside its chain: its name, its settings, and at most an RSA key of 4096 bits.
@@ -77,8 +79,21 @@ impl Stored {
         ]
     }
 
+    /// One lookup gives up before an election can end, and a client does not repeat a failed handshake.
+    async fn await_row(&self, host: &Host) -> Option<NameRow> {
+        let persist = async {
+            loop {
+                match self.names.look_up(host).await {
+                    Ok(row) => return row,
+                    Err(_) => sleep(RETRY_AFTER).await,
+                }
+            }
+        };
+        timeout(PATIENCE, persist).await.ok()
+    }
+
     pub(super) async fn challenge(&self, host: &Host) -> Option<(Tenant, Digest)> {
-        let row = self.names.look_up(host).await.ok()?;
+        let row = self.await_row(host).await?;
         Some((row.service.map(|it| it.tenant), row.certified?.challenge?))
     }
 }
@@ -93,10 +108,16 @@ impl Certificates {
         let Stored { names, opened, .. } = &self.stored;
         let wanted = [Some(CertificateName::exact(host.clone())), CertificateName::above(&host)];
         let has_spare = wanted.iter().flatten().any(|name| opened.contains_key(name));
-        let patience = if has_spare { PATIENCE_WITH_SPARE } else { PATIENCE };
         for name in wanted.iter().flatten() {
-            let found = match timeout(patience, names.look_up(&name.host)).await {
-                Ok(Ok(row)) => {
+            let row = match has_spare {
+                true => timeout(PATIENCE_WITH_SPARE, names.look_up(&name.host))
+                    .await
+                    .ok()
+                    .and_then(Result::ok),
+                false => self.stored.await_row(&name.host).await,
+            };
+            let found = match row {
+                Some(row) => {
                     let certified = row.certified.unwrap_or_default();
                     let (digest, owner) = match name.is_wildcard {
                         true => (certified.wildcard, None),
