@@ -46,15 +46,43 @@ A flood of keys queues for its commits, after its guests have run. So a wait is 
 | 1 ms, keyed | 1,116; 78%; 105 ms; 0.25 s | 1,165; 96%; 103 ms; 0.5 s |
 | Trivial, keyed | 13,301; 54%; 385 ms; 0.5 s | 18,889; 47%; 135 ms; 4 s |
 
+## Capacity that windows left unused
+
+The simulated `overload` left 11 to 18% unused in at least 5 seeds of 100. The windows were not the cause. A node spilled by a share that was ticks old, while its own host was nearly idle.
+The holder that got those calls refused some, and each refusal cut a window.
+
+| A node keeps its own calls | `overload` | `spill` |
+|---|---|---|
+| While it has no call at all | At least 5 of 100 seeds fail | 2 of 40 |
+| While its latest calls did not wait | 1 of 100, for a slow refusal | 3 of 20. A wait is known too late. |
+| **While its busy cells promise a wait of 5 ms at most** | 0 of 40 | 0 of 25 |
+
+The last two rows ran with the [window for forwarded calls](forwarding-window.md). In the last, a slow holder that is late again is also avoided for longer, which is aimed at the first row's failures of `spill`.
+
+## Two rules that went
+
+Three alternating runs each on a busy machine. The runs differ by more than the builds do.
+
+| `scenario storm`, one node on two cores | Warm calls that succeed beside 30,000 wakes a second, % | Beside three times that |
+|---|---|---|
+| Lines of their own, with a table of warm services | 89, 90, 62 | 25, 21, 15 |
+| The fair queue, where a wake costs 64 calls | 95, 98, 68 | 31, 28, 31 |
+| **The fair queue, and no table** | 97, 83, 79 | 24, 24, 27 |
+
+The table [had gained more](storms.md#why-a-storm-refused-warm-calls) on ten cores. That was not measured again.
+
+| 27,000 calls with keys a second, three nodes on three cores | Thousands served in the worst second | Refusals' p99, ms | Normal after, s |
+|---|---|---|---|
+| Each holder counts its waiting claims | 9.1, 11.1, 9.2 | 109, 133, 65 | 4, 0.25, 0.25 |
+| **Only the ledger's leader does** | 9.7, 10.5, 10.3 | 130, 140, 106 | 1.75, 4, 1.25 |
+
+No answer was late. Refusals and recovery may have become slower, which three runs cannot show.
+
 ## What is left
 
 - **Refusals' p99 is over 50 ms.** A burst may wait 100 ms, and the calls that a flood's start leaves over are about 1% of five seconds' refusals. Hosts also go on letting a few calls wait that long,
   as a service's line can be long while its tenant's median is short. A host could refuse by the expected wait. That was not built, since a machine that loses its core would then refuse for no need.
-- **Windows can leave capacity unused.** The simulated `overload` left 14 to 16% in 3 seeds of 20, where 10% is its limit and none failed without the door. A node that asks to be spared idles, as no other fills up.
-  And a quarter was too deep a cut for calls that mostly sleep. So the target went from 10 ms to 20, a cut follows the queue's part of a call's time, and an idle node keeps its own calls.
-  One seed in 34 still leaves 12%. These three changes were not measured on real nodes.
-- **The rate of forwarded calls is a second controller.** A window for each tenant does nothing among 40,000 tenants, and one for all cannot tell sleeping guests from a queue.
-- **The holder's test of a ledger, and the order of warm calls, stay.** The first is a source of the refusals that start a window. The second is for storms, in which no service is called twice.
+- **The rate of forwarded calls is a second controller.** [A window in its place](forwarding-window.md) was not steady enough.
 - **Stalls.** Three nodes on four cores, of which one was stopped for 200 ms about once a second, in two runs of 10 s. At 9,000 trivial calls a second none was refused, before or after.
   At 1,300 calls of 1 ms, hosts refused 0 and 10, against 54 and 0 before. We did not find out why.
 

@@ -20,4 +20,6 @@ dispatch, which is half as many packets again on the way that is short. Nothing 
 **Tried, and not kept.** A probe followed each 64 KiB of responses of 2 to 16 KiB. While four were out, such responses took the lane for bodies, where tenants take turns. In the test's flood of 2 s, 55% of the other
 tenant's calls were then late. We suspect that lane's window, which is 1 MiB for each peer, or over 5 s of such a link in all.
 
+A [window for forwarded calls](../forwarding-window.md) passed the test below, but failed others.
+
 **Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood` is an expected failure. `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` holds the milder case.
