@@ -114,7 +114,7 @@ but its host was busy. Replays begin cold, and the two builds ran side by side o
 | `hello` on 16 cores, saturated | 107, 143, 99 | 78, 76, 77 | 1.4 |
 | An echo of 1 MiB on 2 cores | 5,994, 4,657, 4,932 | 6,411, 4,845, 5,792 | 0.85 |
 
-**All are missed,** and a large echo is slower than in the release: 248, 322 and 259 calls a second against 312, 393 and 369. We did not look for the cause.
+**All are missed,** and a large echo is slower than in the release: 248, 322 and 259 calls a second against 312, 393 and 369. [The last section](#the-large-echo) has more.
 
 | `hello`, thousands a second | Torpor | `wasmtime serve` 48.0.8 | Target of twice |
 |---|---|---|---|
@@ -126,3 +126,11 @@ These runs had only 32 clients for each core. On 8 and 16 cores the peer did far
 
 **A wake p99 of 3 ms is missed.** In one run of `scenario wake` on 22 cores, it was 28 ms at 70% of 106,000 calls a second, 14 at 35% and 3.1 at 1%. An earlier build took 6.4, 4.6 and 3.3.
 Loading code took 1 ms at p99, and nearly all the rest was waiting. The machine's cores waited 5% as long as they ran, so this does not tell a slower build from a busy host.
+It was [partly the build](core-lock.md#on-a-quiet-host-it-loses).
+
+## The large echo
+
+With 64 clients the loss did not come back: `948f162b` made 376, 429 and 407 echoes a second, against the release's 293, 372 and 425. With 16 they are level.
+
+With two clients it is real: 264, 254 and 292 against 274, 412 and 457. The node then uses 1.1 cores, and in a profile one host had ten times the samples of the other.
+We take [the rule for resting hosts](#one-host-in-place-of-two) for the cause: a host sleeps while a large response waits for credit, so it also gets the next call. We did not change it.

@@ -1,0 +1,67 @@
+# The targets for speed, met and missed
+
+[Performance](../docs/performance.md) has the method and each run. Ratios are of medians, against release `14d1862`. A figure marked † is from an earlier build, and one marked * from a busy machine.
+
+## Keys and writes
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| A key at 75 calls a second a node: -67% CPU, -50% packets, -67% median | -21%, -35%, -32% * | Missed | [A lone commit](commit-path.md#the-roofline) has three syncs and many wakeups |
+| The same with a write | -31%, -35%, -33% * | Missed | [Its further commits](claiming.md) |
+| The same under load, at 25,000 a second | CPU -16%, median -60%. Packets and writes not measured. | Missed | [The call itself](keyed-speed.md#one-commit-on-32-cores) is over half |
+| A write: -50% CPU | -43% * | Missed | [A lone commit](commit-path.md#the-roofline) |
+| A replay: -80% CPU | -55% * | Missed | It costs [what a plain call does](keyed-speed.md#at-75-calls-a-second-for-each-node) |
+| 100,000 keyed calls a second, also with half for one service | 37,500 in two runs of three, and 25,000 in one, either way | Missed | [One thread applies](keyed-speed.md#what-limits-the-rate), and 50,000 take 21 cores |
+| Under 10% less capacity with 10 million keys | 26% less † | Missed | Probably [the merges](keyed-speed.md#what-limits-the-rate) |
+| A p99 under 250 ms after a leader is killed at peak | 99 to 121 ms | Met | |
+| No more needless elections | 10 in six kills and returns, against 9 | Not shown | |
+
+## A call's CPU
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| 2.5 times the calls for each core: two cores, 750 a second | 1.2 * | Missed | [The roofline](cold-calls.md#the-roofline) leaves nothing for our own code |
+| On 16 cores under load | 1.35 by CPU, and 1.1 by rate | Missed | [The core's lock](core-lock.md#splitting-the-core) |
+| Five nodes, a tenth keyed | 1.24 | Missed | That roofline, and the commits |
+| A wake p99 of 3 ms at 70% of the capacity | 21.7, 3.1 and 6.2 ms | Missed | It is 3 ms when idle, and [the wait](call-profile.md#wakes-at-70-of-the-capacity) grows with the load |
+| Twice `wasmtime serve` on 2 cores | 1.9, 2.1 and 2.2 | Met by the median | |
+| On 8 and 16 cores | 1.5 and 1.2 | Missed | Half its CPU, but [cores stay idle](core-lock.md) |
+| 60 machines at 750 a node: 99.99% succeed | 99.998% and 99.98% † | Met in one run of two | [Stalls](stalls.md) |
+| 330 µs a call there | 800 † | Missed | [Sparse calls](cold-calls.md), the hop and the keys |
+| 99.9% succeed at 1,500 a node | 97.9% † | Missed | [The machines are full](real-machines.md) |
+| Domains, records, sockets and files add at most 3% | -1% when sparse, and +4% when full | Not shown | See below |
+
+That is `6a443b32` against `dae2c48c`, on two cores. Six sparse runs each averaged 479 µs against 483. Nine full ones averaged 51.9 against 50.1, and their pairs ranged from -8% to +18%.
+
+## Real guests
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| The API: a cold call in 6 ms, four times as fast as workerd | 2.6 to 4.8 ms on one core, against 22 to 29 * | Met there. On 28 cores it took 10 to 11 ms. | Perhaps each host's [first spare files](wake-memory.md). Not traced. |
+| 2.2 ms of CPU when warm | 1.1 to 1.7 * | Met | |
+| Python: a cold call in 5 ms | 10 to 12.5 * | Missed | [Its whole image is expanded](paged-images.md) |
+| 1.4 ms of CPU when warm | 0.9 to 1.5 on one core *, and 1.5 to 1.7 on 28 | Met in two runs of six | Half is [CPython's own work](paged-images.md#on-a-machine-of-its-own) |
+| A second call within 0.5 ms of a warm one | The API +1.3 to 2.9, Python +6 to 8, Rust +0.2 to 0.5 * | Missed but for Rust | After other wakes it is [a wake again](paged-images.md#what-we-built) |
+| Rust: a third of a wake's CPU | 48% * | Missed | [Fresh pages](cold-functions.md#ordinary-rust-apps) |
+| Half its time | 46%, with pairs from 30% to 67% * | Met by the median | |
+| Guests of 8 to 40 MB: a p99 under 25 ms | At worst 11 ms for 8 MB, 22 for 20 and 42 for 40, in three calls each | Missed at 40 MB | [Data is loaded whole](cold-functions.md#large-components) |
+| 50,000 wakes in a second: 99.9% succeed, with a p99 of 20 ms | 89% to 93% | Missed | They need [all 32 cores](cold-functions.md#the-storm) |
+| A p99 of 5 ms for warm calls beside them | 72 to 86 ms | Missed | The same |
+| No more disk for a dormant service | 566 MiB for 100,000 in one run, against 554 to 560 | Missed by 2% | Not traced |
+| 256 bytes of memory for one, at 100,000 | 177 to 211 | Met | |
+
+[The mix of languages](../docs/performance.md#a-mix-of-languages) had no target. On 28 cores it makes 3,100 to 3,400 calls a second, or 1,000 wakes with none refused.
+
+## Against the first whole build
+
+```sh
+torpor-bench generate --size-kb 72 --changes 0 --services 1000 --active 0.1 --rate 10000 --seconds 5 --keyed 0.1 >t.jsonl
+torpor-bench replay t.jsonl --nodes 5
+```
+
+| Three alternating runs | `a96de09` | `e85071f0` |
+|---|---|---|
+| Wake overhead, p99 in ms | 59, 48, 58 | 16, 11, 13 |
+| Warm overhead, p99 | 56, 45, 56 | 5.4, 4.8, 5.3 |
+| Overhead with a key, p50 | 45, 36, 43 | 3.4, 3.1, 3.4 |
+| Calls a second for each core | 865, 926, 869 | 1,271, 1,400, 1,278 |
