@@ -69,7 +69,9 @@ pub(crate) enum Signal {
     },
     /// The entry's reply to that.
     Fired(RequestId, FencedReply),
-    /// A guest calls another service, or a call for a custom domain has its name lease.
+    /// A client's call has the lease of its custom domain.
+    Enter(Client, Call),
+    /// A guest calls another service.
     Nest(Client, Call),
     /// The callee may act until then.
     Inherit(RequestId, Instant),

@@ -167,7 +167,7 @@ impl Names {
             (Asker::Call(mut client, call), Ok(NameLease { row, until })) => match row.service {
                 Some(service) if service == call.service => {
                     client.name_lease = Some((since, until));
-                    io.signal(Signal::Nest(client, *call));
+                    io.signal(Signal::Enter(client, *call));
                 }
                 _ => {
                     let detail = format_args!("the domain {host} has just been moved or removed");

@@ -23,6 +23,7 @@ impl Node {
                     | Signal::ShortTimeout(_)
                     | Signal::Warm { .. }
                     | Signal::Nest(..)
+                    | Signal::Enter(..)
                     | Signal::Nested(..)
                     | Signal::Answer(..)
             );
@@ -55,6 +56,9 @@ impl Node {
                 Signal::Fired(id, reply) => {
                     self.own_calls.replied(id, &reply, io);
                     self.with_firing(id, |firings, io| firings.replied(id, reply, io))
+                }
+                Signal::Enter(client, call) => {
+                    self.entry.call(client, call, &self.cells, leases, io)
                 }
                 Signal::Nest(client, call) => {
                     self.own_calls.open(client.id, &call, Origin::Service, io);
