@@ -45,7 +45,11 @@ So the 150 hold with the checks, except on the slow network at 1,000 nodes, wher
 
 **The windows made the scenario fail on 400 nodes, where it had passed.** When all round trips jumped by 150 ms, a node took every holder for late, and paused them.
 A shortened run on 400 nodes lost 937 calls. With a pause only after the second late answer it lost 53, and none once a node's own transit counted as usual too. Both are kept.
-The whole scenario, and `hot-flood` on 150 or 400 nodes, were not run again after that.
+At `dae2c48c` the whole scenario passes on 100 and 400 nodes, where the worst phase has 147 and 145. On 1,000 it fails for the slow phase's 172 alone.
+`hot-flood` on 150 or 400 nodes was not run again.
+
+Forty real nodes on one 32-core machine took 4,000 calls a second, a tenth with keys. In three alternating runs with one load tool, a call took 25.7 to 25.8 segments in `14d1862`,
+and 15.0 in `dae2c48c`. The target was half, or 12.9. We did not split the rest by socket. By the figures on [60 machines](real-machines.md), about nine are the call and its hop, which leaves six for keys and beats.
 
 The kinds of envelopes tell the changes apart:
 
