@@ -79,6 +79,7 @@ impl Route {
                 | Route::Member(MemberRoute::Join(_))
                 | Route::Recovery(_)
                 | Route::UpdateCredentials
+                | Route::Upgrade
         )
     }
 
