@@ -280,8 +280,10 @@ mod tests {
 
         let (mut arrivals, proxies) = (Arrivals::new(&socket), Proxies::default());
         {
-            let mut opening =
-                pin!(proxy_protocol::open(&mut socket, peer.ip(), &proxies, &mut arrivals));
+            let mut opening = pin!(async {
+                proxy_protocol::open(&mut socket, peer.ip(), &proxies, &mut arrivals).await?;
+                proxy_protocol::first_byte(&socket).await
+            });
             assert!(opening.as_mut().now_or_never().is_none());
             client.write_all(b"GET").await.unwrap();
             opening.await.unwrap();
