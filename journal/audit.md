@@ -11,6 +11,9 @@ Clusters had 3 to 12 real nodes on one machine, each node in its own network nam
   and put back in time. A checker then judges all that they sent and got against [the promises](../docs/promises.md).
 - **Scripts aimed at one promise each,** written after reading its code. Every find below came from these.
 
+The record under all faults has not been completed, because the rig failed when it added a node. A record with only killed cell hosts and reset links had no violation.
+Certificates and switches were tested only before they were merged.
+
 ## What held
 
 | Promise | Test |
@@ -31,6 +34,7 @@ Clusters had 3 to 12 real nodes on one machine, each node in its own network nam
 | In a network that the operator had opened, guests could connect to the nodes' own call and control ports. Only `torpor up` closed them. | Mended |
 | A backup with certificates could be restored without the key that seals them, and with no warning. | Mended |
 | Routes match a path as it is sent, and files match it decoded. So `/%62/x` got the file `b/x` of the route `/`, past a component at `/b`. | Open |
+| The record through five switches, with killed cell hosts and reset links, had 211 late answers. 22 pieces of work after a response were cut with no line in the log. | Open |
 | After `upgrade --confirm`, a node whose data folder is put back to before the upgrade does not start with the old program still installed. It says why. | Open |
 | A recovery that takes a shard back to before a tenant's deletion brings its services back. They answer calls with their secrets and data, though the name's next owner cannot read them by the API. | Known before, [documented](../docs/tenants.md#deleting), and open |
 
