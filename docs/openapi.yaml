@@ -121,6 +121,29 @@ paths:
       responses:
         "200": *backupBody
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/upgrade:
+    post:
+      operationId: upgrade
+      summary: Take one step of switching all nodes to another program (operator only)
+      description: Each member's `program` in `GET /v1/cluster` shows how far it has followed the order.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [step]
+              properties:
+                step: {enum: [prepare, switch, confirm]}
+                program: {enum: [next, installed], description: For `prepare`}
+      responses:
+        "200":
+          description: The order is recorded
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/UpgradeOrder"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/trust-disks:
     post:
       operationId: trustDisks

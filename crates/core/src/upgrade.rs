@@ -16,6 +16,7 @@ use std::time::Duration;
 use torpor_model::api::Membership;
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Step, Switch};
 use torpor_model::{Code, Name, Problem};
+use torpor_state::planted::{Bug, Planted};
 
 use crate::event::Effect;
 use crate::io::Io;
@@ -92,13 +93,14 @@ pub(crate) fn order_for(step: Step, io: &Io) -> Result<Order, Problem> {
             }
         }
     }
-    next_order(step, &io.upgrade.status, &roll)
+    next_order(step, &io.upgrade.status, &roll, io.config.planted)
 }
 
 fn next_order(
     step: Step,
     &ProgramStatus { running, order: last, .. }: &ProgramStatus,
     roll: &Roll,
+    planted: Planted,
 ) -> Result<Order, Problem> {
     if step == (Step::Switch {}) && last.prepare.is_none() {
         let unprepared = || Code::Conflict.because("no program has been prepared");
@@ -117,17 +119,17 @@ fn next_order(
         }
     }
     // A member that was away still needs the switch that led here. One that none could follow is dropped.
-    let switch = last.switch.filter(|it| it.to == running);
+    let switch = last.switch.filter(|it| it.to == running && !planted.has(Bug::ForgetSwitch));
     let next = Order { number: last.number + 1, prepare: None, switch, ..last };
     Ok(match step {
         Step::Prepare { program } => Order { prepare: Some(program), ..next },
         Step::Confirm {} => Order { store_format: running.store_format, ..next },
         Step::Switch {} => {
-            let to = checked_by_all(roll).map_err(|it| Code::Conflict.because(it))?;
+            let to = checked_by_all(roll, planted).map_err(|it| Code::Conflict.because(it))?;
             if to == running {
                 return Err(Code::Conflict.because(format_args!("all members run {to} already")));
             }
-            if to.store_format < last.store_format {
+            if to.store_format < last.store_format && !planted.has(Bug::BackPastConfirm) {
                 return Err(Code::Conflict.because(format_args!(
                     "{to} cannot read the stores, which were converted when {running} was confirmed"
                 )));
@@ -137,11 +139,12 @@ fn next_order(
     })
 }
 
-fn checked_by_all(roll: &Roll) -> Result<Program, String> {
+fn checked_by_all(roll: &Roll, planted: Planted) -> Result<Program, String> {
     let mut first = None;
     for (name, status) in roll {
         let program = match &status.check {
             Some(Check::Passed(program)) => *program,
+            _ if planted.has(Bug::SwitchUnchecked) => continue,
             Some(Check::Failed(cause)) => return Err(format!("{name} failed its check: {cause}")),
             None => return Err(format!("{name} is still preparing")),
         };

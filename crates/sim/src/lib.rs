@@ -23,6 +23,7 @@ mod notices;
 mod observer;
 mod plan;
 mod process;
+mod programs;
 mod rare;
 mod recorder;
 mod report;

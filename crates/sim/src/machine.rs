@@ -56,6 +56,7 @@ pub struct Machine {
     pub upkeep_of: Option<u64>,
     /// The engine of the next process. The disk has that of the last.
     pub next_engine: u64,
+    pub programs: crate::programs::Programs,
     /// Its process is stopping, and takes no more connections.
     pub is_closed: bool,
     restart_at: Instant,
@@ -109,6 +110,7 @@ impl Machine {
             starts: 0,
             upkeep_of: None,
             next_engine: 0,
+            programs: Default::default(),
             is_closed: false,
             restart_at: Instant(0),
         }
@@ -202,7 +204,7 @@ impl World {
             node,
             incarnation: boot,
             engine,
-            program: Default::default(),
+            program: self.choose_program(node),
             map: self.machines[node].charter.clone(),
             bounds,
             planted: self.plan.planted,
@@ -217,6 +219,7 @@ impl World {
         self.machines[node].starts += 1;
         self.record_fault(node, FaultKind::Down, false);
         self.start_with_notices(node, knows_loss);
+        self.start_with_order(node);
         self.start_hosts(node);
         self.rouse_upkeep(node);
         self.tell_wall_clock(node);

@@ -149,7 +149,7 @@ impl World {
     }
 
     fn deliver(&mut self, packet: Packet) {
-        if self.machines[packet.to].process.is_none() {
+        if self.machines[packet.to].process.is_none() || !self.speak_alike(packet.from, packet.to) {
             return self.lose(&packet);
         }
         let Packet { from, to, bytes, heard, .. } = packet;

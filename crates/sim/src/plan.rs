@@ -83,6 +83,7 @@ scenarios! {
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
     RollingRestart  "rolling-restart"   3 "Every node is stopped and started in turn under load, with no failed call",
     RollingUpgrade  "rolling-upgrade"   3 "The same with another engine, and back again, and no call waits for code",
+    Switch          "switch"            3 "All nodes change their protocol together and back, with no failed call, and then one fails midway",
     FreezeUnderLoad "freeze-under-load" 10 "One node freezes under load, and gets no new calls after 300 ms",
     QuorumLost      "quorum-lost"       1 "Most disks of a shard are wiped, and it refuses instead of going back in time",
     ReplacedHost    "replaced-host"     1 "A cell host dies and is replaced within one step of its node",

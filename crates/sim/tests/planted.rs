@@ -36,6 +36,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
         Bug::ReadBeforeApply | Bug::EarlyAbsence => Scenario::ForgottenConfirm,
+        Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastConfirm => Scenario::Switch,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::CollectWhileBehind => Scenario::SlowCollector,

@@ -26,6 +26,12 @@ bugs! {
     EarlyAbsence,
     /// A replica confirms a change, whatever the sublease holders under it know.
     NoSubleaseHolderWait,
+    /// A switch is ordered although a member has not passed its check.
+    SwitchUnchecked,
+    /// The orders after a switch no longer tell of it.
+    ForgetSwitch,
+    /// A switch goes back to a program that cannot read the stores as they were confirmed.
+    BackPastConfirm,
     /// A node judges leases by the time of its last step.
     CachedNow,
     /// A holder counts its route lease from the grant's arrival.

@@ -196,6 +196,7 @@ impl Described {
             self.send(&format!("get {read}"), "");
         }
         self.ok("get /v1/cluster/metrics-token", Value::Null);
+        self.ok("post /v1/cluster/upgrade", json!({"step": "confirm"}));
         self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));
         // The first page of the first shard, and the code of the service.

@@ -10,6 +10,8 @@ mod membership;
 pub(crate) mod raft;
 mod recovery;
 mod rpc;
+#[cfg(test)]
+mod samples;
 mod telemetry;
 
 use std::time::Duration;

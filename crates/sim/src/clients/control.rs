@@ -148,6 +148,7 @@ impl World {
             | (Request::LookUp(_), Ok(Reply::Name(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))
+            | (Request::DraftOrder(_) | Request::GiveOrder(_), Ok(Reply::Order(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))
             | (Request::TrustDisks(_), Ok(Reply::DisksTrusted(_)))

@@ -138,6 +138,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::QuietPairs => hot::without(calm(&[30])),
         Scenario::Fleet => calm(&[25, 30]),
         Scenario::KillUnderLoad => calm(&[5]),
+        Scenario::Switch => calm(&[3, 5, 10]),
         Scenario::RollingRestart | Scenario::RollingUpgrade => rolling::setup(calm(&[3, 5, 10])),
         Scenario::FreezeUnderLoad => calm(&[10]),
         Scenario::SlowDisks
@@ -244,6 +245,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::SlowLeader => slowness::slow_leader(world)?,
         Scenario::RollingRestart => rolling::restart(world)?,
         Scenario::RollingUpgrade => rolling::upgrade(world)?,
+        Scenario::Switch => rolling::switch::script(world)?,
         Scenario::KillUnderLoad => outages::kill_under_load(world)?,
         Scenario::FreezeUnderLoad => outages::freeze_under_load(world)?,
         Scenario::ReplacedHost => outages::replaced_host(world)?,

@@ -1,5 +1,6 @@
 //! Every node is restarted in turn under load, and no client notices.
 
+pub mod switch;
 #[cfg(test)]
 mod tests;
 
