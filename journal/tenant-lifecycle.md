@@ -32,11 +32,22 @@ Checking the standing in each claim and write would fence late effects, at a loo
 Generations could not start again at 1. A node that still had a sublease for the old generation 1 would have taken a grant of the new one for a renewal, and run the old code with the old secrets.
 The floor that prevents this also tells old log lines from new ones, on a node that missed the word to forget them.
 
-## What is left
+A usage report names the oldest generation that it counts, so one that a frozen node sends after the deletion is billed to nobody.
 
-A usage report has no generation, so one from a node that was frozen through the whole deletion is billed to the next owner.
-It also makes the name exist again. Dropping reports for a name that nobody has created would lose the bill of a tenant for whom the operator only deploys.
+## A recovery can undo an order in one shard
 
-**A recovery can undo a deletion in one shard.** The tenant's shard still knows the floor. So in a cluster that was ever recovered or restored, the check of a token reads that floor, and for a reused name then asks every shard.
-One with a lower floor and a service from below the tenant's refuses the token. Such a tenant's tokens therefore need every shard. Erasing by the lower floor alone would be wrong, as a shard that was recovered empty has no floor either.
-For the same reason, a shard with only old outcomes or deleted services is not noticed.
+The audit found this: a shard went on from a replica that had been down since before the deletion, and the last owner's services answered calls again.
+
+| Option | Verdict |
+|---|---|
+| The check of a token asks every shard for a service from below the floor, and refuses | Built first, and removed. The services still answered calls, outcomes went unnoticed, and the only cure also erased the next owner. |
+| A recovered shard serves no tenant until it has heard from all shards | Not built. One shard that is down would keep every tenant of another out. |
+| **The tenant's shard spreads each finished order again in every recovery epoch** | Chosen. It uses the path that orders already take. |
+
+Each shard's copy names the last deletion that it has carried out. One that lacks the present one refuses the tenant and is erased again. That erasure spares generations above the floor,
+since an operator may already have deployed for the next owner. The next owner's tokens wait until the round is over.
+
+The tenant's own shard can go back too, into the middle of a deletion that the others have finished. Raising the order's number, as for any conflict, would then erase the next owner in shards that lost nothing.
+So a shard that has finished that deletion does not outbid it.
+
+Left: the services that came back answer until the round reaches them.

@@ -81,7 +81,6 @@ impl Query {
             | Query::Map
             | Query::Survey(_)
             | Query::Services { .. }
-            | Query::Erased { .. }
             | Query::Domains { .. }
             | Query::Due { .. } => {
                 return None;

@@ -86,8 +86,8 @@ pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
     Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, Lifecycle,
-    NewStanding, Progress, QuotaAccount, QuotaGrant, Reservation, Share, Stage, Standing,
-    TenantAction, TenantCommand, TenantQuery, TokenTerms,
+    NewStanding, PendingOrder, Progress, QuotaAccount, QuotaGrant, Reservation, Share, Stage,
+    Standing, TenantAction, TenantCommand, TenantQuery, TokenTerms,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -261,11 +261,6 @@ pub enum Query {
     Route {
         service: ServiceId,
     },
-    /// Rejected if a recovery has undone here the deletion that left the tenant this floor.
-    Erased {
-        tenant: Name,
-        floor: Generation,
-    },
     Name(Host),
     Domains {
         service: ServiceId,
@@ -351,7 +346,7 @@ pub struct Applied {
     pub earlier_timeout: Option<Duration>,
     pub standing: Option<Box<NewStanding>>,
     /// If they may have changed, and for a leader's first entry: the tenants whose orders need work.
-    pub pending_orders: Option<Vec<Name>>,
+    pub pending_orders: Option<Vec<PendingOrder>>,
     /// The same for deleted services that have yet to lose their domains.
     pub retirements: Option<Vec<Retirement>>,
     /// The same for the next times that matter to certificates.
@@ -523,8 +518,6 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
                 )?),
             }
         }
-        Query::Erased { tenant, floor } => Standing::check_erased(rows, tenant, *floor)?
-            .map_or(ShardResponse::Nothing, ShardResponse::Rejected),
         Query::Services { tenant, after, limit } => {
             ShardResponse::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
         }

@@ -310,17 +310,15 @@ impl Control {
                 asking.token = Some(token.into());
                 return asking.ask_further(id, vec![shard], query, io);
             }
-            (ControlRequest::CheckToken { tenant, .. }, ShardResponse::Lifecycle(it))
-                if it.standing.floor > Generation(0) =>
+            (ControlRequest::CheckToken { .. }, ShardResponse::Lifecycle(it))
+                if it.may_be_undone(io.recovery_epoch) =>
             {
-                let query = Query::Erased { tenant: tenant.clone(), floor: it.standing.floor };
-                let shards = io.config.map.shards.iter().map(|it| it.group).collect();
-                return asking.ask_further(id, shards, query, io);
+                Err(Code::ShardUnavailable.because(
+                    "since the last recovery, not every shard has confirmed that an earlier tenant of this name is erased",
+                ))
             }
-            (request, ShardResponse::Lifecycle(_) | ShardResponse::Nothing)
-                if asking.token.is_some() =>
-            {
-                let Some(token) = asking.token.take_if(|_| asking.rpcs.is_empty()) else { return };
+            (request, ShardResponse::Lifecycle(_)) if asking.token.is_some() => {
+                let token = asking.token.take().expect("just seen");
                 translate::reply(request, *token, io)
             }
             (

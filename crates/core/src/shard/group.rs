@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torpor_model::Instant;
 use torpor_model::tenant::TenantState;
-use torpor_model::{Instant, Name};
-use torpor_state::NewStanding;
 use torpor_state::disk::{LogPosition, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, Verdict};
+use torpor_state::{NewStanding, PendingOrder};
 
 use crate::call::Resolver;
 use crate::code::repair::Repair;
@@ -29,7 +29,7 @@ pub(crate) struct Group {
     /// What the leader was last told of this replica's progress toward a successor, within this tick.
     reported: Option<SuccessorReport>,
     /// The tenants whose orders its leader is to carry out.
-    pending_orders: Vec<Name>,
+    pending_orders: Vec<PendingOrder>,
     retirements: Vec<torpor_state::Retirement>,
 }
 
@@ -136,7 +136,9 @@ impl Group {
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
         let next_leader = self.next_leader(io);
         if let Some(leader) = &mut self.leader {
-            self.pending_orders.iter().for_each(|it| io.signal(Signal::CarryOut(it.clone())));
+            let present = Some(io.recovery_epoch);
+            let open = self.pending_orders.iter().filter(|it| it.done_in != present);
+            open.for_each(|it| io.signal(Signal::CarryOut(it.tenant.clone())));
             self.retirements.iter().for_each(|it| io.signal(Signal::Retire(it.clone())));
             leader.scheduler.paused = next_leader.is_some() || io.stopping.closed;
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));

@@ -9,9 +9,10 @@ use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Generation, Name};
 
 use super::Standing;
+use crate::audit::StoredEntry;
 use crate::map::Hash;
 use crate::rows::{DiskError, Key, Row, RowsMut, Space};
-use crate::{ShardResponse, expiry, home};
+use crate::{CallRecord, ShardResponse, catalog, expiry, home};
 
 /// About a millisecond of work, where each read of the store counts as `READ_BYTES` more.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -56,6 +57,9 @@ pub struct Erasure {
     pub tenant: Name,
     /// Of the order. A late entry must not meet the name's next owner.
     pub number: u64,
+    /// The number of the deletion that it carries out. That is lower if it repeats one that a recovery has undone here,
+    /// and then it spares what the name's next owner has got since that recovery.
+    pub deletion: u64,
     /// Tells the sender which shard has answered.
     pub shard: Hash,
     /// The key to go on from.
@@ -65,13 +69,18 @@ pub struct Erasure {
 impl Erasure {
     pub(crate) fn apply(self, rows: &mut impl RowsMut) -> Result<ShardResponse, DiskError> {
         let standing = Standing::load(rows, &self.tenant)?;
+        if standing.deletion >= self.deletion {
+            return Ok(ShardResponse::Erased { floor: standing.floor, next: None });
+        }
         if (standing.number, standing.state) != (self.number, TenantState::Deleting) {
             return Ok(ShardResponse::Rejected(Code::Conflict.because("the order is outdated")));
         }
-        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, bytes: 0 };
+        let spares_newer = self.deletion < self.number;
+        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, spares_newer, bytes: 0 };
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
-        Standing { floor, ..standing }.store(rows, &self.tenant)?;
+        let deletion = if from.is_none() { self.deletion } else { standing.deletion };
+        Standing { floor, deletion, ..standing }.store(rows, &self.tenant)?;
         let next = from.map(|from| Box::new(Erasure { from: from.0.into(), ..self }));
         Ok(ShardResponse::Erased { floor, next })
     }
@@ -80,6 +89,7 @@ impl Erasure {
 struct Walk<'a> {
     tenant: &'a Name,
     floor: Generation,
+    spares_newer: bool,
     bytes: usize,
 }
 
@@ -126,8 +136,10 @@ impl Walk<'_> {
         let page = self.read(rows, at, end, PAGE_ROWS)?;
         for row in &page {
             match layout {
-                Layout::ByExpiry if self.owns_expiry(row) => expiry::forget(rows, row)?,
-                Layout::ByExpiry => {}
+                Layout::ByExpiry if !self.owns_expiry(row) => {}
+                Layout::ByExpiry if self.spares(rows, expiry::kept_key(row))? => {}
+                Layout::ByExpiry => expiry::forget(rows, row)?,
+                _ if self.spares(rows, &row.key)? => {}
                 _ => self.erase(rows, row)?,
             }
         }
@@ -154,6 +166,26 @@ impl Walk<'_> {
             _ => return false,
         };
         names.split(|byte| *byte == 0).next() == Some(self.tenant.as_str().as_bytes())
+    }
+
+    /// Whether a row of the tenant's name belongs to a generation above the floor, and is to stay.
+    fn spares(&self, rows: &impl RowsMut, key: &[u8]) -> Result<bool, DiskError> {
+        let newest = |names: &[u8]| match home::service_named(names) {
+            Some(service) => Ok(catalog::current(rows, &service)?.map(|it| it.generation)),
+            None => Ok::<_, DiskError>(None),
+        };
+        let is_by_service =
+            SPACES.iter().any(|it| it.0 as u8 == key[0] && matches!(it.1, Layout::ByService));
+        let generation = match Space::of(key[0]).filter(|_| self.spares_newer) {
+            Some(Space::Call) => Key(key.into()).get::<CallRecord>(rows)?.map(|it| it.generation),
+            Some(Space::Audit) => {
+                Key(key.into()).get::<StoredEntry>(rows)?.and_then(|it| it.0.generation)
+            }
+            Some(Space::Listing) => newest(&key[1..])?,
+            Some(_) if is_by_service => newest(&key[1 + size_of::<Hash>()..])?,
+            _ => None,
+        };
+        Ok(generation > Some(self.floor))
     }
 
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {

@@ -6,6 +6,7 @@
 //! ```
 //!
 //! Whoever leads the shard does that work, so it outlasts any node. Each step may be repeated.
+//! A recovery or a restore can take any shard back, so after one every order that was done is spread again.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, TenantState};
@@ -13,18 +14,28 @@ use torpor_model::{Generation, Name};
 
 use super::{Standing, roster};
 use crate::audit;
-use crate::map::Hash;
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::map::{Hash, RecoveryEpoch};
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::rules::Rules;
 
 /// Of one shard's tenants, so many are at each stage at once.
 const AT_ONCE_MAX: [(Stage, usize); 3] =
     [(Stage::Spread, 4), (Stage::Erase, 2), (Stage::Reopen, 2)];
+const REPEATED_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifecycle {
     pub standing: Standing,
     pub stage: Option<Stage>,
+    /// The one in which it was given, or last spread.
+    pub recovery_epoch: RecoveryEpoch,
+}
+
+/// A tenant whose order needs work, unless it was done in the present recovery epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingOrder {
+    pub tenant: Name,
+    pub done_in: Option<RecoveryEpoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,28 +50,38 @@ pub enum Stage {
 /// How a stage has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    Spread,
+    /// With the recovery epoch in which the stage began.
+    Spread(RecoveryEpoch),
     /// A shard has another order with this number, which a recovery has lost here.
     Outbid(u64),
     /// With the newest generation that went.
     Erased(Generation),
 }
 
-fn pending_key(stage: Stage, tenant: &Name) -> Key {
-    pending_at(stage).name(tenant.as_str()).number(Hash::of_tenant(tenant).0)
+fn pending_at(stage: Option<Stage>) -> Key {
+    Key::new(Space::PendingOrder).bytes(&rows::encode(&stage))
 }
 
-fn pending_at(stage: Stage) -> Key {
-    Key::new(Space::PendingOrder).bytes(&[stage as u8])
+fn first_orders(
+    rows: &impl Rows,
+    from: &Key,
+    stage: Option<Stage>,
+    limit: usize,
+) -> Result<Vec<PendingOrder>, DiskError> {
+    from.scan(rows, &pending_at(stage).end(), limit)
 }
 
-/// The tenants whose orders the leader is to work on now.
-pub(crate) fn pending(rows: &impl Rows) -> Result<Vec<Name>, DiskError> {
-    let mut tenants = Vec::new();
-    for (stage, limit) in AT_ONCE_MAX {
-        tenants.extend(pending_at(stage).scan::<Name>(rows, &pending_at(stage).end(), limit)?);
+/// The orders that the leader is to work on now. Those that are done are from two recovery epochs, as one may be the present.
+pub(crate) fn pending(rows: &impl Rows) -> Result<Vec<PendingOrder>, DiskError> {
+    let mut orders = first_orders(rows, &pending_at(None), None, REPEATED_AT_ONCE_MAX)?;
+    if let Some(first) = orders.first().and_then(|it| it.done_in) {
+        let others = pending_at(None).bytes(&rows::encode(&first)).end();
+        orders.extend(first_orders(rows, &others, None, REPEATED_AT_ONCE_MAX)?);
     }
-    Ok(tenants)
+    for (stage, limit) in AT_ONCE_MAX {
+        orders.extend(first_orders(rows, &pending_at(Some(stage)), Some(stage), limit)?);
+    }
+    Ok(orders)
 }
 
 impl Lifecycle {
@@ -72,13 +93,23 @@ impl Lifecycle {
         if self.stage == Some(Stage::Reopen) { TenantState::Deleting } else { self.standing.state }
     }
 
+    /// Whether some shard may have what an earlier owner of the name had, in a cluster that was recovered or restored.
+    pub fn may_be_undone(self, present: RecoveryEpoch) -> bool {
+        self.standing.deletion > 0 && (self.stage, self.recovery_epoch) != (None, present)
+    }
+
+    fn pending_key(self, tenant: &Name) -> Key {
+        let key = pending_at(self.stage).bytes(&rows::encode(&self.recovery_epoch));
+        key.name(tenant.as_str()).number(Hash::of_tenant(tenant).0)
+    }
+
     fn replace(self, rows: &mut impl RowsMut, tenant: &Name, by: Self) -> Result<(), DiskError> {
-        self.stage.iter().try_for_each(|it| rows.delete(&pending_key(*it, tenant).0))?;
-        by.stage.iter().try_for_each(|it| pending_key(*it, tenant).put(rows, tenant))?;
+        rows.delete(&self.pending_key(tenant).0)?;
+        let done_in = by.stage.is_none().then_some(by.recovery_epoch);
+        by.pending_key(tenant).put(rows, &PendingOrder { tenant: tenant.clone(), done_in })?;
         Key::of_tenant(Space::Lifecycle, tenant).put(rows, &by)
     }
 
-    /// An order that changes nothing is spread all the same, for shards that a recovery has set back.
     pub(super) fn order(
         self,
         rows: &mut impl RowsMut,
@@ -97,7 +128,7 @@ impl Lifecycle {
         }
         roster::create(rows, tenant)?;
         let standing = Standing { number: self.standing.number + 1, state, ..self.standing };
-        self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread) })
+        self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..self })
     }
 
     /// Progress with any order but the present one is ignored.
@@ -108,24 +139,30 @@ impl Lifecycle {
         number: u64,
         progress: Progress,
     ) -> Result<(), DiskError> {
-        let Lifecycle { mut standing, stage } = self;
-        let stage = match (stage.filter(|_| number == standing.number), progress) {
-            (Some(stage), Progress::Outbid(other)) => {
+        let Lifecycle { mut standing, stage, mut recovery_epoch } = self;
+        if let Progress::Spread(began_in) = progress {
+            recovery_epoch = began_in;
+        }
+        let stage = match (stage, progress) {
+            _ if number != standing.number => return Ok(()),
+            (_, Progress::Outbid(other)) => {
                 standing.number = other + 1;
-                Some(stage)
+                stage
             }
-            (Some(Stage::Spread), Progress::Spread) => {
+            (None, Progress::Spread(_)) => None,
+            (Some(Stage::Spread), Progress::Spread(_)) => {
                 (standing.state == TenantState::Deleting).then_some(Stage::Erase)
             }
             (Some(Stage::Erase), Progress::Erased(floor)) => {
-                standing = Standing { number: number + 1, state: TenantState::Active, floor };
+                let state = TenantState::Active;
+                standing = Standing { number: number + 1, state, floor, deletion: number };
                 Some(Stage::Reopen)
             }
-            (Some(Stage::Reopen), Progress::Spread) => {
+            (Some(Stage::Reopen), Progress::Spread(_)) => {
                 roster::remove(rows, tenant).map(|()| None)?
             }
             _ => return Ok(()),
         };
-        self.replace(rows, tenant, Lifecycle { standing, stage })
+        self.replace(rows, tenant, Lifecycle { standing, stage, recovery_epoch })
     }
 }

@@ -17,7 +17,7 @@ use torpor_model::{Code, Digest, Generation, Name, Problem};
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
 pub use self::erasure::Erasure;
 pub use self::grant::{Demand, QuotaGrant, Share};
-pub use self::lifecycle::{Lifecycle, Progress, Stage};
+pub use self::lifecycle::{Lifecycle, PendingOrder, Progress, Stage};
 pub use self::reservations::Reservation;
 pub use self::standing::{NewStanding, Standing};
 pub use self::tokens::TokenTerms;
@@ -78,6 +78,7 @@ pub enum TenantAction {
     Order {
         state: TenantState,
         unix_ms: u64,
+        recovery_epoch: RecoveryEpoch,
     },
     /// Of the order with this number.
     Advance(u64, Progress),
@@ -140,8 +141,10 @@ impl TenantAction {
             }
             TenantAction::Put { unix_ms, .. }
             | TenantAction::RevokeToken { unix_ms, .. }
-            | TenantAction::Order { unix_ms, .. }
             | TenantAction::ReinstateToken { unix_ms, .. } => *unix_ms = 0,
+            TenantAction::Order { unix_ms, recovery_epoch, .. } => {
+                (*unix_ms, *recovery_epoch) = Default::default();
+            }
             _ => {}
         }
         asked
@@ -246,7 +249,8 @@ impl TenantCommand {
                 let detail = format_args!("the tenant {tenant} is being deleted");
                 Ok(Verdict::Rejected(Code::Conflict.because(detail)))
             }
-            TenantAction::Order { state, unix_ms } => {
+            TenantAction::Order { state, unix_ms, recovery_epoch } => {
+                let lifecycle = Lifecycle { recovery_epoch: *recovery_epoch, ..lifecycle };
                 lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)
             }
             TenantAction::EarlyReport(..) => unreachable!("it was updated"),

@@ -16,6 +16,8 @@ pub struct Standing {
     pub state: TenantState,
     /// Generations up to this were an earlier owner's, and are never given again.
     pub floor: Generation,
+    /// The number of the last deletion. A shard's copy has the last one that it has carried out.
+    pub deletion: u64,
 }
 
 /// What a replica must do about a new standing, beside reading the tenant's routes again.
@@ -45,27 +47,8 @@ impl Standing {
         (self.state != TenantState::Active).then(|| Code::TenantSuspended.because(detail))
     }
 
-    /// The refusal for the name's present owner, if this shard has services of the one whose generations end at `floor`.
-    pub(crate) fn check_erased(
-        rows: &impl Rows,
-        tenant: &Name,
-        floor: Generation,
-    ) -> Result<Option<Problem>, DiskError> {
-        // Only the operator can add services to such a shard, so an earlier owner's are among the first.
-        const SERVICES_MAX: usize = 256;
-        let own = Standing::load(rows, tenant)?;
-        let is_undone = own.state == TenantState::Deleting
-            || own.floor < floor
-                && crate::catalog::services(rows, tenant, None, SERVICES_MAX)?
-                    .iter()
-                    .any(|it| it.generation <= floor);
-        let detail = format_args!(
-            "a recovery has undone the deletion of an earlier tenant {tenant}, which the operator must repeat"
-        );
-        Ok(is_undone.then(|| Code::Forbidden.because(detail)))
-    }
-
     /// Makes it the shard's copy, unless that is as new. Returns the copy.
+    /// If a recovery has undone the last deletion here, the copy says `Deleting`.
     pub(crate) fn adopt(
         self,
         rows: &mut impl RowsMut,
@@ -75,16 +58,19 @@ impl Standing {
         if earlier.number >= self.number {
             return Ok((earlier, None));
         }
-        // A lower floor is how a shard shows that it has missed a deletion.
-        let is_deletion = [earlier.state, self.state].contains(&TenantState::Deleting);
-        let floor = if is_deletion { self.floor.max(earlier.floor) } else { earlier.floor };
-        let copy = Standing { floor, ..self };
+        let is_undone = self.state != TenantState::Deleting && earlier.deletion < self.deletion;
+        let copy = Standing {
+            number: self.number,
+            state: if is_undone { TenantState::Deleting } else { self.state },
+            floor: self.floor.max(earlier.floor),
+            deletion: earlier.deletion,
+        };
         copy.store(rows, &tenant)?;
         let erases = match (earlier.state, self.state) {
             (_, TenantState::Deleting) => Some(Generation(u64::MAX)),
             (TenantState::Deleting, _) => Some(copy.floor),
-            _ => None,
+            _ => is_undone.then_some(copy.floor),
         };
-        Ok((copy, Some(NewStanding { tenant, state: self.state, erases })))
+        Ok((copy, Some(NewStanding { tenant, state: copy.state, erases })))
     }
 }

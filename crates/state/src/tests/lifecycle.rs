@@ -6,14 +6,23 @@ use super::*;
 
 impl Group {
     fn stand(&mut self, number: u64, state: TenantState) {
-        let standing = Standing { number, state, floor: Generation(0) };
+        let standing = Standing { number, state, ..Standing::default() };
         self.run(Command::Standing(service("s").tenant, standing));
     }
 
-    /// Returns the number of entries that it took.
     fn erase(&mut self, tenant: &str, number: u64) -> Result<usize, Code> {
-        let mut erasure =
-            Erasure { tenant: tenant.parse().unwrap(), number, shard: Hash(0), from: Bytes::new() };
+        self.erase_for(tenant, number, number)
+    }
+
+    /// Returns the number of entries that it took.
+    fn erase_for(&mut self, tenant: &str, number: u64, deletion: u64) -> Result<usize, Code> {
+        let mut erasure = Erasure {
+            tenant: tenant.parse().unwrap(),
+            number,
+            deletion,
+            shard: Hash(0),
+            from: Bytes::new(),
+        };
         for entries in 1.. {
             match self.run(Command::Erase(erasure)) {
                 ShardResponse::Erased { next: Some(next), .. } => erasure = *next,
@@ -70,10 +79,13 @@ fn a_suspended_tenant_can_only_delete_and_no_late_order_counts() {
 fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
     let mut group = Group::default();
     group.fill_tenant();
-    let deleting = Standing { number: 1, state: TenantState::Deleting, floor: Generation(0) };
+    let deleting = Standing { number: 1, state: TenantState::Deleting, ..Standing::default() };
     group.run(Command::Standing("t2".parse().unwrap(), deleting));
-    let before = group.rows.clone();
-    assert!(group.erase("t2", 1).unwrap() > 5 && group.rows == before);
+    let others = |group: &Group| -> Vec<_> {
+        group.rows.clone().into_iter().filter(|it| it.0[0] != Space::Standing as u8).collect()
+    };
+    let before = others(&group);
+    assert!(group.erase("t2", 1).unwrap() > 5 && others(&group) == before);
 
     group.stand(1, TenantState::Deleting);
     group.erase("t", 1).unwrap();
@@ -87,7 +99,7 @@ fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
     assert_eq!(group.change(deploy("a", 100)), Err(Code::ComponentNotFound));
     group.upload("s", "a", 0);
     assert_eq!(group.change(deploy("a", 100)), Ok(7));
-    assert_eq!((group.erase("t", 1), group.history().len()), (Err(Code::Conflict), 1));
+    assert_eq!((group.erase("t", 1), group.history().len()), (Ok(1), 1));
 }
 
 #[test]
@@ -96,29 +108,47 @@ fn an_order_passes_one_that_a_recovery_has_lost() {
     let mut act = |action| {
         let token = Token { incarnation: Incarnation(1), number: group.index };
         let command = Command::Tenant(TenantCommand { tenant: tenant.clone(), token, action });
-        group.apply(command).pending_orders.unwrap().len()
+        group
+            .apply(command)
+            .pending_orders
+            .unwrap()
+            .iter()
+            .filter(|it| it.done_in.is_none())
+            .count()
     };
-    assert_eq!(act(TenantAction::Order { state: TenantState::Active, unix_ms: 0 }), 1);
+    assert_eq!(
+        act(TenantAction::Order {
+            state: TenantState::Active,
+            unix_ms: 0,
+            recovery_epoch: Default::default()
+        }),
+        1
+    );
     assert_eq!(act(TenantAction::Advance(1, Progress::Outbid(5))), 1);
-    assert_eq!(act(TenantAction::Advance(1, Progress::Spread)), 1);
-    assert_eq!(act(TenantAction::Advance(6, Progress::Spread)), 0);
+    assert_eq!(act(TenantAction::Advance(1, Progress::Spread(Default::default()))), 1);
+    assert_eq!(act(TenantAction::Advance(6, Progress::Spread(Default::default()))), 0);
 }
 
 #[test]
-fn a_shard_that_has_missed_a_deletion_says_so_until_it_is_repeated() {
-    let (mut group, tenant, floor) = (Group::default(), service("s").tenant, Generation(3));
-    let erased = Query::Erased { tenant: tenant.clone(), floor };
-    let is_erased =
-        |group: &Group| matches!(query(group, &erased).unwrap(), ShardResponse::Nothing);
-    assert!(is_erased(&group));
-    group.upload("s", "a", 0);
-    group.change(deploy("a", 100)).unwrap();
-    for (number, state) in [(3, TenantState::Active), (4, TenantState::Deleting)] {
-        assert!(!is_erased(&group));
-        group.run(Command::Standing(tenant.clone(), Standing { number, state, floor }));
-    }
-    assert!(!is_erased(&group));
-    group.erase("t", 4).unwrap();
-    group.stand(5, TenantState::Active);
-    assert!(is_erased(&group));
+fn a_shard_that_has_missed_a_deletion_erases_only_the_earlier_owner() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    group.fill_tenant();
+    let (state, floor) = (TenantState::Active, Generation(6));
+    let ordered = |number, deletion| {
+        Command::Standing(tenant.clone(), Standing { number, state, floor, deletion })
+    };
+    group.run(ordered(1, 0));
+    group.upload("heir", "a", 0);
+    assert_eq!(group.try_change("heir", deploy("a", 100), 0, None), Ok(7));
+    let named = |group: &Group, part: &[u8]| {
+        group.rows.keys().filter(|key| key.windows(part.len()).any(|it| it == part)).count()
+    };
+    let heirs = named(&group, b"heir\0");
+
+    group.run(ordered(3, 2));
+    assert_eq!(group.change(deploy("a", 100)), Err(Code::TenantSuspended));
+    group.erase_for("t", 3, 2).unwrap();
+    assert_eq!((named(&group, b"heir\0"), named(&group, b"t\0s")), (heirs, 0));
+    group.run(ordered(4, 2));
+    assert_eq!(group.try_change("heir", deploy("a", 100), 1, None), Ok(8));
 }

@@ -173,8 +173,12 @@ fn neither_a_prune_nor_further_changes_push_an_audit_entry_out() {
 #[test]
 fn a_deleted_tenants_late_report_is_billed_to_nobody() {
     let (mut group, tenant) = (Group::default(), service("s").tenant);
-    group.act(TenantAction::Order { state: TenantState::Deleting, unix_ms: 0 });
-    let spread = Progress::Spread;
+    group.act(TenantAction::Order {
+        state: TenantState::Deleting,
+        unix_ms: 0,
+        recovery_epoch: Default::default(),
+    });
+    let spread = Progress::Spread(Default::default());
     for (number, progress) in [(1, spread), (1, Progress::Erased(Generation(3))), (2, spread)] {
         group.act(TenantAction::Advance(number, progress));
     }

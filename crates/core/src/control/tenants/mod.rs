@@ -217,7 +217,7 @@ impl Tasks {
             (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
             (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
             (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
-            (heard, Work::Serving(serving)) => serving.hear(heard),
+            (heard, Work::Serving(serving)) => serving.hear(heard, io.recovery_epoch),
             (heard, Work::Admission(admission)) => admission.hear(heard, io.recovery_epoch),
         };
         if !matches!(step, Step::Send(_)) {

@@ -5,15 +5,18 @@
 //!                                  └─► pause ─► erase every shard ─┘
 //! ```
 //!
-//! After any failure, and under any new leader, the stage begins anew.
+//! After any failure, and under any new leader, the stage begins anew. It also does after erasing the shards
+//! in which a recovery had undone the last deletion.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_model::Name;
-use torpor_state::map::Hash;
+use torpor_model::tenant::TenantState;
+use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::{
-    Command, Erasure, Lifecycle, Progress, ShardResponse, Stage, TenantAction, TenantQuery,
+    Command, Erasure, Lifecycle, Progress, ShardResponse, Stage, Standing, TenantAction,
+    TenantQuery,
 };
 
 use super::{Ending, Step};
@@ -30,33 +33,44 @@ pub(super) struct Order {
     lifecycle: Lifecycle,
     /// The shards that have not finished the present round.
     awaited: usize,
+    began_in: RecoveryEpoch,
+    /// Some shard has yet to carry out the last deletion.
+    is_undone: bool,
 }
 
 impl Order {
     pub fn begin(tenant: Name) -> (Order, Step) {
         let step = Step::of_tenant(&tenant, TenantQuery::Lifecycle);
-        (Order { tenant, lifecycle: Lifecycle::default(), awaited: 0 }, step)
+        let (lifecycle, began_in) = Default::default();
+        (Order { tenant, lifecycle, awaited: 0, began_in, is_undone: false }, step)
     }
 
     pub fn hear(&mut self, found: ShardResponse, io: &mut Io) -> Step {
         let ordered = self.lifecycle.standing;
+        if let ShardResponse::Standing(it) = found {
+            self.is_undone |= it.number == ordered.number
+                && ordered.state != TenantState::Deleting
+                && it.deletion < ordered.deletion;
+        }
         match found {
-            ShardResponse::Lifecycle(lifecycle) if lifecycle.stage.is_some() => {
-                self.lifecycle = lifecycle;
+            ShardResponse::Lifecycle(lifecycle)
+                if lifecycle.stage.is_some() || lifecycle.recovery_epoch != io.recovery_epoch =>
+            {
+                (self.lifecycle, self.began_in) = (lifecycle, io.recovery_epoch);
                 self.round(io, |tenant, _| Command::Standing(tenant, lifecycle.standing))
             }
-            ShardResponse::Standing(it)
-                if (it.number, it.state) != (ordered.number, ordered.state) =>
-            {
+            ShardResponse::Standing(it) if self.is_outbid_by(it) => {
                 self.record(Progress::Outbid(it.number))
             }
             ShardResponse::Standing(_) if !self.ends_round() => Step::Send(Vec::new()),
-            ShardResponse::Standing(_) if self.lifecycle.stage == Some(Stage::Erase) => {
+            ShardResponse::Standing(_)
+                if self.is_undone || self.lifecycle.stage == Some(Stage::Erase) =>
+            {
                 // A quiet pair could not be told to forget.
                 io.config.map.members.iter().for_each(|it| _ = io.peers.greet(it.id, io.now));
                 Step::Pause(LAST_EFFECTS.max(max_elapsed(NAME_LEASE)))
             }
-            ShardResponse::Standing(_) => self.record(Progress::Spread),
+            ShardResponse::Standing(_) => self.record(Progress::Spread(self.began_in)),
             ShardResponse::Erased { next: Some(next), .. } => {
                 Step::Send(vec![(next.shard, Command::Erase(*next))])
             }
@@ -65,6 +79,9 @@ impl Order {
                 self.lifecycle.standing.floor = up_to;
                 if !self.ends_round() {
                     return Step::Send(Vec::new());
+                }
+                if self.is_undone {
+                    return Step::End(Ok(Ending::Own));
                 }
                 for member in &io.config.map.clone().members {
                     io.send_aside(
@@ -78,11 +95,23 @@ impl Order {
         }
     }
 
+    /// A recovery can revive a deletion that other shards have finished. It must not meet the name's next owner there.
+    fn is_outbid_by(&self, copy: Standing) -> bool {
+        let Lifecycle { standing: ordered, stage, recovery_epoch } = self.lifecycle;
+        let may_be_revived = ordered.state == TenantState::Deleting
+            && (stage == Some(Stage::Erase) || recovery_epoch != self.began_in);
+        let is_finished = may_be_revived && copy.deletion >= ordered.number;
+        let differs =
+            copy.number != ordered.number || copy.state != ordered.state && !self.is_undone;
+        differs && !is_finished
+    }
+
     /// Follows the pause.
     pub fn erase(&mut self, io: &Io) -> Step {
-        let number = self.lifecycle.standing.number;
+        let Standing { number, deletion, .. } = self.lifecycle.standing;
+        let deletion = if self.is_undone { deletion } else { number };
         self.round(io, |tenant, shard| {
-            Command::Erase(Erasure { tenant, number, shard, from: Bytes::new() })
+            Command::Erase(Erasure { tenant, number, deletion, shard, from: Bytes::new() })
         })
     }
 

@@ -10,6 +10,7 @@ use torpor_model::tenant::{
     TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
+use torpor_state::map::RecoveryEpoch;
 use torpor_state::{Item, ShardResponse, Stage, Survey, TenantAction, TenantQuery, Topic};
 
 use super::gathering::{Gathering, count};
@@ -116,7 +117,7 @@ impl Serving {
         Step::of_tenant(tenant, TenantQuery::Lifecycle)
     }
 
-    pub fn hear(&mut self, heard: Heard) -> Step {
+    pub fn hear(&mut self, heard: Heard, recovery_epoch: RecoveryEpoch) -> Step {
         let reply = match (&self.request, heard) {
             (_, Heard::ShardResponse(ShardResponse::Lifecycle(it)))
                 if it.stage != Some(Stage::Spread) =>
@@ -151,7 +152,11 @@ impl Serving {
                 }
                 if let TenantRequest::Order { state, unix_ms, key, .. } = self.request.clone() {
                     self.has_ordered = true;
-                    return Step::Act(tenant, TenantAction::Order { state, unix_ms }, key);
+                    return Step::Act(
+                        tenant,
+                        TenantAction::Order { state, unix_ms, recovery_epoch },
+                        key,
+                    );
                 }
                 TenantReply::Status(TenantStatus { tenant, state, quotas, holdings, usage })
             }

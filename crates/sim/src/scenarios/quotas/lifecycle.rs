@@ -3,9 +3,10 @@
 use torpor_check::history::Call;
 use torpor_core::control::{ControlReply, ControlRequest, TenantRequest};
 use torpor_core::wire::Lane;
+use torpor_model::recovery::Refill;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Name, ServiceId};
-use torpor_state::map::Hash;
+use torpor_state::map::{Hash, NodeId};
 
 use crate::audit::RECOVERY;
 use crate::clients::{CallDraft, Stream};
@@ -13,6 +14,7 @@ use crate::dice::{Dice, ms, secs};
 use crate::faults::Fault;
 use crate::network::Barrier;
 use crate::scenarios::load::{add_tenant, sent_in};
+use crate::scenarios::recovery::{self, FOR_GOOD};
 use crate::scenarios::{hot, succeeded};
 use crate::setup::Setup;
 use crate::world::{Script, World, failure};
@@ -63,6 +65,80 @@ fn an_order_beside_a_shard_that_is_down_is_carried_out_later() {
     let is_refused =
         |it: &Call| it.answer().is_some_and(|it| it.code == Some(Code::TenantSuspended));
     assert!(!calls.is_empty() && calls.iter().all(is_refused));
+}
+
+#[test]
+fn a_deletion_and_a_suspension_outlast_the_recovery_of_a_shard_that_had_neither() {
+    for seed in 0..4 {
+        let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        undo_in_other_pool(
+            &mut world,
+            [TenantState::Deleting, TenantState::Suspended][seed as usize % 2],
+        )
+        .unwrap();
+    }
+}
+
+/// The pool that does not hold the tenant's own shard goes on from a node that was down during the order.
+fn undo_in_other_pool(world: &mut World, state: TenantState) -> Script {
+    world.wait_until_ready()?;
+    let services = add_tenant(world, TENANT, 12)?;
+    let own = world.map.replicas(world.map.shard_of(Hash::of_tenant(&services[0].tenant))).to_vec();
+    let pool: Vec<_> = world.nodes().filter(|it| !own.contains(it)).collect();
+    assert!(services.iter().any(|it| world.map.replicas(world.shard_of(it)).contains(&pool[0])));
+    world.start_stream(Stream { keyed: true, ..world.stream(&services, "/echo", 50) }, secs(1));
+    world.run_for(secs(3));
+    world.stop(pool[0], FOR_GOOD);
+    order(world, &services, state)?;
+    world.run_for(secs(8));
+    recover_from_first(world, &pool)?;
+    expect_in_force(world, &services, state)?;
+    if state == TenantState::Deleting { await_erasure(world, &services) } else { Ok(()) }
+}
+
+#[test]
+fn a_deletion_that_a_recovery_revives_spares_the_next_owner_in_other_shards() {
+    let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    revive_in_own_pool(&mut world).unwrap();
+}
+
+/// The tenant's own pool goes on from a node that stopped in the middle of the deletion.
+fn revive_in_own_pool(world: &mut World) -> Script {
+    world.wait_until_ready()?;
+    let services = add_tenant(world, TENANT, 12)?;
+    let pool =
+        world.map.replicas(world.map.shard_of(Hash::of_tenant(&services[0].tenant))).to_vec();
+    let (tenant, state) = (services[0].tenant.clone(), TenantState::Deleting);
+    let order = TenantRequest::Order { tenant, state, unix_ms: 0, key: None };
+    world.ask(None, &ControlRequest::Tenant(order))?.map_err(|it| failure("NoProgress", it))?;
+    world.run_for(secs(1));
+    world.stop(pool[0], FOR_GOOD);
+    await_free_name(world, &services[0].tenant)?;
+    let mut kept = add_tenant(world, TENANT, 12)?;
+    kept.retain(|it| !world.map.replicas(world.shard_of(it)).contains(&pool[0]));
+    recover_from_first(world, &pool)?;
+    world.run_for(secs(10));
+    let after = world.now..world.now + secs(2);
+    world.start_stream(world.stream(&kept, "/echo", 50), secs(1));
+    world.run_for(secs(2));
+    world.wait_for_answers()?;
+    let calls = sent_in(world, &after);
+    assert!(!calls.is_empty() && calls.iter().all(succeeded), "{:?}", calls[0]);
+    Ok(())
+}
+
+fn recover_from_first(world: &mut World, pool: &[NodeId]) -> Script {
+    pool[1..].iter().for_each(|node| world.stop(*node, FOR_GOOD));
+    world.shunned.extend(&pool[1..]);
+    world.start(pool[0]);
+    world.run_for(secs(3));
+    recovery::begin(world);
+    recovery::recover(world, Refill::Empty, None)?;
+    world.wait_until_placed()?;
+    world.run_for(secs(10));
+    Ok(())
 }
 
 fn play(world: &mut World) -> Script {
@@ -133,6 +209,10 @@ fn order(world: &mut World, services: &[ServiceId], state: TenantState) -> Scrip
         Some(*it) != world.leader_of(world.map.shard_of(Hash::of_tenant(&services[0].tenant)))
     });
     world.ask(entry, &order)?.map_err(|it| failure("NoProgress", it))?;
+    expect_in_force(world, services, state)
+}
+
+fn expect_in_force(world: &mut World, services: &[ServiceId], state: TenantState) -> Script {
     let after = world.now..world.now + secs(4);
     world.start_stream(world.stream(services, "/echo", 100), secs(1));
     world.run_for(secs(4));
@@ -149,15 +229,18 @@ fn order(world: &mut World, services: &[ServiceId], state: TenantState) -> Scrip
     }
 }
 
-fn await_erasure(world: &mut World, services: &[ServiceId]) -> Script {
-    let tenant: Name = services[0].tenant.clone();
-    let status = ControlRequest::Tenant(TenantRequest::Status { tenant });
+fn await_free_name(world: &mut World, tenant: &Name) -> Script {
+    let status = ControlRequest::Tenant(TenantRequest::Status { tenant: tenant.clone() });
     world.persist(|world| {
         Ok(match world.ask(None, &status)? {
             Err(problem) if problem.code == Code::NotFound => Ok(()),
             other => Err(format!("the tenant is still {other:?}")),
         })
-    })?;
+    })
+}
+
+fn await_erasure(world: &mut World, services: &[ServiceId]) -> Script {
+    await_free_name(world, &services[0].tenant)?;
     world.run_for(secs(1));
     let names: Vec<_> =
         services.iter().map(|it| format!("{}\0{}\0", it.tenant, it.service)).collect();
