@@ -165,8 +165,8 @@ impl Machine {
         let per_host = |bytes: usize| bytes / usize::from(hosts);
         let reserve_bytes = (memory.compiles / 2).min(8 * JOB_BYTES_MIN);
         let call_threads = (cores - cores / 4).min(24);
-        // Short calls stay on half of the hosts, so a busy node has one busy thread for each core.
-        let main_call_threads = (cores / 2).clamp(1, call_threads);
+        // That is the front's part of a short call. Such calls stay on half of the hosts.
+        let main_call_threads = (cores * 5 / 8).clamp(1, call_threads);
         Ok(Sizing {
             memory,
             hosts,
