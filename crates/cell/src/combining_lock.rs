@@ -37,6 +37,11 @@ impl<T> CombiningLock<T> {
         Some(state)
     }
 
+    /// For the holder: whether it was wanted since it took the lock, or last asked this.
+    pub fn take_want(&self) -> bool {
+        self.is_wanted() && self.wanted.swap(false, SeqCst)
+    }
+
     pub fn is_wanted(&self) -> bool {
         // Orders this look after the unlock before it, and the lock after it.
         fence(SeqCst);

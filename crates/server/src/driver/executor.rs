@@ -4,7 +4,10 @@
 //! the next. So a lone call crosses threads only to its cell host and back, and under load each turn
 //! serves many threads' calls. What can be done after a turn is: encoding, and waking other threads.
 //!
-//! One more thread keeps the core's time, and takes over from a thread that has done its share.
+//! One more thread keeps the core's time, and takes over from a thread that has done its share. On a large
+//! node it then keeps the core for as long as that is busy (`keeper.rs`).
+
+mod keeper;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -14,6 +17,7 @@ use tokio::sync::{Notify, mpsc};
 use torpor_cell::{CombiningLock, HostChannels, HostEvent};
 use torpor_core::event::{FencedReply, RequestId};
 
+use self::keeper::Kept;
 use super::alarm::AlarmListener;
 use super::call_thread::{CallThread, call_thread_of};
 use super::{Driver, Inbox, Input};
@@ -37,6 +41,7 @@ pub(super) struct Executor {
     /// The last turn left something in them.
     inbox_behind: AtomicBool,
     keeper: Notify,
+    kept: Kept,
     channels: OnceLock<Arc<HostChannels>>,
     pub call_threads: Box<[CallThread]>,
 }
@@ -52,9 +57,18 @@ pub(super) struct DeferredWork {
 
 impl Executor {
     pub fn new(call_threads: Box<[CallThread]>) -> Executor {
-        let (posted, inbox_filled, inbox_behind, keeper, channels) = Default::default();
+        let (posted, inbox_filled, inbox_behind, keeper, kept, channels) = Default::default();
         let driver = CombiningLock::new(None);
-        Executor { driver, posted, inbox_filled, inbox_behind, keeper, channels, call_threads }
+        Executor {
+            driver,
+            posted,
+            inbox_filled,
+            inbox_behind,
+            keeper,
+            kept,
+            channels,
+            call_threads,
+        }
     }
 
     /// News that came earlier waits for the keeper's first turn.
@@ -104,6 +118,9 @@ impl Executor {
     pub fn work(&self) {
         let mut deferred = DeferredWork::default();
         for _ in 0..TURNS_MAX {
+            if self.kept.is_kept() {
+                return self.kept.take_left().iter_mut().for_each(|it| self.run_deferred(it));
+            }
             let Some(mut guard) = self.driver.take_if_wanted() else { return };
             let Some(driver) = &mut *guard else { return };
             self.take_inputs(&mut driver.inbox, &mut driver.batch);
@@ -169,7 +186,10 @@ impl Executor {
                 // Behind all that a host reported, which is posted before it is said to be down.
                 Some(event) = lives.recv() => self.post([Input::Host(event)].into_iter()),
                 // A thread that is always wanted must still hear the alarm.
-                () = self.keeper.notified() => tokio::task::yield_now().await,
+                () = self.keeper.notified() => {
+                    tokio::task::yield_now().await;
+                    self.keep_while_busy();
+                }
             }
             self.work();
         }
