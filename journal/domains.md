@@ -45,6 +45,13 @@ A binding first marks its service, and is good for only 2 s from then. The job w
 It is a hash of the name and of a random seed, which is a row of the tenant and is erased with it. Deriving it from the tenant's floor of generations would need no row,
 but a shard that is recovered empty forgets that floor, and the last owner's records would count again.
 
+## The audit trail
+
+An entry must commit with its change, so it lies in the name's shard, and not in the service's. The trail was read from all shards already. A tenant that loses a name to another gets an entry too, without the other's token.
+A tenant that is being deleted gets none: its erasure passes the trail before the domains, so that entry would reach the name's next owner.
+
+Entries made a move cost storage, which it had not. So a tenant with no room can move names and upload certificates only until they fill 1 MiB, as with rollbacks.
+
 ## Figures
 
 Three nodes of a development build and one client shared three cores of a busy machine. Runs of 3 s took turns, with one call at a time.

@@ -34,6 +34,7 @@ macro_rules! causes {
 causes! {
     Connections       "connections"        "this node has too many connections",
     TenantConnections "tenant_connections" "this node has no room for more connections of this tenant",
+    HostNames         "host_names"         "this node is looking up too many host names",
     Seats             "seats"              "this node has no room for more calls of this tenant",
     Headers           "headers"            "this node has no room for more headers of this tenant",
     Bodies            "bodies"             "this node has no room for more bodies of this tenant",

@@ -306,6 +306,14 @@ impl TokenBody {
     }
 }
 
+/// Who has asked for a change, and when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    /// None for the operator.
+    pub token: Option<TokenId>,
+    pub unix_ms: u64,
+}
+
 /// An item of `GET /v1/tenants/{tenant}/audit`, which is ordered from the newest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEntry {
@@ -335,4 +343,10 @@ pub enum AuditAction {
     Prune,
     SuspendTenant,
     ResumeTenant,
+    AddDomain,
+    RemoveDomain,
+    /// It has gone to another tenant, whose token is not shown.
+    LoseDomain,
+    SetCertificate,
+    DeleteCertificate,
 }

@@ -8,13 +8,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_model::api::Change;
-use torpor_model::tenant::{AuditAction, AuditEntry, TokenId};
+use torpor_model::domain::Host;
+use torpor_model::tenant::{AuditAction, AuditEntry, Author, TenantState, TokenId};
 use torpor_model::{GenerationRecord, Name, ServiceId};
 
-use super::PruneCommand;
 use super::expiry::{self, GroupClock};
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
+use super::{PruneCommand, Standing, Token};
 use crate::map::Hash;
 
 /// Entries about a tenant itself. Beyond it, the oldest is forgotten.
@@ -103,6 +104,26 @@ pub(super) fn record_prune(
         generation: None,
         detail,
     };
+    retain(rows, clock, service, key, &(entry, 0))
+}
+
+/// Records a change of a service's domain, or of its certificate. The entry lies in the name's shard.
+pub(super) fn record_domain(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    (service, host): (&ServiceId, &Host),
+    (Author { token, unix_ms }, command): (Author, Token),
+    action: AuditAction,
+) -> Result<(), DiskError> {
+    // The erasure may have passed the trail already.
+    if Standing::load(rows, &service.tenant)?.state == TenantState::Deleting {
+        return Ok(());
+    }
+    let key = trail(&service.tenant).number(!unix_ms).number(0).name(service.service.as_str());
+    let key =
+        key.number(command.incarnation.0).number(command.number).number(Hash::of_host(host).0);
+    let (name, detail) = (Some(service.service.clone()), host.to_string());
+    let entry = AuditEntry { unix_ms, token, action, service: name, generation: None, detail };
     retain(rows, clock, service, key, &(entry, 0))
 }
 

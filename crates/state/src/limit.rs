@@ -6,10 +6,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
+use torpor_model::domain::Host;
 use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::Holdings;
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
+use super::certificates::{CertificateChange, Edit};
 use super::domains::{self, DOMAIN_BYTES, DomainCommand};
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::rules::Rules;
@@ -111,11 +113,29 @@ impl Limit {
                 {
                     Held::Refused(self.refusal(&tenant))
                 }
+                DomainCommand::Bind { host, .. } if left == 0 && has_long_trail(host, rows)? => {
+                    Held::Refused(self.refusal(&tenant))
+                }
+                _ => Held::Free,
+            },
+            Command::Certificates(change, _) if left == 0 => match &**change {
+                CertificateChange::Edit { name, by, .. }
+                    if domains::owner(rows, &name.host)?.map(|it| it.tenant) == *by
+                        && has_long_trail(&name.host, rows)? =>
+                {
+                    Held::Refused(self.refusal(&tenant))
+                }
                 _ => Held::Free,
             },
             _ => Held::Free,
         })
     }
+}
+
+/// Until then a tenant with no room can still move the name, and renew its certificate.
+fn has_long_trail(host: &Host, rows: &impl Rows) -> Result<bool, DiskError> {
+    let Some(service) = domains::owner(rows, host)? else { return Ok(false) };
+    Ok(audit::retained_bytes(rows, &service)? >= HISTORY_BYTES_MAX as u64)
 }
 
 /// Whether a tenant with no room may make this change, which is no deploy.
@@ -168,6 +188,10 @@ impl Command {
             Command::Change(change) | Command::Change0_4(change) => &change.service,
             Command::Domain(command) => match &**command {
                 DomainCommand::Bind { binding, .. } => &binding.service,
+                _ => return None,
+            },
+            Command::Certificates(change, _) => match &**change {
+                CertificateChange::Edit { by, edit: Edit::Put(_), .. } => return by.as_ref(),
                 _ => return None,
             },
             _ => return None,

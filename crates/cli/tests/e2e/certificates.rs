@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustls::pki_types::CertificateDer;
 
-use crate::harness::{Cluster, PATIENCE, files_under, run, wait_until};
+use crate::harness::{Cluster, Haproxy, PATIENCE, files_under, run, wait_until};
 use crate::members::{invite, join};
 use crate::tls::trusting;
 
@@ -99,6 +99,7 @@ pub fn mock_directory() -> serde_json::Value {
 }
 
 #[test]
+#[ignore = "needs haproxy"]
 fn every_node_shows_a_stored_certificate_and_a_new_one_once_it_is_ready() {
     let mut cluster = Cluster::start(3);
     cluster.nodes().for_each(|node| cluster.configure(node, "domain", "apps.test"));
@@ -112,9 +113,9 @@ fn every_node_shows_a_stored_certificate_and_a_new_one_once_it_is_ready() {
         made.put(&cluster, DOMAIN, &token).ok();
         wait_until("every node", || cluster.nodes().all(|it| made.is_shown(&cluster, it, DOMAIN)));
     }
+    let balancer = Haproxy::start(&cluster, str::to_owned);
     for (host, made) in [(DOMAIN, &second), (ONE_LABEL, &wildcard)] {
-        let address = &cluster.file.nodes[0].calls;
-        wait_until("a call", || call(address, host, made.certificate.der()).is_some());
+        wait_until("a call", || call(&balancer.tls, host, made.certificate.der()).is_some());
     }
     wait_until("the operator's certificate to be watched", || {
         let metrics = |node| {
@@ -196,6 +197,10 @@ fn a_certificate_that_is_unfit_or_somebody_elses_is_refused_with_its_cause() {
     assert!(good.is_shown(&cluster, 0, DOMAIN));
     cluster.cli(&["certificate", "delete", DOMAIN]).ok();
     wait_until("it to be gone", || !good.is_shown(&cluster, 0, DOMAIN));
+    assert_eq!(
+        crate::domains::domain_deeds(&cluster, "default", DOMAIN),
+        ["delete_certificate", "set_certificate by its token", "add_domain"]
+    );
 
     assert_eq!(cluster.cli(&["certificate", "acme"]).ok(), "ACME is off\n");
     for directory in ["http://127.0.0.1/dir", "https://a b", ""] {

@@ -24,6 +24,16 @@ fn add_all(cluster: &Cluster, domains: &[(&str, &str)]) {
     });
 }
 
+/// What a tenant's audit trail has about one name, from the newest.
+pub fn domain_deeds(cluster: &Cluster, tenant: &str, host: &str) -> Vec<String> {
+    let trail = cluster.cli(&["tenant", "audit", tenant, "--json"]).json();
+    let describe = |entry: &serde_json::Value| {
+        let by = if entry["token"].is_null() { "" } else { " by its token" };
+        format!("{}{by}", entry["action"].as_str().unwrap())
+    };
+    trail.as_array().unwrap().iter().filter(|it| it["detail"] == host).map(describe).collect()
+}
+
 /// HAProxy answers by itself while it takes the nodes for dead.
 fn balanced(ask: Ask) -> Answer {
     wait_for("a node's answer", || {
@@ -64,6 +74,8 @@ fn every_kind_of_call_reaches_a_domain_and_follows_it_beside_a_dead_node() {
     for node in cluster.nodes() {
         visit(&cluster, node, "www.flow.example").problem(404, "service_not_found");
     }
+    let deeds = domain_deeds(&cluster, "default", "www.flow.example");
+    assert_eq!(deeds, ["remove_domain", "add_domain"]);
 }
 
 #[test]
@@ -133,6 +145,9 @@ fn only_a_tenants_own_record_proves_that_it_owns_a_name() {
     dns.serve(&[format!("--txt-record={name},{next_value}")]);
     next.clone().key("k").send().json(201);
     assert_eq!(wanted_record(&first).1, value);
+    let deeds = |tenant| domain_deeds(&cluster, tenant, "shop.example");
+    assert_eq!(deeds("first"), ["lose_domain", "add_domain by its token"]);
+    assert_eq!(deeds("next"), ["add_domain by its token"]);
 
     cluster.cli(&["tenant", "delete", "next"]).ok();
     wait_for("the erasure", || {
@@ -140,4 +155,5 @@ fn only_a_tenants_own_record_proves_that_it_owns_a_name() {
     });
     assert_ne!(wanted_record(&claimant(&cluster, "next")).1, next_value);
     visit(&cluster, 0, "shop.example").problem(404, "service_not_found");
+    assert!(deeds("next").is_empty());
 }

@@ -50,7 +50,13 @@ impl CertificateRequest {
                 (query.hash(), Op::Query(Query::Certificates(query)))
             }
             CertificateRequest::Change(change, key) => {
-                let token = key.map_or(own_token, |key| Token::of_client(&key, &change));
+                let token = key.map_or(own_token, |key| match &*change {
+                    // A repeat has another time.
+                    CertificateChange::Edit { name, by, edit, .. } => {
+                        Token::of_client(&key, &(name, by, edit))
+                    }
+                    change => Token::of_client(&key, change),
+                });
                 (change.hash(), Op::Command(Command::Certificates(change, token), Guard::None))
             }
             CertificateRequest::Outlook | CertificateRequest::Claim => {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_model::domain::Host;
+use torpor_model::tenant::Author;
 use torpor_model::{CallKey, Digest, Generation, Name, ServiceId};
 use torpor_state::map::{GroupId, Hash};
 use torpor_state::{Binding, Command, DomainCommand, Query, Token};
@@ -20,9 +21,9 @@ pub enum DomainRequest {
     /// `Seed`: that of the tenant's challenges. If it has none yet, it gets this random one.
     Seed { tenant: Name, seed: Digest },
     /// `Stored`. The driver has checked the proof, if there is one.
-    Bind { service: ServiceId, host: Host, is_proven: bool, key: Option<CallKey>, unix_ms: u64 },
+    Bind { service: ServiceId, host: Host, is_proven: bool, key: Option<CallKey>, author: Author },
     /// `Stored`.
-    Unbind { service: ServiceId, host: Host, key: Option<CallKey> },
+    Unbind { service: ServiceId, host: Host, key: Option<CallKey>, author: Author },
     /// `Domains`. `limit` is at least 1.
     List { service: ServiceId, after: Option<Host>, limit: usize },
 }
@@ -44,9 +45,13 @@ impl DomainRequest {
             DomainRequest::Bind { service, .. } => {
                 to_shard(Hash::of_service(&service), DomainCommand::Open(service), io)
             }
-            DomainRequest::Unbind { service, host, key } => {
+            DomainRequest::Unbind { service, host, key, author } => {
                 let token = token(key.as_ref(), &service, io);
-                to_shard(Hash::of_host(&host), DomainCommand::Unbind { host, service, token }, io)
+                to_shard(
+                    Hash::of_host(&host),
+                    DomainCommand::Unbind { host, service, token, author },
+                    io,
+                )
             }
             DomainRequest::List { service, after, limit } => {
                 let op = Op::Query(Query::Domains { service, after, limit: limit + 1 });
@@ -57,11 +62,16 @@ impl DomainRequest {
 
     /// The second step of a `Bind`, whose service is at the generation `since`.
     pub(super) fn bind(self, since: Generation, io: &mut Io) -> Vec<(GroupId, Op)> {
-        let DomainRequest::Bind { service, host, is_proven, key, unix_ms } = self else {
+        let DomainRequest::Bind { service, host, is_proven, key, author } = self else {
             unreachable!("{self:?} opens no service");
         };
         let token = token(key.as_ref(), &(&service, is_proven), io);
-        let binding = Binding { service, since, created_unix_ms: unix_ms };
-        to_shard(Hash::of_host(&host), DomainCommand::Bind { host, binding, is_proven, token }, io)
+        let binding = Binding { service, since, created_unix_ms: author.unix_ms };
+        let author = author.token;
+        to_shard(
+            Hash::of_host(&host),
+            DomainCommand::Bind { host, binding, is_proven, token, author },
+            io,
+        )
     }
 }

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use torpor_fair::may_take;
 use torpor_model::call::Call;
 use torpor_model::domain::Host;
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Problem};
 use torpor_state::map::{GroupId, Hash};
 use torpor_state::{Query, ShardResponse};
@@ -70,8 +71,7 @@ impl Names {
         let held = self.lookups.entry(shard).or_default();
         if !may_take(*held, LOOKUPS_MAX.saturating_sub(self.waiting.len())) {
             let lease = self.lease(&host, io).filter(|it| it.row.service.is_some());
-            let full = || Code::Overloaded.because("this node is looking up too many host names");
-            return reply(id, lease.ok_or_else(full), io);
+            return reply(id, lease.ok_or_else(|| Overload::HostNames.into()), io);
         }
         *held += 1;
         let waiting = Waiting { host, since: io.now, asker: Asker::LookUp { counts_for: shard } };

@@ -8,6 +8,7 @@ use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::{Permit, Tenant};
 use torpor_model::call::Call;
+use torpor_model::overload::Overload;
 use torpor_model::{Instant, Problem, ServiceId};
 
 use super::call_thread::{CallThread, behind};
@@ -66,8 +67,7 @@ impl Inputs {
     }
 
     pub fn lookup_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
-        let claim =
-            self.lookup_seats.try_acquire(tenant, 1).ok_or_else(|| no_room_for("unknown hosts"))?;
+        let claim = self.lookup_seats.try_acquire(tenant, 1).ok_or(Overload::HostNames)?;
         Ok(ControlSeat { inputs: self, claim, bearer: None })
     }
 

@@ -126,7 +126,8 @@ fn shard_of(world: &World, host: &Host) -> GroupId {
 
 fn bind(world: &mut World, service: &ServiceId, host: &Host) -> Script {
     let (service, host, key) = (service.clone(), host.clone(), Some(world.new_key()));
-    let bind = DomainRequest::Bind { service, host, is_proven: true, key, unix_ms: 0 };
+    let bind =
+        DomainRequest::Bind { service, host, is_proven: true, key, author: Default::default() };
     let bound = world.ask(None, &ControlRequest::Domain(bind))?;
     bound.map(drop).map_err(|problem| failure("NoProgress", problem))
 }
@@ -189,7 +190,12 @@ fn issue(world: &mut World, claim: &OrderClaim) -> Script<Certificate> {
 fn upload(world: &mut World, by: &ServiceId, host: &Host) -> Script<Certificate> {
     let made = certificate(Source::Tenant, world.next_id(), 0);
     let (name, by) = (CertificateName::exact(host.clone()), Some(by.tenant.clone()));
-    let change = CertificateChange::Edit { name, by, edit: Edit::Put(made.clone()) };
+    let change = CertificateChange::Edit {
+        name,
+        by,
+        edit: Edit::Put(made.clone()),
+        author: Default::default(),
+    };
     ask(world, None, change.into()).map(|_| made)
 }
 

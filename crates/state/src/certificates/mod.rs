@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::certificate::{AcmeBody, CertificateFacts, CertificateName, CertificateStatus};
 use torpor_model::domain::Host;
 use torpor_model::secret::Sealed;
+use torpor_model::tenant::{AuditAction, Author};
 use torpor_model::{Code, Digest, Name};
 
 use self::orders::Order;
@@ -21,7 +22,7 @@ use self::record::Record;
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
-use crate::{GroupClock, ShardResponse, Standing, Token, domains, once};
+use crate::{GroupClock, ShardResponse, Standing, Token, audit, domains, once};
 
 /// Where the cluster's one ACME account lies.
 const ACCOUNT_HASH: Hash = Hash(0);
@@ -57,6 +58,7 @@ pub enum CertificateChange {
         name: CertificateName,
         by: Option<Name>,
         edit: Edit,
+        author: Author,
     },
     /// None turns ACME off.
     Account(Option<AcmeAccount>),
@@ -124,8 +126,28 @@ impl CertificateChange {
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
         let name = (self.hash(), token);
-        let make = |rows: &mut R| Stop::settle(self.make(rows, token, planted));
-        once::once_for_client(rows, clock, name, make, Result::is_ok).map(respond)
+        let (deed, mut is_made) = (self.deed(), false);
+        let make = |rows: &mut R| {
+            Stop::settle(self.make(rows, token, planted)).inspect(|it| is_made = it.is_ok())
+        };
+        let result = once::once_for_client(rows, clock, name, make, Result::is_ok)?;
+        if let Some((host, author, action)) = deed.filter(|_| is_made)
+            && let Some(service) = domains::owner(rows, &host)?
+        {
+            audit::record_domain(rows, clock, (&service, &host), (author, token), action)?;
+        }
+        Ok(respond(result))
+    }
+
+    /// What the audit trail of the name's owner gets, if it has one.
+    fn deed(&self) -> Option<(Host, Author, AuditAction)> {
+        let CertificateChange::Edit { name, edit, author, .. } = self else { return None };
+        let action = match edit {
+            Edit::Put(_) => AuditAction::SetCertificate,
+            Edit::Delete => AuditAction::DeleteCertificate,
+            Edit::Renew => return None,
+        };
+        (!name.is_wildcard).then(|| (name.host.clone(), *author, action))
     }
 
     fn make(
@@ -135,7 +157,7 @@ impl CertificateChange {
         planted: Planted,
     ) -> Result<CertificateReply, Stop> {
         match self {
-            CertificateChange::Edit { name, by, edit } => {
+            CertificateChange::Edit { name, by, edit, .. } => {
                 if let Some(tenant) = by.filter(|_| !planted.has(Bug::CertifyAnyName)) {
                     check_owner(rows, &name, &tenant)?;
                     Standing::load(rows, &tenant)?.refusal(&tenant).map_or(Ok(()), Err)?;

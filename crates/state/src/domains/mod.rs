@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::domain::{DomainSummary, Host};
-use torpor_model::tenant::TenantState;
+use torpor_model::tenant::{AuditAction, Author, TenantState, TokenId};
 use torpor_model::{Code, Digest, Generation, Name, ServiceId};
 
 use self::retirement::Retirement;
@@ -18,7 +18,7 @@ use crate::expiry::GroupClock;
 use crate::map::Hash;
 use crate::once::once_for_client;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
-use crate::{ShardResponse, Standing, Token};
+use crate::{ShardResponse, Standing, Token, audit};
 
 /// What a domain is charged to its tenant's storage, with room for a certificate.
 pub(crate) const DOMAIN_BYTES: u64 = 24 << 10;
@@ -45,9 +45,9 @@ pub enum DomainCommand {
     /// `Opened`. It goes to the service's shard before each `Bind`.
     Open(ServiceId),
     /// `Stored`. Without proof, a tenant can only move a name that it has.
-    Bind { host: Host, binding: Binding, is_proven: bool, token: Token },
+    Bind { host: Host, binding: Binding, is_proven: bool, token: Token, author: Option<TokenId> },
     /// `Stored`.
-    Unbind { host: Host, service: ServiceId, token: Token },
+    Unbind { host: Host, service: ServiceId, token: Token, author: Author },
     /// `Retired`. It goes to every shard, and `shard` tells the sender which has answered.
     Retire { retirement: Retirement, shard: Hash },
     /// To the service's shard, once no entry can use any of its old domains.
@@ -162,13 +162,13 @@ impl DomainCommand {
         rows: &mut R,
         clock: &mut GroupClock,
     ) -> Result<ShardResponse, DiskError> {
-        // A receipt is stored, and so holds no `ShardResponse`.
-        let mut once = |rows: &mut R, host, token, change: &dyn Fn(&mut R) -> Changed| {
-            let name = (Hash::of_host(host), token);
-            Ok(match once_for_client(rows, clock, name, change, Result::is_ok)? {
-                Ok(created) => ShardResponse::Stored { created },
-                Err(problem) => ShardResponse::Rejected(problem),
-            })
+        let mut once = |rows: &mut R, host, (author, token), change: &dyn Fn(&mut R) -> Changed| {
+            let (name, earlier) = ((Hash::of_host(host), token), owner(rows, host)?);
+            // A receipt is stored, and so holds no `ShardResponse`.
+            let result = once_for_client(rows, clock, name, change, Result::is_ok)?;
+            record(rows, clock, (host, earlier), (author, token))?;
+            Ok(result
+                .map_or_else(ShardResponse::Rejected, |created| ShardResponse::Stored { created }))
         };
         match &self {
             DomainCommand::Seed { tenant, seed } => {
@@ -180,16 +180,39 @@ impl DomainCommand {
                 key.put(rows, &seed).map(|()| ShardResponse::Domains(DomainResponse::Seed(seed)))
             }
             DomainCommand::Open(service) => retirement::open(rows, service),
-            DomainCommand::Bind { host, binding, is_proven, token } => {
-                once(rows, host, *token, &|rows| bind(rows, host, binding, *is_proven))
+            DomainCommand::Bind { host, binding, is_proven, token, author } => {
+                let author = Author { token: *author, unix_ms: binding.created_unix_ms };
+                once(rows, host, (author, *token), &|rows| bind(rows, host, binding, *is_proven))
             }
-            DomainCommand::Unbind { host, service, token } => {
-                once(rows, host, *token, &|rows| unbind(rows, host, service))
+            DomainCommand::Unbind { host, service, token, author } => {
+                once(rows, host, (*author, *token), &|rows| unbind(rows, host, service))
             }
             DomainCommand::Retire { retirement, shard } => retirement.advance(rows, *shard),
             DomainCommand::Close(it) => it.close(rows).map(|()| ShardResponse::Nothing),
         }
     }
+}
+
+/// Tells the audit trails of those whom it concerns, if a command has taken a name from its `earlier` service.
+fn record(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    (host, earlier): (&Host, Option<ServiceId>),
+    (author, token): (Author, Token),
+) -> Result<(), DiskError> {
+    let next = owner(rows, host)?;
+    let mut tell = |service, author, action| {
+        audit::record_domain(rows, clock, (service, host), (author, token), action)
+    };
+    match (&earlier, &next) {
+        _ if earlier == next => return Ok(()),
+        (Some(earlier), Some(next)) if earlier.tenant != next.tenant => {
+            tell(earlier, Author { token: None, ..author }, AuditAction::LoseDomain)?;
+        }
+        (Some(earlier), _) => tell(earlier, author, AuditAction::RemoveDomain)?,
+        (None, _) => {}
+    }
+    next.iter().try_for_each(|next| tell(next, author, AuditAction::AddDomain))
 }
 
 /// Whether the service has gained a domain.

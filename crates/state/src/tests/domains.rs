@@ -1,5 +1,7 @@
 //! Custom domains in one shard.
 
+use torpor_model::tenant::AuditAction;
+
 use super::*;
 
 fn host(number: usize) -> Host {
@@ -9,7 +11,8 @@ fn host(number: usize) -> Host {
 fn binding(number: usize, service: &ServiceId, is_proven: bool, attempt: u64) -> Command {
     let binding = Binding { service: service.clone(), since: Generation(1), created_unix_ms: 0 };
     let token = Token { incarnation: Incarnation(1), number: attempt };
-    Command::Domain(DomainCommand::Bind { host: host(number), binding, is_proven, token }.into())
+    let (host, author) = (host(number), None);
+    Command::Domain(DomainCommand::Bind { host, binding, is_proven, token, author }.into())
 }
 
 impl Group {
@@ -23,6 +26,23 @@ impl Group {
 
     fn owner(&self, number: usize) -> Option<ServiceId> {
         NameRow::read(self, &host(number)).unwrap().service
+    }
+
+    fn deeds(&self, service: &ServiceId) -> Vec<AuditAction> {
+        let topic = Topic::Audit(service.tenant.clone());
+        let survey = Survey { topic, after: Bytes::new(), limit: 1000 };
+        let ShardResponse::Survey(items) = survey.query(self).unwrap() else { panic!() };
+        let action = |item| if let Item::Audit(entry) = item { entry.action } else { panic!() };
+        items.into_values().map(action).collect()
+    }
+
+    /// Whether its tenant has room for it.
+    fn takes(&mut self, command: &Command, limit: Limit) -> bool {
+        self.index += 1;
+        let data = limit.entry(self.time, command);
+        let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
+        let found = apply(self, &entry, Default::default()).unwrap().found;
+        matches!(found, ShardResponse::Stored { .. })
     }
 
     fn listed(&self, service: &ServiceId) -> usize {
@@ -44,6 +64,9 @@ fn a_name_goes_to_another_tenant_only_with_proof_and_no_repeat_takes_it_back() {
     group.run(binding(0, &service("s"), true, 0));
     assert_eq!([&service("s"), &service("other"), &rival].map(|it| group.listed(it)), [0, 0, 1]);
     assert_eq!(crate::storage::stored_by(&group, &service("s").tenant).unwrap(), 0);
+    use AuditAction::{AddDomain, LoseDomain, RemoveDomain};
+    assert_eq!(group.deeds(&service("s")), [AddDomain, LoseDomain, AddDomain, RemoveDomain]);
+    assert_eq!(group.deeds(&rival), [AddDomain]);
     assert_eq!(group.owner(0), Some(rival));
 }
 
@@ -51,15 +74,23 @@ fn a_name_goes_to_another_tenant_only_with_proof_and_no_repeat_takes_it_back() {
 fn domains_count_toward_their_tenants_storage() {
     let mut group = Group::default();
     crate::storage::complete(&mut group).unwrap();
-    let limit = Limit::Quota(2 * crate::domains::DOMAIN_BYTES);
-    let are_taken = [0, 1, 2, 1].map(|number| {
-        group.index += 1;
-        let data = limit.entry(group.time, &binding(number, &service("s"), true, group.index));
-        let entry = LogEntry { position: LogPosition { term: 1, index: group.index }, data };
-        let found = apply(&mut group, &entry, Default::default()).unwrap().found;
-        matches!(found, ShardResponse::Stored { .. })
-    });
+    let limit = Limit::Quota(3 * crate::domains::DOMAIN_BYTES - 1);
+    let are_taken = [0, 1, 2, 1]
+        .map(|number| group.takes(&binding(number, &service("s"), true, group.index), limit));
     assert_eq!(are_taken, [true, true, false, true]);
+}
+
+#[test]
+fn a_tenant_with_no_room_can_move_a_name_but_not_fill_its_trail_without_end() {
+    let (mut group, services) = (Group::default(), [service("s"), service("other")]);
+    crate::storage::complete(&mut group).unwrap();
+    group.bind(0, &services[0], true).unwrap();
+    let moves = services.iter().rev().cycle().take(100_000);
+    let moves = moves
+        .take_while(|to| group.takes(&binding(0, to, false, group.index), Limit::Quota(0)))
+        .count();
+    let stored = crate::storage::stored_by(&group, &services[0].tenant).unwrap();
+    assert!(moves > 1000 && stored < 3 << 20, "{moves} moves left {stored} bytes");
 }
 
 #[test]
@@ -100,5 +131,6 @@ fn a_split_keeps_each_domain_with_its_listing() {
         let own = Vec::from_iter((0..50).filter(|it| range.contains(&Hash::of_host(&host(*it)))));
         assert_eq!(Vec::from_iter((0..50).filter(|it| successor.owner(*it).is_some())), own);
         assert_eq!(successor.listed(&service("s")), own.len());
+        assert_eq!(successor.deeds(&service("s")).len(), own.len());
     }
 }

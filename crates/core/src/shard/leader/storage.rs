@@ -68,7 +68,7 @@ impl Promise {
 fn is_unchecked_change(command: &Command) -> bool {
     matches!(command, Command::Change(it)
         if !matches!(it.change, Change::Deploy { .. } | Change::Delete | Change::Purge))
-        || matches!(command, Command::Domain(_))
+        || matches!(command, Command::Domain(_) | Command::Certificates(..))
 }
 
 /// A wait ends at the next tick, and the RPC must have time left then.

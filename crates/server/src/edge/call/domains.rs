@@ -3,11 +3,11 @@
 use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::domain::Host;
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use super::CallEdge;
 use super::addressing::service;
-use crate::budget::no_room_for;
 use crate::edge::activity::request_weight;
 use crate::edge::{Edge, headers};
 
@@ -43,7 +43,7 @@ impl CallEdge {
         arrived: Instant,
     ) -> Result<ServiceId, Problem> {
         let claim = self.room.bodies.try_acquire(None, Self::TASK_BYTES + request_weight(head));
-        let _claim = claim.ok_or_else(|| no_room_for("unknown hosts"))?;
+        let _claim = claim.ok_or(Overload::HostNames)?;
         let give_up = torpor_core::refuse_unaddressed_by(headers::timeout(&head.headers)?, arrived);
         let late = |_| {
             Code::RouteUnavailable

@@ -9,11 +9,11 @@ use http::StatusCode;
 use http::request::Parts;
 use torpor_core::control::CertificateRequest;
 use torpor_model::certificate::{AcmeStatus, CERTIFICATE_BYTES_MAX, CertificateName, Source};
-use torpor_model::tenant::Scope;
+use torpor_model::tenant::{Author, Scope};
 use torpor_model::{Code, Problem};
 use torpor_state::certificates::{CertificateChange, CertificateQuery, CertificateReply, Edit};
 
-use super::{ControlEdge, JSON_TIME_MAX, parse, render};
+use super::{ControlEdge, JSON_TIME_MAX, author, parse, render, unix_ms};
 use crate::certificates::pem::Identity;
 use crate::certificates::{account, acme, ask};
 use crate::driver::ControlSeat;
@@ -73,7 +73,8 @@ impl ControlEdge {
         let request = match edit {
             None => CertificateRequest::Read(CertificateQuery::Status { name, by }),
             Some(edit) => {
-                let change = CertificateChange::Edit { name, by, edit };
+                let author = Author { token: author(&seat), unix_ms: unix_ms() };
+                let change = CertificateChange::Edit { name, by, edit, author };
                 CertificateRequest::Change(change.into(), headers::key(&head.headers)?)
             }
         };

@@ -6,10 +6,11 @@ use http::request::Parts;
 use serde_json::json;
 use torpor_core::control::{Bearer, ControlReply, ControlRequest, DomainRequest};
 use torpor_model::domain::{Host, Proof};
+use torpor_model::tenant::Author;
 use torpor_model::{Code, Digest, Invalid, Problem, ServiceId};
 use torpor_state::Retirement;
 
-use super::{ControlEdge, parse, render, unix_ms};
+use super::{ControlEdge, author, parse, render, unix_ms};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, headers, invalid};
 
@@ -43,6 +44,8 @@ impl ControlEdge {
         head: &Parts,
     ) -> Result<Answer, Problem> {
         let (key, bearer) = (headers::key(&head.headers)?, seat.bearer.clone());
+        let token = author(&seat);
+        let author = || Author { token, unix_ms: unix_ms() };
         let ask = async |request| {
             let seat = self.inputs.bearers_seat(bearer.clone(), Some(service.tenant.clone()))?;
             seat.ask(ControlRequest::Domain(request), None).await
@@ -58,13 +61,16 @@ impl ControlEdge {
                 return Ok(render::reply(page.await?, None, &head.method));
             }
             DomainRoute::Remove(host) => {
-                let service = service.clone();
-                (ask(DomainRequest::Unbind { service, host: host.clone(), key }).await?, host)
+                let (service, author) = (service.clone(), author());
+                (
+                    ask(DomainRequest::Unbind { service, host: host.clone(), key, author }).await?,
+                    host,
+                )
             }
             DomainRoute::Add(host) => {
                 let bind = |is_proven| {
                     let (service, host, key) = (service.clone(), host.clone(), key.clone());
-                    DomainRequest::Bind { service, host, is_proven, key, unix_ms: unix_ms() }
+                    DomainRequest::Bind { service, host, is_proven, key, author: author() }
                 };
                 let mut bound = ask(bind(matches!(bearer, Some(Bearer::Operator { .. })))).await;
                 if bound.as_ref().is_err_and(|it| it.code == Code::DomainUnproven) {

@@ -50,7 +50,7 @@ impl Domain {
             host,
             is_proven: true,
             key,
-            unix_ms: 0,
+            author: Default::default(),
         })
     }
 
@@ -64,7 +64,12 @@ impl Domain {
         self.change(
             world,
             None,
-            &ControlRequest::Domain(DomainRequest::Unbind { service, host, key }),
+            &ControlRequest::Domain(DomainRequest::Unbind {
+                service,
+                host,
+                key,
+                author: Default::default(),
+            }),
             None,
         )
     }
