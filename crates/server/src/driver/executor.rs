@@ -124,6 +124,9 @@ impl Executor {
             let Some(mut guard) = self.driver.take_if_wanted() else { return };
             let Some(driver) = &mut *guard else { return };
             self.take_inputs(&mut driver.inbox, &mut driver.batch);
+            if self.wants_keeper(driver.batch.len()) {
+                self.kept.asked.notify_one();
+            }
             driver.turn(&mut deferred);
             drop(guard);
             self.run_deferred(&mut deferred);
@@ -186,9 +189,10 @@ impl Executor {
                 // Behind all that a host reported, which is posted before it is said to be down.
                 Some(event) = lives.recv() => self.post([Input::Host(event)].into_iter()),
                 // A thread that is always wanted must still hear the alarm.
-                () = self.keeper.notified() => {
+                () = self.keeper.notified() => tokio::task::yield_now().await,
+                () = self.kept.asked.notified() => {
+                    self.keep_for_a_while();
                     tokio::task::yield_now().await;
-                    self.keep_while_busy();
                 }
             }
             self.work();
