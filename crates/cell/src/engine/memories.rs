@@ -115,7 +115,8 @@ unsafe impl MemoryCreator for Memories {
         guard_bytes: usize,
     ) -> Result<Box<dyn LinearMemory>, String> {
         assert_eq!((reserved_bytes, guard_bytes), (Some(RESERVATION_BYTES), GUARD_BYTES));
-        Ok(Box::new(self.take(minimum, start::take_wanted()).map_err(|error| error.to_string())?))
+        let memory = start::with_wanted(|start| self.take(minimum, start));
+        Ok(Box::new(memory.map_err(|error| error.to_string())?))
     }
 }
 

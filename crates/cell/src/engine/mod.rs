@@ -26,7 +26,7 @@ pub(crate) use self::mapping::{Mapping, READ_WRITE};
 pub(crate) use self::memories::Memories;
 pub(crate) use self::profile::Profile;
 use self::stacks::Stacks;
-pub(crate) use self::start::{Start, starting};
+pub(crate) use self::start::{Start, is_starting, starting};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;

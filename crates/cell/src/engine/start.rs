@@ -7,6 +7,8 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use wasmtime::Result;
 
@@ -43,6 +45,18 @@ pub(crate) fn starting<T>(
     })
 }
 
-pub(super) fn take_wanted() -> Option<Arc<dyn Start>> {
-    WANTED.take()
+/// Only the thread that runs guests sets it.
+static IS_STARTING: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn with_wanted<T>(make: impl FnOnce(Option<Arc<dyn Start>>) -> T) -> T {
+    let Some(start) = WANTED.take() else { return make(None) };
+    IS_STARTING.store(true, SeqCst);
+    let made = make(Some(start));
+    IS_STARTING.store(false, SeqCst);
+    made
+}
+
+/// Whether a memory is being given its image, which happens once in a call. Safe in a signal handler.
+pub(crate) fn is_starting() -> bool {
+    IS_STARTING.load(SeqCst)
 }

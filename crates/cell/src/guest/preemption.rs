@@ -17,7 +17,7 @@ use wasmtime::{Func, Result, Store};
 
 use super::State;
 use super::fault::{self, SignalHandler};
-use crate::engine::Executable;
+use crate::engine::{Executable, is_starting};
 use crate::host::end_turn;
 use crate::text;
 
@@ -84,7 +84,8 @@ pub(super) fn preempt_at_return() {
 /// Only for the handler of `SIGALRM`, on the thread that runs guests, on the stack that was interrupted, and
 /// with no signal blocked.
 pub(crate) unsafe fn preempt(info: *mut siginfo_t, context: &mut ucontext_t) -> bool {
-    let Some(code) = running() else { return true };
+    // That takes a wake several ticks, and barring an interpreter's functions would add as much again.
+    let Some(code) = running().filter(|_| !is_starting()) else { return true };
     if !code.functions.contains(&text::next_address(context)) {
         let is_overdue = IS_OVERDUE.swap(true, SeqCst);
         is_overdue.then(|| code.bar(true));
