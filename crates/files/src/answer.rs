@@ -48,6 +48,14 @@ impl<H: Host> Site<'_, H> {
         let Some((path, is_folder)) = decode(&target[self.order.prefix_bytes..]) else {
             return Ok(plain(files, 400, &[], "No file can have this path.\n"));
         };
+        if self.belongs_elsewhere(target) {
+            return Ok(plain(
+                files,
+                400,
+                &[],
+                "This path, spelled otherwise, has another route.\n",
+            ));
+        }
         if !(is_folder || path.is_empty())
             && let Some(found) = self.find(path.clone()).await?
         {
@@ -68,6 +76,16 @@ impl<H: Host> Site<'_, H> {
             return self.present(found, files.fallback_status).await;
         }
         Ok(plain(files, 404, &[], "There is no such file.\n"))
+    }
+
+    /// Whether a route with a longer prefix would take the path, if there were no escapes.
+    fn belongs_elsewhere(&self, path: &str) -> bool {
+        let decoded = |text: &str| Vec::from_iter(percent_decode_str(text.trim_end_matches('/')));
+        self.order.other_prefixes.iter().map(|other| decoded(other)).any(|other| {
+            let is_below = |rest: &[u8]| matches!(rest, [] | [b'/', ..]);
+            other.len() > decoded(&path[..self.order.prefix_bytes]).len()
+                && decoded(path).strip_prefix(&other[..]).is_some_and(is_below)
+        })
     }
 
     async fn find(&mut self, path: String) -> Result<Option<Found>, Lacking> {

@@ -83,6 +83,7 @@ impl Site {
             generation: Generation(1),
             listing,
             prefix_bytes: "/site".len(),
+            other_prefixes: Vec::new(),
             files: settings.into(),
             refuse_by: Instant::NEVER,
             response_bytes_max: 1 << 20,
@@ -163,6 +164,15 @@ fn a_path_finds_its_file_or_its_index_and_nothing_outside() {
         (post.status, options.status, header(&post, "allow")),
         (405, 204, "GET, HEAD, OPTIONS")
     );
+}
+
+#[test]
+fn no_spelling_gets_past_another_routes_prefix() {
+    let mut site = Site::named(&["b/x", "bx", "ü/x"], Files::default());
+    site.order.other_prefixes = ["/", "/site/b/", "/site/%C3%BC"].map(String::from).into();
+    let statuses =
+        ["/%62/x", "/%62", "/%c3%bc/x", "/ü/x", "/%62x"].map(|it| site.get(it, &[]).status);
+    assert_eq!(statuses, [400, 400, 400, 400, 200]);
 }
 
 #[test]

@@ -58,6 +58,8 @@ pub struct FileOrder {
     pub listing: Digest,
     /// So much of the request's target is the route's prefix.
     pub prefix_bytes: usize,
+    /// Those of the other routes that an escape could hide the target from, as prefixes match letter by letter.
+    pub other_prefixes: Vec<String>,
     pub files: Arc<Files>,
     /// A call that still waits for its first bytes by then is refused.
     pub refuse_by: Instant,

@@ -129,6 +129,10 @@ fn nothing_outside_the_folder_or_hidden_in_it_is_published() {
         [200, 404, 404]
     );
     assert_eq!(["/../secret", "/%2e%2e/secret", "/..%2fsecret"].map(status), [400; 3]);
+    write(&cluster, "b/x", "hush");
+    manifest(&cluster, &format!("[[routes]]\nroute = '/b'\nsource = {:?}", repo(HELLO)));
+    cluster.change(&["deploy"]);
+    assert_eq!(status("/%62/x"), 400);
     manifest(&cluster, "fallback = '.env'");
     cluster.cli(&["check"]).fails(1, "is not among the files");
 }

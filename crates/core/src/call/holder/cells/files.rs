@@ -69,12 +69,16 @@ impl Cells {
         self.files.tenants.add(accepted.tenant());
         let (host, activation) = (HostId::FILES, ActivationId(io.number()));
         let (prefix, files) = pinned.files().expect("its route has files");
+        let is_escaped = accepted.call.request.target.contains('%');
+        let others = pinned.revision().routes.iter().map(|route| &route.prefix);
+        let others = others.filter(|other| *other != prefix && (is_escaped || other.contains('%')));
         io.effects.push(Effect::ServeFiles(Box::new(FileOrder {
             id: activation,
             service: accepted.call.service.clone(),
             generation: pinned.record.generation,
             listing: pinned.component,
             prefix_bytes: prefix.trim_end_matches('/').len(),
+            other_prefixes: others.cloned().collect(),
             files: files.clone(),
             refuse_by: accepted.deadline.refuse_by(),
             response_bytes_max: pinned.response_bytes_max(),
