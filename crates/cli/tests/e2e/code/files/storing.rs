@@ -10,6 +10,7 @@ use torpor_packs::{Found, Reader, Wait};
 use super::{MIB, manifest, noise, tenant, write};
 use crate::harness::process::{self, Owned, Signal};
 use crate::harness::{Cluster, Flow, wait_for, wait_until};
+use crate::members::{invite, join};
 
 const PART_BYTES: usize = 4 * MIB;
 const STORED: &str = "/holdings/storage_bytes";
@@ -118,6 +119,42 @@ fn files_outlive_a_node_killed_in_mid_upload_a_lost_disk_and_damage() {
         assert!(cluster.call(2, "site", "/film").send().body == film);
         [first, last].iter().all(|it| reader(&cluster, 2).record(part_name(Digest::of(it))).is_ok())
     });
+}
+
+#[test]
+fn files_follow_their_shard_through_splits_and_moves() {
+    let mut cluster = Cluster::start(1);
+    let film = noise(1, 3 * PART_BYTES);
+    manifest(&cluster, "");
+    write(&cluster, "film", &film);
+    for page in ["one", "two"] {
+        write(&cluster, "index.html", page);
+        cluster.change(&["deploy"]);
+    }
+    let stored = tenant(&cluster, STORED);
+    for (name, host) in [("n2", "127.0.0.2"), ("n3", "127.0.0.3")] {
+        let token = invite(&cluster, name, host);
+        let node = join(&mut cluster, name, &token);
+        cluster.wait_ready(node);
+    }
+    wait_until("the shard to split", || {
+        assert_served(&cluster, "/", b"two");
+        cluster.control(0, "/v1/map").send().json(200)["ranges"].as_array().unwrap().len() >= 3
+    });
+    cluster.cli(&["node", "drain", "n1"]).ok();
+    assert_served(&cluster, "/film", &film);
+
+    cluster.cli(&["node", "remove", "n1"]).ok();
+    cluster.kill(0);
+    cluster.file.nodes.remove(0);
+    assert_served(&cluster, "/film", &film);
+    assert_eq!(tenant(&cluster, STORED), stored);
+    cluster.change(&["rollback", "--to", "1"]);
+    assert_served(&cluster, "/", b"one");
+    assert!(cluster.cli(&["deploy"]).stderr.contains("new: 1 KiB"));
+    cluster.cli(&["prune", "site", "--keep", "1"]).ok();
+    assert_served(&cluster, "/", b"two");
+    assert_served(&cluster, "/film", &film);
 }
 
 #[test]
