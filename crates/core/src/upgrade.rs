@@ -20,11 +20,14 @@ use torpor_state::planted::{Bug, Planted};
 
 use crate::event::Effect;
 use crate::io::Io;
+pub use crate::telemetry::logs::PassedLogs;
 
 /// A node serves on for this long after it has heard of a switch, so that all have heard before any pauses.
 pub const NOTICE: Duration = Duration::from_millis(500);
 /// How long it then waits for calls in flight.
 pub const DRAIN_MAX: Duration = Duration::from_millis(1300);
+/// For the failures of the calls that are left to reach their clients.
+pub const CUT_MAX: Duration = Duration::from_millis(100);
 /// How long the next program lets clients wait for a cluster that does not answer.
 pub const RESUME_MAX: Duration = Duration::from_secs(10);
 
@@ -34,10 +37,12 @@ pub enum UpgradeEvent {
     Ordered(Order),
     /// The end of preparing for the order with this number, or the reason why the node cannot switch.
     Checked(u64, Check),
-    /// The listeners accept no more.
+    /// New clients wait from now on.
     Closing,
     /// No further `Event::Call` comes. Gets `Proceed` once no member has a call left.
     Closed,
+    /// The time for that is over. Guests are stopped, and their calls fail.
+    Cut,
     /// The process has taken over from another, and clients wait. Gets `Proceed` once it can answer them.
     Resuming,
 }

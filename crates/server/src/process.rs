@@ -15,7 +15,7 @@ use torpor_fair::Budget;
 use torpor_model::secret::SecretKey;
 use torpor_state::Incarnation;
 use torpor_state::planted::Planted;
-use torpor_store::{Condition, Opened};
+use torpor_store::{Condition, OpenError, Opened};
 
 use crate::certificates::Orderer;
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
@@ -87,7 +87,13 @@ fn start(config: NodeConfig, inheritance: (&Places, Sockets)) -> anyhow::Result<
         })?;
     }
     let opened =
-        disk::open_store(&config, &credentials.charter, credentials.node, files.clone(), memory)?;
+        disk::open_store(&config, &credentials.charter, credentials.node, files.clone(), memory);
+    if let Err(error) = &opened
+        && let Some(OpenError::Newer { format, .. }) = error.downcast_ref()
+    {
+        inheritance.0.give_way_for(*format)?;
+    }
+    let opened = opened?;
     // Not earlier: the store survives panics that come from opening a damaged file.
     abort_on_panic();
     match &opened.condition {
@@ -166,7 +172,11 @@ fn serve(
         )
     })?;
     links.orders.learn(places.kept_order());
-    peers.block_on(links.inquire_at_start());
+    // A process that only changes its program has been inquiring all along, and its clients wait.
+    let has_taken_over = inherited.are_any();
+    if !has_taken_over {
+        peers.block_on(links.inquire_at_start());
+    }
     let disk = DiskThreads::start(opened.store, sizing.store_readers, &inputs)?;
     let follower = Follower {
         places: places.clone(),
@@ -187,7 +197,8 @@ fn serve(
         read_ahead,
         metrics: metrics.clone(),
     };
-    let (state, queues) = ((core_config, opened.recovered), (inputs.clone(), inbox));
+    let (state, queues) =
+        ((core_config, opened.recovered, inherited.logs.take()), (inputs.clone(), inbox));
     let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
     let calls_port = call_listener.local_addr()?.port();
@@ -214,9 +225,9 @@ fn serve(
         anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
     };
     let call_listener = listener(call_listener, sizing.call_connections)?
-        .inheriting(std::mem::take(&mut inherited.calls));
+        .inheriting(has_taken_over.then(|| std::mem::take(&mut inherited.calls)));
     let control_listener = listener(control_listener, sizing.control_connections)?
-        .inheriting(std::mem::take(&mut inherited.control));
+        .inheriting(has_taken_over.then(|| std::mem::take(&mut inherited.control)));
     let watched = Watched {
         calls: call_listener.connection_table(),
         control: control_listener.connection_table(),
@@ -243,9 +254,6 @@ fn serve(
         watched,
     };
     let control_workers = Workers::of([control.handle().clone()]);
-    if inherited.are_any() {
-        control.block_on(follower.resume());
-    }
     drop(inherited);
     let listeners = [
         Serving(
@@ -257,6 +265,9 @@ fn serve(
             control.spawn(control_listener.serve(control_edge, control_workers)),
         ),
     ];
+    if has_taken_over {
+        control.block_on(follower.resume(&listeners));
+    }
     announce(&config, sizing);
 
     let successor = control.block_on(async {
@@ -273,8 +284,11 @@ fn serve(
         }
     });
     drop((accepting, call_threads, control, peers, heartbeats));
-    core.stop();
-    Ok(successor)
+    let logs = core.stop();
+    Ok(successor.map(|(program, mut sockets)| {
+        sockets.logs = logs;
+        (program, sockets)
+    }))
 }
 
 fn core_config(

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use torpor_core::event::Event;
-use torpor_core::upgrade::{DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEffect, UpgradeEvent};
+use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEffect, UpgradeEvent};
 use torpor_core::wire::Lane;
 use torpor_model::upgrade::{Check, Order, Program, Slot};
 use torpor_state::map::NodeId;
@@ -43,7 +43,7 @@ impl Programs {
         })
     }
 
-    /// Whether connections wait in the kernel.
+    /// Whether new connections wait.
     pub fn is_paused(&self) -> bool {
         self.phase != Phase::Serving
     }
@@ -55,6 +55,9 @@ impl World {
         let programs = &mut self.machines[node].programs;
         let program = programs.replacement(programs.installed).and_then(Result::ok);
         programs.running = program.unwrap_or(programs.installed);
+        if programs.running.store_format < programs.store_format && !programs.is_paused() {
+            programs.running = programs.next.unwrap_or(programs.running);
+        }
         let Programs { running, store_format, .. } = *programs;
         if running.store_format < store_format {
             self.fail("StoreTooNew", format_args!("n{} cannot open it with {running}", node.0));
@@ -126,7 +129,12 @@ impl World {
         self.enter(node, Phase::Draining);
         self.tell(node, Event::Upgrade(UpgradeEvent::Closing));
         self.await_control_requests(node);
-        self.when_awake(node, DRAIN_MAX, |world, node| world.proceed(node, Phase::Draining));
+        self.when_awake(node, DRAIN_MAX, World::cut_calls);
+    }
+
+    fn cut_calls(&mut self, node: NodeId) {
+        self.tell(node, Event::Upgrade(UpgradeEvent::Cut));
+        self.when_awake(node, CUT_MAX, |world, node| world.proceed(node, Phase::Draining));
     }
 
     fn await_control_requests(&mut self, node: NodeId) {

@@ -35,7 +35,9 @@ impl Client {
     }
 
     pub async fn upgrade(&self, step: Step) -> anyhow::Result<Order> {
-        let ask = Ask::new(Method::POST, "/v1/cluster/upgrade".into()).changing(HARMLESS);
+        let ask = Ask::new(Method::POST, "/v1/cluster/upgrade".into());
+        // Preparing changes nothing that a script must find out about.
+        let ask = if matches!(step, Step::Prepare { .. }) { ask } else { ask.changing(HARMLESS) };
         parse(&self.send(ask.with_body("application/json", serde_json::to_vec(&step)?)).await?)
     }
 

@@ -1,5 +1,7 @@
 //! Stopping a node costs no call, and neither does giving every node another engine.
 
+mod switch;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -8,10 +8,23 @@ use torpor_model::Instant;
 use torpor_state::map::{NodeId, Shard};
 
 use super::Node;
-use crate::event::Effect;
-use crate::upgrade::{UpgradeEffect, UpgradeEvent, Wait};
+use crate::event::{Effect, Event};
+use crate::upgrade::{PassedLogs, UpgradeEffect, UpgradeEvent, Wait};
+
+const CUT: &str = "its node switched to another program";
 
 impl Node {
+    /// The node's end. The logs tell of all work that is cut short by it.
+    pub fn pass_logs(mut self, now: Instant) -> PassedLogs {
+        self.handle(now, Event::Upgrade(UpgradeEvent::Cut));
+        self.logs.pass_on(&self.io)
+    }
+
+    /// Before the first event.
+    pub fn resume_logs(&mut self, logs: PassedLogs) {
+        self.logs.resume(logs);
+    }
+
     pub(super) fn upgrade_event(&mut self, event: UpgradeEvent) {
         let upgrade = &mut self.io.upgrade;
         match event {
@@ -23,6 +36,7 @@ impl Node {
             // Its schedulers then claim no more ticks.
             UpgradeEvent::Closing => self.io.stopping.closed = true,
             UpgradeEvent::Closed => upgrade.wait = Some(Wait::ForQuiet),
+            UpgradeEvent::Cut => self.cells.cut_all(CUT, &self.leases, &mut self.io),
             UpgradeEvent::Resuming => upgrade.wait = Some(Wait::ForHolders),
         }
     }

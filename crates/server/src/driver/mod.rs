@@ -27,6 +27,7 @@ use torpor_cell::{Heap, HostEvent, Hosts, now};
 use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
 use torpor_core::event::{Effect, Event, RequestId};
+use torpor_core::upgrade::PassedLogs;
 use torpor_model::activation::HostId;
 use torpor_model::{Digest, Instant};
 use torpor_state::disk::Recovered;
@@ -66,14 +67,14 @@ pub(crate) struct Outputs {
 
 pub(crate) struct CoreThread {
     stop: oneshot::Sender<()>,
-    thread: JoinHandle<()>,
+    thread: JoinHandle<Option<PassedLogs>>,
 }
 
 impl CoreThread {
     /// Returns once the cell hosts are reaped.
-    pub fn stop(self) {
+    pub fn stop(self) -> Option<PassedLogs> {
         drop(self.stop);
-        self.thread.join().expect("a panic ends the process");
+        self.thread.join().expect("a panic ends the process")
     }
 }
 
@@ -98,7 +99,7 @@ struct Driver {
 
 /// `host_lives` tells of hosts that come and go.
 pub(crate) fn start(
-    (config, recovered): (Config, Recovered),
+    (config, recovered, logs): (Config, Recovered, Option<PassedLogs>),
     (inputs, inbox): (Inputs, Inbox),
     host_lives: mpsc::Receiver<HostEvent>,
     outputs: Outputs,
@@ -109,6 +110,7 @@ pub(crate) fn start(
     let (usage, usage_left) = UsageJournal::open(cluster, config.node);
     let (bounds, mut node) = (config.bounds, Node::new(config, recovered, now()));
     node.resume_usage(&usage_left);
+    logs.into_iter().for_each(|logs| node.resume_logs(logs));
     node.share_body_budget(outputs.room.bodies.clone());
     node.handle(now(), Event::Notices(outputs.links.notices.known().notices.clone()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
@@ -151,7 +153,7 @@ pub(crate) fn start(
                 () = executor.keep(alarm_listener, host_lives) => {}
             }
         });
-        drop(executor.close());
+        executor.close().map(|driver| driver.node.pass_logs(now()))
     })?;
     Ok(CoreThread { stop, thread })
 }

@@ -171,6 +171,10 @@ impl ConnectionTable {
         slot
     }
 
+    pub(super) fn has_room_beside(&self, connections: usize) -> bool {
+        !self.crowd().plus(Crowd { connections, bytes: 0 }).reaches(self.crowded)
+    }
+
     /// Whether a quarter of it is taken.
     pub(super) fn is_busy(&self) -> bool {
         self.crowd().reaches(self.bound.sixteenths(4))

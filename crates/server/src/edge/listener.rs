@@ -2,11 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::closing::{HANDSHAKES_END_WITHIN, refuse_new_connections};
+use super::lobby::Lobby;
+use super::passing::GAP;
 use super::{Certificates, ConnectionTable, Crowd, Edge, Passed, Proxies, connection, roaming};
 use crate::net::{self, Backlog};
 use crate::workers::{Workers, is_flooded};
@@ -19,7 +22,7 @@ pub(crate) struct Listener {
     table: Arc<ConnectionTable>,
     certificates: Option<Arc<Certificates>>,
     proxies: Proxies,
-    inherited: Vec<Passed>,
+    inherited: Option<Vec<Passed>>,
 }
 
 impl Listener {
@@ -32,7 +35,7 @@ impl Listener {
             table,
             certificates: None,
             proxies: Proxies::default(),
-            inherited: Vec::new(),
+            inherited: None,
         })
     }
 
@@ -45,8 +48,8 @@ impl Listener {
         Listener { proxies, ..self }
     }
 
-    /// It serves these before it accepts any.
-    pub fn inheriting(self, inherited: Vec<Passed>) -> Listener {
+    /// With some, it serves nobody before [`ConnectionTable::resume`].
+    pub fn inheriting(self, inherited: Option<Vec<Passed>>) -> Listener {
         Listener { inherited, ..self }
     }
 
@@ -54,15 +57,21 @@ impl Listener {
         self.table.clone()
     }
 
-    /// Returns after [`ConnectionTable::close`], once its connections have ended, or as soon as it passes them on.
+    /// Returns after [`ConnectionTable::close`], once its connections have ended, or are ready for the next program.
     pub async fn serve(mut self, edge: impl Edge, workers: Workers) {
-        let inherited = std::mem::take(&mut self.inherited);
-        if crate::upgrade::has_inherited_sockets() {
+        let (edge, mut waited) = (Arc::new(edge), Vec::new());
+        let (inherited, passing) = (self.inherited.take(), &self.table.passing);
+        let lobby = |ends, gap| {
+            let (listener, table, timeouts) = (&self.socket, &*self.table, Default::default());
+            Lobby { listener, table, edge: &edge, ends, gap, timeouts }
+        };
+        if let Some(inherited) = inherited {
+            waited = lobby(&passing.resumes, Duration::ZERO).run(inherited).await;
             self.table.catching_up.begin(workers.main_threads());
         }
         let closed = async {
             self.table.closing.begun().await;
-            if self.table.passing.has_begun() {
+            if passing.has_begun() {
                 return;
             }
             if let Err(error) = refuse_new_connections(&self.socket) {
@@ -72,17 +81,20 @@ impl Listener {
         };
         tokio::select! {
             biased;
-            () = self.accept(inherited, edge, workers) => {}
+            () = self.accept(waited, &edge, workers) => {}
             () = closed => {}
         }
-        drop(self.socket);
-        if !self.table.passing.has_begun() {
-            self.table.vacated().await;
+        if passing.has_begun() {
+            passing.is_diverted.begin();
+            let waited = lobby(&passing.leaves, GAP).run(Vec::new()).await;
+            return waited.into_iter().for_each(|it| passing.add(it.socket, it.origin));
         }
+        drop(self.socket);
+        self.table.vacated().await;
     }
 
-    async fn accept(&self, mut inherited: Vec<Passed>, edge: impl Edge, workers: Workers) {
-        let (edge, http) = (Arc::new(edge), Arc::new(connection::protocols()));
+    async fn accept(&self, mut inherited: Vec<Passed>, edge: &Arc<impl Edge>, workers: Workers) {
+        let http = Arc::new(connection::protocols());
         loop {
             let (socket, origin) = match inherited.pop() {
                 Some(Passed { socket, origin }) => (Ok(socket), origin),

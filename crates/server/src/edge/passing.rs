@@ -1,7 +1,7 @@
 //! A listener's part in a change of program.
 //!
-//! It stops accepting, so new connections wait in the kernel. An idle one of plain HTTP/1 has no state in this
-//! process, and passes to the next program. All others end as they do in a stop, only sooner.
+//! New connections wait in the [lobby](super::lobby) for the next program. So does an idle one of plain HTTP/1, which
+//! has no state in this process. All others end as they do in a stop, only sooner.
 
 use std::net::{IpAddr, TcpStream};
 use std::os::fd::RawFd;
@@ -12,13 +12,16 @@ use serde::{Deserialize, Serialize};
 use torpor_cell::descriptors::duplicate;
 
 use super::activity::{Activity, Output, Stage};
+use super::closing::Closing;
 use super::{ConnectionSlot, ConnectionTable};
 
 /// A busy client sends its next request within this, and is then told that the connection ends.
 pub(super) const PASSING_GRACE: Duration = Duration::from_millis(200);
 /// For requests that cross a GOAWAY, where the client does not answer it.
 const CROSSING: Duration = Duration::from_millis(300);
-const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+/// Generous for the time between two programs, in which no call can be refused.
+pub(super) const GAP: Duration = Duration::from_millis(250);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whom a connection is from, as its start has shown.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,13 +37,20 @@ pub(crate) struct Passed {
     pub origin: Option<Origin>,
 }
 
-/// Some while a listener passes its connections on.
 #[derive(Default)]
-pub(super) struct Passing(Mutex<Option<Vec<Passed>>>);
+pub(super) struct Passing {
+    /// Some while the listener passes its connections on.
+    passed: Mutex<Option<Vec<Passed>>>,
+    /// The listener gives the table no more connections.
+    pub is_diverted: Closing,
+    /// The ends of the lobby: in the program that has taken over, and in the one that hands over.
+    pub resumes: Closing,
+    pub leaves: Closing,
+}
 
 impl Passing {
     fn with<T>(&self, work: impl FnOnce(&mut Option<Vec<Passed>>) -> T) -> T {
-        work(&mut self.0.lock().expect("a panic ends the process"))
+        work(&mut self.passed.lock().expect("a panic ends the process"))
     }
 
     pub fn has_begun(&self) -> bool {
@@ -53,6 +63,10 @@ impl Passing {
 }
 
 impl Activity {
+    fn is_left_open(&self) -> bool {
+        self.is_http2 && self.is_idle() && self.output == Output::Flushed
+    }
+
     /// Whether the next byte begins a request of HTTP/1, and the client has been sent all that it is due.
     fn is_between_requests(&self) -> bool {
         self.is_quiet
@@ -73,25 +87,41 @@ impl ConnectionSlot {
 }
 
 impl ConnectionTable {
-    /// Returns once no request is open, and none can come. `listener` is the task that accepts.
-    pub async fn pass_on(&self, listener: impl Future) {
+    /// For the program that has taken over, once it can answer.
+    pub fn resume(&self) {
+        self.passing.resumes.begin();
+    }
+
+    /// Returns once no request is open, and none can come.
+    pub async fn pass_on(&self) {
         self.passing.with(|passed| *passed = Some(Vec::new()));
         self.close();
-        listener.await;
+        self.passing.is_diverted.begun().await;
         let began = tokio::time::Instant::now();
         let is_over = |it: &Activity| {
-            let is_left = it.is_http2 && it.is_idle() && it.output == Output::Flushed;
-            it.is_shut || (is_left && began.elapsed() > PASSING_GRACE + CROSSING)
+            it.is_shut || (it.is_left_open() && began.elapsed() > PASSING_GRACE + CROSSING)
         };
-        loop {
+        self.until_all(is_over).await;
+    }
+
+    pub async fn answered(&self) {
+        self.until_all(|it| it.is_shut || it.is_left_open()).await;
+    }
+
+    async fn until_all(&self, test: impl Fn(&Activity) -> bool) {
+        while !self.all(&test) {
             tokio::time::sleep(LOOK_INTERVAL).await;
-            if self.all(is_over) {
-                return;
-            }
         }
     }
 
-    pub fn take_passed(&self) -> Vec<Passed> {
-        self.passing.with(|passed| passed.replace(Vec::new()).unwrap_or_default())
+    /// Returns the connections for the next program. `listener` is the task that accepts.
+    pub async fn leave(&self, listener: impl Future) -> Vec<Passed> {
+        self.passing.leaves.begin();
+        listener.await;
+        self.take_passed()
+    }
+
+    pub(super) fn take_passed(&self) -> Vec<Passed> {
+        self.passing.with(|passed| passed.as_mut().map(std::mem::take).unwrap_or_default())
     }
 }

@@ -45,6 +45,11 @@ pub(super) async fn open(
     Ok(origin)
 }
 
+/// Of the header at the `start` of a connection. Zero if there is none.
+pub(super) fn length(start: &[u8]) -> usize {
+    parse(start).map_or(0, |(length, ..)| length)
+}
+
 /// What follows any header. It stays unread.
 pub(super) async fn first_byte(socket: &TcpStream) -> io::Result<u8> {
     Ok(peek(socket, &mut [0]).await?[0])

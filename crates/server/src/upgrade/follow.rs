@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 use torpor_core::event::Event;
-use torpor_core::upgrade::{DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEvent};
+use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEvent};
 use torpor_model::upgrade::{Check, Order};
 use torpor_store::Store;
 
@@ -85,29 +85,32 @@ impl Follower {
         self.files.run(keep).await
     }
 
-    /// Stops accepting, and waits for the short calls of all nodes. Idle connections join the `sockets`.
+    /// Waits for the short calls of all nodes. Idle and new connections join the `sockets`.
     pub async fn pause(&self, listeners: [Serving; 2], sockets: &mut Sockets) {
-        tracing::info!(event = "Switching", "takes no connections until the next program runs");
+        tracing::info!(event = "Switching", "lets clients wait until the next program runs");
         let [Serving(calls, accepts_calls), Serving(control, accepts_control)] = listeners;
-        let deadline = Instant::now() + DRAIN_MAX;
         let drain = async {
             let closing = self.tell(UpgradeEvent::Closing);
-            tokio::join!(calls.pass_on(accepts_calls), control.pass_on(accepts_control), closing);
+            tokio::join!(calls.pass_on(), control.pass_on(), closing);
             self.proceed_after(UpgradeEvent::Closed).await;
         };
-        if timeout_at(deadline, drain).await.is_err() {
+        if timeout(DRAIN_MAX, drain).await.is_err() {
             tracing::warn!(event = "SwitchCutsCalls", "switches while long calls are in flight");
+            self.tell(UpgradeEvent::Cut).await;
+            let _some_remain = timeout(CUT_MAX, calls.answered()).await;
         }
-        (sockets.calls, sockets.control) = (calls.take_passed(), control.take_passed());
+        (sockets.calls, sockets.control) =
+            tokio::join!(calls.leave(accepts_calls), control.leave(accepts_control));
     }
 
     /// For the program that has taken over: waits until calls can be answered.
-    pub async fn resume(&self) {
+    pub async fn resume(&self, listeners: &[Serving]) {
         let began = Instant::now();
         let is_ready =
             timeout(RESUME_MAX, self.proceed_after(UpgradeEvent::Resuming)).await.is_ok();
+        listeners.iter().for_each(|it| it.0.resume());
         let waited = began.elapsed();
-        tracing::info!(event = "Resumed", is_ready, ?waited, "takes connections again");
+        tracing::info!(event = "Resumed", is_ready, ?waited, "serves its clients again");
     }
 
     async fn proceed_after(&self, event: UpgradeEvent) {

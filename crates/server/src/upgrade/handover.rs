@@ -1,10 +1,10 @@
-//! Replacing this process's program by another, which gets its listeners and its idle connections.
+//! Replacing this process's program by another, which gets its listeners, its idle connections and its guests' logs.
 //!
 //! The process keeps its ID, so its supervisor notices nothing. The descriptors stay open across the `exec`,
 //! and a file in memory lists them.
 
 use std::fs::File;
-use std::io::{self, BufReader, Seek, Write};
+use std::io::{self, Seek, Write};
 use std::net::ToSocketAddrs;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
@@ -14,9 +14,11 @@ use anyhow::Context;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{WaitOptions, wait};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use torpor_cell::descriptors::inherit;
+use torpor_core::upgrade::PassedLogs;
 
 use super::Places;
 use crate::edge::{Origin, Passed};
@@ -32,6 +34,8 @@ struct List {
     listeners: Vec<RawFd>,
     calls: Vec<(RawFd, Option<Origin>)>,
     control: Vec<(RawFd, Option<Origin>)>,
+    /// In a file of their own, so that a release which cannot read them loses nothing else.
+    logs: Option<RawFd>,
 }
 
 /// Those that a program has inherited, or will leave to the next.
@@ -40,14 +44,11 @@ pub(crate) struct Sockets {
     listeners: Vec<std::net::TcpListener>,
     pub calls: Vec<Passed>,
     pub control: Vec<Passed>,
+    pub logs: Option<PassedLogs>,
 }
 
 pub(super) fn has_taken_over() -> bool {
     std::env::var_os(INSTALLED_VARIABLE).is_some()
-}
-
-pub(crate) fn has_inherited_sockets() -> bool {
-    std::env::var_os(SOCKETS_VARIABLE).is_some()
 }
 
 pub(super) fn installed() -> io::Result<PathBuf> {
@@ -60,14 +61,14 @@ impl Sockets {
         let Ok(number) = std::env::var(SOCKETS_VARIABLE) else { return Ok(Sockets::default()) };
         // The `exec` has killed whatever children were left.
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
-        let list = BufReader::new(File::from(inherit(number.parse()?)?));
-        let List { listeners, calls, control } = serde_json::from_reader(list)?;
+        let List { listeners, calls, control, logs } = read(number.parse()?)?;
+        let logs = logs.and_then(|number| read(number).ok());
         let take = |(number, origin)| Ok(Passed { socket: inherit(number)?.into(), origin });
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(take).collect::<io::Result<_>>());
         let listeners = listeners.into_iter().map(|it| inherit(it).map(Into::into));
         let listeners = listeners.collect::<io::Result<_>>()?;
-        Ok(Sockets { listeners, calls: calls?, control: control? })
+        Ok(Sockets { listeners, calls: calls?, control: control?, logs })
     }
 
     pub fn are_any(&self) -> bool {
@@ -104,12 +105,20 @@ impl Sockets {
         let [calls, control] = [self.calls, self.control]
             .map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
         let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;
-        let list = List { listeners, calls: calls?, control: control? };
-        let mut file = File::from(memfd_create("sockets", MemfdFlags::CLOEXEC)?);
-        file.write_all(&serde_json::to_vec(&list)?)?;
-        file.rewind()?;
-        leave_open(file)
+        let logs = self.logs.and_then(|logs| write(&logs).ok());
+        write(&List { listeners, calls: calls?, control: control?, logs })
     }
+}
+
+fn write(value: &impl Serialize) -> io::Result<RawFd> {
+    let mut file = File::from(memfd_create("handover", MemfdFlags::CLOEXEC)?);
+    file.write_all(&serde_json::to_vec(value)?)?;
+    file.rewind()?;
+    leave_open(file)
+}
+
+fn read<T: DeserializeOwned>(number: RawFd) -> io::Result<T> {
+    Ok(serde_json::from_str(&io::read_to_string(File::from(inherit(number)?))?)?)
 }
 
 fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {

@@ -12,7 +12,7 @@ mod prepare;
 mod program;
 
 pub(crate) use self::follow::Follower;
-pub(crate) use self::handover::{Sockets, has_inherited_sockets};
+pub(crate) use self::handover::Sockets;
 pub(crate) use self::orders::Orders;
 pub(crate) use self::places::Places;
 pub use self::prepare::prepare;

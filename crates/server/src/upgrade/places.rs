@@ -72,6 +72,18 @@ impl Places {
         }
     }
 
+    /// For a start that has found a store or a witness of this later `format`. Only a confirmed switch raises that, so
+    /// the order was lost with the data folder. Returns if the next program cannot read it either.
+    pub fn give_way_for(&self, format: u32) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        match runtime.block_on(describe(&self.next)) {
+            Ok(next) if next.store_format >= format && !handover::has_taken_over() => {
+                Err(handover::exec(self, &self.next, None))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) async fn find(&self, wanted: Program) -> anyhow::Result<PathBuf> {
         for path in [&self.next, &self.installed] {
             if describe(path).await.is_ok_and(|found| found == wanted) {

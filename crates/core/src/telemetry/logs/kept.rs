@@ -74,7 +74,40 @@ pub struct Excerpt {
     pub(super) gap: Option<GapCause>,
 }
 
+/// Without what can be computed. Each service has its `dropped`, and its lines.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Packed {
+    number: u64,
+    dropped: u64,
+    services: Vec<(ServiceId, u64, VecDeque<Line>)>,
+}
+
 impl Kept {
+    pub fn pack(self) -> Packed {
+        let mut packed =
+            Packed { number: self.number, dropped: self.dropped, services: Vec::new() };
+        for (tenant, Tenant { services, dropped, .. }) in self.tenants {
+            packed.dropped = packed.dropped.max(dropped);
+            packed.services.extend(services.into_iter().map(|(service, it)| {
+                (ServiceId { tenant: tenant.clone(), service }, it.dropped, it.lines)
+            }));
+        }
+        packed
+    }
+
+    pub fn unpack(Packed { number, dropped, services }: Packed) -> Kept {
+        let mut kept = Kept { number, dropped, ..Kept::default() };
+        for (id, dropped, lines) in services.into_iter().filter(|(.., it)| !it.is_empty()) {
+            kept.change(&id.tenant, |tenant| {
+                tenant
+                    .services
+                    .insert(id.service.clone(), Service { dropped, ..Service::default() });
+                lines.into_iter().for_each(|line| tenant.push(&id.service, line));
+            });
+        }
+        kept
+    }
+
     pub fn add(&mut self, output: CallOutput, unix_us: u64, bytes_max: usize) {
         let call_id = output.ids.own;
         let Output { service: id, generation, activation, trace_id, lines } = output.output;

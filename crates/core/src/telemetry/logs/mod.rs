@@ -13,7 +13,7 @@ use torpor_model::logs::{CallOutput, Cursor, Gap, GapCause, LogLine, LogPage, Po
 use torpor_model::{Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::NodeId;
 
-use self::kept::{Excerpt, Kept, Line};
+use self::kept::{Excerpt, Kept, Line, Packed};
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
@@ -52,7 +52,16 @@ pub enum Start {
 #[derive(Default)]
 pub(crate) struct Logs {
     kept: Kept,
+    /// That of the program which began them, if it was not this one.
+    boot: Option<u32>,
     readers: Shared<RequestId, Reader>,
+}
+
+/// What one program leaves to the next, in which a reader's cursor stays good. It passes between releases as JSON.
+#[derive(Serialize, Deserialize)]
+pub struct PassedLogs {
+    boot: u32,
+    kept: Packed,
 }
 
 struct Reader {
@@ -88,6 +97,18 @@ impl Logs {
     pub fn add(&mut self, output: CallOutput, io: &Io) {
         let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
         self.kept.add(output, unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
+    }
+
+    pub fn pass_on(self, io: &Io) -> PassedLogs {
+        PassedLogs { boot: self.boot(io), kept: self.kept.pack() }
+    }
+
+    pub fn resume(&mut self, PassedLogs { boot, kept }: PassedLogs) {
+        (self.boot, self.kept) = (Some(boot), Kept::unpack(kept));
+    }
+
+    fn boot(&self, io: &Io) -> u32 {
+        self.boot.unwrap_or(io.config.incarnation.0 as u32)
     }
 
     pub fn forget(&mut self, tenant: &Name, up_to: Generation) {
@@ -130,7 +151,7 @@ impl Logs {
         match message {
             LogMessage::Read { id, service, floor, from, limit } => {
                 self.forget(&service.tenant, floor);
-                let incarnation = io.config.incarnation.0 as u32;
+                let incarnation = self.boot(io);
                 let after = match from {
                     Start::Latest => None,
                     Start::After(position) if position.boot == incarnation => Some(position.number),

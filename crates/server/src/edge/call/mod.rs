@@ -6,6 +6,7 @@ mod domains;
 mod response;
 mod stream;
 mod underway;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub(crate) use self::admission::SEAT_BYTES;
 use self::response::{Ended, account, rejection};
 pub(super) use self::stream::Download;
 use self::underway::{Opened, Underway, begin, new_ids};
+pub(super) use self::waiting::Timeouts;
 use super::arrival::ArrivalTime;
 use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
 use crate::driver::Inputs;
@@ -87,6 +89,10 @@ impl Edge for CallEdge {
         let begun = begin(head, now());
         let reply = Reply { call: Some(begun.ids.own), ..rejection(head, problem) };
         self.render(head, (self.named(head), begun), reply, now())
+    }
+
+    async fn timeout(&self, head: &Parts, timeouts: &Timeouts) -> Option<Duration> {
+        timeouts.of(self.service(head, now()).await.ok()?, &self.inputs).await
     }
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {

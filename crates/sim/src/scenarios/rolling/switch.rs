@@ -37,7 +37,16 @@ pub fn script(world: &mut World) -> Script {
     measure(world, "ms of the longest pause", longest, 3000)?;
     forbid(world, "a call failed", |call| !succeeded(call))?;
 
-    // It is away from any moment of the switch on.
+    // It is away from any moment of the switch on. The switch also cuts calls that are too long for it.
+    world.recur(ms(200), world.now + secs(6), |world| {
+        let (entry, service) = (ENTRY, world.dice.pick(&world.clients.services));
+        let key = world.dice.percent(50).then(|| world.new_key());
+        if !world.machines[entry].programs.is_paused() {
+            let call =
+                CallDraft { key, target: "/sleep/5000".into(), ..CallDraft::plain(&service) };
+            world.call(entry, call, Box::new(|_, _| {}));
+        }
+    });
     switch(world, Slot::Next)?.map_err(|problem| failure("Scenario", problem))?;
     let (delay, absence) = (world.dice.scale(ms(1), secs(2)), world.dice.scale(ms(10), secs(10)));
     world.run_for(delay);
@@ -49,6 +58,11 @@ pub fn script(world: &mut World) -> Script {
     all_run(world, NEXT)?;
     step(world, Step::Confirm {})?.map_err(|problem| failure("Scenario", problem))?;
     world.run_for(secs(1));
+
+    // Its store is converted, and only that tells of the switch.
+    world.stop(victim, ms(100));
+    world.machines[victim].programs.order = Default::default();
+    all_run(world, NEXT)?;
 
     // As with a new disk: it starts the installed program, and only later orders can tell it of the switch.
     world.stop(victim, ms(100));

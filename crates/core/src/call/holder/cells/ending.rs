@@ -30,6 +30,14 @@ impl Cells {
         }
     }
 
+    /// Stops every guest that runs.
+    pub fn cut_all(&mut self, reason: &str, leases: &RouteLeases, io: &mut Io) {
+        for id in self.jobs.keys_where(|_, it| matches!(it.stage, Stage::Running { .. })) {
+            let Some(admitted) = self.take(id, io) else { continue };
+            self.cut(admitted, Code::LeaseLost.because(reason), leases, io);
+        }
+    }
+
     /// Ends the call with the holder's own verdict, which cannot go stale.
     pub(super) fn end(&mut self, admitted: Admitted, problem: Problem, io: &mut Io) {
         admitted.remark_on_cut(&problem.detail, io);

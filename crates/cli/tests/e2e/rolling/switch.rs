@@ -1,0 +1,274 @@
+//! `torpor cluster upgrade`, to a copy of this program whose stamp has another release, protocol and store format.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use http::Version;
+use serde_json::{Value, json};
+
+use crate::harness::process::{self, Signal};
+use crate::harness::{Ask, Cluster, HELLO_P3, Haproxy, PROBE, raw, run, wait_until};
+use crate::rolling::numbered;
+
+const HOST: &str = "probe.default.localhost";
+const UPGRADE: &[&str] = &["cluster", "upgrade"];
+const PAUSE_MAX: Duration = Duration::from_secs(3);
+const BACK: &[&str] = &["cluster", "upgrade", "--back"];
+
+/// Returns the running program and the next, as the API shows them.
+fn install_next(cluster: &Cluster) -> [Value; 2] {
+    let (old, next) = (torpor_server::this_program(), cluster.path("torpor.next"));
+    let mut grep = Command::new("grep");
+    grep.args(["-aobF", "torpor's stamp: ", env!("CARGO_BIN_EXE_torpor")]).env("LC_ALL", "C");
+    let found = run(&mut grep).ok();
+    let (offset, mark) = found.trim_end_matches('\n').split_once(':').unwrap();
+    let stamp = [old.protocol + 1, old.store_format as u8 + 1, b'9'];
+    fs::copy(env!("CARGO_BIN_EXE_torpor"), &next).unwrap();
+    let offset = offset.parse::<u64>().unwrap() + mark.len() as u64;
+    fs::File::options().write(true).open(&next).unwrap().write_all_at(&stamp, offset).unwrap();
+    // A child that another test is just starting may have the file open for writing.
+    wait_until("the copy to run", || Command::new(&next).arg("--version").output().is_ok());
+    cluster.nodes().for_each(|node| cluster.configure(node, "next_program", "../torpor.next"));
+    [json!(old), run(Command::new(next).args(["internal", "describe"])).json()]
+}
+
+fn running(cluster: &Cluster, node: usize) -> Option<Value> {
+    let answer = cluster.control(node, "/v1/node").once().ok().filter(|it| it.status == 200)?;
+    Some(answer.json(200)["program"]["running"].take())
+}
+
+fn wait_running(cluster: &Cluster, nodes: &[usize], program: &Value) {
+    for &node in nodes {
+        wait_until("a node to switch", || running(cluster, node).as_ref() == Some(program));
+    }
+    nodes.iter().for_each(|node| cluster.wait_ready(*node));
+}
+
+/// The command refuses while any node has yet to hear another.
+fn wait_linked(cluster: &Cluster) {
+    for node in cluster.nodes() {
+        wait_until("all members to be heard", || {
+            let status = cluster.control(node, "/v1/cluster").send().json(200);
+            status["members"].as_array().unwrap().iter().all(|it| it["ready"] == true)
+        });
+    }
+}
+
+type Client<'a> = &'a (dyn Fn() -> Option<String> + Sync);
+
+/// Repeats each client's call while the command runs. Returns what they complain of.
+fn during<const N: usize>(mut command: Command, clients: [Client; N]) -> [Vec<String>; N] {
+    let operator = thread::spawn(move || run(&mut command));
+    let complaints = thread::scope(|scope| {
+        let calls = |client: Client| {
+            (0..).take_while(|_| !operator.is_finished()).filter_map(|_| client()).collect()
+        };
+        clients.map(|client| scope.spawn(move || calls(client))).map(|it| it.join().unwrap())
+    });
+    operator.join().unwrap().ok();
+    complaints
+}
+
+/// Runs the command while clients of each kind call through HAProxy. Returns the calls that failed or were slow.
+fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> Vec<String> {
+    static KEYS: AtomicU64 = AtomicU64::new(0);
+    let ask = || Ask::new(&haproxy.plain, HOST, "/sleep/20");
+    let once = |ask: Ask| match (Instant::now(), ask.once()) {
+        (began, Ok(answer)) if answer.status == 200 && began.elapsed() < PAUSE_MAX => None,
+        (began, other) => Some(format!("after {:?}: {other:?}", began.elapsed())),
+    };
+    // Each makes its calls on one connection, for as long as that lasts.
+    let curl = |scheme: &str, address: &str, version: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--insecure", "--noproxy", "*", "--data", "body", version]);
+        curl.args(["--connect-to", &format!("::{address}")]);
+        let ran = run(curl.args(vec![format!("{scheme}://{HOST}/sleep/20"); 10]));
+        (ran.stdout != "slept".repeat(10)).then(|| format!("{scheme} {version}: {ran:?}"))
+    };
+    let clients: [Client; 6] = [
+        &|| once(ask()),
+        &|| once(ask().key(&KEYS.fetch_add(1, SeqCst).to_string())),
+        &|| once(cluster.call(1, "probe", "/sleep/20").version(Version::HTTP_2)),
+        &|| curl("http", &haproxy.plain, "--http1.1"),
+        &|| curl("https", &haproxy.tls, "--http1.1"),
+        &|| curl("https", &haproxy.tls, "--http2"),
+    ];
+    during(cluster.command(command), clients).concat()
+}
+
+#[test]
+fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
+    let cluster = Cluster::start(3);
+    cluster.deploy("probe", PROBE, "");
+    let ([old, next], haproxy) = (install_next(&cluster), Haproxy::start(&cluster, str::to_owned));
+    let mut idle = raw::connect(&cluster.file.nodes[0].calls);
+    let mut use_idle = || {
+        raw::send(&mut idle, b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        raw::body_of_http1(&mut idle)
+    };
+    assert!(use_idle().contains("code"));
+    let mut were_clean = [false; 2];
+    // A busy machine fails calls by chance, whereas what a switch causes comes with every switch.
+    wait_until("a switch each way with no failed call", || {
+        for ((command, program), was_clean) in
+            [(UPGRADE, &next), (BACK, &old)].iter().zip(&mut were_clean)
+        {
+            wait_linked(&cluster);
+            let began = Instant::now();
+            let failures = under_load(&cluster, &haproxy, command);
+            println!("{command:?} took {:?}, and these failed: {failures:#?}", began.elapsed());
+            assert!(!failures.iter().any(|it| it.contains("Connection refused")));
+            *was_clean |= failures.is_empty();
+            for node in cluster.nodes() {
+                assert!(process::is_alive(cluster.pid(node)));
+                wait_running(&cluster, &[node], program);
+            }
+            assert!(use_idle().contains("code"));
+            let status = cluster.cli(&["cluster", "status"]).ok();
+            assert!(status.contains(program["release"].as_str().unwrap()), "{status}");
+        }
+        were_clean == [true; 2]
+    });
+}
+
+#[test]
+fn nodes_that_miss_a_switch_follow_it_and_confirming_ends_the_way_back() {
+    let mut cluster = Cluster::start(3);
+    let generation = cluster.deploy_hello("kept");
+    let [_, next] = install_next(&cluster);
+    wait_linked(&cluster);
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    process::signal(cluster.pid(1), Signal::STOP);
+    cluster.kill(2);
+    // Wherever it died, it now has to learn of the switch from a node of another protocol.
+    fs::remove_file(cluster.data(2).join("upgrade.json")).unwrap();
+    let log = cluster.path(".torpor/n1.log");
+    wait_until("n1 to switch", || fs::read_to_string(&log).unwrap().contains("HandingOver"));
+    cluster.restart(2);
+    wait_running(&cluster, &[0, 2], &next);
+    process::signal(cluster.pid(1), Signal::CONT);
+    wait_running(&cluster, &[1], &next);
+
+    wait_linked(&cluster);
+    cluster.cli(&["cluster", "upgrade", "--back", "--prepare"]).ok();
+    assert_eq!(cluster.cli(&["cluster", "upgrade", "--confirm", "--json"]).json(), next);
+    cluster.cli(BACK).fails(3, &format!("the database has format {}", next["store_format"]));
+    cluster.power_cut();
+    cluster.nodes().for_each(|node| wait_running(&cluster, &[node], &next));
+
+    // The installed program can open neither the witness of one, nor the store of the other.
+    let data = cluster.data(2).to_owned();
+    let loses_all = || fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data));
+    let loses_order = || fs::remove_file(data.join("upgrade.json"));
+    for lose in [&loses_order as &dyn Fn() -> _, &loses_all] {
+        cluster.kill(2);
+        lose().unwrap();
+        cluster.restart(2);
+        wait_running(&cluster, &[2], &next);
+    }
+    cluster.assert_hello(cluster.nodes(), generation, "kept");
+}
+
+#[test]
+fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_cut() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    cluster.deploy("quick", PROBE, "limits.timeout = '400ms'");
+    cluster.deploy("slow", "guests/tour.wasm", "limits.timeout = '15m'");
+    install_next(&cluster);
+    let haproxy = Haproxy::start(&cluster, str::to_owned);
+    let hasty = |ask: Ask| ask.header("torpor-timeout-ms", "400");
+    // A call that lay unread until its deadline gets `deadline_exceeded` instead.
+    let refusal = |ask: Ask| {
+        let answer = ask.once().ok().filter(|it| it.status == 503)?;
+        Some(String::from_utf8_lossy(&answer.body).into_owned())
+            .filter(|it| it.contains("is switching"))
+    };
+    let clients: [Client; 4] = [
+        &|| refusal(hasty(Ask::new(&haproxy.plain, HOST, "/sleep/20"))),
+        &|| refusal(hasty(cluster.call(0, "probe", "/sleep/20").post("body"))),
+        &|| refusal(hasty(cluster.call(0, "probe", "/sleep/20").version(Version::HTTP_2))),
+        &|| refusal(cluster.call(0, "quick", "/sleep/20")),
+    ];
+    let logs = |query: &str| {
+        let path = format!("/v1/tenants/default/services/slow/logs{query}");
+        cluster.control(0, &path).send().json(200)
+    };
+    let (mut commands, mut were_refused) = ([UPGRADE, BACK].into_iter().cycle(), [false; 4]);
+    wait_until("each client to be refused in time", || {
+        let after = format!("?after={}", logs("")["next"].as_str().unwrap());
+        // It keeps the node from switching for as long as anything can.
+        assert_eq!(cluster.call(0, "slow", "/then/sleep/900000").send().status, 202);
+        let refusals = during(cluster.command(commands.next().unwrap()), clients);
+        were_refused.iter_mut().zip(refusals).for_each(|(was, it)| *was |= !it.is_empty());
+        let page = logs(&after);
+        let line = "stopped after its response: its node switched to another program";
+        assert_eq!(
+            (&page["items"][0]["text"], &page["gaps"]),
+            (&json!(line), &json!([])),
+            "{page}"
+        );
+        were_refused == [true; 4]
+    });
+}
+
+#[test]
+fn no_node_switches_unless_all_can() {
+    let cluster = Cluster::start(3);
+    let step = |body: &str| cluster.control(0, "/v1/cluster/upgrade").post(body.to_owned()).send();
+    step(r#"{"step":"prepare","program":"/bin/true"}"#).problem(400, "invalid_request");
+    step(r#"{"step":"switch","program":"next"}"#).problem(400, "invalid_request");
+    wait_linked(&cluster);
+    assert!(step(r#"{"step":"switch"}"#).problem(409, "conflict").contains("no program has been"));
+    let [old, _] = install_next(&cluster);
+    for (program, cause) in [
+        ("absent", "absent: cannot run it"),
+        ("n1.toml", "n1.toml: cannot run it"),
+        ("/bin/true", "n2: /bin/true: it is no torpor"),
+        ("/bin/false", "exit status: 1"),
+        (env!("CARGO_BIN_EXE_torpor"), "n1 and n2 have been given different programs"),
+    ] {
+        cluster.configure(1, "next_program", program);
+        cluster.cli(UPGRADE).fails(3, cause);
+        assert!(step(r#"{"step":"switch"}"#).problem(409, "conflict").contains("n2 "));
+    }
+    cluster.configure(1, "next_program", "../torpor.next");
+    cluster.configure(2, "no_such_key", 1);
+    cluster.cli(UPGRADE).fails(3, "unknown field `no_such_key`");
+    cluster.kill(2);
+    wait_until("n3 to be missed", || cluster.cli(&["cluster", "status"]).ok().contains("silent"));
+    cluster.cli(UPGRADE).fails(4, "start n3 or remove it");
+    wait_running(&cluster, &[0, 1], &old);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn code_for_another_engine_is_compiled_before_the_switch() {
+    let cluster = Cluster::start(1);
+    // From the second on, these have only an image.
+    for number in 0..3 {
+        fs::write(cluster.path(&format!("s{number}.wasm")), numbered(HELLO_P3, number)).unwrap();
+        let rest = format!("source = 's{number}.wasm'\nvariables.greeting = 'woke'");
+        fs::write(cluster.path("torpor.toml"), format!("name = 's{number}'\n{rest}")).unwrap();
+        cluster.change(&["deploy"]);
+    }
+    install_next(&cluster);
+    let engine = || cluster.control(0, "/v1/node").send().json(200)["engine"].take();
+    for (baseline, command) in [("x86-64-v3", UPGRADE), ("x86-64-v2", BACK)] {
+        let before = engine();
+        cluster.configure(0, "cpu_baseline", baseline);
+        cluster.cli(command).ok();
+        assert_ne!(engine(), before);
+        for number in 0..3 {
+            assert_eq!(cluster.call(0, &format!("s{number}"), "/").send().text().trim(), "woke");
+        }
+        let metrics = cluster.control(0, "/metrics").send().body;
+        assert!(str::from_utf8(&metrics).unwrap().contains("\ntorpor_components_recompiled 0\n"));
+        assert!(!cluster.data(0).join("code.next").exists());
+    }
+}
