@@ -75,7 +75,7 @@ pub use self::limit::{Limit, UploadQuery};
 use self::placement::{Learned, PlacementCommand};
 pub use self::prune::{AnonymousPrune, PruneCommand};
 pub use self::recovery::{RecoveryCommand, restore_row};
-pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by};
+pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by, encode_onto};
 use self::rows::{Key, Space};
 use self::rules::Rules;
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};

@@ -212,7 +212,39 @@ impl Row {
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_io(value, Vec::with_capacity(VALUE_BYTES_USUAL)).expect("our types encode")
+    let mut bytes = Vec::with_capacity(VALUE_BYTES_USUAL);
+    encode_onto(&mut bytes, value);
+    bytes
+}
+
+pub fn encode_onto(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Onto(bytes)).expect("our types encode");
+}
+
+/// Through `io::Write`, each single byte would be a call of `memcpy`.
+struct Onto<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Onto<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// A value, and the one that later versions may put after it.

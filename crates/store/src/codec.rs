@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_state::DiskError;
+pub(crate) use torpor_state::encode_onto;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::failed;
@@ -11,10 +12,6 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode_onto(&mut bytes, value);
     bytes
-}
-
-pub(crate) fn encode_onto(bytes: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, bytes).expect("the store's records encode");
 }
 
 /// The bytes have passed their checksum, so an error is no damage, and no reason to give them up.
