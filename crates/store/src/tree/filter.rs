@@ -36,7 +36,7 @@ impl Probe {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Filter {
     has_keys: bool,
     lines: Bytes,
@@ -54,6 +54,10 @@ impl Filter {
             bits(hash, lines.len()).for_each(|bit| lines[bit / 8] |= 1 << (bit % 8));
         }
         Filter { has_keys, lines: lines.into() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.lines.len()
     }
 
     pub fn passes(&self, probe: Probe) -> bool {

@@ -1,12 +1,12 @@
 //! Sorted entries that never change: segments, and a directory of them that stays in memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_state::DiskError;
 
-use super::filter::Probe;
+use super::filter::{Filter, Probe};
 use super::segment::{Cursor, Outline, Segment, SegmentWriter};
 use super::{Entries, Entry, Head, Keys, head_of};
 use crate::codec::{decode, encode};
@@ -26,6 +26,8 @@ pub(crate) struct Run {
     pub segments: Vec<Arc<Segment>>,
     /// Of each segment's last key. Every new key is sought in every run, mostly with cold caches.
     last_heads: Vec<Head>,
+    /// Of the segments that lookups have asked, while there is room. Their summaries are three pointers further away.
+    filters: Vec<OnceLock<Filter>>,
     /// What its segments take on the disk.
     pub stored_bytes: u64,
 }
@@ -69,6 +71,7 @@ impl Run {
             directory,
             totals,
             last_heads,
+            filters: vec![OnceLock::new(); segments.len()],
             stored_bytes: stored_bytes(&segments),
             segments,
         })
@@ -108,7 +111,10 @@ impl Run {
     fn seek(&self, key: &[u8]) -> usize {
         let head = head_of(key);
         let low = self.last_heads.partition_point(|last| *last < head);
-        let tied = self.last_heads[low..].partition_point(|last| *last == head);
+        let tied = match self.last_heads.get(low) == Some(&head) {
+            true => self.last_heads[low..].partition_point(|last| *last == head),
+            false => 0,
+        };
         low + self.segments[low..low + tied].partition_point(|segment| *segment.outline.last < *key)
     }
 
@@ -123,9 +129,21 @@ impl Run {
         // Few keys fall between two segments, and the filter answers for those.
         match self.segments.get(place).filter(|segment| place > 0 || *segment.outline.first <= *key)
         {
-            Some(segment) if segment.may_hold(probe, source)? => Ok(Some(segment)),
+            Some(segment) if self.may_hold(place, probe, source)? => Ok(Some(segment)),
             _ => Ok(None),
         }
+    }
+
+    fn may_hold(&self, place: usize, probe: Probe, source: Source) -> Result<bool, DiskError> {
+        if let Some(filter) = self.filters[place].get() {
+            return Ok(filter.passes(probe));
+        }
+        let (filter, cache) =
+            (&self.segments[place].summary(source)?.filter, &self.directory.volume().summaries);
+        if cache.pin(filter.bytes()) && self.filters[place].set(filter.clone()).is_err() {
+            cache.unpin(filter.bytes());
+        }
+        Ok(filter.passes(probe))
     }
 
     /// None if it has no entry for the key.
@@ -151,6 +169,13 @@ impl Run {
             (cursor, next_segment) = (Cursor::open(segment, &keys, source)?, next_segment + 1);
         };
         Box::new(std::iter::from_fn(move || next().transpose()))
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        let pinned = self.filters.iter().filter_map(OnceLock::get).map(Filter::bytes);
+        self.directory.volume().summaries.unpin(pinned.sum());
     }
 }
 

@@ -50,7 +50,7 @@ impl Segment {
         self.summary(Source::Cache).map(drop)
     }
 
-    fn summary(self: &Arc<Self>, source: Source) -> Result<Arc<Summary>, DiskError> {
+    pub(super) fn summary(self: &Arc<Self>, source: Source) -> Result<Arc<Summary>, DiskError> {
         if let (Some(summary), used) = &mut *lock(&self.summary) {
             *used = true;
             return Ok(summary.clone());
@@ -75,14 +75,6 @@ impl Segment {
     pub(super) fn spare_summary(&self) -> bool {
         let (summary, used) = &mut *lock(&self.summary);
         summary.take_if(|_| !std::mem::take(used)).is_none()
-    }
-
-    pub(super) fn may_hold(
-        self: &Arc<Self>,
-        probe: Probe,
-        source: Source,
-    ) -> Result<bool, DiskError> {
-        Ok(self.summary(source)?.filter.passes(probe))
     }
 
     pub(super) fn get(
