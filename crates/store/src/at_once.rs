@@ -4,17 +4,16 @@
 //! Nothing has changed then, so the caller hands the same job to a thread that may wait.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use torpor_state::disk::{GroupWrite, Naming, Read, ReadResult, Track, Write, Written};
 use torpor_state::map::GroupId;
-use torpor_state::{self as state, Applied, DiskError, Row, Rows, RowsMut};
+use torpor_state::{self as state, DiskError, Row, Rows, RowsMut};
 
 use crate::disk::failed;
-use crate::state::{GroupStep, State, Step};
+use crate::draft::Draft;
 use crate::store::Store;
-use crate::table::{BriefReader, Name, Reader, Tables};
+use crate::table::{BriefReader, Reader, Tables};
 use crate::volume::Source;
 
 /// These keep it to some tenths of a millisecond.
@@ -30,7 +29,7 @@ impl Store {
         let Read::Query { group, query } = read else { return None };
         self.database.peek(|view| {
             let (tables, left) = (in_memory(&view.tables), Cell::new(BYTES_MAX));
-            state::query(&Draft::new(&tables, *group, &left), query).ok().map(ReadResult::Query)
+            state::query(&Brief::new(&tables, *group, &left), query).ok().map(ReadResult::Query)
         })
     }
 
@@ -50,13 +49,20 @@ impl Store {
             }
             let tables = in_memory(&state.live.tables);
             let draft = |(group, write): (&GroupId, &GroupWrite)| {
-                let mut rows = Draft::new(&tables, *group, &left);
+                let mut rows = Brief::new(&tables, *group, &left);
                 let applied =
                     write.apply.iter().map(|it| state::apply(&mut rows, it, state.planted));
-                Some((applied.collect::<Result<_, _>>().ok()?, rows.changes))
+                Some((applied.collect::<Result<_, _>>().ok()?, rows.draft.changes))
             };
             let drafts = write.groups.iter().map(draft).collect::<Option<Vec<_>>>()?;
-            Some(state.adopt(write, drafts))
+            let (order, wanted_count) = (state.live.tables.sequence.0, state.facts.wanted_count);
+            let mut written =
+                Written { track: Track::Apply, order, wanted_count, ..Written::default() };
+            for ((&id, write), (applied, changes)) in write.groups.iter().zip(drafts) {
+                state.adopt(id, &write.apply, &changes).expect("only a split's copy reads");
+                written.applied.insert(id, applied);
+            }
+            Some(written)
         })
     }
 }
@@ -65,40 +71,10 @@ fn in_memory(tables: &Tables) -> Tables {
     Tables { source: Source::Memory, ..tables.clone() }
 }
 
-impl State {
-    /// Takes, for each group of `write`, what its entries returned and changed.
-    fn adopt(&mut self, write: &Write, drafts: Vec<(Vec<Applied>, Changes)>) -> Written {
-        let mut written = Written {
-            track: Track::Apply,
-            order: self.live.tables.sequence.0,
-            wanted_count: self.facts.wanted_count,
-            ..Written::default()
-        };
-        for ((&id, write), (applied, changes)) in write.groups.iter().zip(drafts) {
-            let group = self.groups.get_mut(&id).expect("an applied entry is in the log");
-            for entry in &write.apply {
-                assert!(group.next_to_apply(entry.position).is_some(), "entries apply in order");
-            }
-            let step = GroupStep::ApplyUpTo(group.record.applied);
-            assert_eq!(Some(group.record.applied), write.apply.last().map(|it| it.position));
-            self.unjournaled.push(Step::Group(id, step));
-            for (key, value) in changes {
-                self.live.set(Name::Rows(id), &key, value.as_deref());
-            }
-            written.applied.insert(id, applied);
-        }
-        written
-    }
-}
-
-/// Without a value, a deletion.
-type Changes = BTreeMap<Box<[u8]>, Option<Bytes>>;
-
-/// A group's rows, with changes that can still be dropped.
-struct Draft<'a> {
-    tables: &'a Tables,
+/// A draft that gives up rather than wait, or do much.
+struct Brief<'a> {
+    draft: Draft<'a>,
     group: GroupId,
-    changes: Changes,
     bytes_left: &'a Cell<usize>,
 }
 
@@ -106,9 +82,9 @@ fn give_up<T>() -> Result<T, DiskError> {
     Err(failed("it cannot be done at once"))
 }
 
-impl<'a> Draft<'a> {
-    fn new(tables: &'a Tables, group: GroupId, bytes_left: &'a Cell<usize>) -> Draft<'a> {
-        Draft { tables, group, changes: Changes::new(), bytes_left }
+impl<'a> Brief<'a> {
+    fn new(tables: &'a Tables, group: GroupId, bytes_left: &'a Cell<usize>) -> Brief<'a> {
+        Brief { draft: Draft::new(tables, group), group, bytes_left }
     }
 
     fn spend(&self, bytes: usize) -> Result<(), DiskError> {
@@ -118,44 +94,35 @@ impl<'a> Draft<'a> {
         self.bytes_left.set(left);
         Ok(())
     }
-
-    fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
-        self.spend(value.map_or(0, <[u8]>::len))?;
-        self.changes.insert(key.into(), value.map(Bytes::copy_from_slice));
-        Ok(())
-    }
 }
 
-impl Rows for Draft<'_> {
+impl Rows for Brief<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let value = match self.changes.get(key) {
-            Some(value) => value.clone(),
-            None => self.tables.get(Name::Rows(self.group), key)?,
-        };
+        let value = self.draft.get(key)?;
         self.spend(value.as_ref().map_or(0, Bytes::len)).map(|()| value)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
-        if limit > SCANNED_MAX || self.changes.keys().any(|key| (start..end).contains(&&**key)) {
+        if limit > SCANNED_MAX || !self.draft.changed_between(start, end).is_empty() {
             return give_up();
         }
-        let reader = BriefReader::new(Reader(self.tables, Name::Rows(self.group)), SCANNED_MAX);
+        let reader = BriefReader::new(Reader(self.draft.tables, self.draft.name), SCANNED_MAX);
         let rows = reader.scan(start, end, limit)?;
         self.spend(rows.iter().map(|row| ROW_BYTES + row.value.len()).sum())?;
         if reader.gave_up() { give_up() } else { Ok(rows) }
     }
 }
 
-impl RowsMut for Draft<'_> {
+impl RowsMut for Brief<'_> {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         match Naming::of(self.group, key) {
             // Only the disk can say whether that code is here.
             Some(_) => give_up(),
-            None => self.set(key, Some(value)),
+            None => self.spend(value.len()).and_then(|()| self.draft.put(key, value)),
         }
     }
 
     fn delete(&mut self, key: &[u8]) -> Result<(), DiskError> {
-        self.set(key, None)
+        self.spend(0).and_then(|()| self.draft.delete(key))
     }
 }

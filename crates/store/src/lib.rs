@@ -14,6 +14,7 @@ mod checkpoint;
 mod codec;
 mod database;
 mod disk;
+mod draft;
 mod fallback;
 mod group;
 mod handover;

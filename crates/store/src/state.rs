@@ -105,8 +105,7 @@ impl State {
             let is_done = applied.len() == write.apply.len();
             assert!(is_done || outcome.work_bytes_left == Some(0), "entries apply in order");
             written.applied.insert(group, applied);
-            let mut wants = outcome.namings.iter().filter_map(|naming| want(naming, disk));
-            wants.try_for_each(|step| self.take(step))?;
+            self.want_all(&outcome.namings, disk)?;
         }
         let successions = write.handovers.iter().map(Succession::of).map(Step::Succeed);
         successions.chain(write.map.clone().map(Step::Map)).try_for_each(|step| self.take(step))?;
@@ -114,6 +113,11 @@ impl State {
         write.obtained.iter().try_for_each(|component| self.review_wanted(*component, disk))?;
         (written.wanted_count, written.copied) = (self.facts.wanted_count, self.copied());
         Ok(written)
+    }
+
+    /// Notes which of this code the disk lacks.
+    pub fn want_all(&mut self, namings: &[Naming], disk: &dyn Disk) -> Result<(), DiskError> {
+        namings.iter().filter_map(|naming| want(naming, disk)).try_for_each(|step| self.take(step))
     }
 
     pub fn take(&mut self, step: Step) -> Result<(), DiskError> {
@@ -205,11 +209,11 @@ fn steps_of(write: &GroupWrite) -> impl Iterator<Item = GroupStep> {
 }
 
 /// A group's rows, with a note of the code that new ones name.
-struct Watched<'a> {
-    table: Writer<'a>,
-    group: GroupId,
-    namings: &'a mut Vec<Naming>,
-    split: Option<&'a Splitting>,
+pub(crate) struct Watched<'a> {
+    pub table: Writer<'a>,
+    pub group: GroupId,
+    pub namings: &'a mut Vec<Naming>,
+    pub split: Option<&'a Splitting>,
 }
 
 impl Rows for Watched<'_> {

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use torpor_state::disk::{Naming, Read, ReadResult, Write, Written};
+use torpor_state::disk::{Naming, Read, ReadResult, Track, Write, Written};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{self as state, DiskError};
 
@@ -13,7 +13,6 @@ use crate::database::Database;
 use crate::disk::{Disk, if_room, lock};
 use crate::handover;
 use crate::scrub::Scrub;
-use crate::slices::is_long_apply;
 use crate::snapshot::Pins;
 use crate::split;
 use crate::state::State;
@@ -45,11 +44,11 @@ impl Store {
         Store { disk, database, witness, pins: Pins::default(), scrub }
     }
 
-    /// Commits all of `write` or none of it. One that needs no sync may overlap one that does.
+    /// Commits all of `write` or none of it. One that needs no sync may overlap one that does, and those of other groups.
     /// After [`DiskError::Full`] none of it is committed, and the same write may be tried again.
     /// Readers may see the first entries of a long apply before its last.
     pub fn write(&self, write: &Write) -> Result<Written, DiskError> {
-        if is_long_apply(write) {
+        if write.track() == Track::Apply {
             return self.guarded(|| self.apply_in_slices(write));
         }
         for handover in &write.handovers {
@@ -81,6 +80,14 @@ impl Store {
             };
             if_room(database.freeze_at(database.memory_bytes)).map(|_| result)
         })
+    }
+
+    /// Journals the steps that need no sync, if they have become many.
+    pub(crate) fn make_way_for_steps(&self) -> Result<(), DiskError> {
+        match self.database.inspect(State::needs_commit) {
+            true => self.change(false, |_| Ok(())),
+            false => Ok(()),
+        }
     }
 
     fn commit<T>(

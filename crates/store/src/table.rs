@@ -55,9 +55,18 @@ impl Tables {
     pub fn rows(&self, name: Name, keys: Keys) -> impl Iterator<Item = Result<Row, DiskError>> {
         self.trees_for(name, &keys).flat_map(move |tree| tree.rows(&keys, self.sequence))
     }
+
+    /// The first `limit` rows, for the table's writer alone.
+    pub fn latest_rows(&self, name: Name, keys: Keys, limit: usize) -> Result<Vec<Row>, DiskError> {
+        let mut rows = Vec::new();
+        for tree in self.trees_for(name, &keys) {
+            rows.extend(tree.latest_rows(keys.clone(), limit - rows.len())?);
+        }
+        Ok(rows)
+    }
 }
 
-fn between(start: &[u8], end: &[u8]) -> Keys {
+pub(crate) fn between(start: &[u8], end: &[u8]) -> Keys {
     Keys { start: Bytes::copy_from_slice(start), end: Some(Bytes::copy_from_slice(end)) }
 }
 
@@ -168,11 +177,7 @@ impl Rows for Writer<'_> {
     }
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
-        let (keys, mut rows) = (between(start, end), Vec::new());
-        for tree in self.0.tables.trees_for(self.1, &keys) {
-            rows.extend(tree.latest_rows(keys.clone(), limit - rows.len())?);
-        }
-        Ok(rows)
+        self.0.tables.latest_rows(self.1, between(start, end), limit)
     }
 }
 

@@ -4,6 +4,7 @@
 //! layer can hold its key.
 
 mod cache;
+mod changes;
 mod filter;
 mod memtable;
 mod merged;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use torpor_state::{DiskError, Row};
 
 pub(crate) use self::cache::SummaryCache;
+pub(crate) use self::changes::Changes;
 use self::filter::Probe;
 pub(crate) use self::memtable::Memtable;
 pub(crate) use self::merged::Merged;

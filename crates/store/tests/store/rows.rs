@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
 use torpor_model::{CallKey, Code, Generation, ServiceId};
 use torpor_state::disk::{GroupWrite, LogEntry, LogPosition, Read, ReadResult};
+use torpor_state::map::GroupId;
 use torpor_state::{
     self as state, Access, Begin, Command, Finish, GroupTime, Incarnation, KeyValueCommand, Query,
     Token,
@@ -182,6 +183,34 @@ fn a_long_apply_beside_commits_keeps_its_bound_its_results_and_its_rows() {
     disk.power_cycle(Unsynced::Lost);
     let store = Store::open(disk.shared(), &options).unwrap().store;
     assert_eq!(rows_of(&store, SHARD).unwrap(), model);
+}
+
+#[test]
+fn groups_that_are_applied_at_the_same_time_each_end_as_if_alone() {
+    let (disk, options) = (FaultyDisk::default(), Options { memory_bytes: 64 << 10, ..options() });
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    let play = |group: GroupId| {
+        let (mut random, mut model) =
+            (ChaCha8Rng::seed_from_u64(group.0 as u64), MapRows::default());
+        for first in (1..2000).step_by(200) {
+            let apply = batch(first, (0..200).map(|_| any_command(&mut random))).apply;
+            let right = |entry| state::apply(&mut model, entry, Default::default()).unwrap();
+            let right = Vec::from_iter(apply.iter().map(right));
+            let append = GroupWrite { append: apply.clone(), ..Default::default() };
+            store.write(&to(group, append)).unwrap();
+            let written = store.write(&to(group, GroupWrite { apply, ..Default::default() }));
+            assert_eq!(written.unwrap().applied[&group], right);
+        }
+        (group, model)
+    };
+    let models = std::thread::scope(|scope| {
+        scope.spawn(|| (0..200).for_each(|_| settle(&store).unwrap()));
+        [11, 12, 13].map(|id| scope.spawn(move || play(GroupId(id)))).map(|it| it.join().unwrap())
+    });
+    store.write(&vote(2)).unwrap();
+    disk.power_cycle(Unsynced::Lost);
+    let store = Store::open(disk.shared(), &options).unwrap().store;
+    models.iter().for_each(|(group, model)| assert_eq!(rows_of(&store, *group).unwrap(), *model));
 }
 
 #[test]
