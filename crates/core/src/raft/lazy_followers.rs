@@ -16,8 +16,13 @@ use super::log::Log;
 use super::send;
 use crate::io::Io;
 
-/// How long a commit waits for the first followers alone. A usual one takes under half of this.
+/// How long a commit waits for the first followers alone, where a usual one takes under half of this.
 pub(super) const QUORUM_WAIT: Duration = Duration::from_millis(8);
+/// On slower machines most commits would go to all followers after all. So the wait grows by a step with each that
+/// is late, and shrinks a little with each that is not. It settles where one in ten is late, and moves a follower back.
+const WAIT_STEP: Duration = Duration::from_millis(1);
+const TIMELY_PER_STEP: u32 = 9;
+const WAIT_MAX: Duration = Duration::from_millis(24);
 /// Half of Raft's window, so that it goes on making appends.
 const MERGED_APPENDS_MAX: usize = super::replica::APPENDS_IN_FLIGHT_MAX / 2;
 const MERGED_BYTES_MAX: usize = 64 << 10;
@@ -29,6 +34,7 @@ pub(super) struct LazyFollowers {
     /// The last index and the time of each append that is kept back and not committed, oldest first.
     uncommitted: VecDeque<(u64, Instant)>,
     round: Option<KeptRound>,
+    wait: Duration,
 }
 
 /// The latest round for reads, while it is open. Its end also ends all earlier ones.
@@ -56,6 +62,7 @@ impl LazyFollowers {
             followers: others.map(follower).collect(),
             uncommitted: VecDeque::new(),
             round: None,
+            wait: QUORUM_WAIT,
         }
     }
 
@@ -98,16 +105,19 @@ impl LazyFollowers {
 
     /// Calls on the lazy followers if a commit or a round is late.
     pub fn poll(&mut self, raft: &raft::Raft<Log>, io: &mut Io) {
-        while self.uncommitted.pop_front_if(|(it, _)| *it <= raft.raft_log.committed).is_some() {}
+        while self.uncommitted.pop_front_if(|(it, _)| *it <= raft.raft_log.committed).is_some() {
+            self.wait = QUORUM_WAIT.max(self.wait - WAIT_STEP / TIMELY_PER_STEP);
+        }
         if let Some(&(late, since)) = self.uncommitted.front()
-            && since + QUORUM_WAIT <= io.now
+            && since + self.wait <= io.now
         {
+            self.wait = WAIT_MAX.min(self.wait + WAIT_STEP);
             self.demote(|id| raft.prs().get(id).is_none_or(|it| it.matched < late));
             self.flush(io);
         }
         let Some(round) = self.round.take() else { return };
         match raft.read_only.pending_read_index.get(&round.number.to_be_bytes()[..]) {
-            Some(open) if round.since + QUORUM_WAIT <= io.now => {
+            Some(open) if round.since + self.wait <= io.now => {
                 self.demote(|id| !open.acks.contains(&id));
                 round.heartbeats.into_iter().for_each(|it| send(self.group, it, io));
             }
@@ -125,7 +135,7 @@ impl LazyFollowers {
     pub fn next_due(&self) -> Instant {
         let append = self.uncommitted.front().map(|(_, since)| *since);
         let oldest = append.into_iter().chain(self.round.as_ref().map(|it| it.since)).min();
-        oldest.map_or(Instant::NEVER, |since| since + QUORUM_WAIT)
+        oldest.map_or(Instant::NEVER, |since| since + self.wait)
     }
 
     /// Runs on each tick too, so no reserve is further behind than that.

@@ -149,6 +149,30 @@ fn a_frozen_follower_delays_one_commit_and_no_more() {
 }
 
 #[test]
+fn a_leader_waits_longer_while_commits_are_often_late_and_only_so_long() {
+    let mut five = Five::new();
+    let late_commit = |five: &mut Five| {
+        five.frozen = None;
+        five.tick();
+        five.propose_quietly(1);
+        five.frozen = five.lacking().iter().position(|it| *it == 0).map(|place| place + 1);
+        assert!(!five.propose_quietly(1));
+        let wait = five.leader().next_due() - five.replicas[0].1.now;
+        five.pass(wait);
+        assert!(five.is_committed());
+        five.frozen = None;
+        five.heartbeat();
+        five.tick();
+        wait
+    };
+    let waits = Vec::from_iter((0..40).map(|_| late_commit(&mut five)));
+    assert!(waits[0] == QUORUM_WAIT && waits.is_sorted(), "{waits:?}");
+    assert!((2 * QUORUM_WAIT..=3 * QUORUM_WAIT).contains(&waits[39]), "{waits:?}");
+    assert!((0..200).all(|_| five.propose_quietly(1)));
+    assert_eq!(late_commit(&mut five), QUORUM_WAIT);
+}
+
+#[test]
 fn a_round_for_reads_asks_the_lazy_followers_only_once_another_is_late() {
     let mut five = Five::new();
     let is_confirmed = |five: &mut Five| five.leader().raft.raft.pending_read_count() == 0;
