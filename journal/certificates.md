@@ -37,3 +37,12 @@ moves it on. So a dead node needs no detection. Safety rests on the claim's toke
 
 A tenant's orders are paced when they come due, and not when its domains are added. Only then is there a time that a quorum of clocks has reached,
 and that one rule also covers retries, and a loop of adding and removing a name.
+
+## Wrong clocks
+
+The [audit](audit.md) set all clocks 100 days ahead for 25 s, and every certificate expired. Orders came due, the node threw each new certificate away as expired, and the retry
+was due in 100 days. One wrong clock was enough for the throwing away.
+
+A certificate from the authority is now judged by no clock. If the shard's time lies outside its life, its renewal counts from its start, or a wrong clock would order one every 5 s.
+For the way back, each order has a second index row with the time of its last change, and the latest of those shows a setback. Looking at the last due time would not:
+a retry in 30 days and a renewal in 60 look alike there.

@@ -85,9 +85,8 @@ fn led(io: &Io) -> impl Iterator<Item = (&GroupId, &CertificateOutlook)> {
 /// In the shard whose order has been due for longest. No single wall clock can make one due.
 fn next_claim(io: &Io) -> Option<CertificateChange> {
     let due = led(io).filter_map(|(group, outlook)| {
-        let (due_ms, shard) = (outlook.next_order_ms?, io.config.map.group(*group)?.start);
         let unix_ms = WallTime::of(*group, io)?.unix_ms();
-        (due_ms <= unix_ms).then_some((due_ms, shard, unix_ms))
+        Some((outlook.due_since(unix_ms)?, io.config.map.group(*group)?.start, unix_ms))
     });
     let (_, shard, unix_ms) = due.min().filter(|_| io.stopping.since.is_none())?;
     Some(CertificateChange::Claim { shard, unix_ms })

@@ -68,9 +68,9 @@ impl Identity {
             ensure!(!names.is_empty(), "it needs {name} as a subject alternative name");
             anyhow::bail!("it is not for {name}, but for {}", names.join(", "));
         }
-        let (now_ms, time) = (super::unix_ms(), |unix_ms| {
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms))
-        });
+        // An authority has just made it, and gives few. So no wrong clock may throw it away.
+        let now_ms = if source == Source::Acme { validity.start } else { super::unix_ms() };
+        let time = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
         let (start, end) = (time(validity.start), time(validity.end));
         ensure!(now_ms < validity.end, "it, or one of its chain, expired at {end}");
         ensure!(validity.start <= now_ms + SKEW_MS, "it is not valid until {start}");

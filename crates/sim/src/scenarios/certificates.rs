@@ -28,10 +28,11 @@ pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;
     let first = add_tenant(world, "first", 1)?.remove(0);
     let second = add_tenant(world, "second", 1)?.remove(0);
-    match world.plan.seed % 3 {
+    match world.plan.seed % 4 {
         0 => change_of_owner(world, &first, &second),
         1 => renewal(world, &first),
-        _ => crowd(world, &first, &second),
+        2 => crowd(world, &first, &second),
+        _ => clocks_set_back(world, &first),
     }
 }
 
@@ -90,6 +91,35 @@ fn renewal(world: &mut World, service: &ServiceId) -> Script {
     expect(world, &host, Some(&issued), "a move")?;
     let renewed = issue(world, &order)?;
     expect(world, &host, Some(&renewed), "a renewal")
+}
+
+/// Each way in which an order ends while all clocks are far ahead, before they are put right.
+fn clocks_set_back(world: &mut World, service: &ServiceId) -> Script {
+    let host = new_host(world);
+    bind(world, service, &host)?;
+    let (_, first) = claim(world, SOON)?;
+    issue(world, &first)?;
+    for ending in ["failed", "abandoned", "issued"] {
+        let nodes = Vec::from_iter(world.nodes());
+        nodes.iter().for_each(|it| world.machines[*it].clock.set_wall_error(8_640_000_000));
+        let (_, order) = claim(world, SOON)?;
+        match ending {
+            "failed" => report(world, &order, OrderStep::Failed("no".into()))?,
+            "issued" => _ = issue(world, &order)?,
+            _ => {}
+        }
+        if ending == "issued" {
+            forbid_claims(world, secs(8), "a fresh certificate, by wrong clocks")?;
+        }
+        nodes.iter().for_each(|it| world.machines[*it].clock.put_right());
+        if ending == "issued" {
+            forbid_claims(world, LIFETIME / 3, "a certificate that is still fresh")?;
+        }
+        let (_, order) = claim(world, SOON + CLAIM_TIME * 2)?;
+        let renewed = issue(world, &order)?;
+        expect(world, &host, Some(&renewed), "clocks that were set back")?;
+    }
+    Ok(())
 }
 
 /// One tenant's many names in a shard wait for their turns, and another's goes ahead of them.

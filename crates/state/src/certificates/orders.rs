@@ -3,11 +3,14 @@
 //! Each name has one due time in an index. Claiming an order moves that a little ahead, and so does each
 //! word from the node that works on it. So the order of a node that has died simply comes due again.
 //! Only the newest claim counts, and an upload or a change of owner ends it. No clock matters to that.
+//!
+//! A second index has the times from which those due times were counted. One that lies ahead shows that the
+//! shard's clocks were set back, and its order gets a new due time.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::certificate::{CertificateName, OrderStatus};
+use torpor_model::certificate::{CertificateFacts, CertificateName, OrderStatus};
 use torpor_model::domain::Host;
 use torpor_model::{Code, Digest, Name};
 
@@ -26,6 +29,8 @@ pub const ORDER_GAP: Duration = Duration::from_secs(60);
 const RETRY_MIN: Duration = Duration::from_secs(5);
 const RETRY_MAX: Duration = Duration::from_secs(12 * 3600);
 const WHILE_SUSPENDED: Duration = Duration::from_secs(3600);
+/// By how much a shard's time may go back unnoticed, as between two leaders.
+pub(super) const SETBACK_MAX_MS: u64 = 10_000;
 /// Due orders that one entry looks at.
 const LOOKS_MAX: usize = 64;
 const ERROR_CHARS_MAX: usize = 400;
@@ -34,6 +39,8 @@ const ERROR_CHARS_MAX: usize = 400;
 pub(super) struct Order {
     /// Zero for at once.
     pub due_ms: u64,
+    /// When that was set.
+    pub dated_ms: u64,
     stage: Stage,
     failures: u32,
     error: Option<String>,
@@ -71,6 +78,11 @@ fn after(unix_ms: u64, span: Duration) -> u64 {
     unix_ms + span.as_millis() as u64
 }
 
+/// After two thirds of the time that is left.
+fn renewal(facts: CertificateFacts, now_ms: u64) -> Duration {
+    Duration::from_millis(facts.expires_unix_ms.saturating_sub(now_ms)) * 2 / 3
+}
+
 impl OrderClaim {
     pub fn after(&self, elapsed: Duration) -> OrderClaim {
         OrderClaim { unix_ms: after(self.unix_ms, elapsed), ..self.clone() }
@@ -103,11 +115,32 @@ impl Order {
         let wait = RETRY_MIN.saturating_mul(4u32.saturating_pow(self.failures)).min(RETRY_MAX);
         Order {
             due_ms: after(now_ms, wait),
+            dated_ms: now_ms,
             stage: Stage::Waiting,
             failures: self.failures.saturating_add(1),
             error: Some(cause.chars().take(ERROR_CHARS_MAX).collect()),
         }
     }
+}
+
+/// Gives new due times to some orders that were dated by clocks which have since been set back.
+fn date_again(rows: &mut impl RowsMut, now_ms: u64) -> Result<(), DiskError> {
+    for _ in 0..LOOKS_MAX {
+        let latest = Index::Dates.first(rows)?;
+        let ahead = latest.filter(|(dated_ms, _)| *dated_ms > now_ms + SETBACK_MAX_MS);
+        let Some((_, CertificateName { host, .. })) = ahead else { break };
+        let mut record = Record::load(rows, &host)?;
+        let order = record.order.take();
+        let order = order.ok_or_else(|| DiskError::Damaged("a date has no order".into()))?;
+        let (stage, wait) = match (order.stage, record.exact) {
+            (Stage::Claimed { .. }, _) => (order.stage, CLAIM_TIME),
+            (_, Some(facts)) if order.error.is_none() => (Stage::Waiting, renewal(facts, now_ms)),
+            _ => (Stage::Waiting, Duration::ZERO),
+        };
+        let order = Order { due_ms: after(now_ms, wait), dated_ms: now_ms, stage, ..order };
+        Record { order: Some(order), ..record }.store(rows, &host)?;
+    }
+    Ok(())
 }
 
 pub(super) fn claim(
@@ -116,6 +149,7 @@ pub(super) fn claim(
     now_ms: u64,
     planted: Planted,
 ) -> Result<Option<OrderClaim>, DiskError> {
+    date_again(rows, now_ms)?;
     let claimed = Stage::Claimed { token, challenge: None };
     for _ in 0..LOOKS_MAX {
         let due = Index::Orders.first(rows)?.filter(|(due_ms, _)| *due_ms <= now_ms);
@@ -141,7 +175,7 @@ pub(super) fn claim(
             }
         };
         let is_claimed = order.stage == claimed;
-        Record { order: Some(order), ..record }.store(rows, &host)?;
+        Record { order: Some(Order { dated_ms: now_ms, ..order }), ..record }.store(rows, &host)?;
         if is_claimed {
             return Ok(Some(OrderClaim { host, token, unix_ms: now_ms }));
         }
@@ -171,7 +205,7 @@ pub(super) fn advance(
         return Err(Code::LeaseLost.because("the order is no longer this node's").into());
     }
     let due_ms = order.due_ms.max(after(unix_ms, CLAIM_TIME));
-    record.order = Some(match step {
+    let order = match step {
         OrderStep::Working => Order { due_ms, ..order },
         OrderStep::Challenge(answer) => {
             Order { due_ms, stage: Stage::Claimed { token, challenge: Some(answer) }, ..order }
@@ -179,10 +213,14 @@ pub(super) fn advance(
         OrderStep::Failed(cause) => order.failed(&cause, unix_ms),
         OrderStep::Issued(certificate) => {
             record.set(rows, &CertificateName::exact(host.clone()), Some(&certificate))?;
-            let left = certificate.facts.expires_unix_ms.saturating_sub(unix_ms);
-            let rest = (Duration::from_millis(left) * 2 / 3).max(RETRY_MIN);
+            // It is new. If the shard's clocks say otherwise, they are wrong.
+            let CertificateFacts { starts_unix_ms, expires_unix_ms, .. } = certificate.facts;
+            let is_valid = (starts_unix_ms..expires_unix_ms).contains(&unix_ms);
+            let issued_ms = if is_valid { unix_ms } else { starts_unix_ms };
+            let rest = renewal(certificate.facts, issued_ms).max(RETRY_MIN);
             Order { due_ms: after(unix_ms, rest), ..Order::default() }
         }
-    });
+    };
+    record.order = Some(Order { dated_ms: order.dated_ms.max(unix_ms), ..order });
     Ok(record.store(rows, &host)?)
 }

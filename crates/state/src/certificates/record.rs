@@ -1,9 +1,10 @@
-//! The small row that says what a name has, and the two indexes by time that follow it.
+//! The small row that says what a name has, and the indexes by time that follow it.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::certificate::{CertificateFacts, CertificateName, CertificateStatus, Source};
 use torpor_model::domain::Host;
 
+use super::orders::SETBACK_MAX_MS;
 use super::{Certificate, Order};
 use crate::map::Hash;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -22,12 +23,15 @@ pub(super) enum Index {
     Orders = 1,
     /// Only of what the operator has uploaded, and so must renew.
     Expiries = 2,
+    /// When orders got their due times, from the latest.
+    Dates = 3,
 }
 
 /// The first row of each index, which a shard's leader keeps in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CertificateOutlook {
-    pub next_order_ms: Option<u64>,
+    next_order_ms: Option<u64>,
+    latest_date_ms: Option<u64>,
     pub first_expiry: Option<(u64, CertificateName)>,
 }
 
@@ -45,7 +49,8 @@ impl Index {
     }
 
     fn key(self, (unix_ms, name): &(u64, CertificateName)) -> Key {
-        self.all().number(*unix_ms).name(&name.to_string()).number(Hash::of_host(&name.host).0)
+        let place = if matches!(self, Index::Dates) { !unix_ms } else { *unix_ms };
+        self.all().number(place).name(&name.to_string()).number(Hash::of_host(&name.host).0)
     }
 
     pub fn first(self, rows: &impl Rows) -> Result<Option<(u64, CertificateName)>, DiskError> {
@@ -57,8 +62,15 @@ impl CertificateOutlook {
     pub(crate) fn read(rows: &impl Rows) -> Result<Box<CertificateOutlook>, DiskError> {
         Ok(Box::new(CertificateOutlook {
             next_order_ms: Index::Orders.first(rows)?.map(|(unix_ms, _)| unix_ms),
+            latest_date_ms: Index::Dates.first(rows)?.map(|(unix_ms, _)| unix_ms),
             first_expiry: Index::Expiries.first(rows)?,
         }))
+    }
+
+    /// Since when a claim has had work, if it has any.
+    pub fn due_since(&self, now_ms: u64) -> Option<u64> {
+        let was_set_back = self.latest_date_ms > Some(now_ms + SETBACK_MAX_MS);
+        self.next_order_ms.filter(|it| *it <= now_ms).or(was_set_back.then_some(now_ms))
     }
 }
 
@@ -86,6 +98,7 @@ impl Record {
         };
         let times = [
             (Index::Orders, self.order.as_ref().map(|order| order.due_ms), false),
+            (Index::Dates, self.order.as_ref().map(|it| it.dated_ms).filter(|it| *it > 0), false),
             (Index::Expiries, expiry(self.exact), false),
             (Index::Expiries, expiry(self.wildcard), true),
         ];
