@@ -235,7 +235,11 @@ fn no_node_switches_unless_all_can() {
     ] {
         cluster.configure(1, "next_program", program);
         cluster.cli(UPGRADE).fails(3, cause);
-        assert!(step(r#"{"step":"switch"}"#).problem(409, "conflict").contains("n2 "));
+        // Until the others have ended their checks, the refusal may name one of them.
+        wait_until("a refusal that names n2", || {
+            let refusal = step(r#"{"step":"switch"}"#);
+            refusal.status != 503 && refusal.problem(409, "conflict").contains("n2 ")
+        });
     }
     cluster.configure(1, "next_program", "../torpor.next");
     cluster.configure(2, "no_such_key", 1);
