@@ -12,6 +12,7 @@ mod noisy;
 mod overload;
 mod scheduled;
 mod stage;
+mod stalls;
 mod storm;
 mod tally;
 mod traffic;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
+use self::overload::Ordeal;
 use crate::pool::Protocol;
 use crate::precision::Precision;
 use crate::runtime;
@@ -47,10 +49,10 @@ pub struct Options {
     /// Play only these noises of `noisy` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     noises: Option<Vec<noisy::Noise>>,
-    /// Play only these loads of `overload` [default: each in turn]
+    /// Play only these loads of `overload` and `stalls` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     loads: Option<Vec<overload::Load>>,
-    /// Take this for the capacity in `overload`, so that two builds are offered the same calls
+    /// Take this for the capacity in `overload` and `stalls`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
     /// Offer each of these multiples of the capacity in `overload`
@@ -92,6 +94,8 @@ enum Scenario {
     Schedules,
     /// Three times the capacity is offered, and then half of it
     Overload,
+    /// Half of the capacity is offered, while nodes stop for 200 ms at random
+    Stalls,
     /// Modest tenants beside each kind of noisy one, and beside all of them
     Noisy,
     /// As many calls as possible wait at once
@@ -152,7 +156,8 @@ pub fn run(options: &Options) -> Result<bool> {
             match scenario {
                 Scenario::Storm => storm::play(&setting, &mut summary).await?,
                 Scenario::Schedules => scheduled::play(&setting, &mut summary).await?,
-                Scenario::Overload => overload::play(&setting, &mut summary).await?,
+                Scenario::Overload => overload::play(&setting, Ordeal::Surges, &mut summary).await?,
+                Scenario::Stalls => overload::play(&setting, Ordeal::Stalls, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,

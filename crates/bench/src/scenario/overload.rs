@@ -10,8 +10,10 @@ use anyhow::Result;
 
 use super::capacity::{self, successes};
 use super::stage::{Played, Shape, Stage};
+use super::tally::{Seen, Tally};
 use super::traffic::{Fleet, Phase, Stream};
-use super::{Setting, Summary};
+use super::{Setting, Summary, stalls};
+use crate::figures::Ms;
 use crate::trace::Kind;
 
 const CORES_PER_NODE: usize = 2;
@@ -42,7 +44,14 @@ pub enum Load {
     TrivialKeyed,
 }
 
-pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
+/// What follows each search for the capacity.
+#[derive(Clone, Copy)]
+pub enum Ordeal {
+    Surges,
+    Stalls,
+}
+
+pub async fn play(setting: &Setting<'_>, ordeal: Ordeal, summary: &mut Summary) -> Result<()> {
     let cores = setting.scaled(CORES_PER_NODE as u32 * u32::from(setting.options.nodes)) as usize;
     let shape = Shape { cores: Some(cores), ..Shape::default() };
     let mut stage = Stage::open(setting, "overload", shape).await?;
@@ -73,6 +82,10 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
             None => capacity::search(&mut stage, name, first, stream, summary).await?,
         };
         let calm = capacity / 2;
+        if let Ordeal::Stalls = ordeal {
+            stalls::play(&mut stage, name, |during| stream(calm, during), summary).await?;
+            continue;
+        }
         for times in &setting.options.times {
             let name = format!("{name}, {times} times");
             let surge = vec![
@@ -88,6 +101,7 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
 }
 
 fn judge(name: &str, capacity: u32, played: &Played, summary: &mut Summary) {
+    show_windows(played);
     let seconds = (SURGE_S.start as u32..SURGE_S.end as u32).map(|it| successes(played, it.into()));
     let (worst, best) =
         seconds.fold((u32::MAX, capacity), |(worst, best), it| (worst.min(it), best.max(it)));
@@ -119,4 +133,21 @@ fn recovery_s(played: &Played) -> f64 {
     };
     let windows = ((AFTER_S.end - AFTER_S.start) / WINDOW_S) as u32;
     (1..=windows).map(|it| f64::from(it) * WINDOW_S).rfind(is_abnormal).unwrap_or(0.0)
+}
+
+/// Shows when a target was missed.
+fn show_windows(played: &Played) {
+    let row = |name: &str, figure: fn(Tally) -> usize| {
+        let figures = (0..(AFTER_S.end / WINDOW_S) as u32).map(|window| {
+            let is_in = |it: &Seen| (it.at.as_secs_f64() / WINDOW_S) as u32 == window;
+            figure(played.tally(is_in)).to_string()
+        });
+        eprintln!("  {name} in each {WINDOW_S} s: {}", Vec::from_iter(figures).join(" "));
+    };
+    row("good", |calls| calls.good());
+    row("refused", |calls| calls.count(|it| it.refused));
+    row("refused slowly", |calls| {
+        calls.count(|it| it.refused && Ms::from(it.end - it.at).0 > REFUSAL_P99_MS_MAX)
+    });
+    row("p99 of the good", |calls| calls.spread(|it| it.good.then_some(it.overhead)).1 as usize);
 }
