@@ -16,12 +16,14 @@ use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Sleep;
 use torpor_cell::now;
+use torpor_model::Name;
 
 use super::activity::{Activity, BUFFER_BYTES, Output, Stage};
 use super::arrival::{ArrivalTime, ArrivalTimes, Arrivals, Arrived};
 use super::connection_table::ConnectionSlot;
 use super::frames::{Allowance, Frames, Header};
 use super::screen::Screen;
+use super::turns::{self, Turn};
 use super::{Edge, Summary};
 use crate::workers;
 
@@ -60,6 +62,9 @@ pub(super) struct ConnectionReader {
     allowance: Allowance,
     source: Source,
     unattended_bytes: usize,
+    /// The frames since it last had something to read, and the tenant that it served then.
+    lately: (usize, Option<Name>),
+    turn: Option<Turn>,
     pause: Option<Pin<Box<Sleep>>>,
     watch: Option<Pin<Box<Sleep>>>,
 }
@@ -83,6 +88,8 @@ impl ConnectionReader {
             allowance: Allowance::default(),
             source: Source::Neither,
             unattended_bytes: 0,
+            lately: (0, None),
+            turn: None,
             pause: None,
             watch: None,
         }
@@ -99,6 +106,7 @@ impl ConnectionReader {
         if std::mem::replace(&mut self.poll, activity.polls) != activity.polls {
             self.allowance = if is_full { ALLOWANCE_WHEN_FULL } else { ALLOWANCE };
             self.source = Source::Neither;
+            self.line_up(socket.tcp(), activity, context);
             if activity.output == Output::Flushed && self.may_release_small_frames() {
                 self.screen.release_small_frames();
             }
@@ -155,6 +163,18 @@ impl ConnectionReader {
             return Poll::Pending;
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// An HTTP/2 connection that goes on serving one tenant reads in that tenant's turn.
+    fn line_up(&mut self, socket: &TcpStream, activity: &Activity, context: &mut Context) {
+        if self.lately.0 > 0
+            && (!self.kept.is_empty() || socket.poll_read_ready(context).is_ready())
+        {
+            let (frames, tenant) =
+                std::mem::replace(&mut self.lately, (0, activity.tenant.clone()));
+            let tenant = tenant.filter(|it| Some(it) == activity.tenant.as_ref());
+            self.turn = tenant.and_then(|it| turns::of_read(it, frames));
+        }
     }
 
     /// How many of `bytes` this poll takes.
@@ -225,6 +245,10 @@ impl ConnectionReader {
     ) -> Poll<()> {
         if activity.waits_for_output() {
             return Poll::Pending;
+        }
+        if let Some(turn) = &mut self.turn {
+            let _released = ready!(Pin::new(turn).poll(context));
+            self.turn = None;
         }
         if activity.count(Stage::Unattended) == 0 {
             self.unattended_bytes = 0;
@@ -324,6 +348,7 @@ impl ConnectionReader {
         if !std::mem::replace(&mut activity.is_http2, true) {
             activity.fixed_bytes += HTTP2_BYTES;
         }
+        self.lately.0 += frames;
         activity.may_queue(FRAME_BYTES * frames);
         self.unattended_bytes += bytes + FRAME_BYTES * frames;
     }

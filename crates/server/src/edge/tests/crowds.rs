@@ -2,9 +2,12 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use bytes::BytesMut;
 use tokio::task::JoinSet;
 
 use super::*;
+use crate::edge::frames::{DATA, END_HEADERS, END_STREAM, HEADERS, put_frame};
+use crate::edge::hpack::encode_plain;
 
 /// Opens an HTTP/2 connection with a call that runs, and answers that it has no window for.
 async fn hoard(address: SocketAddr, answers: usize, connections: &mut JoinSet<()>) {
@@ -144,4 +147,58 @@ async fn tenants_take_turns_at_a_thread_however_many_connections_they_have() {
     }
     let before = next_number(&mut clients[FLOOD].0).await - clients.len();
     assert!(before < FLOOD / 10, "{before}");
+}
+
+#[tokio::test]
+async fn tenants_take_turns_at_a_thread_over_http2_too() {
+    const FLOOD: usize = 100;
+    const STREAMS: u32 = 32;
+    /// Hyper's client would write only when its task has a turn of this thread.
+    fn requests(path: &str, streams: std::ops::Range<u32>) -> BytesMut {
+        let (mut head, mut bytes) = (Vec::new(), BytesMut::new());
+        for (name, value) in
+            [(":method", "GET"), (":scheme", "http"), (":authority", "node"), (":path", path)]
+        {
+            encode_plain(name.as_bytes(), value.as_bytes(), &mut head);
+        }
+        streams.for_each(|it| {
+            put_frame(HEADERS, END_HEADERS | END_STREAM, 2 * it + 1, &head, &mut bytes)
+        });
+        bytes
+    }
+    async fn next_number(stream: &mut TcpStream) -> usize {
+        loop {
+            let mut header = [0; 9];
+            stream.read_exact(&mut header).await.unwrap();
+            let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+            stream.read_exact(&mut payload).await.unwrap();
+            if let (DATA, [b'<', number @ .., b'>']) = (header[3], &payload[..]) {
+                return str::from_utf8(number).unwrap().parse().unwrap();
+            }
+        }
+    }
+    let (listener, address) = bind(1024).await;
+    tokio::spawn(listener.serve(Counting(0.into()), Workers::of([Handle::current()])));
+    let mut clients = Vec::new();
+    for path in ["/flood"; FLOOD].into_iter().chain(["/acme"]) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.set_nodelay(true).unwrap();
+        stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        for number in 0..2 {
+            stream.write_all(&requests(path, number..number + 1)).await.unwrap();
+            next_number(&mut stream).await;
+        }
+        clients.push((stream, requests(path, 2..2 + STREAMS)));
+    }
+    // The listener shares this thread, so all are sent before it reads any.
+    for (stream, requests) in &clients {
+        assert_eq!(stream.try_write(requests).unwrap(), requests.len());
+    }
+    let before = next_number(&mut clients[FLOOD].0).await - 2 * clients.len();
+    assert!(before < FLOOD * STREAMS as usize / 5, "{before}");
+    for (stream, _) in &mut clients[..FLOOD] {
+        for _ in 0..STREAMS {
+            next_number(stream).await;
+        }
+    }
 }
