@@ -15,7 +15,6 @@ mod surge;
 #[cfg(test)]
 mod tests;
 mod waits;
-mod window;
 
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ use torpor_model::{Instant, Name, ServiceId};
 
 use self::surge::{QUEUED, Surge};
 use self::waits::Waits;
-use self::window::{MEMORY, Window};
+use super::window::{MEMORY, Window};
 use crate::event::{FencedReply, Overload};
 use crate::timed::NameTable;
 

@@ -115,7 +115,7 @@ pub(in crate::call) struct Dispatched {
     pub holder: NodeId,
     /// Its large body is on its way, and its dispatch has yet to follow.
     pub awaits_body: bool,
-    sent: Instant,
+    pub sent: Instant,
     /// What its holder adds to the `timeout`, as the call lay unread. Other replicas do not know of it.
     unread: Duration,
     /// The service's `timeout`, by the best word so far.

@@ -4,7 +4,6 @@
 
 mod bodies;
 mod dispatched;
-mod gate;
 mod heat;
 pub(super) mod spill;
 mod stream;
@@ -20,13 +19,13 @@ use torpor_state::planted::Bug;
 
 pub(crate) use self::dispatched::Client;
 use self::dispatched::{Dispatched, Questions};
-use self::gate::{Gate, Transit, Verdict};
 use self::heat::Heat;
 use self::spill::{Given, OwnRuns, SlowHolders, choose_holder};
 use super::timeouts::LastTimeouts;
 use super::{Cells, Deadline, FencedResult, ROUTE_WAIT, is_nested};
 use crate::config::max_elapsed;
 use crate::event::RequestId;
+use crate::gate::{Forwarding, Transit};
 use crate::io::{Io, Signal};
 use crate::schedule::is_firing;
 use crate::shard::lease::RouteLeases;
@@ -57,7 +56,7 @@ pub(crate) struct Entry {
     /// How many of those each holder has. Its status may be too old to show them.
     at_holders: BTreeMap<NodeId, Given>,
     heat: Heat,
-    gate: Gate,
+    gate: Forwarding<RequestId>,
     own_runs: OwnRuns,
     slow_holders: SlowHolders,
     questions: Questions,
@@ -68,8 +67,7 @@ struct Unplaced {
     client: Client,
     call: Call,
     give_up: Instant,
-    /// When the gate first told it to wait.
-    at_gate_since: Option<Instant>,
+    has_waited_at_gate: bool,
 }
 
 impl OfTenant for Unplaced {
@@ -81,7 +79,7 @@ impl OfTenant for Unplaced {
 impl Unplaced {
     fn new(client: Client, call: Call, now: Instant) -> Unplaced {
         let give_up = client.deadline.refuse_by().min(now + ROUTE_WAIT);
-        Unplaced { client, call, give_up, at_gate_since: None }
+        Unplaced { client, call, give_up, has_waited_at_gate: false }
     }
 }
 
@@ -125,7 +123,7 @@ impl Entry {
     }
 
     pub fn next_due(&self) -> Instant {
-        self.unplaced.next_due().min(self.dispatched.next_due())
+        self.unplaced.next_due().min(self.dispatched.next_due()).min(self.gate.next_due())
     }
 
     pub fn call(
@@ -149,7 +147,7 @@ impl Entry {
         self.place(Unplaced::new(client, call, io.now), cells, leases, io);
         // Holders that all entries flood at once give each too few results to show the heat.
         if io.peers.is_crowd()
-            && let Some(waiting) = self.unplaced.get(client.id)
+            && let Some(waiting) = self.unplaced.get(client.id).filter(|it| !it.has_waited_at_gate)
         {
             self.heat.add(Hash::of_service(&waiting.call.service), 1, io.now);
         }
@@ -162,21 +160,23 @@ impl Entry {
         let Some(holder) = holder else {
             return self.place_later(unplaced, io);
         };
-        let verdict = match holder == io.config.node {
-            true => Verdict::Admit,
-            false => self.gate.judge(unplaced.tenant(), io.draw(), unplaced.at_gate_since, io.now),
-        };
-        match verdict {
-            Verdict::Admit => self.dispatch(unplaced.client, unplaced.call, holder, io),
-            Verdict::Wait if io.now < unplaced.give_up => {
-                let at_gate_since = unplaced.at_gate_since.or(Some(io.now));
-                self.place_later(Unplaced { at_gate_since, ..unplaced }, io);
-            }
-            Verdict::Wait | Verdict::Refuse => {
-                let problem = Overload::Network.into();
-                unplaced.client.reject(problem, io);
+        if holder == io.config.node || unplaced.has_waited_at_gate || self.gate.admits(io.now) {
+            return self.dispatch(unplaced.client, unplaced.call, holder, io);
+        }
+        let (id, tenant) = (unplaced.client.id, unplaced.tenant());
+        self.gate.wait(id, tenant, unplaced.give_up, io.now);
+        self.unplaced.insert(id, Instant::NEVER, Unplaced { has_waited_at_gate: true, ..unplaced });
+    }
+
+    /// A call whose wait for the gate or for a holder is over, and whether the gate lets it go.
+    fn next_waiting(&mut self, now: Instant) -> Option<(Unplaced, bool)> {
+        while let Some((id, may_go)) = self.gate.next(now) {
+            // Unless its client has hung up.
+            if let Some(unplaced) = self.unplaced.remove(id) {
+                return Some((unplaced, may_go));
             }
         }
+        self.unplaced.pop_due(now).map(|(_, unplaced)| (unplaced, true))
     }
 
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
@@ -296,19 +296,12 @@ impl Entry {
     }
 
     /// The gate answers for a way that is full to all holders. One that is slow alone is avoided.
-    pub fn observe(
-        &mut self,
-        holder: NodeId,
-        reply: &Reply,
-        sent: Instant,
-        held: Duration,
-        now: Instant,
-    ) {
+    pub fn observe(&mut self, holder: NodeId, sent: Instant, held: Duration, now: Instant) {
         let transit = match held <= HELD_MAX {
             true => Transit::Exact((now - sent).saturating_sub(held)),
             false => Transit::AtLeast((now - sent).saturating_sub(max_elapsed(held))),
         };
-        self.gate.observe(holder, transit, reply.kind() != OutcomeKind::Refusal, now);
+        self.gate.observe(holder, sent, transit, now);
         if let Transit::Exact(transit) = transit {
             self.questions.observe(transit, now);
             self.slow_holders.observe(holder, self.gate.excess(transit), now);
@@ -389,6 +382,9 @@ impl Entry {
         io: &Io,
     ) {
         if let Some(mut dispatched) = self.dispatched.remove(id) {
+            if likely.is_none() && dispatched.holder != io.config.node {
+                self.gate.hear_of_call(dispatched.sent, io.now);
+            }
             dispatched.learn_timeout(timeout, likely);
             self.wait(dispatched, io);
         }
@@ -428,8 +424,11 @@ impl Entry {
     }
 
     pub fn poll(&mut self, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
-        while let Some((_, unplaced)) = self.unplaced.pop_due(io.now) {
-            self.place(unplaced, cells, leases, io);
+        while let Some((unplaced, may_go)) = self.next_waiting(io.now) {
+            match may_go {
+                true => self.place(unplaced, cells, leases, io),
+                false => unplaced.client.reject(Overload::Network.into(), io),
+            }
         }
         while let Some((_, mut dispatched)) = self.dispatched.pop_due(io.now) {
             if io.now < dispatched.given_up_at() {

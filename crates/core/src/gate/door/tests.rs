@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use torpor_model::call::Request;
 
-use super::window::PROBE_AFTER;
 use super::*;
+use crate::gate::window::PROBE_AFTER;
 
 const START: Instant = Instant(1 << 40);
 

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-/// A queue of this length is wanted, so that nothing idles between two batches, and busy holders spill to the others.
-const QUEUE_TARGET: Duration = Duration::from_millis(20);
+use crate::gate::window::QUEUE_TARGET;
+
 const LEAD_MAX: i8 = 8;
 
 /// Whether most of the latest answers say yes.

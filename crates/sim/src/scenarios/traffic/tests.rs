@@ -1,6 +1,5 @@
 //! What one tenant's flood does to the links, and to the spreading of hot services.
 
-use torpor_check::expect_failure;
 use torpor_check::history::Record;
 
 use super::*;
@@ -52,8 +51,7 @@ fn a_modest_tenant_is_served_beside_a_flood_that_fills_the_links() {
 
 #[test]
 fn no_call_runs_out_its_deadline_beside_a_far_larger_flood() {
-    let late = count_late(&beside_flood(15_000, 3000));
-    expect_failure("the links are full before a result shows it", || assert_eq!(late, 0));
+    assert_eq!(count_late(&beside_flood(15_000, 3000)), 0);
 }
 
 #[test]

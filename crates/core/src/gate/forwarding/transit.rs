@@ -1,4 +1,4 @@
-//! Estimates the queue on the way to the holders, and the rate at which they serve.
+//! Estimates the queue on the way to the holders, and whether calls surge.
 //!
 //! A call's *transit* is its round trip less its time at the holder, so it includes every send queue. That of a
 //! *round* is the lower quartile: the least hides a queue, and the median takes jitter for one. Each holder has one
@@ -11,7 +11,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_state::map::NodeId;
 
-use super::rate;
+use crate::gate::window::QUEUE_TARGET;
 
 /// A round lasts for at least this long, and until it has this many results.
 const ROUND_MIN: Duration = Duration::from_millis(25);
@@ -22,20 +22,20 @@ const RISE_MIN: Duration = Duration::from_millis(5);
 const STEADY_AFTER: Duration = Duration::from_millis(700);
 /// A starved machine's transit rises in leaps too. Beyond this, it is a queue until it is steady.
 const DISTANCE_MAX: Duration = Duration::from_millis(400);
-/// The gate closes in on a queue of this length, and then keeps it so, so that the way is never idle.
-pub(super) const QUEUE_TARGET: Duration = Duration::from_millis(20);
 /// A queue that is this short and ends this soon is a burst, which every busy machine has now and then.
 const BURST_QUEUE_MAX: Duration = Duration::from_millis(120);
 const BURST_SPAN_MAX: Duration = Duration::from_millis(250);
 /// A step in delay that follows a burst looks like a standing queue, but rises less often than this.
 const STANDING_RISES: u32 = 4;
 /// A surge is this many calls beyond this multiple of the usual rate, which is that of about this long.
-const SURGE_CALLS: f64 = 32.0;
+const SURGE_CALLS: u8 = 32;
 const SURGE_FACTOR: f64 = 1.5;
 const USUAL_SPAN: Duration = Duration::from_secs(1);
+/// A flood piles up this many calls in the second half of a trial.
+const FLOOD_CALLS: i64 = 64;
 
 #[derive(Clone, Copy)]
-pub(in crate::call) enum Transit {
+pub(crate) enum Transit {
     Exact(Duration),
     /// Clocks differ in rate, which hides part of it if the call was at its holder for long.
     AtLeast(Duration),
@@ -43,11 +43,12 @@ pub(in crate::call) enum Transit {
 
 /// What a round has shown.
 pub(super) struct Reading {
-    pub span: Duration,
     /// How far the transit is above its base.
     pub queue: Duration,
     /// It is above it, and keeps still.
     pub is_steady: bool,
+    /// Hardly any result has met a queue.
+    pub is_clear: bool,
     pub sign: Option<Sign>,
 }
 
@@ -55,18 +56,20 @@ pub(super) struct Reading {
 #[derive(Clone, Copy)]
 pub(super) enum Sign {
     StandingQueue(Duration),
+    /// It has met a queue.
     Surge(Duration),
+    /// A surge of which no result has told yet.
+    Flood(Duration),
 }
 
 #[derive(Default)]
 pub(super) struct Transits {
-    /// Calls a second that holders have served.
-    pub served: f64,
     /// The transit of the last round.
     pub latest: Duration,
     round: Round,
-    /// Calls a second that were admitted.
+    /// Calls a second, as of the last one.
     usual: f64,
+    called_at: Instant,
     /// The calls that went beyond what is no surge.
     surplus: f64,
     /// The transit without a queue.
@@ -76,13 +79,13 @@ pub(super) struct Transits {
     queued_since: Option<Instant>,
     /// How often the transit has risen since that queue has stood.
     rises: u32,
+    /// The end of the last trial in which calls piled up.
+    piled_up_at: Option<Instant>,
 }
 
 #[derive(Default)]
 struct Round {
     opened: Instant,
-    admitted: u32,
-    served: u32,
     /// A round ends with the first result after `ROUND_MIN`, so the calls of that time bound it.
     transits: Vec<(NodeId, Duration)>,
     /// Those that are not exact. They count only in a round that has no others.
@@ -98,29 +101,43 @@ struct Climb {
     largest: [Duration; 2],
 }
 
-fn lower_quartile(mut transits: Vec<(NodeId, Duration)>) -> Option<Duration> {
+/// The lower and the upper one.
+fn quartiles(mut transits: Vec<(NodeId, Duration)>) -> Option<[Duration; 2]> {
     transits.sort_unstable();
     let mut votes =
         Vec::from_iter(transits.chunk_by(|a, b| a.0 == b.0).map(|it| it[it.len() / 4].1));
     votes.sort_unstable();
-    votes.get(votes.len() / 4).copied()
+    Some([*votes.get(votes.len() / 4)?, votes[votes.len() * 3 / 4]])
 }
 
 impl Transits {
-    pub fn count_calls(&mut self, calls: u32) {
-        self.round.admitted = self.round.admitted.saturating_add(calls);
+    pub fn count_calls(&mut self, calls: u32, now: Instant) {
+        let (calls, span) = (f64::from(calls), now - std::mem::replace(&mut self.called_at, now));
+        self.surplus =
+            (self.surplus - SURGE_FACTOR * self.usual * span.as_secs_f64()).max(0.0) + calls;
+        self.usual *= (1.0 - span.div_duration_f64(USUAL_SPAN)).max(0.0);
+        self.usual += calls / USUAL_SPAN.as_secs_f64();
+    }
+
+    /// Whether a surge has put more calls on their way than the usual rate would, even beside a burst's queue.
+    pub fn is_unheard_of(&self, under_way: usize) -> bool {
+        let usual = self.usual * (self.latest + BURST_SPAN_MAX).as_secs_f64();
+        self.is_surge() && under_way as f64 >= usual.max(SURGE_CALLS.into())
+    }
+
+    fn is_surge(&self) -> bool {
+        self.surplus >= SURGE_CALLS.into()
+    }
+
+    /// The part of the last round's transit that was a queue beyond the target, if any was.
+    pub fn unwanted_part(&self) -> Option<f64> {
+        let excess = self.latest.checked_sub(self.base? + QUEUE_TARGET)?;
+        Some(excess.div_duration_f64(self.latest))
     }
 
     /// Returns a reading if this result ends its round.
-    pub fn observe(
-        &mut self,
-        holder: NodeId,
-        transit: Transit,
-        was_served: bool,
-        now: Instant,
-    ) -> Option<Reading> {
-        let Round { opened, served, transits, floors, .. } = &mut self.round;
-        *served += u32::from(was_served);
+    pub fn observe(&mut self, holder: NodeId, transit: Transit, now: Instant) -> Option<Reading> {
+        let Round { opened, transits, floors } = &mut self.round;
         match transit {
             Transit::Exact(transit) => transits.push((holder, transit)),
             Transit::AtLeast(transit) => floors.push((holder, transit)),
@@ -130,18 +147,38 @@ impl Transits {
         is_over.then(|| self.end_round(now))
     }
 
-    /// Whether the way is full, a tick after that sign. So many calls have `piled_up` at the gate since.
-    pub fn bears_out(&self, sign: Sign, piled_up: u32) -> bool {
+    /// Whether the way is full, a tick after that sign. So many calls have `piled_up` at the gate since,
+    /// and no result has had less than the `quickest` transit.
+    pub fn bears_out(
+        &mut self,
+        sign: Sign,
+        (piled_up, quickest): (i64, Option<Duration>),
+        now: Instant,
+    ) -> bool {
+        let Some(base) = self.base else { return false };
+        let (latest, piled_up_min) = match sign {
+            // A way that is flooded gives too few results for a round.
+            Sign::Flood(_) => (self.latest.max(quickest.unwrap_or_default()), FLOOD_CALLS),
+            _ => (self.latest, SURGE_CALLS.into()),
+        };
+        // Clients that wait for answers leave no excess, and a burst or a longer way leaves one only once.
+        let has_piled_up = piled_up >= piled_up_min && latest >= base + QUEUE_TARGET;
+        if has_piled_up && self.piled_up_at.replace(now).is_some_and(|at| now - at < BURST_SPAN_MAX)
+        {
+            return true;
+        }
         match sign {
             // The transit of a burst falls by now.
             Sign::StandingQueue(then) => {
                 self.rises >= STANDING_RISES && self.latest + RISE_MIN >= then
             }
-            // That of a jittery way does not go on rising. Clients that wait for answers leave no excess.
-            Sign::Surge(then) => {
-                self.latest >= then + QUEUE_TARGET && f64::from(piled_up) >= SURGE_CALLS
-            }
+            // That of a jittery way does not go on rising.
+            Sign::Surge(then) | Sign::Flood(then) => has_piled_up && latest >= then + QUEUE_TARGET,
         }
+    }
+
+    pub fn begin_round(&mut self, now: Instant) {
+        self.round = Round { opened: now, ..Round::default() };
     }
 
     pub fn forget_surge(&mut self) {
@@ -155,11 +192,10 @@ impl Transits {
 
     fn end_round(&mut self, now: Instant) -> Reading {
         let round = std::mem::replace(&mut self.round, Round { opened: now, ..Round::default() });
-        let span = now - round.opened;
-        self.served = rate::average(self.served, round.served, span);
-        let is_surge = self.follow_calls(round.admitted.into(), span);
-        let floor = || Some(lower_quartile(round.floors)?.max(self.base.unwrap_or_default()));
-        let transit = lower_quartile(round.transits).or_else(floor).expect("a round has results");
+        let floor =
+            || Some(quartiles(round.floors)?.map(|it| it.max(self.base.unwrap_or_default())));
+        let [transit, upper] =
+            quartiles(round.transits).or_else(floor).expect("a round has results");
         let base = self.base.map_or(transit, |base| base.min(transit));
         (self.base, self.latest) = (Some(base), transit);
 
@@ -171,19 +207,10 @@ impl Transits {
         self.rises = if stands { self.rises.saturating_add(has_risen.into()) } else { 0 };
         let sign = match stands && has_risen {
             true => Some(Sign::StandingQueue(transit)),
-            false => (is_surge && queue >= QUEUE_TARGET).then_some(Sign::Surge(transit)),
+            false => (self.is_surge() && queue >= QUEUE_TARGET).then_some(Sign::Surge(transit)),
         };
         let is_steady = queue >= RISE_MIN && now - self.climb.moved_at > STEADY_AFTER;
-        Reading { span, queue, is_steady, sign }
-    }
-
-    /// Returns whether the calls surge.
-    fn follow_calls(&mut self, admitted: f64, span: Duration) -> bool {
-        let seconds = span.as_secs_f64();
-        self.surplus = (self.surplus + admitted - SURGE_FACTOR * self.usual * seconds).max(0.0);
-        self.usual +=
-            span.div_duration_f64(USUAL_SPAN).min(1.0) * (admitted / seconds - self.usual);
-        self.surplus >= SURGE_CALLS
+        Reading { queue, is_steady, is_clear: upper - base < QUEUE_TARGET, sign }
     }
 
     /// Returns whether the queue stands.

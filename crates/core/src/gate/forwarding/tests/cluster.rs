@@ -20,11 +20,11 @@ type Packet = Reverse<(u64, u8, usize, usize, u64)>;
 
 #[derive(Default)]
 struct Machine {
-    gate: Gate,
+    gate: Forwarding<()>,
     busy_until: u64,
     stalled_until: u64,
-    /// Calls that the gate has yet to admit or refuse.
-    calls: Vec<Option<Instant>>,
+    /// Those that the gate has yet to hear of.
+    calls: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,8 +73,8 @@ impl Cluster {
                 (time(now) - time(sent), &mut self.seconds[sent as usize / 1_000_000]);
             self.machines[entry].gate.observe(
                 NodeId(holder as u16),
+                time(sent),
                 Transit::Exact(transit),
-                true,
                 time(now),
             );
             *if transit < ms(400) { &mut second.served } else { &mut second.slow } += 1;
@@ -83,18 +83,21 @@ impl Cluster {
 
     fn judge(&mut self, entry: usize, now: u64) {
         let machine = &mut self.machines[entry];
-        for (number, since) in std::mem::take(&mut machine.calls).into_iter().enumerate() {
-            let draw = Hash(Hash(now).mix(entry as u64)).mix(number as u64);
+        let draw = |number| Hash(Hash(now).mix(entry as u64)).mix(number);
+        let calls = (0..std::mem::take(&mut machine.calls)).map(|number| {
             // Of 40,000, by Zipf's law.
-            let rank = 40_000_f64.powf(Hash(draw).mix(0) as f64 / u64::MAX as f64);
-            let tenant = format!("t{}", rank as u32).parse().unwrap();
-            match machine.gate.judge(&tenant, draw, since, time(now)) {
-                Verdict::Admit => {
-                    let (left, holder) = (machine.occupy(PACKET_US, now), draw as usize % MACHINES);
-                    self.packets.push(Reverse((left, 1, entry, holder, now)));
-                }
-                Verdict::Wait => machine.calls.push(since.or(Some(time(now)))),
-                Verdict::Refuse => self.seconds[now as usize / 1_000_000].refused += 1,
+            let rank = 40_000_f64.powf(Hash(draw(number)).mix(0) as f64 / u64::MAX as f64);
+            ((), format!("t{}", rank as u32).parse().unwrap())
+        });
+        for (((), admits), number) in
+            machine.gate.judge(calls.collect(), time(now)).into_iter().zip(0..)
+        {
+            if admits {
+                let (left, holder) =
+                    (machine.occupy(PACKET_US, now), draw(number) as usize % MACHINES);
+                self.packets.push(Reverse((left, 1, entry, holder, now)));
+            } else {
+                self.seconds[now as usize / 1_000_000].refused += 1;
             }
         }
     }
@@ -118,7 +121,7 @@ fn flood(seen_percent: u64) -> [Second; END_MS as usize / 1000] {
             if draw(8) % (10 * STALL_MS_MAX) == 0 { draw(9) % (1000 * STALL_MS_MAX) } else { 0 };
         machine.stalled_until = machine.stalled_until.max(now) + stall;
         machine.occupy(stall + OTHER_US_PER_MS + CLIENT_US * calls(sent) as u64, now);
-        machine.calls.extend(vec![None; calls(seen)]);
+        machine.calls += calls(seen) as u64;
         machine.gate.count_unread((calls(sent) - calls(seen)) as u32, time(now));
         if machine.stalled_until <= now && at < END_MS {
             if at % 100 == entry as u64 {

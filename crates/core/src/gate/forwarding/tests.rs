@@ -1,4 +1,4 @@
-//! The gate, driven by modelled networks and queues.
+//! The window of forwarded calls, driven by modelled networks and queues.
 
 mod cluster;
 
@@ -14,6 +14,22 @@ fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
+impl<T> Forwarding<T> {
+    /// Offers `calls`, each with its tenant. Returns the verdicts that are due.
+    fn judge(&mut self, calls: Vec<(T, Name)>, now: Instant) -> Vec<(T, bool)> {
+        let mut verdicts = Vec::new();
+        for (call, tenant) in calls {
+            if self.admits(now) {
+                verdicts.push((call, true));
+            } else {
+                self.wait(call, &tenant, Instant::NEVER, now);
+            }
+        }
+        verdicts.extend(std::iter::from_fn(|| self.next(now)));
+        verdicts
+    }
+}
+
 /// Offers each tenant's calls, one every so many milliseconds, to a way that carries one every 2 ms.
 /// Returns the percentage of each that was admitted from `judged_ms` on, and the last queue.
 fn admitted(gaps_ms: &[u64], far: impl Fn(u64) -> u64, judged_ms: u64) -> (Vec<u64>, usize) {
@@ -27,28 +43,23 @@ fn admitted_as(
     far: impl Fn(u64) -> u64,
     judged_ms: u64,
 ) -> (Vec<u64>, usize) {
-    let (mut gate, mut queue, mut flying) = (Gate::default(), VecDeque::new(), Vec::new());
-    let (mut counts, mut waiting) = (vec![[0; 2]; gaps_ms.len()], Vec::new());
+    let (mut gate, mut queue, mut flying) = (Forwarding::default(), VecDeque::new(), Vec::new());
+    let mut counts = vec![[0; 2]; gaps_ms.len()];
+    let name = |tenant, at| name(tenant, at).parse::<Name>().unwrap();
     for at in 0..8000 {
         let now = Instant(0) + ms(at);
-        let new = (0..gaps_ms.len()).filter(|it| at % gaps_ms[*it] == 0).map(|it| (it, None));
-        for (tenant, since) in std::mem::take(&mut waiting).into_iter().chain(new) {
-            let name: Name = name(tenant, at).parse().unwrap();
-            let verdict = gate.judge(&name, Hash(at).mix(tenant as u64), since, now);
-            if verdict == Verdict::Wait {
-                assert!(now - since.unwrap_or(now) < TICK);
-                waiting.push((tenant, since.or(Some(now))));
-                continue;
-            }
-            let admits = verdict == Verdict::Admit;
-            queue.extend(admits.then_some((at, name)));
+        let new = (0..gaps_ms.len()).filter(|it| at % gaps_ms[*it] == 0);
+        let new = new.map(|it| ((it, at), name(it, at)));
+        for ((tenant, since), admits) in gate.judge(new.collect(), now) {
+            assert!(ms(at - since) <= TICK);
+            queue.extend(admits.then_some((at, name(tenant, since))));
             counts[tenant][usize::from(admits)] += u64::from(at >= judged_ms);
         }
         if at % 2 == 0 {
             flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
         }
         for ((sent, name), _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
-            gate.observe(HOLDER, Transit::Exact(ms(at - sent)), true, now);
+            gate.observe(HOLDER, Instant(0) + ms(sent), Transit::Exact(ms(at - sent)), now);
             gate.learn(&name, name.as_str().starts_with('t'));
         }
         if at % 100 == 99 {
@@ -88,9 +99,9 @@ fn a_surge_that_meets_a_stall_or_a_long_way_refuses_nothing() {
 
 #[test]
 fn calls_that_were_long_at_their_holders_show_a_queue_too() {
-    let mut gate = Gate::default();
+    let mut gate = Forwarding::<()>::default();
     for at in 0..2000 {
-        gate.observe(HOLDER, Transit::AtLeast(ms(at / 4)), true, Instant(0) + ms(at));
+        gate.observe(HOLDER, Instant(0), Transit::AtLeast(ms(at / 4)), Instant(0) + ms(at));
     }
     assert!(gate.limit.is_some());
 }
@@ -103,26 +114,21 @@ fn a_queue_that_grows_unevenly_is_not_taken_for_distance() {
 }
 
 #[test]
-fn a_queue_closes_the_gate_though_some_calls_pass_it_and_refusals_earn_no_room() {
-    let (mut gate, tenant, mut admitted) = (Gate::default(), "t".parse().unwrap(), 0);
+fn a_queue_closes_the_gate_though_some_calls_pass_it() {
+    let (mut gate, tenant) = (Forwarding::default(), "t".parse::<Name>().unwrap());
+    let (mut flying, mut admitted) = (Vec::new(), 0);
     for at in 0..3000 {
         let now = Instant(0) + ms(at);
-        admitted += u64::from(
-            gate.judge(&tenant, Hash(at).mix(0), None, now) == Verdict::Admit && at >= 2000,
-        );
-        // One result in four is served, and one in eight has met no queue.
-        let was_served = at % 4 == 0;
-        gate.observe(
-            HOLDER,
-            Transit::Exact(ms(if at % 8 == 0 { 1 } else { at / 4 })),
-            was_served,
-            now,
-        );
-        if at % 100 == 99 {
-            gate.tick(now);
+        for _ in gate.judge(vec![((), tenant.clone())], now).iter().filter(|it| it.1) {
+            admitted += u64::from(at >= 2000);
+            // One call in eight meets no queue.
+            flying.push((now, ms(if at % 8 == 0 { 1 } else { at / 4 })));
+        }
+        for (sent, transit) in flying.extract_if(.., |it| it.0 + it.1 <= now) {
+            gate.observe(HOLDER, sent, Transit::Exact(transit), now);
         }
     }
-    assert!((50..250).contains(&admitted), "{admitted} of 1000");
+    assert!((30..100).contains(&admitted), "{admitted} of 1000");
 }
 
 #[test]
@@ -172,10 +178,10 @@ fn a_way_that_is_far_or_jittery_refuses_nothing() {
 
 #[test]
 fn one_slow_holder_closes_no_gate_however_many_of_the_results_are_its_own() {
-    let mut gate = Gate::default();
+    let mut gate = Forwarding::<()>::default();
     for at in 0..2000 {
         let (holder, transit) = if at % 10 == 0 { (NodeId(2), 1) } else { (HOLDER, at / 4) };
-        gate.observe(holder, Transit::Exact(ms(transit)), true, Instant(0) + ms(at));
+        gate.observe(holder, Instant(0), Transit::Exact(ms(transit)), Instant(0) + ms(at));
         assert!(gate.limit.is_none());
     }
 }
