@@ -68,6 +68,13 @@ impl<K: Clone + Eq + Hash> Tally<K> {
         self.held.iter().filter(move |(_, held)| !may_take(**held, free)).map(|(tenant, _)| tenant)
     }
 
+    /// For a count of what is past. Those who had one are forgotten.
+    pub fn halve(&mut self) {
+        self.held.values_mut().for_each(|held| *held /= 2);
+        self.held.retain(|_, held| *held > 0);
+        self.total = self.held.values().sum();
+    }
+
     pub fn add(&mut self, tenant: &K) {
         self.hold(tenant, 1);
     }

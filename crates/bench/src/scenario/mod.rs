@@ -156,7 +156,9 @@ pub fn run(options: &Options) -> Result<bool> {
             match scenario {
                 Scenario::Storm => storm::play(&setting, &mut summary).await?,
                 Scenario::Schedules => scheduled::play(&setting, &mut summary).await?,
-                Scenario::Overload => overload::play(&setting, Ordeal::Surges, &mut summary).await?,
+                Scenario::Overload => {
+                    overload::play(&setting, Ordeal::Surges, &mut summary).await?
+                }
                 Scenario::Stalls => overload::play(&setting, Ordeal::Stalls, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,

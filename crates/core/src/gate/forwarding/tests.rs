@@ -84,6 +84,12 @@ fn a_gate_that_closes_refuses_no_call_of_a_modest_tenant() {
 }
 
 #[test]
+fn a_modest_tenant_is_served_beside_the_floods_of_many() {
+    let name = |tenant, at| if tenant == 0 { format!("t{}", at % 40) } else { "t".into() };
+    assert_eq!(admitted_as(name, &[1, 200], |_| 1, 2000).0[1], 100);
+}
+
+#[test]
 fn a_flood_of_invented_names_counts_as_one_tenant() {
     let name = |tenant, at| if tenant == 0 { format!("invented{at}") } else { "t".into() };
     assert_eq!(admitted_as(name, &[1, 20], |_| 1, 2000).0[1], 100);

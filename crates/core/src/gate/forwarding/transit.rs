@@ -28,11 +28,9 @@ const BURST_SPAN_MAX: Duration = Duration::from_millis(250);
 /// A step in delay that follows a burst looks like a standing queue, but rises less often than this.
 const STANDING_RISES: u32 = 4;
 /// A surge is this many calls beyond this multiple of the usual rate, which is that of about this long.
-const SURGE_CALLS: u8 = 32;
+pub(super) const SURGE_CALLS: u8 = 32;
 const SURGE_FACTOR: f64 = 1.5;
 const USUAL_SPAN: Duration = Duration::from_secs(1);
-/// A flood piles up this many calls in the second half of a trial.
-const FLOOD_CALLS: i64 = 64;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Transit {
@@ -52,14 +50,14 @@ pub(super) struct Reading {
     pub sign: Option<Sign>,
 }
 
-/// A reason to think that the way is full, with the transit of that moment.
+/// A reason to think that the way is full.
 #[derive(Clone, Copy)]
 pub(super) enum Sign {
-    StandingQueue(Duration),
+    StandingQueue,
     /// It has met a queue.
-    Surge(Duration),
+    Surge,
     /// A surge of which no result has told yet.
-    Flood(Duration),
+    Flood,
 }
 
 #[derive(Default)]
@@ -79,8 +77,6 @@ pub(super) struct Transits {
     queued_since: Option<Instant>,
     /// How often the transit has risen since that queue has stood.
     rises: u32,
-    /// The end of the last trial in which calls piled up.
-    piled_up_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -113,8 +109,13 @@ fn quartiles(mut transits: Vec<(NodeId, Duration)>) -> Option<[Duration; 2]> {
 impl Transits {
     pub fn count_calls(&mut self, calls: u32, now: Instant) {
         let (calls, span) = (f64::from(calls), now - std::mem::replace(&mut self.called_at, now));
+        // The calls that a short stall has held up come all at once, and are no surge.
+        let owed = match (ROUND_MIN..BURST_SPAN_MAX).contains(&span) {
+            true => -self.usual * span.as_secs_f64(),
+            false => self.surplus.min(0.0),
+        };
         self.surplus =
-            (self.surplus - SURGE_FACTOR * self.usual * span.as_secs_f64()).max(0.0) + calls;
+            (self.surplus - SURGE_FACTOR * self.usual * span.as_secs_f64()).max(owed) + calls;
         self.usual *= (1.0 - span.div_duration_f64(USUAL_SPAN)).max(0.0);
         self.usual += calls / USUAL_SPAN.as_secs_f64();
     }
@@ -147,34 +148,14 @@ impl Transits {
         is_over.then(|| self.end_round(now))
     }
 
-    /// Whether the way is full, a tick after that sign. So many calls have `piled_up` at the gate since,
-    /// and no result has had less than the `quickest` transit.
-    pub fn bears_out(
-        &mut self,
-        sign: Sign,
-        (piled_up, quickest): (i64, Option<Duration>),
-        now: Instant,
-    ) -> bool {
-        let Some(base) = self.base else { return false };
-        let (latest, piled_up_min) = match sign {
-            // A way that is flooded gives too few results for a round.
-            Sign::Flood(_) => (self.latest.max(quickest.unwrap_or_default()), FLOOD_CALLS),
-            _ => (self.latest, SURGE_CALLS.into()),
-        };
-        // Clients that wait for answers leave no excess, and a burst or a longer way leaves one only once.
-        let has_piled_up = piled_up >= piled_up_min && latest >= base + QUEUE_TARGET;
-        if has_piled_up && self.piled_up_at.replace(now).is_some_and(|at| now - at < BURST_SPAN_MAX)
-        {
-            return true;
-        }
-        match sign {
-            // The transit of a burst falls by now.
-            Sign::StandingQueue(then) => {
-                self.rises >= STANDING_RISES && self.latest + RISE_MIN >= then
-            }
-            // That of a jittery way does not go on rising.
-            Sign::Surge(then) | Sign::Flood(then) => has_piled_up && latest >= then + QUEUE_TARGET,
-        }
+    /// Whether a transit is so long that it has met a queue, or a way that has become longer.
+    pub fn is_queued(&self, transit: Duration) -> bool {
+        self.base.is_some_and(|base| transit >= base + QUEUE_TARGET)
+    }
+
+    /// Whether a queue has gone on growing since the transit was that long. That of a burst falls.
+    pub fn has_grown_from(&self, then: Duration) -> bool {
+        self.rises >= STANDING_RISES && self.latest + RISE_MIN >= then
     }
 
     pub fn begin_round(&mut self, now: Instant) {
@@ -206,8 +187,8 @@ impl Transits {
         let stands = self.follow_queue(queue.saturating_sub(self.climb.distance()), now);
         self.rises = if stands { self.rises.saturating_add(has_risen.into()) } else { 0 };
         let sign = match stands && has_risen {
-            true => Some(Sign::StandingQueue(transit)),
-            false => (self.is_surge() && queue >= QUEUE_TARGET).then_some(Sign::Surge(transit)),
+            true => Some(Sign::StandingQueue),
+            false => (self.is_surge() && queue >= QUEUE_TARGET).then_some(Sign::Surge),
         };
         let is_steady = queue >= RISE_MIN && now - self.climb.moved_at > STEADY_AFTER;
         Reading { queue, is_steady, is_clear: upper - base < QUEUE_TARGET, sign }

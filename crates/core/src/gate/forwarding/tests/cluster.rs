@@ -122,7 +122,9 @@ fn flood(seen_percent: u64) -> [Second; END_MS as usize / 1000] {
         machine.stalled_until = machine.stalled_until.max(now) + stall;
         machine.occupy(stall + OTHER_US_PER_MS + CLIENT_US * calls(sent) as u64, now);
         machine.calls += calls(seen) as u64;
-        machine.gate.count_unread((calls(sent) - calls(seen)) as u32, time(now));
+        if let unread @ 1.. = calls(sent) - calls(seen) {
+            machine.gate.count_unread(unread as u32, time(now));
+        }
         if machine.stalled_until <= now && at < END_MS {
             if at % 100 == entry as u64 {
                 machine.gate.tick(time(now));
