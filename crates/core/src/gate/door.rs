@@ -8,8 +8,8 @@
 //! A call that the core, a ledger or a cell host refuses has cost many times as much as one that is refused here.
 //! So a tenant that keeps being refused gets a *window* of open calls, until a second after its queues have gone.
 //!
-//! The door only anticipates answers. It holds back no service that was not refused lately, and no key
-//! while the refusals of a burst are all recorded.
+//! The door only anticipates answers. It holds back no service that was not refused lately or had no part in
+//! a surge, and no key while the refusals of a burst are all recorded.
 
 mod surge;
 #[cfg(test)]
@@ -84,7 +84,7 @@ impl Tenant {
 }
 
 impl Door {
-    pub fn admits(&mut self, call: &Call, open: impl FnOnce() -> usize, now: Instant) -> bool {
+    pub fn admits(&mut self, call: &Call, open: impl Fn() -> usize, now: Instant) -> bool {
         let held = self.held(&call.service, call.key.is_some(), now);
         if let Some(Tenant { window, expected, .. }) = held {
             expected.0 = expected.0.saturating_sub(1);
@@ -93,7 +93,9 @@ impl Door {
             }
             window.passed_at = now;
         }
-        self.surge.count_call();
+        if self.surge.takes_part(&call.service, now) {
+            self.piled_up(&call.service, open(), now);
+        }
         true
     }
 
@@ -162,11 +164,7 @@ impl Door {
         now: Instant,
     ) {
         self.forget(now);
-        if wait.is_some_and(|Wait { for_guest: wait, .. }| {
-            self.surge.observe(wait, now) && wait > QUEUED
-        }) {
-            return self.piled_up(service, open(), now);
-        }
+        wait.into_iter().for_each(|it| self.surge.observe(it.for_guest, now));
         let Some(Tenant { waits, window, .. }) = self.tenants.get_mut(&service.tenant) else {
             return;
         };
