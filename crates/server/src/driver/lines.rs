@@ -205,6 +205,18 @@ mod tests {
     }
 
     #[test]
+    fn a_crawler_has_no_more_turns_than_each_other_tenant() {
+        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
+        for id in (0..500).step_by(10).chain((0..500).filter(|id| id % 10 > 0)) {
+            let tenant = format!("t{}", id % 10).parse().unwrap();
+            assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER));
+        }
+        let mut turns = [0; 10];
+        lines.take(100, now, |id, _| turns[id.0 as usize % 10] += 1);
+        assert_eq!(turns, [10; 10]);
+    }
+
+    #[test]
     fn a_thread_that_stays_behind_refuses_calls_until_it_has_caught_up() {
         let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
         let mut now = Instant(1 << 40);
