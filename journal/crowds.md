@@ -19,7 +19,7 @@ Each cause is a rule that is harmless for one sender, and that all senders follo
 
 ## The design
 
-What all peers together send to one node must not grow with their number. [The limits](../docs/overload.md#large-clusters) apply beyond 40 members:
+What all peers together send to one node must not grow with their number. [The limits](../docs/queues.md#large-clusters) apply beyond 40 members:
 
 - **Pace.** A hail is repeated after 5 ms for each member. That loses little, as a peer that was hailed tells its changes unasked.
 - **Wait for the echo.** A renewal or an inquiry is not repeated while the last is on its way.

@@ -82,7 +82,6 @@ No answer was late. Refusals and recovery may have become slower, which three ru
 
 - **Refusals' p99 is over 50 ms.** A burst may wait 100 ms, and the calls that a flood's start leaves over are about 1% of five seconds' refusals. Hosts also go on letting a few calls wait that long,
   as a service's line can be long while its tenant's median is short. A host could refuse by the expected wait. That was not built, since a machine that loses its core would then refuse for no need.
-- **The rate of forwarded calls is a second controller.** [A window in its place](forwarding-window.md) was not steady enough.
 - **Stalls.** Three nodes on four cores, of which one was stopped for 200 ms about once a second, in two runs of 10 s. At 9,000 trivial calls a second none was refused, before or after.
   At 1,300 calls of 1 ms, hosts refused 0 and 10, against 54 and 0 before. We did not find out why.
 

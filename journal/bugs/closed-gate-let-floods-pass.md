@@ -3,7 +3,7 @@
 **Found by** 400 two-core machines, at three times their load. A tenth of the calls succeeded, and route leases lapsed everywhere. The gate refused 3,152 calls on each node,
 and call threads that were behind refused 18,568. At the steady load, those threads also caused 95% of all refusals, for no need.
 
-We modelled 60 such machines around the real gate (`gate/tests/cluster.rs`): one queue for all packets, a cost for clients' packets, and stalls of up to 100 ms.
+We modelled 60 such machines around the real gate (`gate/forwarding/tests/cluster.rs`): one queue for all packets, a cost for clients' packets, and stalls of up to 100 ms.
 With one tenant, the gate held. It failed once the model had two more things that the real run had.
 
 | Fault | Cause | Fix |

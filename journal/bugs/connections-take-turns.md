@@ -16,6 +16,8 @@ Each is one run of 3.5 s on a busy machine. In another, 30,000 calls a second ov
 **Fix.** While a thread serves several tenants, each begins only a few HTTP/1 requests in a pass, and its others wait in a fair queue for up to 40 ms (`server/src/edge/turns.rs`).
 Their connections send nothing meanwhile, so passes stay short. They wait after their head is read, so their arrival is dated as before.
 
-**Left.** An HTTP/2 connection still has its turn of 32 requests, however many its tenant has.
+An HTTP/2 connection can send without end, so there it is the read that waits, in the turn of the tenant that the connection last served.
 
-**Test.** `tenants_take_turns_at_a_thread_however_many_connections_they_have`.
+**Left.** A connection that mixes tenants, as a balancer's does, has its turn of 32 requests.
+
+**Tests.** `tenants_take_turns_at_a_thread_however_many_connections_they_have` and `tenants_take_turns_at_a_thread_over_http2_too`.

@@ -1,4 +1,4 @@
-# Far beyond a cluster's capacity, calls run out their deadlines (open)
+# Far beyond a cluster's capacity, calls ran out their deadlines
 
 **Found by** runs on 39 and on 400 machines, and a review of what one tenant can do to another.
 
@@ -14,12 +14,12 @@
 
 **Cause.** The gate learns of a queue from results, and those wait in that queue. All that is forwarded until then has to drain, and at such rates that takes longer than a deadline.
 
-**Not changed.** A bound on the calls that an entry has at its peers cannot tell a queue from guests that sleep, so it would refuse a burst of long calls in plain use. Telling them apart takes a receipt for each
-dispatch, which is half as many packets again on the way that is short. Nothing here ran on many machines, where [deadlines ran out](../gate.md#real-machines-disagreed) at three times capacity before the gate [closed sooner](gate-closes-late.md).
+**Fix.** The [window of forwarded calls](../forwarding-window.md) does not wait for a result. Once a surge has put more calls on their way than 250 ms of the usual rate, the others wait through a trial.
+A burst of sleeping guests therefore costs up to 100 ms, and is not refused. We had thought that this needs a receipt for each dispatch, which is half as many packets again.
 
 **Tried, and not kept.** A probe followed each 64 KiB of responses of 2 to 16 KiB. While four were out, such responses took the lane for bodies, where tenants take turns. In the test's flood of 2 s, 55% of the other
 tenant's calls were then late. We suspect that lane's window, which is 1 MiB for each peer, or over 5 s of such a link in all.
 
-A [window for forwarded calls](../forwarding-window.md) passed the test below, but failed others.
+**Left.** A machine that cannot even read and refuse what its clients send still answers late. Only the last row was run again.
 
-**Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood` is an expected failure. `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` holds the milder case.
+**Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood`, and `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` for the milder case.
