@@ -1,6 +1,6 @@
 # A window in place of the rate of forwarded calls
 
-Kept, at the second attempt. The rate was last in `RATE_COMMIT`, and the first attempt is `FIRST_COMMIT`.
+Kept, at the second attempt. The rate was last in `53c4117c`, and the first attempt is `30a43d38`.
 
 ## The problem
 
