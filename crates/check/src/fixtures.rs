@@ -52,6 +52,7 @@ pub fn run(call: u64, start: u64, end: u64) -> Run {
         generation,
         version: 1,
         secret: Some(1),
+        reads_files: false,
         nonce: call,
         start,
         end,

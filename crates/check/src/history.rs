@@ -216,6 +216,8 @@ pub struct Run {
     pub version: u64,
     /// In a history with runs, each deploy sets this secret to its version.
     pub secret: Option<u64>,
+    /// The node served a file of that version in place of a guest. It was given no secret, and has no effect.
+    pub reads_files: bool,
     pub nonce: u64,
     pub start: Instant,
     /// No later than the guest's end: `start` if that is not known.

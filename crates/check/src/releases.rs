@@ -86,7 +86,8 @@ pub fn check(service: &Service, releases: &Releases, findings: &mut Findings) {
     for run in &service.runs {
         let Some(Some(release)) = releases.get(&run.generation) else { continue };
         let fits = |it: Revision| {
-            it.version == run.version && it.secret.is_none_or(|secret| secret == run.secret)
+            it.version == run.version
+                && (run.reads_files || it.secret.is_none_or(|secret| secret == run.secret))
         };
         if !release.revisions().any(fits) {
             let (generation, held) = (run.generation, Vec::from_iter(release.revisions()));

@@ -13,6 +13,7 @@ use torpor_state::map::{GroupId, NodeId};
 
 use crate::clients::{CallDraft, ControlResult};
 use crate::dice::{ms, secs};
+use crate::files::SMALL_FILES;
 use crate::world::{Script, World, failure};
 
 /// From the healing until every node is ready, and then for each thing that is asked of them.
@@ -171,17 +172,26 @@ impl World {
         if let Some(lost) = due.find(|generation| !kept.contains(generation)) {
             return Err(failure("LostGeneration", format_args!("{service} lost {lost}: {kept:?}")));
         }
-        self.nodes().filter(|_| live).try_for_each(|entry| self.call_until_success(entry, service))
+        let files = SMALL_FILES.iter().filter(|_| self.setup.workload.site_percent > 0);
+        let file =
+            |target: &&str| CallDraft { target: (*target).into(), ..CallDraft::plain(service) };
+        let drafts: Vec<_> = files.map(file).chain([CallDraft::plain(service)]).collect();
+        let mut calls = self.nodes().flat_map(|entry| drafts.iter().map(move |it| (entry, it)));
+        calls.try_for_each(|(entry, draft)| if live { self.insist(entry, draft) } else { Ok(()) })
     }
 
     pub fn call_until_success(&mut self, entry: NodeId, service: &ServiceId) -> Script {
+        self.insist(entry, &CallDraft::plain(service))
+    }
+
+    fn insist(&mut self, entry: NodeId, draft: &CallDraft) -> Script {
         self.persist(|world| {
             let answer = world.wait_on(world.setup.workload.timeout + secs(1), |world, then| {
-                world.call(entry, CallDraft::plain(service), then);
+                world.call(entry, draft.clone(), then);
             })?;
             Ok(match answer {
                 Some(answer) if answer.outcome == OutcomeKind::Success => Ok(()),
-                other => Err(format!("n{} still answers {service} with {other:?}", entry.0)),
+                other => Err(format!("n{} still answers {draft:?} with {other:?}", entry.0)),
             })
         })
     }

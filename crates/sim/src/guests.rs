@@ -17,11 +17,12 @@ use torpor_model::activation::{Activation, Ending, Secrets};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::host_call::FromGuest;
 use torpor_model::logs::{Output, Stream};
-use torpor_model::{Code, Digest};
+use torpor_model::{Code, Digest, ServiceId};
 use torpor_state::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dice::{ms, us};
+use crate::files::{Sites, is_for_a_file};
 use crate::observer::{Actor, Purpose, node_index};
 use crate::trace::trace;
 use crate::world::World;
@@ -34,6 +35,8 @@ const RUN_HEADER: &str = "x-run";
 
 /// The variable in which a revision repeats the version of its component.
 pub const VERSION_VARIABLE: &str = "version";
+/// A revision has this variable if it has a route with files.
+pub const SITE_VARIABLE: &str = "site";
 /// The one secret of a service. It holds a number.
 pub const SECRET: &str = "secret";
 
@@ -53,11 +56,12 @@ thread_local! {
 pub struct Components {
     real: bool,
     versions: BTreeMap<Digest, u64>,
+    pub sites: Sites,
 }
 
 impl Components {
     pub fn new(real: bool) -> Components {
-        Components { real, versions: BTreeMap::new() }
+        Components { real, versions: BTreeMap::new(), sites: Sites::default() }
     }
 
     /// The same number gives the same component. There are only a few real ones.
@@ -97,6 +101,13 @@ pub fn reply_of(response: &Response) -> Option<GuestReply> {
     header(&response.headers, RUN_HEADER)
 }
 
+/// Tells in a response which run has made it.
+pub fn sign(response: &mut Response, call: (&ServiceId, &Request), version: u64, nonce: u64) {
+    let (service, request) = (call.0.clone(), hash_of(call.1));
+    let reply = GuestReply { service, version, request, nonce, clock: None };
+    response.headers.push(RUN_HEADER, serde_json::to_vec(&reply).expect("our types encode"));
+}
+
 impl World {
     fn log_as_guest(&mut self, node: NodeId, Activation { service, lease, .. }: &Activation) {
         let (service, lines) = (service.clone(), vec![(Stream::Stdout, "it ran".into())]);
@@ -127,12 +138,11 @@ impl World {
             }
         };
         if let Ending::Answered(response) = &mut ending {
-            let (service, request) = (service.clone(), hash_of(request));
-            let reply = GuestReply { service, version, request, nonce, clock: None };
-            let reply = serde_json::to_vec(&reply).expect("our types encode");
-            response.headers.push(RUN_HEADER, reply);
+            sign(response, (service, request), version, nonce);
         }
-        if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string()) {
+        if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string())
+            || (is_for_a_file(&request.target) && activation.variables.contains_key(SITE_VARIABLE))
+        {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));
         }
         // A deploy seals its version. Any other secret must have been given to this very service.
@@ -169,6 +179,7 @@ impl World {
             generation: lease.generation,
             version,
             secret,
+            reads_files: false,
             nonce,
             start: self.now,
             end: self.now,

@@ -21,7 +21,11 @@ use crate::observer::Actor;
 use crate::world::{Then, World};
 
 #[derive(Default)]
-pub struct HostCalls(BTreeMap<(NodeId, HostCallId), Open>);
+pub struct HostCalls {
+    open: BTreeMap<(NodeId, HostCallId), Open>,
+    /// In place of a random time.
+    pub connect_time: Option<Duration>,
+}
 
 struct Open {
     service: ServiceId,
@@ -57,17 +61,17 @@ impl World {
             connecting: false,
             then: Some(then),
         };
-        self.clients.host_calls.0.insert((node, id), open);
+        self.clients.host_calls.open.insert((node, id), open);
         self.tell_as_guest(node, id, call);
         self.after_in(node, guests::sleep_of(&activation.request), move |world| {
-            let open = world.clients.host_calls.0.remove(&(node, id));
+            let open = world.clients.host_calls.open.remove(&(node, id));
             open.and_then(|open| open.then).into_iter().for_each(|then| then(world, None));
         });
     }
 
     /// The node's next boot will use the same IDs again.
     pub fn disconnect_guests(&mut self, node: NodeId) {
-        self.clients.host_calls.0.retain(|(on, _), _| *on != node);
+        self.clients.host_calls.open.retain(|(on, _), _| *on != node);
         self.disconnect_data_use(node);
     }
 
@@ -78,18 +82,18 @@ impl World {
         id: HostCallId,
         lease_bound: impl Fn(&World, &ServiceId) -> Instant,
     ) {
-        let Some(open) = self.clients.host_calls.0.get(&(node, id)) else { return };
+        let Some(open) = self.clients.host_calls.open.get(&(node, id)) else { return };
         let leased = Some(self.now <= lease_bound(self, &open.service));
         self.clients
             .host_calls
-            .0
+            .open
             .entry((node, id))
             .and_modify(|open| (open.leased, open.taken) = (leased, self.now));
     }
 
     pub fn answer_guest(&mut self, node: NodeId, host: HostId, id: HostCallId, result: HostResult) {
         let Some(result) = self.answer_data_use(node, id, result) else { return };
-        let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) else { return };
+        let Some(open) = self.clients.host_calls.open.get_mut(&(node, id)) else { return };
         let Some(then) = open.then.take() else {
             return self.fail("AnsweredTwice", format_args!("n{} answered {id:?}", node.0));
         };
@@ -113,12 +117,13 @@ impl World {
             return self.connect_to_server((node, id), upload, it, fence);
         }
         // An abort that follows may come too late, so it excuses nothing.
-        if self.clients.host_calls.0.get(&(node, id)).is_some_and(|it| it.leased != Some(true)) {
+        if self.clients.host_calls.open.get(&(node, id)).is_some_and(|it| it.leased != Some(true)) {
             self.fail("ActedWithoutLease", format_args!("n{} let {it:?} go", node.0));
         }
         self.set_connecting(node, id, true);
         let longest = self.dice.weighted(&[(6, ms(1)), (3, ms(100)), (1, secs(4))]);
         let connecting = self.dice.scale(us(100), longest);
+        let connecting = self.clients.host_calls.connect_time.unwrap_or(connecting);
         self.after_on_clock(node, connecting, move |world| {
             if world.set_connecting(node, id, false) == Some(false) {
                 return;
@@ -126,7 +131,7 @@ impl World {
             match world.clock(node) < fence {
                 true => world.write_outbound(node, id, it),
                 false => {
-                    let open = world.clients.host_calls.0.entry((node, id));
+                    let open = world.clients.host_calls.open.entry((node, id));
                     open.and_modify(|open| open.taken = world.now);
                     world.tell(node, Event::OutboundFenced(id));
                 }
@@ -136,13 +141,13 @@ impl World {
 
     /// Returns what it was before, while the guest is still followed.
     pub fn set_connecting(&mut self, node: NodeId, id: HostCallId, to: bool) -> Option<bool> {
-        let open = self.clients.host_calls.0.get_mut(&(node, id))?;
+        let open = self.clients.host_calls.open.get_mut(&(node, id))?;
         Some(std::mem::replace(&mut open.connecting, to))
     }
 
     /// The server echoes the body or accepts the connection, sooner or later, or it is down.
     fn write_outbound(&mut self, node: NodeId, id: HostCallId, outbound: Egress) {
-        if let Some(open) = self.clients.host_calls.0.get_mut(&(node, id)) {
+        if let Some(open) = self.clients.host_calls.open.get_mut(&(node, id)) {
             let (actor, again) = (open.actor.clone(), std::mem::replace(&mut open.sent, true));
             // Nothing can stop it after its last check.
             let taken = open.taken;

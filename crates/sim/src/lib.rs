@@ -14,6 +14,7 @@ mod cpu;
 mod dice;
 mod disk;
 mod faults;
+mod files;
 mod guests;
 mod host_calls;
 mod hosts;

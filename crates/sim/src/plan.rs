@@ -44,6 +44,9 @@ scenarios! {
     PausedHolder    "paused-holder"     3 "A node or a cell host is frozen for 15 s while a rollout moves on",
     HiddenPause     "hidden-pause"      3 "A machine in each role is paused together with its clock, for 50 ms to 15 s",
     Streams         "streams"           3 "Streams outlast a rollout, and then their holders and entries freeze, pause and are cut off",
+    Connections     "connections"       10 "Calls are given up while their guests dial or write over TCP, and one dials what another has looked up",
+    Sites           "sites"             3 "A hot site's files are switched and rolled back amid faults, and then collected, damaged and moved",
+    Stores          "stores"            3 "A service's owner and its guests use the same keys, through failovers, a purge and a move",
     WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",
     CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",
     Overload        "overload"          1 "Three times capacity is offered, with and without keys, and the excess is refused in time",
@@ -118,6 +121,8 @@ scenarios! {
     Certificates    "certificates"      3 "Orders for certificates meet dead nodes, new owners, moves and a tenant with many names",
     RevokedToken    "revoked-token"     3 "Changes are held up while their token is revoked or rotated, and none is made after that",
     Domains         "domains"           3 "Custom domains move amid faults and pauses, and no call goes by a binding that was replaced",
+    Tenants         "tenants"           3 "A tenant is suspended, resumed and deleted, each beside a fault, and its name's next owner gets nothing of it",
+    RecoveredTenants "recovered-tenants" 10 "A recovery goes back to before a suspension or a deletion, which holds all the same and spares the next owner",
     Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",
     StaleSurvivor   "stale-survivor"    3 "A recovery with one wrong clock goes on from a cut-off leader, which missed outcomes, ticks and a revocation",
     ForgottenMember "forgotten-member"  3 "A recovery goes on from a node that missed a joining and a removal, and those who know of them are shut out",
@@ -143,6 +148,7 @@ impl Scenario {
     fn only_sizes(self) -> Option<&'static [u16]> {
         match self {
             Scenario::StaleSurvivor => Some(&[3, 5]),
+            Scenario::RecoveredTenants => Some(&[10]),
             Scenario::HinderedRecovery => Some(&[5]),
             _ => None,
         }

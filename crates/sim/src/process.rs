@@ -19,6 +19,7 @@ use torpor_store::Store;
 
 use crate::dice::us;
 use crate::faults::Moment;
+use crate::files::FileCalls;
 use crate::hosts::Host;
 use crate::observer::Heard;
 use crate::rare::{Rare, State};
@@ -40,6 +41,7 @@ pub struct Process {
     pub node: Node,
     pub store: Store,
     pub hosts: Vec<Host>,
+    pub file_calls: FileCalls,
     pub calls: History,
     pub heard: Rc<Heard>,
     pub inbox: VecDeque<Input>,
@@ -65,6 +67,7 @@ impl Process {
             store,
             calls: History::new(now, crate::recorder::BYTES_MAX),
             hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
+            file_calls: FileCalls::new(),
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
             thaw_at: None,
@@ -239,8 +242,11 @@ impl World {
             }
             Effect::Frame(Port::Client(id), frame) => self.pass_to_client(id, frame),
             Effect::Frame(Port::Server(id), frame) => self.pass_to_server(node, id, frame),
-            Effect::ServeFiles(_) | Effect::FilesRepaired { .. } => {
-                unreachable!("no route has files")
+            Effect::ServeFiles(order) => self.serve_files(node, *order),
+            Effect::FilesRepaired { id, whole } => self.report_repair(node, id, whole),
+            Effect::Cancel { host: HostId::FILES, id } => self.cancel_file_call(node, id),
+            Effect::GuestFrame { host: HostId::FILES, end, frame, .. } => {
+                self.pass_to_file_call(node, end.activation, frame)
             }
             Effect::GuestFrame { host, end, frame, .. } => {
                 self.pass_to_guest(node, host, end, frame)

@@ -41,6 +41,8 @@ rare! {
     /// A cell host had no CPU for a call that its node had admitted.
     RefusedByHost,
     CodeUnusable,
+    /// A call for a file waited for a record that was missing or damaged.
+    FilesLacked,
     CodeFetchedFromPeer,
     CodeCollected,
     /// A node made native code for its new engine from its own copy.
@@ -68,6 +70,8 @@ rare! {
     KeyUnsettledInBackup,
     /// A guest was told that its write may or may not have happened.
     WriteUnknown,
+    /// A write through the control API was sent again with its key, and confirmed.
+    OwnersWriteRepeated,
     DataOverQuota,
     ServiceOverQuota,
 }

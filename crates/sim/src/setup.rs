@@ -76,6 +76,8 @@ pub struct Workload {
     pub burst_percent: u32,
     /// The chance that a revision has each of a few schedules.
     pub scheduled_percent: u32,
+    /// The chance that a revision has a route with files.
+    pub site_percent: u32,
     /// The limits of every revision.
     pub timeout: Duration,
     pub key_retention: Duration,
@@ -108,6 +110,7 @@ impl Workload {
         delete_percent: 0,
         burst_percent: 0,
         scheduled_percent: 0,
+        site_percent: 0,
         timeout: secs(30),
         key_retention: secs(3600),
     };
@@ -125,6 +128,7 @@ impl Workload {
             delete_percent: dice.pick(&[0, 3, 10]),
             burst_percent: dice.pick(&[0, 2, 8]),
             scheduled_percent: dice.pick(&[0, 0, 30, 80]),
+            site_percent: dice.pick(&[0, 0, 0, 70]),
             timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
             key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
         }

@@ -31,6 +31,21 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         | Bug::EndIsSuccess
         | Bug::EndlessUploadFence
         | Bug::CutUploadEnds => Scenario::Streams,
+        Bug::UnfencedConnection | Bug::SharedLookups => Scenario::Connections,
+        Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
+        Bug::ShortOwnersReceipt => Scenario::Stores,
+        Bug::EarlyDomainChange | Bug::NameLeaseFromReceipt | Bug::UncheckedNameLease => {
+            Scenario::Domains
+        }
+        Bug::NamePastLeap | Bug::TrustEdgesName | Bug::ReturnBeforeRetirement => Scenario::Domains,
+        Bug::RetireBeforeBindings | Bug::RetireBeforeLeases | Bug::HastyErasure => {
+            Scenario::Domains
+        }
+        Bug::OrderInOneShard | Bug::SuspensionKeepsRoutes | Bug::SuspensionSparesSubleases => {
+            Scenario::Tenants
+        }
+        Bug::DeletionSparesCalls | Bug::NoGenerationFloor => Scenario::Tenants,
+        Bug::RecoveryUndoesOrders | Bug::RevivedDeletionRepeats => Scenario::RecoveredTenants,
         Bug::HeirSeesCalls => Scenario::CallRecords,
         Bug::TrustQuietPeer => Scenario::QuietPairs,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
@@ -69,7 +84,9 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let nodes = match scenario {
         Scenario::Streams if matches!(bug, Bug::EndlessUploadFence) => Some(10),
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
+        Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::ForgottenAck
+        | Scenario::RecoveredTenants
         | Scenario::LeaderInMinority
         | Scenario::HiddenPause
         | Scenario::QuietPairs => None,
@@ -129,6 +146,17 @@ mod every_planted_bug_is_caught {
     use super::*;
 
     torpor_state::for_each_bug!(caught);
+}
+
+/// Files and connections rely on the rules for guests and for uploads, so they alone must show those bugs too.
+mod planted_bugs_are_caught_where_a_rule_is_shared {
+    use super::*;
+
+    caught!(StaleRouteCache, (Scenario::Sites, Some(3)));
+    caught!(NoSubleaseHolderWait, (Scenario::Sites, Some(10)));
+    caught!(EndlessStreamFence, (Scenario::Sites, Some(3)));
+    caught!(EndlessUploadFence, (Scenario::Connections, Some(10)));
+    caught!(CutUploadEnds, (Scenario::Connections, Some(10)));
 }
 
 /// Bugs that have a scenario of their own, and that random faults must find too.

@@ -22,7 +22,13 @@ fn random_seeds_hold_and_replay() {
 
 fn assert_holds(scenario: Scenario) {
     // These depend on timing that the seed picks, and are cheap.
-    let chancy = [Scenario::SlowDisks, Scenario::StalledDisk, Scenario::ForgottenConfirm];
+    let chancy = [
+        Scenario::SlowDisks,
+        Scenario::StalledDisk,
+        Scenario::ForgottenConfirm,
+        Scenario::Tenants,
+        Scenario::RecoveredTenants,
+    ];
     let seeds = if chancy.contains(&scenario) { 8 } else { 2 };
     let replays = u64::from(scenario == Scenario::RealGuests);
     let summary = sweep_of(Plan { scenario, ..Plan::default() }, seeds, replays);

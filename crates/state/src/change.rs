@@ -243,6 +243,7 @@ impl ChangeCommand {
             && release.is_some()
             && current.is_some()
             && retirement::is_pending(rows, service)?
+            && !planted.has(Bug::ReturnBeforeRetirement)
         {
             return Err(Retirement::refusal(service).into());
         }
@@ -261,7 +262,8 @@ impl ChangeCommand {
                 rollback::keep_secrets(rows, service, release)?;
             }
         }
-        let generation = number.max(Resumed::load(rows)?.generation).max(standing.floor).next();
+        let floor = if planted.has(Bug::NoGenerationFloor) { number } else { standing.floor };
+        let generation = number.max(Resumed::load(rows)?.generation).max(floor).next();
         let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })
     }

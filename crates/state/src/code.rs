@@ -133,6 +133,7 @@ impl CodeCommand {
                     let detail = "the upload took too long, and its code may have been collected";
                     return Ok(ShardResponse::Rejected(Code::ShardUnavailable.because(detail)));
                 }
+                let role = files::as_planted(rows, &service, role, planted)?;
                 let found = record(rows, &service, component, (facts, role))?;
                 if matches!(found, ShardResponse::Stored { .. }) {
                     note(rows, &service, Some(component), now)?;

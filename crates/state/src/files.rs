@@ -12,6 +12,7 @@ use super::catalog::code_key;
 use super::code::{forget, not_uploaded};
 use super::expiry::GroupClock;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Stop};
+use crate::planted::{Bug, Planted};
 
 /// Follows the facts in the row. A component has none.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +67,24 @@ pub(super) fn tie(
     held.extend(new);
     held.sort();
     Ok(Some(Ties::Listing { parts: held, is_whole: true }))
+}
+
+/// Leaves out the parts that a planted bug overlooks.
+pub(super) fn as_planted(
+    rows: &impl Rows,
+    service: &ServiceId,
+    mut role: Role,
+    planted: Planted,
+) -> Result<Role, DiskError> {
+    if let Role::Listing { parts } = &mut role
+        && (planted.has(Bug::ListingWithoutParts) || planted.has(Bug::UnheldParts))
+    {
+        for (digest, bytes) in std::mem::take(parts) {
+            let is_there = rows.get(&code_key(service, part_name(digest)).0)?.is_some();
+            parts.extend((is_there != planted.has(Bug::UnheldParts)).then_some((digest, bytes)));
+        }
+    }
+    Ok(role)
 }
 
 /// Changes the number of a part's listings. Returns whether it has none now.

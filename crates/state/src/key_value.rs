@@ -14,7 +14,7 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
 use super::expiry::GroupClock;
-use super::once::once;
+use super::once::once_for_client;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
@@ -184,7 +184,9 @@ impl KeyValueCommand {
         let mut write =
             |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
         let result = match planted.has(Bug::WriteWithoutReceipt) {
-            false => once(rows, clock, (self.access.hash(), self.token), write)?,
+            false => once_for_client(rows, clock, (self.access.hash(), self.token), write, |it| {
+                it.is_ok() && !planted.has(Bug::ShortOwnersReceipt)
+            })?,
             true => write(rows)?,
         };
         if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {

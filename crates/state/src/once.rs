@@ -6,6 +6,8 @@
 //! A node repeats its own command for seconds. A client's attempts go through several nodes, and one
 //! may lie in a frozen node or a proxy for hours. So those share a token that is made from the
 //! client's key, and its receipt stays much longer.
+//!
+//! Writes of key-value data are too many for that. Their receipts outlast a client's retries.
 
 use std::time::Duration;
 
@@ -24,6 +26,9 @@ use crate::timing::{CONTROL_TIMEOUT, LEASE};
 const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
 /// Stands for all clients. A node draws its incarnation at random from 2^64 numbers.
 const CLIENTS: Incarnation = Incarnation(0x636c_6965_6e74_7321);
+/// The same for their writes of key-value data.
+const OWNERS: Incarnation = Incarnation(0x6f77_6e65_7273_2121);
+const OWNERS_RETENTION: Duration = Duration::from_secs(5 * 60);
 
 impl Token {
     /// For how long a request that is repeated with its `Idempotency-Key` does nothing.
@@ -38,6 +43,11 @@ impl Token {
         }
     }
 
+    /// For a write of key-value data through the control API.
+    pub fn of_owner(key: &CallKey, request: &impl Serialize) -> Token {
+        Token { incarnation: OWNERS, ..Token::of_client(key, request) }
+    }
+
     pub(super) fn is_a_clients(self) -> bool {
         self.incarnation == CLIENTS
     }
@@ -45,15 +55,6 @@ impl Token {
 
 fn receipts_of(hash: Hash, incarnation: Incarnation) -> Key {
     Key::new(Space::Once).number(hash.0).number(incarnation.0)
-}
-
-pub(super) fn once<R: RowsMut, T: Serialize + DeserializeOwned>(
-    rows: &mut R,
-    clock: &mut GroupClock,
-    name: (Hash, Token),
-    apply: impl FnOnce(&mut R) -> Result<T, DiskError>,
-) -> Result<T, DiskError> {
-    once_for_client(rows, clock, name, apply, |_| false)
 }
 
 /// For a command that may have a client's token. That is kept for long only if the command `was_done`.
@@ -69,9 +70,12 @@ pub(super) fn once_for_client<R: RowsMut, T: Serialize + DeserializeOwned>(
         return Ok(first);
     }
     let result = apply(rows)?;
-    let is_long = token.is_a_clients() && was_done(&result);
-    let until = clock.now + if is_long { Token::CLIENT_RETENTION } else { RETENTION };
-    clock.keep(rows, key, &result, until, None)?;
+    let retention = match (token.incarnation, was_done(&result)) {
+        (CLIENTS, true) => Token::CLIENT_RETENTION,
+        (OWNERS, true) => OWNERS_RETENTION,
+        _ => RETENTION,
+    };
+    clock.keep(rows, key, &result, clock.now + retention, None)?;
     Ok(result)
 }
 

@@ -202,6 +202,48 @@ bugs! {
     OrderWithoutClaim,
     /// One tenant's orders for certificates all start at once.
     UnpacedOrders,
+    /// A listing is recorded although its service lacks one of its parts.
+    ListingWithoutParts,
+    /// A part is collected whatever listings hold it.
+    UnheldParts,
+    /// A change of a domain is acknowledged while name leases on its old row may still run.
+    EarlyDomainChange,
+    /// An entry counts a name lease from the answer's arrival.
+    NameLeaseFromReceipt,
+    /// The last half of a name lease counts before any peer has checked the clock.
+    UncheckedNameLease,
+    /// A call is dispatched although a leap has ended the name lease that it came in by.
+    NamePastLeap,
+    /// An entry believes its edge about a domain's service, however long ago that looked it up.
+    TrustEdgesName,
+    /// A deleted service comes back while it still has domains.
+    ReturnBeforeRetirement,
+    /// A retirement does not wait for the bindings that are on their way.
+    RetireBeforeBindings,
+    /// A retirement ends while name leases on its domains may still run.
+    RetireBeforeLeases,
+    /// An order for a tenant is done once one shard has it.
+    OrderInOneShard,
+    /// A suspension leaves the tenant's routes in the cache.
+    SuspensionKeepsRoutes,
+    /// A replica confirms a suspension, whatever the sublease holders under it know.
+    SuspensionSparesSubleases,
+    /// The running calls of a deleted tenant go on.
+    DeletionSparesCalls,
+    /// A tenant is erased before its calls' last effects and its name leases have ended.
+    HastyErasure,
+    /// The next owner of a tenant's name starts again at generation 1.
+    NoGenerationFloor,
+    /// An order that was done is not spread again after a recovery.
+    RecoveryUndoesOrders,
+    /// A deletion that a recovery has revived is carried out again in shards that have finished it.
+    RevivedDeletionRepeats,
+    /// A TCP connection is opened however long after its fence the server accepts.
+    UnfencedConnection,
+    /// One call's lookup opens its addresses to other calls.
+    SharedLookups,
+    /// The receipt of an owner's key-value write lasts only as long as a guest's.
+    ShortOwnersReceipt,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -27,9 +27,9 @@ use torpor_model::{Digest, GenerationRecord, Instant, Name, Outcome, Problem, Re
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::{Incarnation, WriteClaim, Written, Wrote};
 
-pub use self::bodies::BodyMessage;
 use self::bodies::Parcel;
-pub(crate) use self::bodies::{Bodies, BodyId, Sequel};
+pub(crate) use self::bodies::{Bodies, Sequel};
+pub use self::bodies::{BodyId, BodyMessage};
 pub(crate) use self::entry::Client;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::entry::TRANSIT_MAX;

@@ -34,7 +34,11 @@ impl Outwaiting {
     }
 
     pub fn open(&mut self, id: RequestId, request: &ControlRequest, planted: Planted) {
-        if let Some(lease) = request.outwaits().filter(|_| !planted.has(Bug::EarlyRevocation)) {
+        let haste = match request {
+            ControlRequest::Domain(_) => Bug::EarlyDomainChange,
+            _ => Bug::EarlyRevocation,
+        };
+        if let Some(lease) = request.outwaits().filter(|_| !planted.has(haste)) {
             self.0.insert(id, Instant::NEVER, (lease, None));
         }
     }

@@ -104,7 +104,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         ControlRequest::WriteKeys { access, quota_bytes, key } => {
             // A repeat may meet a later generation.
             let asked = (&access.service, &access.call);
-            let token = key.map_or_else(|| io.token(), |key| Token::of_client(&key, &asked));
+            let token = key.map_or_else(|| io.token(), |key| Token::of_owner(&key, &asked));
             let (hash, write) =
                 (access.hash(), KeyValueCommand { access, token, quota_bytes, claim: None });
             (hash, Op::Command(Command::KeyValue(write), Guard::None))

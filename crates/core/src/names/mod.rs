@@ -18,6 +18,7 @@ use torpor_model::domain::Host;
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Problem};
 use torpor_state::map::{GroupId, Hash};
+use torpor_state::planted::Bug;
 use torpor_state::{Query, ShardResponse};
 
 pub use self::leases::{NAME_LEASE, NameLease, NameLeases};
@@ -112,6 +113,7 @@ impl Names {
             return None;
         };
         let is_covered = lease.row.service.is_some() && lease.until - io.now > max_elapsed(LEASE);
+        let is_covered = is_covered || io.planted(Bug::UncheckedNameLease);
         (is_covered || io.is_checked(since, Waiter::Name(id))).then_some(lease)
     }
 
@@ -139,6 +141,7 @@ impl Names {
         let waiters = self.asking.swap_remove(&host).expect("it was being asked");
         match found {
             ShardResponse::Name(row) => {
+                let asked = if io.planted(Bug::NameLeaseFromReceipt) { io.now } else { asked };
                 self.leases.put(host, NameLease { row, until: asked + NAME_LEASE }, io.now);
                 waiters.into_iter().for_each(|id| self.retry(id, io));
             }
@@ -165,8 +168,9 @@ impl Names {
                 reply(id, found, io);
             }
             (Asker::Call(mut client, call), Ok(NameLease { row, until })) => match row.service {
-                Some(service) if service == call.service => {
-                    client.name_lease = Some((since, until));
+                Some(service) if service == call.service || io.planted(Bug::TrustEdgesName) => {
+                    client.name_lease =
+                        Some((since, until)).filter(|_| !io.planted(Bug::NamePastLeap));
                     io.signal(Signal::Enter(client, *call));
                 }
                 _ => {

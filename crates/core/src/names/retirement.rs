@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_state::map::Hash;
+use torpor_state::planted::Bug;
 use torpor_state::{Command, DomainCommand, DomainResponse, Retirement, ShardResponse};
 
 use super::NAME_LEASE;
@@ -47,6 +48,12 @@ impl Job {
         self.rpcs.push(io.ask(io.config.map.shard_of(shard), op, RpcCaller::Retirement, self.due));
     }
 
+    fn begin(&mut self, io: &mut Io) {
+        let map = io.config.map.clone();
+        self.map_epoch = map.epoch;
+        map.shards.iter().for_each(|shard| self.retire(shard.start, io));
+    }
+
     fn retire(&mut self, shard: Hash, io: &mut Io) {
         self.send(shard, DomainCommand::Retire { retirement: self.retirement.clone(), shard }, io);
     }
@@ -77,7 +84,9 @@ impl Retirements {
         } else if has_more {
             job.retire(shard, io);
         } else if job.rpcs.is_empty() {
-            (job.stage, job.due) = (Stage::AwaitingLeases, io.now + max_elapsed(NAME_LEASE));
+            let lease =
+                if io.planted(Bug::RetireBeforeLeases) { Duration::ZERO } else { NAME_LEASE };
+            (job.stage, job.due) = (Stage::AwaitingLeases, io.now + max_elapsed(lease));
         }
         self.0.push(job);
     }
@@ -89,12 +98,9 @@ impl Retirements {
     pub(super) fn tick(&mut self, io: &mut Io) {
         self.0.retain_mut(|job| {
             match job.stage {
+                Stage::AwaitingBindings if io.planted(Bug::RetireBeforeBindings) => job.begin(io),
                 _ if io.now < job.due => {}
-                Stage::AwaitingBindings => {
-                    let map = io.config.map.clone();
-                    job.map_epoch = map.epoch;
-                    map.shards.iter().for_each(|shard| job.retire(shard.start, io));
-                }
+                Stage::AwaitingBindings => job.begin(io),
                 Stage::AwaitingLeases => {
                     let home = Hash::of_service(&job.retirement.service);
                     job.send(home, DomainCommand::Close(job.retirement.clone()), io);

@@ -7,6 +7,7 @@ use torpor_model::Instant;
 use torpor_model::tenant::TenantState;
 use torpor_state::disk::{LogPosition, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, Verdict};
+use torpor_state::planted::Bug;
 use torpor_state::{NewStanding, PendingOrder};
 
 use crate::call::Resolver;
@@ -137,7 +138,9 @@ impl Group {
         let next_leader = self.next_leader(io);
         if let Some(leader) = &mut self.leader {
             let present = Some(io.recovery_epoch);
+            let forgets = io.planted(Bug::RecoveryUndoesOrders);
             let open = self.pending_orders.iter().filter(|it| it.done_in != present);
+            let open = open.filter(|it| !forgets || it.done_in.is_none());
             open.for_each(|it| io.signal(Signal::CarryOut(it.tenant.clone())));
             self.retirements.iter().for_each(|it| io.signal(Signal::Retire(it.clone())));
             leader.scheduler.paused = next_leader.is_some() || io.stopping.closed;
@@ -229,8 +232,10 @@ impl Group {
         let mut routes_changed = installed;
         for (position, mut applied) in applied {
             if let Some(NewStanding { tenant, state, erases }) = applied.standing.as_deref() {
-                resolver.standing_changed(self.id, tenant, io);
-                if *state != TenantState::Active {
+                if !io.planted(Bug::SuspensionKeepsRoutes) {
+                    resolver.standing_changed(self.id, tenant, io);
+                }
+                if *state != TenantState::Active && !io.planted(Bug::SuspensionSparesSubleases) {
                     leases.sublessor.tenant_suspended(self.id, position.index, tenant);
                 }
                 if let Some(up_to) = *erases {

@@ -33,7 +33,7 @@ pub(crate) use self::raft::conf_state;
 pub use self::recovery::RecoveryMessage;
 pub use self::rpc::{Attempt, Guard, Op, Rpc, RpcId, RpcMessage};
 pub use self::telemetry::TelemetryMessage;
-pub use crate::call::BodyMessage;
+pub use crate::call::{BodyId, BodyMessage};
 pub use crate::raft::{PieceRequest, SnapshotMessage};
 
 /// An envelope is closed once it holds this much.

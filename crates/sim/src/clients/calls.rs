@@ -13,6 +13,7 @@ use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limi
 use torpor_state::map::NodeId;
 
 use crate::clock::longest;
+use crate::files::is_for_a_file;
 use crate::guests;
 use crate::observer::node_index;
 use crate::rare::Rare;
@@ -113,8 +114,10 @@ impl World {
         let CallDraft { service, key, timeout, target, body, user } = draft;
         let credentials = user.map(|user| (guests::USER_HEADER, user.to_string()));
         let id = RequestId(self.next_id());
+        let (method, body) =
+            if is_for_a_file(&target) { ("GET", Bytes::new()) } else { ("POST", body) };
         let request = Request {
-            method: "POST".into(),
+            method: method.into(),
             scheme: Scheme::Http,
             authority: format!("{}.{}.localhost", service.service, service.tenant).into(),
             target: target.into(),

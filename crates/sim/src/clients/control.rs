@@ -145,6 +145,8 @@ impl World {
             | (Request::Room { .. } | Request::Prune { .. }, Ok(Reply::Stored { .. }))
             | (Request::CheckToken { .. } | Request::OperatorToken { .. }, Ok(Reply::Authorized))
             | (Request::Domain(_), Ok(Reply::Stored { .. }))
+            | (Request::ReadKeys(_) | Request::WriteKeys { .. }, Ok(Reply::KeyValue(_)))
+            | (Request::KeyValueQuota { .. }, Ok(Reply::KeyValueQuota { .. }))
             | (Request::LookUp(_), Ok(Reply::Name(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))

@@ -30,7 +30,7 @@ const READER_PATH: &str = "/sleep/300/all/data";
 const SIGNS: &str = "signs-";
 /// Comes before the length of the one value that a guest writes.
 const FILLS: &str = "fills-";
-const TEXTS: [&str; 2] = ["a", "b"];
+pub(super) const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
 pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
 const OPERATIONS_MAX: u32 = 6;
@@ -88,6 +88,7 @@ impl World {
         if let Some(gap) = self.dice.pick(&[None, Some(ms(60)), Some(ms(250))]) {
             self.recur(gap, end, World::call_for_data);
             self.recur(ms(500), end, World::call_for_long_data_use);
+            self.recur(4 * gap, end, World::use_store);
         }
     }
 
@@ -101,7 +102,7 @@ impl World {
         self.call(entry, draft, Box::new(|_, _| {}));
     }
 
-    pub(super) fn call_for_data(&mut self) {
+    pub fn call_for_data(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
         let draft = CallDraft {
             target: self.draft_data_use(),
@@ -377,7 +378,7 @@ impl World {
 }
 
 /// What an operation did to each key, or with no reply may have done.
-fn effects(op: KeyValueOp, reply: Option<KeyValueReply>) -> Vec<(String, Effect)> {
+pub(super) fn effects(op: KeyValueOp, reply: Option<KeyValueReply>) -> Vec<(String, Effect)> {
     use {KeyValueOp as Op, KeyValueReply as Reply};
     let text = |value: Bytes| String::from_utf8_lossy(&value).into_owned();
     match (op, reply) {

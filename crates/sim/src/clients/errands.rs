@@ -56,6 +56,15 @@ impl World {
         HOSTS[0]
     }
 
+    /// It has no grant. A lookup of the granted host gives its address.
+    pub fn closed_host(&self) -> &'static str {
+        HOSTS[1]
+    }
+
+    pub fn looked_up_address() -> IpAddr {
+        ADDRESSES[1].into()
+    }
+
     pub fn connection_to(address: IpAddr) -> HostCall {
         HostCall::Socket(SocketCall::Connect(SocketAddr::new(address, 5432)))
     }
@@ -96,7 +105,7 @@ impl World {
             }
             false => {
                 let ends = ["/echo".into(), format!("/sleep/{wait}"), self.draft_data_use()];
-                target + &self.dice.pick(&ends)
+                target + &self.draft_file().unwrap_or_else(|| self.dice.pick(&ends))
             }
         }
     }

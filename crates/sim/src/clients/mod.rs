@@ -10,6 +10,7 @@ mod errands;
 mod noise;
 mod quotas;
 mod reads;
+mod stores;
 mod tenants;
 mod workload;
 

@@ -1,5 +1,7 @@
 //! What clients think of asking. They never wait for each other, so their requests race.
 
+use std::collections::VecDeque;
+
 use torpor_core::control::ControlRequest;
 use torpor_core::wire::SMALL_BODY_BYTES_MAX;
 use torpor_model::activation::ComponentFacts;
@@ -12,6 +14,7 @@ use torpor_state::map::NodeId;
 use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
+use crate::files::SMALL_FILES;
 use crate::guests::{SECRET, USER_HEADER, VERSION_VARIABLE};
 use crate::rare::Rare;
 use crate::world::World;
@@ -95,7 +98,16 @@ impl World {
         draft
     }
 
+    /// In a run with sites, some calls are for their files. A revision without any lets its guest answer.
+    pub(super) fn draft_file(&mut self) -> Option<String> {
+        let has_sites = self.setup.workload.site_percent > 0;
+        (has_sites && self.dice.percent(40)).then(|| self.dice.pick(&SMALL_FILES).into())
+    }
+
     fn draft_target(&mut self, service: &ServiceId) -> String {
+        if let Some(file) = self.draft_file() {
+            return file;
+        }
         if self.dice.percent(self.clients.errands.granted_percent / 4) {
             return self.draft_errand(service);
         }
@@ -207,16 +219,36 @@ impl World {
         self.submit(service, change);
     }
 
-    /// A careless client deploys even though its upload failed.
+    /// A client may believe that a part is still there from an earlier deploy.
     fn upload_and_deploy(&mut self, service: ServiceId, percent: u8) {
-        let (upload, change) = self.draft_deploy(&service, percent);
+        let (upload, mut change) = self.draft_deploy(&service, percent);
+        let (mut uploads, site_percent) =
+            (VecDeque::from([upload]), self.setup.workload.site_percent);
+        if site_percent > 0 && self.dice.percent(site_percent) {
+            uploads.extend(self.draft_site(&service, &mut change));
+            uploads.retain(|it| {
+                !matches!(it, ControlRequest::Upload { role: Role::Part { .. }, .. })
+                    || self.dice.percent(90)
+            });
+        }
+        self.upload_and_submit(uploads, service, change);
+    }
+
+    /// A careless client goes on even though an upload failed.
+    fn upload_and_submit(
+        &mut self,
+        mut uploads: VecDeque<ControlRequest>,
+        service: ServiceId,
+        change: Change,
+    ) {
+        let Some(upload) = uploads.pop_front() else { return self.submit(service, change) };
         let Some(entry) = self.workload_entry() else { return };
         self.control(
             entry,
             upload,
             Box::new(|world, result| {
                 if result.is_ok() || world.dice.percent(30) {
-                    world.submit(service, change);
+                    world.upload_and_submit(uploads, service, change);
                 }
             }),
         );

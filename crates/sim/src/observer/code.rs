@@ -89,9 +89,21 @@ impl World {
             return;
         }
         for group in self.map.clone().groups_of(node) {
-            if self.recorded_code(group).contains(&component) {
+            let recorded = self.recorded_code(group);
+            if recorded.contains(&component) {
                 self.expect_copies(component, group);
             }
+            self.expect_parts(&recorded, group);
+        }
+    }
+
+    /// A shard that has a listing has all its parts, unless a recovery has given some up.
+    pub(super) fn expect_parts(&mut self, recorded: &BTreeSet<Digest>, shard: GroupId) {
+        let mut parts = recorded.iter().flat_map(|it| self.components.sites.parts_of(*it));
+        let lost = parts.find(|it| self.observer.sealed.is_empty() && !recorded.contains(it));
+        drop(parts);
+        if let Some(part) = lost {
+            self.fail("LostFiles", format_args!("{shard} lists {part:?}, and lacks it"));
         }
     }
 

@@ -135,7 +135,6 @@ impl World {
         mut run: Record,
     ) -> usize {
         let service = &activation.service;
-        let is_keyed = activation.response_bytes_max == KEYED_BODY_BYTES_MAX;
         if self.now > self.lease_bound(holder, service) && !self.may_be_unaware(holder) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
@@ -145,6 +144,18 @@ impl World {
         {
             run.unwarned = true;
         }
+        self.observe_run(holder, activation.response_bytes_max, nonce, run)
+    }
+
+    /// The same for one that needs no lease to start.
+    pub fn observe_run(
+        &mut self,
+        holder: NodeId,
+        response_bytes_max: usize,
+        nonce: u64,
+        run: Record,
+    ) -> usize {
+        let is_keyed = response_bytes_max == KEYED_BODY_BYTES_MAX;
         let call = if let Record::Run(run) = &run { Some(run.call) } else { None };
         let called = call.and_then(|call| self.start_of_call(call));
         let fenced = Fenced {

@@ -19,7 +19,8 @@ use torpor_core::code::repair::CodeEffect;
 use torpor_core::event::{Effect, RequestId};
 use torpor_core::telemetry::note::Note;
 use torpor_core::wire::{
-    BodyMessage, CallMessage, Lane, LeaseMessage, MembershipMessage, Message, SubleaseMessage,
+    BodyId, BodyMessage, CallMessage, Lane, LeaseMessage, MembershipMessage, Message,
+    SubleaseMessage,
 };
 use torpor_model::activation::Activation;
 use torpor_model::{Digest, Instant, Name, ServiceId};
@@ -161,6 +162,10 @@ impl World {
         if !was_durable && !self.was_collected(component, shard) {
             self.expect_copies(component, shard);
         }
+        if self.components.sites.parts_of(component).next().is_some() {
+            let recorded = self.recorded_code(shard);
+            self.expect_parts(&recorded, shard);
+        }
         self.observer.uploads.insert((hash, component));
         // After a collection this is a new upload, which only a quorum owes.
         for owed in self.observer.owed.values_mut() {
@@ -256,7 +261,10 @@ impl World {
                     .iter()
                     .flat_map(|it| it.canary.iter().map(|it| &it.revision).chain([&it.stable]));
                 let routes = revisions.flat_map(|it| &it.routes);
-                self.observer.sublet.extend(routes.map(|it| (to, it.component)));
+                for name in routes.map(|it| it.component) {
+                    let names = self.components.sites.parts_of(name).chain([name]);
+                    self.observer.sublet.extend(names.map(|it| (to, it)));
+                }
             }
             Message::Call(CallMessage::Dispatch { id, call, .. })
                 if call.request.schedule().is_none() =>
@@ -277,6 +285,11 @@ impl World {
                 if let Some(dispatch) = dispatches.rfind(|it| (it.call, it.holder) == (call, from))
                 {
                     dispatch.returned = Some(self.now);
+                }
+            }
+            Message::Call(CallMessage::Body(BodyMessage::Piece(piece))) => {
+                if let BodyId::Request(id) = piece.body {
+                    self.observe_forwarding(id);
                 }
             }
             Message::Call(CallMessage::Body(BodyMessage::Refused(_))) => {

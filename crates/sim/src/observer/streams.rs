@@ -105,6 +105,8 @@ impl World {
     pub fn observe_piece(&mut self, call: u64, node: NodeId, piece: &Piece) {
         let stream = self.watched(call);
         let (is_intact, looks_complete) = match piece {
+            // Nothing is left to write, and its last byte has been judged.
+            Piece::End(_) if stream.declared_bytes == Some(stream.read_bytes) => return,
             Piece::End(_) => (true, true),
             Piece::Data(bytes) => {
                 let expected = content(stream.read_bytes, bytes.len() as u64);

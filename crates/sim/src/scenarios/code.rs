@@ -45,8 +45,9 @@ pub fn collection(world: &mut World) -> Script {
         let _deleted_before = world.ask(None, &delete)?;
     }
     let kept = world.setup.bounds.iter().map(|bounds| bounds.history_generations).max();
-    // A generation with a canary names two components.
-    let named_max = 2 * kept.expect("there is a node") as usize;
+    // A generation with a canary has two revisions. Each names a component, and may have a listing with three parts.
+    let of_revision = if world.setup.workload.site_percent > 0 { 5 } else { 1 };
+    let named_max = 2 * of_revision * kept.expect("there is a node") as usize;
     let map = world.map.clone();
     for _ in 0..120 {
         world.run_for(secs(1));

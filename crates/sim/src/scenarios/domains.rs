@@ -4,14 +4,16 @@ mod visits;
 
 use std::time::Duration;
 
-use torpor_core::control::ControlRequest;
+use torpor_core::control::{ControlRequest, TenantRequest};
 use torpor_core::names::NAME_LEASE;
 use torpor_model::ServiceId;
 use torpor_model::api::Change;
+use torpor_model::tenant::TenantState;
 use torpor_state::map::NodeId;
 
 use self::visits::Domain;
 use super::load::add_tenant;
+use super::tenants::{await_free_name, pass_on};
 use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
@@ -25,8 +27,16 @@ type Scene = fn(&mut World, &Domain, &[ServiceId; 2]) -> Script;
 pub fn play(world: &mut World) -> Script {
     world.setup.workload.timeout = secs(30);
     world.wait_until_ready()?;
-    let scenes: [Scene; _] =
-        [election, late_answer, short_pause, long_pause, deletion, late_binding, faults];
+    let scenes: [Scene; _] = [
+        election,
+        late_answer,
+        short_pause,
+        long_pause,
+        deletion,
+        late_binding,
+        faults,
+        next_owner,
+    ];
     for scene in scenes {
         let services =
             [add_tenant(world, "first", 1)?.remove(0), add_tenant(world, "next", 1)?.remove(0)];
@@ -175,6 +185,22 @@ fn faults(world: &mut World, domain: &Domain, services: &[ServiceId; 2]) -> Scri
         world.run_for(end - world.now);
         settle(world)?;
     }
+    Ok(())
+}
+
+/// The tenant is deleted, and its name's next owner deploys the same service as soon as it may.
+fn next_owner(world: &mut World, domain: &Domain, services: &[ServiceId; 2]) -> Script {
+    let (service, end) = (&services[0], world.now + secs(8));
+    let (tenant, state, key) =
+        (service.tenant.clone(), TenantState::Deleting, Some(world.new_key()));
+    world.nodes().for_each(|node| domain.visit(world, node));
+    let order = ControlRequest::Tenant(TenantRequest::Order { tenant, state, unix_ms: 0, key });
+    domain.change(world, None, &order, None)?;
+    await_free_name(world, &service.tenant)?;
+    world.deploy(service, None)?;
+    pass_on(world, service);
+    world.nodes().for_each(|node| domain.call(world, node, CallDraft::plain(service)));
+    world.run_for(end - world.now);
     Ok(())
 }
 

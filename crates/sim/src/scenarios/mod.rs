@@ -10,6 +10,7 @@ mod certificates;
 mod claims;
 mod clocks;
 pub mod code;
+mod connections;
 mod damage;
 mod deadlines;
 mod domains;
@@ -41,8 +42,11 @@ mod rescues;
 mod revoked;
 mod rolling;
 mod schedules;
+mod sites;
 mod slowness;
+mod stores;
 mod streams;
+mod tenants;
 mod traffic;
 mod unaware;
 mod uneven;
@@ -92,6 +96,11 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::NoRoomForCode => calm(&[3, 5, 10]),
         Scenario::FrozenTimeout | Scenario::DeletedKey => calm(&[10]),
         Scenario::Streams => streams::setup(calm(&[3, 5, 10, 10])),
+        Scenario::Connections => hot::without(streams::setup(calm(&[10]))),
+        Scenario::Sites => sites::setup(calm(&[3, 5, 10, 10])),
+        Scenario::Stores => calm(&[3, 5, 10]),
+        Scenario::RecoveredTenants => calm(&[10]),
+        Scenario::Tenants => hot::always(calm(&[3, 10, 10])),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::HiddenPause => hidden_pause::setup(calm(&[3, 3, 5, 10, 10, 10, 25]), dice),
         Scenario::WakeStorm | Scenario::CatalogGrowth => calm(&[3, 5, 10]),
@@ -170,6 +179,7 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Backup => random(world),
         Scenario::Recover => return recovery::play(world),
+        Scenario::RecoveredTenants => return tenants::recovered::play(world),
         Scenario::Restores => return rescues::restores(world),
         Scenario::StaleSurvivor => return rescues::stale_survivor(world),
         Scenario::ForgottenMember => return forgotten::play(world),
@@ -194,6 +204,10 @@ pub fn play(world: &mut World) -> Script {
         Scenario::CallRecords => call_records::play(world)?,
         Scenario::Activity => activity::play(world)?,
         Scenario::Streams => streams::play(world)?,
+        Scenario::Connections => connections::play(world)?,
+        Scenario::Sites => sites::play(world)?,
+        Scenario::Stores => stores::play(world)?,
+        Scenario::Tenants => tenants::play(world)?,
         Scenario::GivenUp => given_up::play(world)?,
         Scenario::FarLeader => far_faults::ledger_leader(world)?,
         Scenario::FarFromSubleaseHolders => far_faults::sublease_holders(world)?,

@@ -2,8 +2,6 @@
 
 mod crowd;
 #[cfg(test)]
-mod lifecycle;
-#[cfg(test)]
 mod losses;
 #[cfg(test)]
 mod rate;

@@ -19,7 +19,7 @@ use crate::world::{Script, World, failure};
 
 const TIMEOUT: Duration = secs(5);
 const STREAM_TIME: Duration = secs(40);
-const EVENTS: Writing = Writing {
+pub(super) const EVENTS: Writing = Writing {
     pieces: 40,
     piece_bytes: 100,
     pause: ms(200),
@@ -43,9 +43,7 @@ pub fn play(world: &mut World) -> Script {
     }
     outlast_a_rollout(world, &services)?;
     end_in_time(world, &services[0])?;
-    for behaviour in [Behaviour::Uploads(EVENTS), Behaviour::Connects(EVENTS)] {
-        give_uploads_up(world, &services[0], behaviour)?;
-    }
+    give_uploads_up(world, &services[0], Behaviour::Uploads(EVENTS))?;
     let others = [
         Fault::Crash,
         Fault::KillHost,
@@ -60,7 +58,7 @@ pub fn play(world: &mut World) -> Script {
     in_bad_weather(world, &services)
 }
 
-fn draft(service: &ServiceId, behaviour: Behaviour) -> StreamDraft {
+pub(super) fn draft(service: &ServiceId, behaviour: Behaviour) -> StreamDraft {
     let (upload_bytes, read_pause) = Default::default();
     StreamDraft {
         service: service.clone(),
@@ -108,13 +106,18 @@ fn open_all(world: &mut World, services: &[ServiceId; 2]) -> Vec<(u64, NodeId)> 
     drafts.into_iter().flatten().map(open).collect()
 }
 
-fn ending(world: &mut World, call: u64, within: Duration) -> Script<StreamEnding> {
+pub(super) fn ending(world: &mut World, call: u64, within: Duration) -> Script<StreamEnding> {
     world.wait_for(format_args!("the end of stream {call}"), within, |it| {
         it.streaming.endings.remove(&call)
     })
 }
 
-fn expect(world: &mut World, call: u64, expected: StreamEnding, within: Duration) -> Script {
+pub(super) fn expect(
+    world: &mut World,
+    call: u64,
+    expected: StreamEnding,
+    within: Duration,
+) -> Script {
     match ending(world, call, within)? {
         ending if ending == expected => Ok(()),
         other => {
@@ -124,7 +127,7 @@ fn expect(world: &mut World, call: u64, expected: StreamEnding, within: Duration
 }
 
 /// Each ends somehow, and leaves no cell busy.
-fn settle(world: &mut World, open: Vec<(u64, NodeId)>) -> Script {
+pub(super) fn settle(world: &mut World, open: Vec<(u64, NodeId)>) -> Script {
     open.into_iter()
         .try_for_each(|(call, _)| ending(world, call, STREAM_TIME + RECOVERY).map(drop))?;
     world.wait_until_ready()?;
@@ -167,17 +170,22 @@ fn end_in_time(world: &mut World, service: &ServiceId) -> Script {
     world.wait_for("its cell", ms(100), |it| it.busy_node().is_none().then_some(()))
 }
 
-/// A client leaves. Then only an entry hears that its link broke, and its word to the holder is slow.
-fn give_uploads_up(world: &mut World, service: &ServiceId, upload: Behaviour) -> Script {
+/// Only the entry hears that its links broke, and its word to the holders is slow.
+pub(super) fn lose_holders(world: &mut World, entry: NodeId, holders: &[NodeId]) {
+    let lag = Lag { by: 2 * LEASE, until: world.now + LEASE };
+    world.network.lags.insert((entry, Lane::Calls), lag);
+    holders.iter().for_each(|holder| world.break_link(entry, *holder));
+}
+
+/// A client leaves, and then an entry loses its holders.
+pub(super) fn give_uploads_up(world: &mut World, service: &ServiceId, upload: Behaviour) -> Script {
     let replicas = world.map.replicas(world.shard_of(service)).to_vec();
     let Some(entry) = world.nodes().find(|it| !replicas.contains(it)) else { return Ok(()) };
     let [left, lost] = [(); 2].map(|()| world.open_stream(entry, draft(service, upload.clone())));
     world.run_for(secs(1));
     world.leave_stream(left);
     world.run_for(secs(1));
-    let lag = Lag { by: 2 * LEASE, until: world.now + LEASE };
-    world.network.lags.insert((entry, Lane::Calls), lag);
-    replicas.iter().for_each(|holder| world.break_link(entry, *holder));
+    lose_holders(world, entry, &replicas);
     expect(world, lost, StreamEnding::Broken(Code::LeaseLost), 2 * LEASE)?;
     world.run_for(2 * LEASE);
     settle(world, vec![(left, entry)])
@@ -211,35 +219,9 @@ fn in_bad_weather(world: &mut World, services: &[ServiceId; 2]) -> Script {
 
 #[cfg(test)]
 mod tests {
-    use torpor_state::planted::{Bug, Planted};
-
     use super::*;
     use crate::clients::CallDraft;
     use crate::{Plan, Scenario};
-
-    /// In the whole scenario, an upload over HTTP would show them first.
-    #[test]
-    fn a_connection_alone_shows_the_bugs_in_its_fence_and_its_end() {
-        for (bug, rule) in [
-            (Bug::EndlessUploadFence, "ActedAfterFailure"),
-            (Bug::CutUploadEnds, "FailedStreamLooksComplete"),
-        ] {
-            let plan = Plan {
-                scenario: Scenario::Streams,
-                planted: Planted::with(bug),
-                ..Plan::default()
-            };
-            let mut world = World::new(plan, setup(Setup::calm(10)), Dice::new(0), None);
-            world.nodes().for_each(|node| world.start(node));
-            world.wait_until_ready().unwrap();
-            world.clients.errands.granted_percent = 100;
-            let service = add_tenant(&mut world, "app", 1).unwrap().remove(0);
-            world.nodes().try_for_each(|node| world.call_until_success(node, &service)).unwrap();
-            let _is_cut_short = give_uploads_up(&mut world, &service, Behaviour::Connects(EVENTS));
-            let failures = &world.report.failures;
-            assert!(failures.iter().any(|it| it.rule == rule), "{bug:?}: {failures:?}");
-        }
-    }
 
     #[test]
     fn streams_leave_cells_for_their_tenants_other_services_and_for_other_streams() {

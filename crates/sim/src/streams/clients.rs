@@ -52,8 +52,11 @@ impl World {
         trace!(self, "client opens stream {number} at n{}: {draft:?}", entry.0);
         duplex.writer.push(content(0, draft.upload_bytes));
         duplex.writer.end(Ok(Default::default()));
-        let request =
+        let mut request =
             request(number, if draft.upload_bytes > 0 { Streams::Both } else { Streams::Response });
+        if let Behaviour::Downloads(target) = draft.behaviour {
+            (request.method, request.target) = ("GET".into(), target.into());
+        }
         let (key, timeout, uncertainty) = Default::default();
         let call = Call {
             ids: CallIds::new(number),
@@ -133,7 +136,7 @@ impl World {
         }
     }
 
-    pub(super) fn when_awake_after(
+    pub fn when_awake_after(
         &mut self,
         node: NodeId,
         pause: Duration,

@@ -100,6 +100,7 @@ impl World {
                 upload = Some((number, Box::default()));
                 Source::Script(writing, Instant(0))
             }
+            Behaviour::Downloads(target) => unreachable!("a guest is asked for {target}"),
             Behaviour::Echoes => Source::Request,
             Behaviour::Relays(service, writing) => {
                 let call = self.next_id();

@@ -43,6 +43,8 @@ pub enum Behaviour {
     Uploads(Writing),
     /// The same over TCP, after a lookup. It ends its response once the node has written all.
     Connects(Writing),
+    /// No guest runs, as the call is for this file.
+    Downloads(&'static str),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -18,8 +18,6 @@ use crate::world::World;
 
 /// After each piece. It is slower than any guest, so pieces lie at the connection when a fault comes.
 const READ_PAUSE: Duration = ms(220);
-/// No grant has it, so only a lookup opens it.
-const ADDRESS: [u8; 4] = [192, 0, 2, 9];
 
 pub(super) struct Server {
     upload: u64,
@@ -49,7 +47,7 @@ impl World {
         let first = match it {
             Egress::Request(it) => it.request.body,
             Egress::Socket(SocketCall::Lookup(_)) => {
-                return answer(HostReply::Addresses(vec![ADDRESS.into()]));
+                return answer(HostReply::Addresses(vec![World::looked_up_address()]));
             }
             Egress::Socket(SocketCall::Connect(_)) => {
                 answer(HostReply::Connected);

@@ -156,7 +156,8 @@ impl HostCalls {
         io: &mut Io,
     ) -> Result<Work, HostFailure> {
         let none = Resolved::default();
-        let resolved = self.resolved.get(&id.activation).map_or(&none, |it| &it.1);
+        let shared = self.resolved.values().next().filter(|_| io.planted(Bug::SharedLookups));
+        let resolved = self.resolved.get(&id.activation).or(shared).map_or(&none, |it| &it.1);
         pinned.revision().capabilities.check(&call, resolved).map_err(HostFailure::Denied)?;
         self.check_bounds(id, pinned.accepted.tenant(), io)?;
         if pinned.is_tentative() && has_effect(&call) && !io.planted(Bug::ActTentatively) {
@@ -523,6 +524,9 @@ impl Pending {
             Work::Outbound { outbound, requested } => {
                 // A slow connection is kept for a second try. That gets longer, in case it must connect too.
                 let valid_until = fence.min(io.now + CHECK_LASTS.max(2 * (io.now - *requested)));
+                let is_unfenced =
+                    matches!(**outbound, Egress::Socket(_)) && io.planted(Bug::UnfencedConnection);
+                let valid_until = if is_unfenced { Instant::NEVER } else { valid_until };
                 let (tenant, outbound) = (self.tenant.clone(), outbound.clone());
                 io.effects.push(Effect::SendOutbound { id, tenant, outbound, valid_until });
             }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use torpor_model::Name;
 use torpor_model::tenant::TenantState;
 use torpor_state::map::{Hash, RecoveryEpoch};
+use torpor_state::planted::{Bug, Planted};
 use torpor_state::{
     Command, Erasure, Lifecycle, Progress, ShardResponse, Stage, Standing, TenantAction,
     TenantQuery,
@@ -59,8 +60,14 @@ impl Order {
                 (self.lifecycle, self.began_in) = (lifecycle, io.recovery_epoch);
                 self.round(io, |tenant, _| Command::Standing(tenant, lifecycle.standing))
             }
-            ShardResponse::Standing(it) if self.is_outbid_by(it) => {
+            ShardResponse::Standing(it) if self.is_outbid_by(it, io.config.planted) => {
                 self.record(Progress::Outbid(it.number))
+            }
+            ShardResponse::Standing(_)
+                if self.lifecycle.stage == Some(Stage::Spread)
+                    && io.planted(Bug::OrderInOneShard) =>
+            {
+                self.record(Progress::Spread(self.began_in))
             }
             ShardResponse::Standing(_) if !self.ends_round() => Step::Send(Vec::new()),
             ShardResponse::Standing(_)
@@ -68,7 +75,10 @@ impl Order {
             {
                 // A quiet pair could not be told to forget.
                 io.config.map.members.iter().for_each(|it| _ = io.peers.greet(it.id, io.now));
-                Step::Pause(LAST_EFFECTS.max(max_elapsed(NAME_LEASE)))
+                Step::Pause(match io.planted(Bug::HastyErasure) {
+                    false => LAST_EFFECTS.max(max_elapsed(NAME_LEASE)),
+                    true => Duration::ZERO,
+                })
             }
             ShardResponse::Standing(_) => self.record(Progress::Spread(self.began_in)),
             ShardResponse::Erased { next: Some(next), .. } => {
@@ -96,11 +106,13 @@ impl Order {
     }
 
     /// A recovery can revive a deletion that other shards have finished. It must not meet the name's next owner there.
-    fn is_outbid_by(&self, copy: Standing) -> bool {
+    fn is_outbid_by(&self, copy: Standing, planted: Planted) -> bool {
         let Lifecycle { standing: ordered, stage, recovery_epoch } = self.lifecycle;
         let may_be_revived = ordered.state == TenantState::Deleting
             && (stage == Some(Stage::Erase) || recovery_epoch != self.began_in);
-        let is_finished = may_be_revived && copy.deletion >= ordered.number;
+        let is_finished = may_be_revived
+            && copy.deletion >= ordered.number
+            && !planted.has(Bug::RevivedDeletionRepeats);
         let differs =
             copy.number != ordered.number || copy.state != ordered.state && !self.is_undone;
         differs && !is_finished

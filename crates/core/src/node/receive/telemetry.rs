@@ -1,6 +1,7 @@
 //! Readers' questions about logs and calls, and the answers to them.
 
 use torpor_state::map::NodeId;
+use torpor_state::planted::Bug;
 
 use crate::event::Effect;
 use crate::node::Node;
@@ -17,7 +18,9 @@ impl Node {
                 limited::receive(from, message, limited_in, &mut self.io);
             }
             TelemetryMessage::Forget { tenant, up_to } => {
-                self.cells.end_calls_of(&tenant, up_to, io);
+                if !io.planted(Bug::DeletionSparesCalls) {
+                    self.cells.end_calls_of(&tenant, up_to, io);
+                }
                 self.logs.forget(&tenant, up_to);
                 io.accounts.meter.forget(&tenant, io.now);
                 io.effects.push(Effect::ForgetCalls { tenant, up_to });

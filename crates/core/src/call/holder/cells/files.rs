@@ -94,7 +94,8 @@ impl Cells {
     pub fn files_lack(&mut self, activation: ActivationId, name: Digest, io: &mut Io) {
         let Some((_, pinned)) = self.running(activation) else { return };
         io.note(Note::CodeAwaited, None);
-        io.signal(Signal::CodeUnusable(name, pinned.lease.group));
+        // A sublease outlasts a move, and no node knows the replicas of a group that is gone.
+        io.signal(Signal::CodeUnusable(name, io.shard_of(&pinned.accepted.call.service)));
         self.files.lacking.insert(activation, name);
     }
 }

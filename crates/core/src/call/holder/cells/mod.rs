@@ -214,7 +214,10 @@ impl Cells {
     fn await_code(&mut self, admitted: Admitted, io: &mut Io) {
         let Admitted { pinned, repairs, .. } = admitted;
         io.note(Note::CodeAwaited, None);
-        io.signal(Signal::CodeUnusable(pinned.component, pinned.lease.group));
+        io.signal(Signal::CodeUnusable(
+            pinned.component,
+            io.shard_of(&pinned.accepted.call.service),
+        ));
         if repairs >= REPAIRS_MAX || self.awaiting_code.len() >= io.config.bounds.queue_calls.max(1)
         {
             return refuse(pinned, no_code(), io);
