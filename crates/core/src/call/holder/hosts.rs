@@ -41,9 +41,6 @@ const SHORT_CALL: Duration = Duration::from_micros(100);
 const PACE_PERIOD: Duration = Duration::from_millis(4);
 /// Calls that only wait are left out of that, up to this many, for a period after their host was seen at rest.
 const RESTING_CALLS_MAX: u32 = 32;
-/// Such a body takes a host about as long as a wake. Two calls that share a host for that long end
-/// together, and their bodies then share the call thread while all hosts wait.
-const HEAVY_BODY_BYTES_MIN: usize = 256 << 10;
 
 pub(in crate::call) struct Hosts {
     hosts: Vec<Host>,
@@ -210,7 +207,7 @@ impl Hosts {
     /// The host that should run `component` for a tenant that holds `cells`. There must be a free cell.
     pub fn choose(
         &mut self,
-        (component, body_bytes): (Digest, usize),
+        component: Digest,
         tenant: &Name,
         cells: usize,
         now: Instant,
@@ -219,14 +216,10 @@ impl Hosts {
         let place = (component.prefix() % self.recent.len() as u64) as usize;
         let is_hot =
             std::mem::replace(&mut self.recent[place], component.prefix()) == component.prefix();
-        let toll = match is_hot {
-            true if body_bytes >= HEAVY_BODY_BYTES_MIN => 0,
-            true => SPILL_CELLS,
-            false => RARE_SPILL_CELLS,
-        };
+        let toll = if is_hot { SPILL_CELLS } else { RARE_SPILL_CELLS };
         let host = self
             .best_of(self.hosts.len().div_ceil(2), component, toll)
-            .filter(|host| toll > 0 && self.hosts[*host].keeps_up(now))
+            .filter(|host| self.hosts[*host].keeps_up(now))
             .or_else(|| self.best_of(count, component, toll));
         HostId(host.expect("a cell is free") as u16)
     }
@@ -283,7 +276,7 @@ mod tests {
     fn start(hosts: &mut Hosts, tenant: &str, cells: std::ops::Range<usize>, now: Instant) {
         for cells in cells {
             let component = Digest::of_parts(&[&cells.to_le_bytes()]);
-            let host = hosts.choose((component, 0), &tenant.parse().unwrap(), cells, now);
+            let host = hosts.choose(component, &tenant.parse().unwrap(), cells, now);
             hosts.occupy(host);
         }
     }
@@ -307,7 +300,7 @@ mod tests {
         for call in 0..2000_usize {
             *now = *now + Duration::from_micros(20);
             let component = Digest::of(&call.to_le_bytes());
-            let host = hosts.choose((component, 0), &"a".parse().unwrap(), running.len(), *now);
+            let host = hosts.choose(component, &"a".parse().unwrap(), running.len(), *now);
             hosts.occupy(host);
             running.push_back(host);
             counts[usize::from(host.0)] += call / 1000;
@@ -352,19 +345,6 @@ mod tests {
         assert_eq!(spare_calls(2 * CELLS, true), 0);
         assert!(spare_calls(2 * CELLS, false) > CELLS / 2);
         assert_eq!(spare_calls(5 * CELLS, true), CELLS);
-    }
-
-    #[test]
-    fn calls_to_one_service_share_a_host_unless_their_bodies_are_large() {
-        for (body_bytes, most) in [(HEAVY_BODY_BYTES_MIN - 1, 3), (HEAVY_BODY_BYTES_MIN, 1)] {
-            let (mut hosts, call) = (eight_hosts(), (Digest::of(b"echo"), body_bytes));
-            hosts.note_rests(|_| true, Instant(0));
-            for cells in 0..3 {
-                let host = hosts.choose(call, &"a".parse().unwrap(), cells, Instant(0));
-                hosts.occupy(host);
-            }
-            assert_eq!(hosts.hosts.iter().map(|host| host.busy).max(), Some(most));
-        }
     }
 
     #[test]

@@ -127,10 +127,8 @@ impl Cells {
             return refuse(pinned, problem, io);
         }
         let (generation, tenant) = (pinned.record.generation, pinned.accepted.tenant());
-        let (body_bytes, held) =
-            (pinned.accepted.call.request.body.len(), self.queue.held_by(tenant));
-        let host = self.hosts.choose((pinned.component, body_bytes), tenant, held, io.now);
-        let passage = BODY_PASSAGE_PER_KIB * (body_bytes >> 10) as u32;
+        let host = self.hosts.choose(pinned.component, tenant, self.queue.held_by(tenant), io.now);
+        let passage = BODY_PASSAGE_PER_KIB * (pinned.accepted.call.request.body.len() >> 10) as u32;
         let wait = io.config.bounds.queue_wait + passage;
         let respite = self.progress.respite(pinned.accepted.deadline.arrived, deadline, io.now);
         let turn_by = pinned.waits_until(entered, wait).max(respite);
