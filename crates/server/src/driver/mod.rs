@@ -1,7 +1,7 @@
 //! A turn of the core: it is fed events, and its effects are carried out.
 //!
 //! Nothing in a turn blocks or waits for room, and any thread may take one (`executor.rs`). The clock is
-//! read after an event is taken, and anew for each one, because the process may have been frozen.
+//! read after a turn's events are taken, and again before they are acted on, because the process may have been frozen.
 
 mod alarm;
 mod call_thread;
@@ -160,22 +160,24 @@ pub(crate) fn start(
 
 impl Driver {
     fn turn(&mut self, deferred: &mut DeferredWork) {
-        if now() >= self.wall_clock_due {
-            self.wall_clock_due = now() + TICK;
+        let mut taken = now();
+        if taken >= self.wall_clock_due {
             let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.node.handle(now(), Event::WallClock(unix));
+            taken = now();
+            self.wall_clock_due = taken + TICK;
+            self.node.handle(taken, Event::WallClock(unix));
         }
         // Not in the turn that dropped it, so that sending again in answer to this cannot spin.
         while let Some(peer) = self.dropped.pop_first() {
-            self.node.handle(now(), Event::LinkBroke { peer });
+            self.node.handle(taken, Event::LinkBroke { peer });
         }
         self.node.pause_large_outcomes(self.outputs.room.lagging_tenants());
-        self.node.note_rests(now(), |host| self.inputs.executor.channels().rests(host));
+        self.node.note_rests(taken, |host| self.inputs.executor.channels().rests(host));
         let mut batch = std::mem::take(&mut self.batch);
         let mut effects = std::mem::take(&mut self.effects);
         for input in batch.drain(..) {
-            if let Some(event) = self.accept(input) {
-                self.node.handle(now(), event);
+            if let Some(event) = self.accept(input, taken) {
+                self.node.handle(taken, event);
             }
         }
         self.node.poll(now(), &mut effects);
@@ -185,7 +187,7 @@ impl Driver {
         self.alarm.set(self.node.next_wakeup(), now());
     }
 
-    fn accept(&mut self, input: Input) -> Option<Event> {
+    fn accept(&mut self, input: Input, now: Instant) -> Option<Event> {
         Some(match input {
             Input::Event { event, .. } => *event,
             Input::Call { id, call, arrived } => Event::Call { id, call: *call, arrived },
@@ -195,11 +197,11 @@ impl Driver {
                 Event::Control { id, request: *request }
             }
             Input::Frame(from, frame) => {
-                self.node.handle_frame(now(), from, frame);
+                self.node.handle_frame(now, from, frame);
                 return None;
             }
             Input::Host(HostEvent::Frame(host, from, frame)) => {
-                self.node.handle_guests_frame(now(), host, from, frame);
+                self.node.handle_guests_frame(now, host, from, frame);
                 return None;
             }
             Input::AlarmRang => {
@@ -208,7 +210,7 @@ impl Driver {
             }
             Input::Inspect(reply) => {
                 let _client_left = reply.send(Inspection {
-                    status: self.node.status(now()),
+                    status: self.node.status(now),
                     cluster: self.node.cluster_status(),
                     has_left: self.node.has_left(),
                     tables: self.node.gauges().into(),
@@ -217,7 +219,7 @@ impl Driver {
                 return None;
             }
             Input::Greet(reply) => {
-                let _client_left = reply.send(self.node.greet_members(now()));
+                let _client_left = reply.send(self.node.greet_members(now));
                 return None;
             }
             Input::Host(HostEvent::Up(host, link)) => {
