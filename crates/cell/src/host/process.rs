@@ -123,6 +123,10 @@ impl Host {
                 Order::Answer(id, result, _) => router.answer(id, *result),
             }
         }
+        // What new credit lets leave does not wait for another guest's turn.
+        if router.forward_all(from_guests, wire) {
+            wire.rings.send_now();
+        }
         let (may_run, held) = wire.may_run();
         let is_holding = !may_run || !held.is_empty();
         calls.hold(held);

@@ -136,18 +136,20 @@ impl HostCallRouter {
         }
     }
 
-    /// Forwards all that guests have said, in its order.
+    /// Forwards all that guests have said, in its order. Says whether there may have been any.
     pub(super) fn forward_all(
         &self,
         from_guests: &mut mpsc::Receiver<FromGuest>,
         wire: &mut Reporter,
-    ) {
-        if self.has_news.swap(false, SeqCst) {
+    ) -> bool {
+        let has_news = self.has_news.swap(false, SeqCst);
+        if has_news {
             self.take_all(from_guests).for_each(|message| self.forward(message, wire));
             self.streams
                 .transmit()
                 .for_each(|(end, frame)| wire.queue(&mut Report::Frame(end, frame)));
         }
+        has_news
     }
 
     pub fn take_all(

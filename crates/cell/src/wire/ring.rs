@@ -16,8 +16,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 
-/// A thousand small calls. A larger body streams through.
-const RING_BYTES: usize = 256 << 10;
+/// A stream's whole window. A host refills a ring only between its guests' turns.
+pub(super) const RING_BYTES: usize = torpor_model::stream::WINDOW_BYTES_MAX;
 const HEAD_BYTES: usize = 4096;
 const REGION_BYTES: usize = HEAD_BYTES + 2 * RING_BYTES;
 const _: () = assert!(size_of::<Head>() <= HEAD_BYTES);
@@ -285,7 +285,8 @@ pub(super) mod tests {
     #[test]
     fn bytes_pass_in_order_and_only_a_sleeper_is_woken() {
         let (mut writer, mut reader) = ends();
-        let (sent, mut got) = (Vec::from_iter((0..400_000_u32).map(|n| n as u8)), Vec::new());
+        let (sent, mut got) =
+            (Vec::from_iter((0..RING_BYTES * 3 / 2).map(|n| n as u8)), Vec::new());
         let mut send = |from: usize, to: usize| {
             writer.has_room(to - from).then(|| {
                 writer.write(&sent[from..to]);

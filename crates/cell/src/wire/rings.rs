@@ -7,13 +7,15 @@ use std::task::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
+use super::record::PIECE_BYTES;
+use super::ring::RING_BYTES;
 use super::{
     Direction, EventFd, EventFdListener, Inbox, Message, Outbox, Outgoing, Progress, Reader,
     Record, Region, Wire, Writer,
 };
 
 /// Guests get their turns after this many pieces have been written, however fast the node reads.
-const PIECES_AT_ONCE: usize = 8;
+const PIECES_AT_ONCE: usize = RING_BYTES / PIECE_BYTES;
 
 pub(crate) struct Rings {
     region: Arc<Region>,
