@@ -66,7 +66,13 @@ impl Stopwatch {
     pub fn stop(self, now: Instant) -> Duration {
         STOPPED_AT.set(now);
         let wall = now - self.start;
-        if wall < SHORT_STEP { wall } else { wall.min(read_cpu(now).saturating_sub(self.cpu)) }
+        if wall < SHORT_STEP {
+            return wall;
+        }
+        // A step inside this one may have just read the clock.
+        let (read_at, cpu) = READING.get();
+        let cpu = if now - read_at < SHORT_STEP { cpu + (now - read_at) } else { read_cpu(now) };
+        wall.min(cpu.saturating_sub(self.cpu))
     }
 }
 

@@ -86,12 +86,18 @@ impl Hash {
     }
 
     fn of(parts: &[&str]) -> Hash {
-        let mut joined = Vec::with_capacity(parts.iter().map(|part| part.len() + 1).sum());
+        // Each call hashes its two names several times, and those fit on the stack.
+        let (mut short, mut long, mut start) = ([0; 128], Vec::new(), 0);
+        let bytes = parts.iter().map(|part| part.len() + 1).sum();
+        let joined = short.get_mut(..bytes).unwrap_or_else(|| {
+            long.resize(bytes, 0);
+            &mut long
+        });
         for part in parts {
-            joined.extend_from_slice(part.as_bytes());
-            joined.push(0);
+            joined[start..][..part.len()].copy_from_slice(part.as_bytes());
+            start += part.len() + 1;
         }
-        Hash(xxh3_64(&joined))
+        Hash(xxh3_64(joined))
     }
 
     /// An unrelated hash for each `salt`.
