@@ -39,6 +39,13 @@ Three came with changes of members:
 Two checks were wrong for a cluster that changes. A node that is cut off may still hold a lease if it is a shard's only
 replica, and a node that is writing a handover has a lease but no rows under the old group's name.
 
+Two came with static files and the owner's key-value writes, which had been tested only on real processes:
+
+| Symptom | Cause | Fix | Kept as |
+|---|---|---|---|
+| After a move, a drained node refused calls for files with `route_unavailable`. 3 of the 6 first seeds of `sites` that got that far. | It held a sublease from the shard that was gone, and looked for the missing part among that shard's replicas, of which the map has none. A sublease fetches its component at the start, but parts only when they are asked for. | A call's code is fetched from its service's present shard. | `sites` |
+| A write through the control API took effect again over a later one. Found while writing the scenario. | Its key's receipt was kept for 12 s, as a guest's is. But `outcome_unavailable` comes after 10 s, and the client's retry after that. Those receipts also counted toward a service's 2,000 prunes. | Such writes have tokens of their own, which are kept for 5 minutes. With the 24 hours of other keys, an import would leave rows that no quota counts. | `stores`, and the planted `ShortOwnersReceipt` |
+
 ## Bugs that a review found first
 
 Four were found by reading, before the simulator ran. Its faults then gained slow lanes and steadily slow
@@ -99,6 +106,8 @@ We first guessed that a random read after each delete would find the second. It 
 | A restored cluster fetches no code | A lifted quota takes a second to spread, and the audit retried its refused call meanwhile. Four refusals make a service hot, so the entry became an outpost and fetched the code, as it should. One random seed. | Only a node's fetch of code that it was granted as an outpost is excused. Half of the restored clusters of `backup` now make every call hot, and the old check fails 18 of its 200 seeds. With code left out on one replica, both checks fail 137. |
 | A firing that is reported has run, across a recovery | The history leaves out what old replicas fire once they are back. After a wipe none comes back, and the time of that stood at zero, so every earlier run was left out. That showed once the reads of spared shards were kept. 9 of 30,000 seeds. | The runs stay, and so are also held against those after the recovery. `quorum-lost` has schedules, and on ten nodes 19 of its 20 seeds failed. |
 | Code that a shard names is on a quorum, during a handover | Four disks had turned the shard's rows into its heir's, 0.1 ms before any node brought that map into force. So the check believed the fifth replica, which had been cut off since before an unused upload was collected. 1 of 100,000 seeds. | Once a disk has handed over, the heirs' rows count. |
+| A call keeps to its service's timeout, unless it was forwarded | Only a dispatch counted as forwarding. A large body went ahead to a holder that heard nobody, and no other replica could name the timeout. The entry answered within the client's 5 s, but not the service's 3 s. 1 of 2,000 seeds. | A body that goes ahead counts too. That is the limit of the design above. |
+| No piece of a stream is read after its fence | After the last byte of a declared length, which is checked against the call's success, a slow client came to the end marker 400 ms later. Nothing is written for that. 1 of 12 seeds of `sites`. | The end after a declared length is not judged again. |
 
 An independent review of the first four changes found that three checks ask less than they could:
 

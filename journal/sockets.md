@@ -8,7 +8,7 @@ A cell host must hold none, and could check no fence on one.
 ## One path for all that leaves
 
 A lookup and a connection are host calls that the core treats as outbound requests. So the claim of a key, the check of the clock, later fences and calling off needed no new rule.
-The two planted bugs of uploads therefore apply, and a test shows that a connection alone catches each.
+The two planted bugs of uploads therefore apply, and the scenario `connections` catches each with a connection alone. It has two more, for dialling and for lookups.
 The bytes are the frames and credit of [streams](streams.md). We built only the chosen option of each table.
 
 ### A grant has a name, and a guest connects to an address
