@@ -44,10 +44,13 @@ The audit found this: a shard went on from a replica that had been down since be
 | A recovered shard serves no tenant until it has heard from all shards | Not built. One shard that is down would keep every tenant of another out. |
 | **The tenant's shard spreads each finished order again in every recovery epoch** | Chosen. It uses the path that orders already take. |
 
-Each shard's copy names the last deletion that it has carried out. One that lacks the present one refuses the tenant and is erased again. That erasure spares generations above the floor,
-since an operator may already have deployed for the next owner. The next owner's tokens wait until the round is over.
+Each shard's copy names the last deletion that it has carried out. One that lacks the present one refuses the tenant and is erased again. That erasure spares what lies above the floor,
+since the next owner's other services may already have recorded outcomes there. The next owner's tokens, uploads and deploys wait until the round is over.
+
+At first only tokens waited, and a service was spared if its newest generation was above the floor. The audit retried an operator's deploy through the outage. It landed on the service that had come back,
+which then kept the last owner's secret and data for good. Now a service goes if any of its generations is the last owner's.
 
 The tenant's own shard can go back too, into the middle of a deletion that the others have finished. Raising the order's number, as for any conflict, would then erase the next owner in shards that lost nothing.
 So a shard that has finished that deletion does not outbid it.
 
-Left: the services that came back answer until the round reaches them.
+Left: the services and outcomes that came back answer until the round reaches them.

@@ -310,16 +310,10 @@ impl Control {
                 asking.token = Some(token.into());
                 return asking.ask_further(id, vec![shard], query, io);
             }
-            (ControlRequest::CheckToken { .. }, ShardResponse::Lifecycle(it))
-                if it.may_be_undone(io.recovery_epoch) =>
-            {
-                Err(Code::ShardUnavailable.because(
-                    "since the last recovery, not every shard has confirmed that an earlier tenant of this name is erased",
-                ))
-            }
-            (request, ShardResponse::Lifecycle(_)) if asking.token.is_some() => {
+            (request, ShardResponse::Lifecycle(it)) if asking.token.is_some() => {
                 let token = asking.token.take().expect("just seen");
-                translate::reply(request, *token, io)
+                it.check_erased(io.recovery_epoch)
+                    .and_then(|()| translate::reply(request, *token, io))
             }
             (
                 ControlRequest::Logs { .. } | ControlRequest::Calls { .. },

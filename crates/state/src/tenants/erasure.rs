@@ -57,9 +57,10 @@ pub struct Erasure {
     pub tenant: Name,
     /// Of the order. A late entry must not meet the name's next owner.
     pub number: u64,
-    /// The number of the deletion that it carries out. That is lower if it repeats one that a recovery has undone here,
-    /// and then it spares what the name's next owner has got since that recovery.
+    /// The number of the deletion that it carries out. That is lower if it repeats one that a recovery has undone here.
     pub deletion: u64,
+    /// It then spares what the name's next owner has got since that recovery, whose generations are above this.
+    pub floor: Generation,
     /// Tells the sender which shard has answered.
     pub shard: Hash,
     /// The key to go on from.
@@ -75,8 +76,8 @@ impl Erasure {
         if (standing.number, standing.state) != (self.number, TenantState::Deleting) {
             return Ok(ShardResponse::Rejected(Code::Conflict.because("the order is outdated")));
         }
-        let spares_newer = self.deletion < self.number;
-        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, spares_newer, bytes: 0 };
+        let spares_above = (self.deletion < self.number).then_some(self.floor);
+        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, spares_above, bytes: 0 };
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
         let deletion = if from.is_none() { self.deletion } else { standing.deletion };
@@ -89,7 +90,7 @@ impl Erasure {
 struct Walk<'a> {
     tenant: &'a Name,
     floor: Generation,
-    spares_newer: bool,
+    spares_above: Option<Generation>,
     bytes: usize,
 }
 
@@ -168,24 +169,29 @@ impl Walk<'_> {
         names.split(|byte| *byte == 0).next() == Some(self.tenant.as_str().as_bytes())
     }
 
-    /// Whether a row of the tenant's name belongs to a generation above the floor, and is to stay.
+    /// Whether a row of the tenant's name is its next owner's. A service is the last owner's if any of its generations is.
     fn spares(&self, rows: &impl RowsMut, key: &[u8]) -> Result<bool, DiskError> {
-        let newest = |names: &[u8]| match home::service_named(names) {
-            Some(service) => Ok(catalog::current(rows, &service)?.map(|it| it.generation)),
-            None => Ok::<_, DiskError>(None),
+        let Some(floor) = self.spares_above else { return Ok(false) };
+        let of_service = |names: &[u8]| {
+            let Some(service) = home::service_named(names) else { return Ok(None) };
+            let record = match catalog::generations(rows, &service, floor, 1)?.pop() {
+                Some(earlier) => Some(earlier.record),
+                None => catalog::current(rows, &service)?,
+            };
+            Ok::<_, DiskError>(record.map(|it| it.generation))
         };
         let is_by_service =
             SPACES.iter().any(|it| it.0 as u8 == key[0] && matches!(it.1, Layout::ByService));
-        let generation = match Space::of(key[0]).filter(|_| self.spares_newer) {
+        let generation = match Space::of(key[0]) {
             Some(Space::Call) => Key(key.into()).get::<CallRecord>(rows)?.map(|it| it.generation),
             Some(Space::Audit) => {
                 Key(key.into()).get::<StoredEntry>(rows)?.and_then(|it| it.0.generation)
             }
-            Some(Space::Listing) => newest(&key[1..])?,
-            Some(_) if is_by_service => newest(&key[1 + size_of::<Hash>()..])?,
+            Some(Space::Listing) => of_service(&key[1..])?,
+            Some(_) if is_by_service => of_service(&key[1 + size_of::<Hash>()..])?,
             _ => None,
         };
-        Ok(generation > Some(self.floor))
+        Ok(generation > Some(floor))
     }
 
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, TenantState};
-use torpor_model::{Generation, Name};
+use torpor_model::{Code, Generation, Name, Problem};
 
 use super::{Standing, roster};
 use crate::audit;
@@ -93,9 +93,14 @@ impl Lifecycle {
         if self.stage == Some(Stage::Reopen) { TenantState::Deleting } else { self.standing.state }
     }
 
-    /// Whether some shard may have what an earlier owner of the name had, in a cluster that was recovered or restored.
-    pub fn may_be_undone(self, present: RecoveryEpoch) -> bool {
-        self.standing.deletion > 0 && (self.stage, self.recovery_epoch) != (None, present)
+    /// In a cluster that was recovered or restored: refuses while some shard may have what an earlier owner of the name had.
+    pub fn check_erased(self, present: RecoveryEpoch) -> Result<(), Problem> {
+        if self.standing.deletion == 0 || (self.stage, self.recovery_epoch) == (None, present) {
+            return Ok(());
+        }
+        Err(Code::ShardUnavailable.because(
+            "since the last recovery, not every shard has confirmed that an earlier tenant of this name is erased",
+        ))
     }
 
     fn pending_key(self, tenant: &Name) -> Key {

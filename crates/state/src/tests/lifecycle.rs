@@ -20,6 +20,7 @@ impl Group {
             tenant: tenant.parse().unwrap(),
             number,
             deletion,
+            floor: Generation(6),
             shard: Hash(0),
             from: Bytes::new(),
         };
@@ -82,7 +83,12 @@ fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
     let deleting = Standing { number: 1, state: TenantState::Deleting, ..Standing::default() };
     group.run(Command::Standing("t2".parse().unwrap(), deleting));
     let others = |group: &Group| -> Vec<_> {
-        group.rows.clone().into_iter().filter(|it| it.0[0] != Space::Standing as u8).collect()
+        group
+            .rows
+            .clone()
+            .into_iter()
+            .filter(|it| it.0[0] != Space::Standing as u8 || !it.0.windows(2).any(|it| it == b"t2"))
+            .collect()
     };
     let before = others(&group);
     assert!(group.erase("t2", 1).unwrap() > 5 && others(&group) == before);
@@ -140,6 +146,7 @@ fn a_shard_that_has_missed_a_deletion_erases_only_the_earlier_owner() {
     group.run(ordered(1, 0));
     group.upload("heir", "a", 0);
     assert_eq!(group.try_change("heir", deploy("a", 100), 0, None), Ok(7));
+    assert_eq!(group.change(deploy("a", 100)), Ok(7), "one of the last owner's is changed");
     let named = |group: &Group, part: &[u8]| {
         group.rows.keys().filter(|key| key.windows(part.len()).any(|it| it == part)).count()
     };

@@ -10,6 +10,7 @@
 //!
 //! An upload goes through this twice. Before it is compiled it is only checked, and its shard is then
 //! asked for room on the disks. An account that has missed a restore or a recovery is first told of that.
+//! After either, nothing is admitted while it could land on a service of the name's last owner.
 
 use std::time::Duration;
 
@@ -81,7 +82,11 @@ impl Admission {
             limits_holdings,
             pauses,
         };
-        let step = admission.start();
+        let step =
+            match admission.subject.is_some() && io.recovery_epoch != RecoveryEpoch::default() {
+                true => Step::of_tenant(&admission.tenant, TenantQuery::Lifecycle),
+                false => admission.start(),
+            };
         (admission, step)
     }
 
@@ -113,6 +118,9 @@ impl Admission {
                 Step::End(Ok(Ending::Reply(ControlReply::Stored { created: false }.into())))
             }
             _ if self.stage == Stage::Entering => self.start(),
+            Heard::ShardResponse(ShardResponse::Lifecycle(lifecycle)) => lifecycle
+                .check_erased(recovery_epoch)
+                .map_or_else(|it| Step::End(Err(it)), |()| self.start()),
             Heard::ShardResponse(ShardResponse::QuotaAccount(account))
                 if account.has_missed(recovery_epoch) =>
             {

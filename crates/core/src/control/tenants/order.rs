@@ -120,10 +120,10 @@ impl Order {
 
     /// Follows the pause.
     pub fn erase(&mut self, io: &Io) -> Step {
-        let Standing { number, deletion, .. } = self.lifecycle.standing;
+        let Standing { number, deletion, floor, .. } = self.lifecycle.standing;
         let deletion = if self.is_undone { deletion } else { number };
         self.round(io, |tenant, shard| {
-            Command::Erase(Erasure { tenant, number, deletion, shard, from: Bytes::new() })
+            Command::Erase(Erasure { tenant, number, deletion, floor, shard, from: Bytes::new() })
         })
     }
 
