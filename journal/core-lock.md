@@ -61,7 +61,47 @@ and 0.86, 0.91 and 0.99 with it. The runs under 0.9 had a busy host. So pinning 
 Two nodes on eight cores each share nothing, so they bound what a core in two halves could give. They answer 1.54, 1.18 and 1.30 times as much as one node on those 16 cores.
 A real split gives less: leases, cells, tenants' shares and usage belong to the whole node, and each call touches them all.
 
-**It would pay on 16 cores and more, by about a third at most, and we did not build it.** Nodes of up to 8 cores would gain nothing, and a larger machine can run a node for each 8.
+**It would pay on 16 cores and more, by about a third at most.** [A pipeline](#a-keeper-that-only-takes-turns) later gave that without a split. Nodes of up to 8 cores would gain nothing, and a larger machine can run a node for each 8.
 
 More callers do not raise the cap: 2,048 got what 512 got. In one profile of the keeper, a quarter of the samples were in the allocator, which we put down to blocks that other threads had freed.
 Look-ups in tables had 13%, and the clock 8%.
+
+## Measuring the lock itself
+
+All of the above had inferred the lock's load. We now timed each turn, in a build without LTO that took its numbers of threads from the environment. Each cell has three runs of 1 s on a quiet host.
+
+| Cores | Call threads, hosts | Thousands of calls a second | The lock is held, % | µs of turns for a call |
+|---|---|---|---|---|
+| 8 | 4, 4 (before) | 95, 83, 83 | 42, 51, 50 | 4.5, 5.9, 6.0 |
+| | 5, 3 | 108, 105, 112 | 62, 60, 64 | 5.3, 5.9, 5.9 |
+| | **5, 4** | 115, 97, 115 | 65, 59, 64 | 5.7, 5.8, 5.5 |
+| 16 | 8, 8 (before) | 132, 131, 127 | 83, 84, 85 | 6.3, 6.4, 6.6 |
+| | 10, 6 | 139, 142, 136 | 91, 92, 90 | 6.5, 6.5, 6.6 |
+| | **10, 8** | 145, 134, 131 | 85, 90, 89 | 6.0, 6.6, 6.9 |
+
+**On 8 cores we had blamed the lock wrongly.** The call threads were full, as the front has three fifths of a short call. Five eighths of the cores now get one, which gives a fifth to two fifths more.
+On 16 cores the lock is the limit. A turn there has over 100 events, so its cost is for each call and no longer for each turn. Taking one turn in a row, or 50, changed nothing.
+
+## A keeper that only takes turns
+
+| Option | Verdict |
+|---|---|
+| A core for each call thread, or one for the entry and one for the holder | Not built. Every stage takes `Io`, and tenants' shares, cells and leases would each need a second, coarser rule. |
+| A pipeline: one thread takes all turns, and the call threads do what a turn defers | Chosen. The core is unchanged, and so is the simulator. |
+
+It differs from the first keeper in what that got wrong. The orders are encoded, and other threads woken, by the next call thread that brings news.
+
+`e0496303` gained nothing: 118 to 132 thousand against 119 to 130. A profile showed that its keeper ran for only a fifth of the time. It came after one thread's three turns in a row, which is rare among ten,
+and left after 100 µs without news, which is the usual gap between two threads' batches. It now comes after any turn of 128 events, and stays while turns take a third of its time.
+
+| 16 cores, on a busy host | Thousands of calls a second | µs of turns for a call | Events in a turn |
+|---|---|---|---|
+| Ten call threads take turns | 101, 104, 109 | 9.0, 8.7, 8.2 | 147, 121, 134 |
+| The keeper | 146, 142, 144 | 5.9, 5.7, 5.6 | 35, 31, 31 |
+| The same with 9 call threads | 142, 139, 146 | 5.7, 6.0, 5.7 | 36, 37, 36 |
+| With 11 | 138, 144, 150 | 5.6, 5.7, 6.1 | 25, 27, 40 |
+
+Turns are short again, so the core keeps up. The price is a processor that spins between turns, on nodes of 12 cores or more, while they are that busy.
+
+Of the keeper's samples, 13% were copies and 7% the clock, and no other function had 4%. The allocator's quarter was gone. A turn now reads the clock once for all its events,
+which is sound since all were taken before. We did not measure that by itself.

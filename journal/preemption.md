@@ -41,3 +41,8 @@ We first ran them in turn. The machine's speed then hid the gain, and five of si
 - About 200 lines, many of them `unsafe`, and a fourth Wasmtime engine in each host.
 - It relies on Wasmtime letting a host function be called, and a trap be raised, above any instruction of a guest's function. An upgrade may end that, and those tests would tell.
 - Only engines that run directly have it. Other code keeps its checks: the compiler's trial call counts them, and a whole component has more of Wasmtime's code in between.
+
+## A wake paid for the bar
+
+A trace of a wake's system calls showed both `mprotect` calls, over 5 MB of code for JavaScript. Giving a memory its image is the host's work inside the guest's first turn, and outlasts two ticks.
+In profiles of second calls, `mprotect` had 6% of the host's samples for JavaScript and 5% for Python. Ticks now pass that step by. It happens once in a call, so no guest can loop on it.

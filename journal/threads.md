@@ -27,7 +27,7 @@ Two hosts on one core cost as much as two that wander, probably because each has
 
 ## The choice
 
-Half of the cores get a call thread that serves clients. Half of the hosts are *spare*, and get a call only if the best of the others does not keep up.
+Half of the cores get a call thread that serves clients, and [later five eighths](core-lock.md#measuring-the-lock-itself). Half of the hosts are *spare*, and get a call only if the best of the others does not keep up.
 
 What it means to keep up was the hard part, because a call cannot move once it has started:
 

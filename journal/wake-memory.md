@@ -87,3 +87,17 @@ The second row shows no gain. **A third of the CPU was not reached.**
 | Expanding only the pages that a call touches | LZ4 and copying blocks are 40% of a Python wake, and [a later attempt](paged-images.md) lost. It needs a trap for each other page. `mprotect` takes a mapping for each run, guard regions need Linux 6.13, and containers forbid `userfaultfd`. We estimated 5 µs for each miss, or as much as expanding everything, unless the pages are recorded beforehand. |
 | Loading only the functions that run | [Built later](cold-functions.md) |
 | Preempting with no epoch checks | [Built later](preemption.md) |
+
+## A host's first three wakes
+
+The API's cold call took 10 to 11 ms on 28 cores, and 3 to 5 on one. These are the page faults of one host, for its wakes after a restart:
+
+| | First | Second | Third | Each later one |
+|---|---|---|---|---|
+| The API | 613 | 330 | 328 | 0 to 4 |
+| Python | 2,339 | 794 | 780 | 0 to 6 |
+
+Each of a base's three spare files gets its slot at its first use, and each page that the guest then writes is a fresh one. That figure was the median of 32 wakes over 14 hosts, so nearly all were among their host's first three.
+A host pays this once for each base. Preloading cannot take it over, as it does not know which pages calls write. Owning all of them would make every later call restore the whole image.
+
+Of a later Python wake's samples, LZ4 has 28%, placing its blocks 11%, restoring the slot 8%, the checksum 3% and the guest 13%. So the target of 5 ms needs a smaller image, and no faster step would do.
