@@ -6,6 +6,7 @@ All times here are simulated. No seed is given, because seeds change meaning wit
 
 | Symptom | Cause | Fix | Kept as |
 |---|---|---|---|
+| A client was told that its keyed call had not run, although a duplicate had got that run's result. One random seed. | The claim that carried the result was never answered. Its repeat found the record expired and the route lease lapsed, so the holder recorded a refusal. | After such a claim it records `outcome_unavailable`. | `expired-claim`, whose first seed fails without the fix |
 | A forwarded call with no timeout of its own got no answer for over 70 s. 17 of the first 1,200 seeds. | The duplicate filter took an envelope that another had overtaken for a duplicate, and dropped it. No link had broken, so nobody gave up on the call. | Each lane is numbered by itself, and a late envelope counts once. | `an_overtaken_envelope_counts_once` |
 | A refusal of a keyed call came up to 13 ms after its deadline. 3 of 1,200. | The entry waits 20 ms past the deadline for its holder, and passed on a recorded refusal whenever it came. | It answers `outcome_unavailable`. The next request with the key gets the refusal. | The random sweep |
 | A node aborted with "each run finishes once", or a host got more calls than it has cells. 2 of 6,000. | One batch of events held a call, its host's death and the replacement. The order to run was still among the node's effects, and so reached the replacement, after the node had written the call off. | A host's death drops the orders that are not handed over yet. | `replaced-host` |

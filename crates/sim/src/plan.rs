@@ -64,6 +64,7 @@ scenarios! {
     DrainAndRemove  "drain-and-remove"  4 "A node is drained and removed while clients go on calling it, and each waits for the calls that it has",
     SlowClaims      "slow-claims"       10 "Claims take longer than a lease, or than their deadlines, and no key is lost",
     HeldOutcome     "held-outcome"      10 "Outcomes are long on their way to a ledger, and count unless their route lease has a gap",
+    ExpiredClaim    "expired-claim"     10 "A holder claims a key again after its result was replayed and has expired, and must not say that it never ran",
     UnheardLedger   "unheard-ledger"    10 "A holder is cut off from a ledger, and says so in time to try another node",
     StaleReplay     "stale-replay"      3 "A replica that is behind has an outcome which has expired, and must not replay it",
     RacingKeys      "racing-keys"       3 "Guests start before their claims, several for one key and some on a stale route, and leave no trace",

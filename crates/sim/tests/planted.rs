@@ -75,6 +75,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ActTentatively | Bug::BillTentative => Scenario::RacingKeys,
         Bug::ClaimPastFence | Bug::ConfirmWithoutLease => Scenario::RacingKeys,
         Bug::RefenceWithoutLease => Scenario::HeldOutcome,
+        Bug::RefuseWhatMayCount => Scenario::ExpiredClaim,
         Bug::TrustStalePeers => Scenario::StalePeer,
         Bug::CollectUnawares => Scenario::UnawareReplica,
         Bug::ReleaseWithoutCode | Bug::ReadyWhenRemoved => Scenario::Resize,
@@ -86,6 +87,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::ForgottenAck
+        | Scenario::ExpiredClaim
         | Scenario::RecoveredTenants
         | Scenario::LeaderInMinority
         | Scenario::HiddenPause

@@ -180,6 +180,8 @@ bugs! {
     ClaimPastFence,
     /// A claim confirms a run whose route lease has ended.
     ConfirmWithoutLease,
+    /// A holder records a refusal, although an unanswered claim has carried its run's result.
+    RefuseWhatMayCount,
     /// A peer that did not hear this node before a pause counts as a check of its clock.
     TrustStranger,
     /// A peer that has been quiet for long is thought to hide no pause.

@@ -18,6 +18,7 @@ use super::far_faults::key_in;
 use super::{calls, forbid, measure, measure_ms, prepare, succeeded};
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::faults::Fault;
 use crate::machine::Lag;
 use crate::network::Barrier;
 use crate::world::{Script, World, failure};
@@ -83,6 +84,33 @@ pub fn slow(world: &mut World) -> Script {
         lost += u64::from(problem.code == Code::LeaseLost);
     }
     measure(world, "keys that never ran and were lost", lost, 0)
+}
+
+/// A claim carries its result, which a duplicate gets and which then expires. Its holder hears nothing of that, and
+/// claims the key again after a gap in its route lease. The checkers see to it that nobody is told of a refusal.
+pub fn expired(world: &mut World) -> Script {
+    world.setup.workload.key_retention = secs(1);
+    let (service, holder, ledger) = far_ledger(world)?;
+    let other = world.map.replicas(world.shard_of(&service))[1];
+    let [first, draft] =
+        [(); 2].map(|()| CallDraft { target: "/echo".into(), ..writer(world, &service, ledger) });
+    // A holder sends no claim until it has heard who leads.
+    world.wait_on(secs(5), |world, then| _ = world.call(holder, first, then))?;
+    let (from, to) = (world.map.replicas(ledger).iter().copied().collect(), [holder].into());
+    let span = world.dice.between(ms(2600), ms(3200));
+    world.raise(Barrier { from, to, both_ways: false, lane: Some(Lane::Log), holds: false }, span);
+    world.call(holder, draft.clone(), Box::new(|_, _| {}));
+    world.run_for(ms(200));
+    world.strike(Fault::Freeze, holder, span - ms(200));
+    let replay = world.wait_on(secs(5), |world, then| _ = world.call(other, draft, then))?;
+    measure(
+        world,
+        "duplicates with no replay",
+        u64::from(!replay.is_some_and(|it| it.replayed)),
+        0,
+    )?;
+    world.run_for(span);
+    world.wait_for_answers()
 }
 
 /// A guest ends, and its outcome takes 12 s to reach the ledger. A repeat of its key gets that outcome,

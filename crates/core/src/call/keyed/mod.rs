@@ -193,6 +193,7 @@ impl Keyed {
     }
 
     fn finish(&mut self, mut call: KeyedCall, mut recorded: Recorded, guard: Guard, io: &mut Io) {
+        call.may_yet_count &= !io.planted(Bug::RefuseWhatMayCount);
         if let Outcome::Problem(problem) = &recorded.outcome
             && (call.may_yet_count || call.doubts_callees(io))
             && problem.executed == Executed::No
