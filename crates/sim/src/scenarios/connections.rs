@@ -18,9 +18,9 @@ pub fn play(world: &mut World) -> Script {
     world.clients.errands.granted_percent = 100;
     let service = add_tenant(world, "app", 1)?.remove(0);
     world.nodes().try_for_each(|node| world.call_until_success(node, &service))?;
+    give_uploads_up(world, &service, Behaviour::Connects(EVENTS))?;
     dial_what_another_looked_up(world, &service)?;
-    give_up_while_dialling(world, &service)?;
-    give_uploads_up(world, &service, Behaviour::Connects(EVENTS))
+    give_up_while_dialling(world, &service)
 }
 
 fn dial(world: &mut World, entry: NodeId, service: &ServiceId, host: &str) -> u64 {

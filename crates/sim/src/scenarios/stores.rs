@@ -1,21 +1,32 @@
 //! A service's owner and its guests use the same keys, while its shard loses leaders and moves, and while the
 //! service is deleted, rolled back and purged. The checker of key-value data judges it all.
 
+use torpor_core::config::CONTROL_TIMEOUT;
+use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_model::ServiceId;
 use torpor_model::api::Change;
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_state::Access;
 
 use super::load::add_tenant;
 use super::measure;
 use super::placement::change_members;
 use crate::audit::RECOVERY;
 use crate::churn;
+use crate::clients::STORE;
 use crate::dice::{ms, secs};
 use crate::faults::Fault;
 use crate::world::{Script, World, failure};
 
+/// Nobody else uses it.
+const KEY: &str = "retried";
+
 pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;
     let service = add_tenant(world, "shop", 1)?.remove(0);
-    let end = world.now + secs(3600);
+    let [first, second] = ["first", "second"].map(|value| write(world, &service, value));
+    [&first, &second].into_iter().try_for_each(|it| ask(world, it).map(drop))?;
+    let (retry_at, end) = (world.now + CONTROL_TIMEOUT + secs(5), world.now + secs(3600));
     world.recur(ms(40), end, World::use_store);
     world.recur(ms(200), end, World::call_for_data);
     for fault in [Fault::Freeze, Fault::Isolate, Fault::PowerLossInCommit] {
@@ -26,8 +37,12 @@ pub fn play(world: &mut World) -> Script {
         world.strike(fault, leader, span);
         world.run_for(span);
     }
-    // The slowest repeats of the first writes come now.
-    world.run_for(secs(8));
+    world.run_for(retry_at - world.now);
+    ask(world, &first)?;
+    let read = ControlRequest::ReadKeys(access(world, &service, KeyValueOp::Get(vec![KEY.into()])));
+    if ask(world, &read)? != KeyValueReply::Values(vec![Some("second".into())]) {
+        return Err(failure("WriteRepeated", "a late retry has undone the write after it"));
+    }
     let to = world.clients.acknowledged[&service];
     for change in [Change::Delete, Change::Rollback { to }, Change::Purge] {
         let request = world.keyed_change(service.clone(), change);
@@ -41,4 +56,21 @@ pub fn play(world: &mut World) -> Script {
     world.wait_until_placed()?;
     let reads = world.report.endings.get("owner's read: answered").copied().unwrap_or(0);
     measure(world, "runs with under 20 reads by the owner", (reads < 20).into(), 0)
+}
+
+fn access(world: &World, service: &ServiceId, op: KeyValueOp) -> Access {
+    let (generation, store) = (world.clients.acknowledged[service], STORE.into());
+    Access { service: service.clone(), generation, call: KeyValueCall { store, op } }
+}
+
+fn write(world: &mut World, service: &ServiceId, value: &'static str) -> ControlRequest {
+    let access = access(world, service, KeyValueOp::Set(vec![(KEY.into(), value.into())]));
+    ControlRequest::WriteKeys { access, quota_bytes: u64::MAX, key: Some(world.new_key()) }
+}
+
+fn ask(world: &mut World, request: &ControlRequest) -> Script<KeyValueReply> {
+    match world.ask(None, request)? {
+        Ok(ControlReply::KeyValue(reply)) => Ok(reply),
+        other => Err(failure("NoProgress", format_args!("{request:?} got {other:?}"))),
+    }
 }
