@@ -94,6 +94,7 @@ pub(crate) struct Metrics {
     /// The members of `causes`, in the order of `Overload::ALL`, and then that for any other.
     cause_counters: Vec<Counter>,
     pub activations: Counter,
+    pub core_kept_seconds: Counter<f64, AtomicU64>,
     notes: Family<[(&'static str, String); 1], Counter>,
     /// The members of `notes`, in the order of `Note::ALL`.
     note_counters: Vec<(Counter, Throttle)>,
@@ -126,6 +127,7 @@ impl Metrics {
                 .collect(),
             overloads_logged: Throttle::default(),
             activations: Counter::default(),
+            core_kept_seconds: Counter::default(),
             calls,
             notes,
             queue: Histogram::default(),
@@ -203,6 +205,8 @@ impl Metrics {
         registry.register("calls", "Calls that this node answered", self.calls.clone());
         registry.register("overloads", "Its answers of overloaded", self.causes.clone());
         registry.register("activations", "Calls given to its own cells", self.activations.clone());
+        let kept = self.core_kept_seconds.clone();
+        registry.register("core_kept_seconds", "Work of the thread that keeps a busy core", kept);
         registry.register("notes", "Rare states that this node met", self.notes.clone());
         registry.register("call_queue_seconds", "Waits of calls that ran", self.queue.clone());
         registry.register("call_wake_seconds", "Times to load code", self.wake.clone());

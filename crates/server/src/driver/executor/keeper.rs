@@ -75,6 +75,9 @@ impl Executor {
             };
             left.into_iter().for_each(|mut it| self.run_deferred(&mut it));
         }
+        guard
+            .iter()
+            .for_each(|it| _ = it.outputs.metrics.core_kept_seconds.inc_by(busy.as_secs_f64()));
         drop(guard);
         self.kept.is_kept.store(false, SeqCst);
         self.kept.take_left().iter_mut().for_each(|it| self.run_deferred(it));
