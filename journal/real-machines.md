@@ -213,6 +213,12 @@ The earlier build had no cold restart, freeze or power cut.
 **On 400, neither collapse came back** in [one run](earlier-figures.md#400-machines-at-the-targets-rate) with [the bounds](crowds.md). It had other machines and a smaller catalog than the run that collapsed.
 The steady rate still loses 0.5%, a third of it at one entry. Over the whole run, the gate's cause `network` made two thirds of the refusals.
 
+## The whole load, with one gate
+
+**The question.** The only run with 2 million services and a storm of 50,000 collapsed, and its repair was shown with a tenth of each. Since then [a window](forwarding-window.md) has replaced
+the rate of forwarded calls, judged only by models, which real machines have contradicted before. Does the whole load now pass, with fewer late answers at three times the rate? And what does `trust_clock` give by the map?
+The collapse showed neither on 60 machines nor on 150, so it takes 400. Six first try the scripts with this build.
+
 ## Earlier runs on fewer machines
 
 ### 39 machines beyond their means
