@@ -130,7 +130,7 @@ fn next_order(
         Step::Prepare { program } => Order { prepare: Some(program), ..next },
         Step::Confirm {} => Order { store_format: running.store_format, ..next },
         Step::Switch {} => {
-            let to = checked_by_all(roll, planted).map_err(|it| Code::Conflict.because(it))?;
+            let to = checked_by_all(roll, planted)?;
             if to == running {
                 return Err(Code::Conflict.because(format_args!("all members run {to} already")));
             }
@@ -144,19 +144,29 @@ fn next_order(
     })
 }
 
-fn checked_by_all(roll: &Roll, planted: Planted) -> Result<Program, String> {
+fn checked_by_all(roll: &Roll, planted: Planted) -> Result<Program, Problem> {
+    let conflict = |detail: String| Code::Conflict.because(detail);
     let mut first = None;
     for (name, status) in roll {
         let program = match &status.check {
             Some(Check::Passed(program)) => *program,
             _ if planted.has(Bug::SwitchUnchecked) => continue,
-            Some(Check::Failed(cause)) => return Err(format!("{name} failed its check: {cause}")),
-            None => return Err(format!("{name} is still preparing")),
+            Some(Check::Failed(cause)) => {
+                return Err(conflict(format!("{name} failed its check: {cause}")));
+            }
+            // Or this node has yet to hear that it is done.
+            None => {
+                return Err(
+                    Code::ShardUnavailable.because(format_args!("{name} is still preparing"))
+                );
+            }
         };
         let (other, expected) = *first.get_or_insert((name, program));
         if program != expected {
-            return Err(format!("{name} would run {program}, but {other} {expected}"));
+            return Err(conflict(format!("{name} would run {program}, but {other} {expected}")));
         }
     }
-    first.map(|(_, program)| program).ok_or_else(|| "no member has checked a program".into())
+    first
+        .map(|(_, program)| program)
+        .ok_or_else(|| conflict("no member has checked a program".into()))
 }

@@ -22,7 +22,8 @@ use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Outputs};
 use crate::edge::{
-    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Stored, Watched,
+    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Stored,
+    Timeouts, Watched,
 };
 use crate::links::{self, Links};
 use crate::log;
@@ -224,10 +225,8 @@ fn serve(
         let listener = Listener::new(socket, bound)?;
         anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
     };
-    let call_listener = listener(call_listener, sizing.call_connections)?
-        .inheriting(has_taken_over.then(|| std::mem::take(&mut inherited.calls)));
-    let control_listener = listener(control_listener, sizing.control_connections)?
-        .inheriting(has_taken_over.then(|| std::mem::take(&mut inherited.control)));
+    let call_listener = listener(call_listener, sizing.call_connections)?;
+    let control_listener = listener(control_listener, sizing.control_connections)?;
     let watched = Watched {
         calls: call_listener.connection_table(),
         control: control_listener.connection_table(),
@@ -254,20 +253,23 @@ fn serve(
         watched,
     };
     let control_workers = Workers::of([control.handle().clone()]);
-    drop(inherited);
+    if has_taken_over {
+        control.block_on(follower.resume());
+    }
+    let [callers, operators] = inherited.into_connections();
+    let call_edge = Arc::new(call_edge);
+    let timeouts = Timeouts::new(call_edge.clone(), accepting.handle().clone());
     let listeners = [
         Serving(
             call_listener.connection_table(),
-            accepting.spawn(call_listener.serve(call_edge, workers)),
+            accepting.spawn(call_listener.inheriting(callers).serve_shared(call_edge, workers)),
         ),
         Serving(
             control_listener.connection_table(),
-            control.spawn(control_listener.serve(control_edge, control_workers)),
+            control
+                .spawn(control_listener.inheriting(operators).serve(control_edge, control_workers)),
         ),
     ];
-    if has_taken_over {
-        control.block_on(follower.resume(&listeners));
-    }
     announce(&config, sizing);
 
     let successor = control.block_on(async {
@@ -278,7 +280,7 @@ fn serve(
                 None
             }
             program = follower.until_switch() => {
-                follower.pause(listeners, &mut sockets).await;
+                follower.pause(listeners, timeouts, &mut sockets).await;
                 signals.next().now_or_never().is_none().then_some((program, sockets))
             }
         }

@@ -65,9 +65,12 @@ impl RealDisk {
         }
     }
 
-    /// Refuses a database that opening would refuse by its label. Another process may have it open.
+    /// Refuses a database that opening would refuse by its label. It changes nothing, not even the page cache,
+    /// so another process may be serving from it.
     pub fn check(data: &Path, options: &Options) -> Result<(), OpenError> {
-        let file = RealFile::open(&data.join(DATABASE_NAME), |write| write()).map_err(failed)?;
+        let path = data.join(DATABASE_NAME);
+        let file = File::open(&path).and_then(|file| RealFile::new(file, &path, |write| write()));
+        let file = file.map_err(|error| failed(at(&path, error)))?;
         let label = crate::label::Label::of_database(&file)?;
         label.map_or(Ok(()), |label| label.check(Part::Database, options))
     }
@@ -205,7 +208,11 @@ impl Syncer {
 
 impl RealFile {
     fn open(path: &Path, persist: Persist) -> io::Result<RealFile> {
-        let (file, uncached) = (open_durable(path)?, Uncached::open(path)?);
+        RealFile::new(open_durable(path)?, path, persist)
+    }
+
+    fn new(file: File, path: &Path, persist: Persist) -> io::Result<RealFile> {
+        let uncached = Uncached::open(path)?;
         let (for_ranges, for_all) = (Syncer::open(path)?, Syncer::open(path)?);
         Ok(RealFile { file, uncached, path: path.to_owned(), for_ranges, for_all, persist })
     }

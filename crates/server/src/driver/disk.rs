@@ -53,6 +53,10 @@ pub(crate) fn open_store(
     let (cache_bytes, memory_bytes) = (memory.caches / 4, memory.caches / 8);
     let options = Options { cache_bytes, memory_bytes, on_set_aside, ..options(charter, node) }
         .within(disk_bytes(&config.data));
+    // Opening the code would change its index, which is then that of a later release too.
+    if let Err(newer @ OpenError::Newer { .. }) = RealDisk::check(&config.data, &options) {
+        return Err(newer).with_context(cannot_open);
+    }
     if let Some(cause) = disk.keep_witness(&options).with_context(cannot_open)? {
         let effect = "there is no witness in memory, so each restart counts as a reboot";
         tracing::warn!(event = "WitnessUnavailable", %cause, "{effect}");

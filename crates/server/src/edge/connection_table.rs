@@ -171,8 +171,9 @@ impl ConnectionTable {
         slot
     }
 
-    pub(super) fn has_room_beside(&self, connections: usize) -> bool {
-        !self.crowd().plus(Crowd { connections, bytes: 0 }).reaches(self.crowded)
+    /// How many connections it takes before it evicts any.
+    pub fn room(&self) -> usize {
+        self.crowded.connections
     }
 
     /// Whether a quarter of it is taken.

@@ -2,14 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::closing::{HANDSHAKES_END_WITHIN, refuse_new_connections};
-use super::lobby::Lobby;
-use super::passing::GAP;
 use super::{Certificates, ConnectionTable, Crowd, Edge, Passed, Proxies, connection, roaming};
 use crate::net::{self, Backlog};
 use crate::workers::{Workers, is_flooded};
@@ -48,7 +45,7 @@ impl Listener {
         Listener { proxies, ..self }
     }
 
-    /// With some, it serves nobody before [`ConnectionTable::resume`].
+    /// Some if the program has taken over from another. It serves these before it accepts any.
     pub fn inheriting(self, inherited: Option<Vec<Passed>>) -> Listener {
         Listener { inherited, ..self }
     }
@@ -57,16 +54,14 @@ impl Listener {
         self.table.clone()
     }
 
-    /// Returns after [`ConnectionTable::close`], once its connections have ended, or are ready for the next program.
-    pub async fn serve(mut self, edge: impl Edge, workers: Workers) {
-        let (edge, mut waited) = (Arc::new(edge), Vec::new());
+    /// Returns after [`ConnectionTable::close`], once its connections have ended, or as soon as it passes them on.
+    pub async fn serve(self, edge: impl Edge, workers: Workers) {
+        self.serve_shared(Arc::new(edge), workers).await;
+    }
+
+    pub async fn serve_shared(mut self, edge: Arc<impl Edge>, workers: Workers) {
         let (inherited, passing) = (self.inherited.take(), &self.table.passing);
-        let lobby = |ends, gap| {
-            let (listener, table, timeouts) = (&self.socket, &*self.table, Default::default());
-            Lobby { listener, table, edge: &edge, ends, gap, timeouts }
-        };
-        if let Some(inherited) = inherited {
-            waited = lobby(&passing.resumes, Duration::ZERO).run(inherited).await;
+        if inherited.is_some() {
             self.table.catching_up.begin(workers.main_threads());
         }
         let closed = async {
@@ -81,19 +76,16 @@ impl Listener {
         };
         tokio::select! {
             biased;
-            () = self.accept(waited, &edge, workers) => {}
+            () = self.accept(inherited.unwrap_or_default(), edge, workers) => {}
             () = closed => {}
         }
-        if passing.has_begun() {
-            passing.is_diverted.begin();
-            let waited = lobby(&passing.leaves, GAP).run(Vec::new()).await;
-            return waited.into_iter().for_each(|it| passing.add(it.socket, it.origin));
-        }
         drop(self.socket);
-        self.table.vacated().await;
+        if !passing.has_begun() {
+            self.table.vacated().await;
+        }
     }
 
-    async fn accept(&self, mut inherited: Vec<Passed>, edge: &Arc<impl Edge>, workers: Workers) {
+    async fn accept(&self, mut inherited: Vec<Passed>, edge: Arc<impl Edge>, workers: Workers) {
         let http = Arc::new(connection::protocols());
         loop {
             let (socket, origin) = match inherited.pop() {

@@ -18,7 +18,6 @@ mod hpack;
 mod huffman;
 mod linger;
 mod listener;
-mod lobby;
 mod padding;
 mod passing;
 mod payload;
@@ -38,8 +37,6 @@ mod turns;
 mod upload;
 mod writer;
 
-use std::time::Duration;
-
 use http::request::Parts;
 use torpor_http::{Answer, answer_of, headers, invalid, json_line, problem_answer, reply};
 use torpor_model::call::Reply;
@@ -47,8 +44,7 @@ use torpor_model::{Instant, Problem};
 
 use self::arrival::ArrivalTime;
 use self::body::Body;
-use self::call::Timeouts;
-pub(crate) use self::call::{CallEdge, SEAT_BYTES};
+pub(crate) use self::call::{CallEdge, Leaving, Lobby, SEAT_BYTES, Timeouts};
 use self::client::Client;
 pub(crate) use self::client::Proxies;
 use self::connection_table::ConnectionSlot;
@@ -77,11 +73,6 @@ pub(crate) trait Edge: Send + Sync + 'static {
 
     /// The answer to a request that is turned away unread.
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer;
-
-    /// The time that a request is allowed, whatever it asks for. None if that is unknown.
-    fn timeout(&self, _: &Parts, _: &Timeouts) -> impl Future<Output = Option<Duration>> + Send {
-        async { None }
-    }
 
     /// While its thread refuses calls, each HTTP/2 request is offered here first. It goes no further if this replies.
     fn refuse_early(&self, _: &Summary, _: ArrivalTime, _now: Instant) -> Option<Reply> {

@@ -1,6 +1,6 @@
 //! A listener's part in a change of program.
 //!
-//! New connections wait in the [lobby](super::lobby) for the next program. So does an idle one of plain HTTP/1, which
+//! It stops accepting, so new connections wait for the next program. So does an idle one of plain HTTP/1, which
 //! has no state in this process. All others end as they do in a stop, only sooner.
 
 use std::net::{IpAddr, TcpStream};
@@ -12,15 +12,12 @@ use serde::{Deserialize, Serialize};
 use torpor_cell::descriptors::duplicate;
 
 use super::activity::{Activity, Output, Stage};
-use super::closing::Closing;
 use super::{ConnectionSlot, ConnectionTable};
 
 /// A busy client sends its next request within this, and is then told that the connection ends.
 pub(super) const PASSING_GRACE: Duration = Duration::from_millis(200);
 /// For requests that cross a GOAWAY, where the client does not answer it.
 const CROSSING: Duration = Duration::from_millis(300);
-/// Generous for the time between two programs, in which no call can be refused.
-pub(super) const GAP: Duration = Duration::from_millis(250);
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whom a connection is from, as its start has shown.
@@ -37,20 +34,13 @@ pub(crate) struct Passed {
     pub origin: Option<Origin>,
 }
 
+/// Some while a listener passes its connections on.
 #[derive(Default)]
-pub(super) struct Passing {
-    /// Some while the listener passes its connections on.
-    passed: Mutex<Option<Vec<Passed>>>,
-    /// The listener gives the table no more connections.
-    pub is_diverted: Closing,
-    /// The ends of the lobby: in the program that has taken over, and in the one that hands over.
-    pub resumes: Closing,
-    pub leaves: Closing,
-}
+pub(super) struct Passing(Mutex<Option<Vec<Passed>>>);
 
 impl Passing {
     fn with<T>(&self, work: impl FnOnce(&mut Option<Vec<Passed>>) -> T) -> T {
-        work(&mut self.passed.lock().expect("a panic ends the process"))
+        work(&mut self.0.lock().expect("a panic ends the process"))
     }
 
     pub fn has_begun(&self) -> bool {
@@ -87,16 +77,15 @@ impl ConnectionSlot {
 }
 
 impl ConnectionTable {
-    /// For the program that has taken over, once it can answer.
-    pub fn resume(&self) {
-        self.passing.resumes.begin();
+    /// Returns once it accepts no more. `listener` is the task that does.
+    pub async fn begin_passing(&self, listener: impl Future) {
+        self.passing.with(|passed| *passed = Some(Vec::new()));
+        self.close();
+        listener.await;
     }
 
     /// Returns once no request is open, and none can come.
-    pub async fn pass_on(&self) {
-        self.passing.with(|passed| *passed = Some(Vec::new()));
-        self.close();
-        self.passing.is_diverted.begun().await;
+    pub async fn drained(&self) {
         let began = tokio::time::Instant::now();
         let is_over = |it: &Activity| {
             it.is_shut || (it.is_left_open() && began.elapsed() > PASSING_GRACE + CROSSING)
@@ -114,14 +103,7 @@ impl ConnectionTable {
         }
     }
 
-    /// Returns the connections for the next program. `listener` is the task that accepts.
-    pub async fn leave(&self, listener: impl Future) -> Vec<Passed> {
-        self.passing.leaves.begin();
-        listener.await;
-        self.take_passed()
-    }
-
-    pub(super) fn take_passed(&self) -> Vec<Passed> {
+    pub fn take_passed(&self) -> Vec<Passed> {
         self.passing.with(|passed| passed.as_mut().map(std::mem::take).unwrap_or_default())
     }
 }

@@ -13,6 +13,7 @@ use super::ahead;
 use super::{Places, Sockets, this_program};
 use crate::driver::Inputs;
 use crate::durable::remove_folder;
+use crate::edge::Timeouts;
 use crate::links::Links;
 use crate::pool::Pool;
 use crate::stop::Serving;
@@ -86,12 +87,13 @@ impl Follower {
     }
 
     /// Waits for the short calls of all nodes. Idle and new connections join the `sockets`.
-    pub async fn pause(&self, listeners: [Serving; 2], sockets: &mut Sockets) {
+    pub async fn pause(&self, listeners: [Serving; 2], timeouts: Timeouts, sockets: &mut Sockets) {
         tracing::info!(event = "Switching", "lets clients wait until the next program runs");
         let [Serving(calls, accepts_calls), Serving(control, accepts_control)] = listeners;
+        tokio::join!(calls.begin_passing(accepts_calls), control.begin_passing(accepts_control));
+        sockets.begin_leaving([calls.clone(), control.clone()], timeouts);
         let drain = async {
-            let closing = self.tell(UpgradeEvent::Closing);
-            tokio::join!(calls.pass_on(), control.pass_on(), closing);
+            tokio::join!(calls.drained(), control.drained(), self.tell(UpgradeEvent::Closing));
             self.proceed_after(UpgradeEvent::Closed).await;
         };
         if timeout(DRAIN_MAX, drain).await.is_err() {
@@ -99,16 +101,13 @@ impl Follower {
             self.tell(UpgradeEvent::Cut).await;
             let _some_remain = timeout(CUT_MAX, calls.answered()).await;
         }
-        (sockets.calls, sockets.control) =
-            tokio::join!(calls.leave(accepts_calls), control.leave(accepts_control));
     }
 
     /// For the program that has taken over: waits until calls can be answered.
-    pub async fn resume(&self, listeners: &[Serving]) {
+    pub async fn resume(&self) {
         let began = Instant::now();
         let is_ready =
             timeout(RESUME_MAX, self.proceed_after(UpgradeEvent::Resuming)).await.is_ok();
-        listeners.iter().for_each(|it| it.0.resume());
         let waited = began.elapsed();
         tracing::info!(event = "Resumed", is_ready, ?waited, "serves its clients again");
     }

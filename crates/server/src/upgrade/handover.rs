@@ -9,6 +9,7 @@ use std::net::ToSocketAddrs;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -21,7 +22,7 @@ use torpor_cell::descriptors::inherit;
 use torpor_core::upgrade::PassedLogs;
 
 use super::Places;
-use crate::edge::{Origin, Passed};
+use crate::edge::{ConnectionTable, Leaving, Lobby, Origin, Passed, Timeouts};
 use crate::{log, net};
 
 /// The path of the program that the supervisor started.
@@ -31,19 +32,24 @@ const SOCKETS_VARIABLE: &str = "TORPOR_SOCKETS";
 
 #[derive(Serialize, Deserialize)]
 struct List {
+    /// That of calls comes first.
     listeners: Vec<RawFd>,
     calls: Vec<(RawFd, Option<Origin>)>,
     control: Vec<(RawFd, Option<Origin>)>,
     /// In a file of their own, so that a release which cannot read them loses nothing else.
     logs: Option<RawFd>,
+    /// For connections of callers.
+    room: usize,
 }
 
 /// Those that a program has inherited, or will leave to the next.
 #[derive(Default)]
 pub(crate) struct Sockets {
     listeners: Vec<std::net::TcpListener>,
-    pub calls: Vec<Passed>,
-    pub control: Vec<Passed>,
+    lobby: Option<Lobby>,
+    control: Vec<Passed>,
+    /// Of calls and of control, once they pass their connections on.
+    tables: Option<[Arc<ConnectionTable>; 2]>,
     pub logs: Option<PassedLogs>,
 }
 
@@ -61,21 +67,35 @@ impl Sockets {
         let Ok(number) = std::env::var(SOCKETS_VARIABLE) else { return Ok(Sockets::default()) };
         // The `exec` has killed whatever children were left.
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
-        let List { listeners, calls, control, logs } = read(number.parse()?)?;
+        let List { listeners, calls, control, logs, room } = read(number.parse()?)?;
         let logs = logs.and_then(|number| read(number).ok());
         let take = |(number, origin)| Ok(Passed { socket: inherit(number)?.into(), origin });
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(take).collect::<io::Result<_>>());
         let listeners = listeners.into_iter().map(|it| inherit(it).map(Into::into));
-        let listeners = listeners.collect::<io::Result<_>>()?;
-        Ok(Sockets { listeners, calls: calls?, control: control?, logs })
+        let listeners: Vec<_> = listeners.collect::<io::Result<_>>()?;
+        let of_calls = listeners.first().context("there is no listener")?;
+        let lobby = Some(Lobby::open(of_calls, (calls?, room), None)?);
+        Ok(Sockets { listeners, lobby, control: control?, tables: None, logs })
+    }
+
+    /// The connections of calls and of control, if any sockets were inherited. Take them just before they are served.
+    pub fn into_connections(self) -> [Option<Vec<Passed>>; 2] {
+        self.lobby.map_or([None, None], |lobby| [Some(lobby.close()), Some(self.control)])
+    }
+
+    pub fn begin_leaving(&mut self, tables: [Arc<ConnectionTable>; 2], timeouts: Timeouts) {
+        let (room, leaving) = (tables[0].room(), Leaving { table: tables[0].clone(), timeouts });
+        // Without it callers wait all the same, in the kernel.
+        self.lobby = Lobby::open(&self.listeners[0], (Vec::new(), room), Some(leaving)).ok();
+        self.tables = Some(tables);
     }
 
     pub fn are_any(&self) -> bool {
         !self.listeners.is_empty()
     }
 
-    /// Like [`net::listen`], unless a listener at that address is `inherited`. It keeps a copy.
+    /// Like [`net::listen`], unless a listener at that address is `inherited`. It keeps a copy. Calls come first.
     pub fn listen(
         &mut self,
         inherited: &Sockets,
@@ -101,12 +121,16 @@ impl Sockets {
     }
 
     fn leave_open(self) -> io::Result<RawFd> {
-        let leave = |Passed { socket, origin }| Ok((leave_open(socket)?, origin));
-        let [calls, control] = [self.calls, self.control]
-            .map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
-        let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;
         let logs = self.logs.and_then(|logs| write(&logs).ok());
-        write(&List { listeners, calls: calls?, control: control?, logs })
+        let tables = self.tables.expect("the node has paused");
+        let (room, waited) = (tables[0].room(), self.lobby.map(Lobby::close));
+        let [mut calls, control] = tables.map(|table| table.take_passed());
+        calls.extend(waited.into_iter().flatten());
+        let leave = |Passed { socket, origin }| Ok((leave_open(socket)?, origin));
+        let [calls, control] =
+            [calls, control].map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
+        let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;
+        write(&List { listeners, calls: calls?, control: control?, logs, room })
     }
 }
 

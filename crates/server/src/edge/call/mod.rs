@@ -3,10 +3,11 @@
 mod addressing;
 mod admission;
 mod domains;
+mod lobby;
 mod response;
 mod stream;
+mod timeouts;
 mod underway;
-mod waiting;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,10 +20,11 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
+pub(crate) use self::lobby::{Leaving, Lobby};
 use self::response::{Ended, account, rejection};
 pub(super) use self::stream::Download;
+pub(crate) use self::timeouts::Timeouts;
 use self::underway::{Opened, Underway, begin, new_ids};
-pub(super) use self::waiting::Timeouts;
 use super::arrival::ArrivalTime;
 use super::{Answer, Body, ConnectionSlot, Edge, Summary, headers, reply};
 use crate::driver::Inputs;
@@ -89,10 +91,6 @@ impl Edge for CallEdge {
         let begun = begin(head, now());
         let reply = Reply { call: Some(begun.ids.own), ..rejection(head, problem) };
         self.render(head, (self.named(head), begun), reply, now())
-    }
-
-    async fn timeout(&self, head: &Parts, timeouts: &Timeouts) -> Option<Duration> {
-        timeouts.of(self.service(head, now()).await.ok()?, &self.inputs).await
     }
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
