@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Deserialize;
 use torpor_model::files::Files;
-use torpor_model::{GenerationRecord, Limits, Release, Revision, Route, ServiceId};
+use torpor_model::{Capabilities, GenerationRecord, Limits, Release, Revision, Route, ServiceId};
 
 use crate::client::service_path;
 use crate::output;
@@ -67,6 +67,13 @@ fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result
     for name in revision.secrets.0.keys() {
         writeln!(f, "  secret    {name}")?;
     }
+    let Capabilities { allowed_outbound_hosts, allowed_services, key_value_stores } =
+        &revision.capabilities;
+    for host in allowed_outbound_hosts {
+        writeln!(f, "  outbound  {}", host.escape_debug())?;
+    }
+    allowed_services.iter().try_for_each(|name| writeln!(f, "  calls     {name}"))?;
+    key_value_stores.iter().try_for_each(|name| writeln!(f, "  store     {name:?}"))?;
     if revision.streaming {
         writeln!(f, "  bodies    streamed")?;
     }

@@ -148,6 +148,8 @@ fn all_is_denied_until_it_is_granted_and_the_log_names_the_grant() {
     }
     deploy(&cluster, "default", &["*://*:*", &format!("redis://localhost:{port}")]);
     for way in WAYS {
+        let granted = format!("  outbound  redis://localhost:{port}\n");
+        assert!(cluster.cli(&["status", way]).ok().contains(&granted));
         assert_eq!(run(&cluster, way, &format!("connect localhost:{port}; write a; read 1")), "a");
         for target in [format!("localhost:{}", server.port), format!("127.0.0.1:{port}")] {
             assert_eq!(run(&cluster, way, &format!("connect {target}")), DENIED);
