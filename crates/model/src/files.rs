@@ -49,6 +49,14 @@ pub enum Role {
     },
 }
 
+/// A [`Role`] without its details.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadKind {
+    Component,
+    Part,
+    Listing,
+}
+
 /// A call to a route with files. It is an activation without a cell, and reports as any other does.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileOrder {

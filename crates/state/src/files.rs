@@ -5,11 +5,12 @@
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
-use torpor_model::files::{Role, part_name};
+use torpor_model::files::{Role, UploadKind, part_name};
 use torpor_model::{Code, Digest, Route, ServiceId};
 
+use super::ShardResponse;
 use super::catalog::code_key;
-use super::code::{forget, not_uploaded};
+use super::code::{find, forget, not_uploaded};
 use super::expiry::GroupClock;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Stop};
 use crate::planted::{Bug, Planted};
@@ -120,6 +121,23 @@ pub(super) fn facts_for(
         (None, _) => (Code::InvalidComponent, "is no component"),
     };
     Err(code.because(format_args!("{digest} {fault}")).into())
+}
+
+/// An upload of another kind counts as absent.
+pub(super) fn find_upload(
+    rows: &impl Rows,
+    service: &ServiceId,
+    (name, wanted): (Digest, UploadKind),
+) -> Result<ShardResponse, DiskError> {
+    let kind = match Ties::of(rows, &code_key(service, name))? {
+        None => UploadKind::Component,
+        Some(Ties::Part { .. }) => UploadKind::Part,
+        Some(Ties::Listing { .. }) => UploadKind::Listing,
+    };
+    match kind == wanted {
+        true => find(rows, service, name),
+        false => Ok(ShardResponse::Rejected(not_uploaded(service, name))),
+    }
 }
 
 /// A recovery's part, for any code row. A lost part that is uploaded again will not count its old listings.

@@ -51,7 +51,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
-use torpor_model::files::Role;
+use torpor_model::files::{Role, UploadKind};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TenantState, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
@@ -226,7 +226,7 @@ pub enum Query {
     Survey(Survey),
     Code {
         service: ServiceId,
-        component: Digest,
+        component: (Digest, UploadKind),
     },
     /// The leader turns this one into a read of a snapshot, or into one of the next two.
     Page(Cursor),
@@ -558,7 +558,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         }
         Query::Certificates(query) => query.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
-        Query::Code { service, component } => code::find(rows, service, *component)?,
+        Query::Code { service, component } => files::find_upload(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })

@@ -11,7 +11,7 @@ use torpor_model::api::{
 };
 use torpor_model::call::Reply;
 use torpor_model::domain::{DomainSummary, Host};
-use torpor_model::files::Role;
+use torpor_model::files::{Role, UploadKind};
 use torpor_model::key_value::KeyValueReply;
 use torpor_model::logs::{Cursor, LogPage};
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
@@ -67,10 +67,10 @@ pub enum ControlRequest {
         facts: ComponentFacts,
         role: Role,
     },
-    /// `Component`, if the component was uploaded to the service.
+    /// `Component`, if it was uploaded to the service, and as that kind.
     Component {
         service: ServiceId,
-        component: Digest,
+        component: (Digest, UploadKind),
     },
     /// `Acknowledged`. An `if_generation` of zero asks that the service does not exist.
     Change {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use torpor_fair::Tenant;
 use torpor_files::{Listing, Read, store_listing, store_part};
 use torpor_model::activation::ComponentFacts;
-use torpor_model::files::{Role, part_name};
+use torpor_model::files::{Role, UploadKind, part_name};
 use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Codec, Draft, Header, Record};
 use torpor_state::map::NodeId;
@@ -22,6 +22,15 @@ use super::{Bundle, CodeService, check_digest, held};
 pub(crate) enum FileUpload {
     Part,
     Listing,
+}
+
+impl From<FileUpload> for UploadKind {
+    fn from(upload: FileUpload) -> UploadKind {
+        match upload {
+            FileUpload::Part => UploadKind::Part,
+            FileUpload::Listing => UploadKind::Listing,
+        }
+    }
 }
 
 impl FileUpload {

@@ -8,6 +8,7 @@ use std::os::unix::fs::symlink;
 use http::Version;
 use serde_json::{Value, json};
 use torpor_model::Digest;
+use torpor_model::files::part_name;
 
 use crate::harness::process::{self, Owned};
 use crate::harness::{
@@ -172,6 +173,16 @@ fn a_site_is_deployed_over_http_and_names_only_its_own_services_parts() {
     cluster.assert_hello(0..1, 1, "runs");
     assert!(cluster.call(0, "site", "/a.wasm").send().body == code);
     assert!(cluster.control(0, &part_path).send().body == code);
+
+    put("site/components", &code).json(201);
+    let (component, part) = (Digest::of(&code), part_name(Digest::of(&code)));
+    let wrong_kinds =
+        [("components", digest), ("components", part), ("listings", component), ("listings", part)];
+    for (place, digest) in wrong_kinds {
+        let read = cluster.control(0, &format!("S/site/{place}/{digest}"));
+        read.send().problem(422, "component_not_found");
+        assert_eq!(read.method("HEAD").send().status, 422);
+    }
 }
 
 #[test]

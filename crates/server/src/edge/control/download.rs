@@ -3,6 +3,7 @@
 use http::StatusCode;
 use torpor_cell::now;
 use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_model::files::UploadKind;
 use torpor_model::{Code, Digest, Problem, ServiceId};
 
 use super::{COMPONENT_TIME_MAX, ControlEdge};
@@ -18,8 +19,9 @@ impl ControlEdge {
         component: Digest,
         seat: ControlSeat<'_>,
     ) -> Result<Answer, Problem> {
-        let tenant = seat.tenant();
-        let reply = seat.ask(ControlRequest::Component { service, component }, None).await?;
+        let (tenant, wanted) = (seat.tenant(), (component, UploadKind::Component));
+        let reply =
+            seat.ask(ControlRequest::Component { service, component: wanted }, None).await?;
         let ControlReply::Component { size_bytes, replicas } = reply else {
             unreachable!("{reply:?} for a component");
         };

@@ -53,7 +53,7 @@ impl ControlEdge {
     ) -> Result<Answer, Problem> {
         let unknown =
             Code::ComponentNotFound.because(format!("{digest} was not uploaded to {service}"));
-        let (tenant, component) = (seat.tenant(), kind.name(digest));
+        let (tenant, component) = (seat.tenant(), (kind.name(digest), kind.into()));
         let reply = seat.ask(ControlRequest::Component { service, component }, None).await;
         let reply = reply.map_err(|it| if it.code == unknown.code { unknown } else { it })?;
         let ControlReply::Component { size_bytes, replicas } = reply else {
