@@ -56,5 +56,25 @@ Deploys went to three nodes, which shared those cores with the client. All else 
 - Sites and guests took turns, and the packs left the page cache before each request. The index stayed in it, as it does in operation.
 - The CPU is that of all the node's processes, under one client that waits for each answer. So it includes their wakeups, and is well above the cost of a call under load.
 - The 11 sites had the same files, and so shared their records, but each had its own rows. The memory is 31 to 55 KiB a site, of 40 MiB. No structure is kept for a site.
-  We take it for the 570 or so new rows and entries of the log, which lie in bounded caches, but have not shown that with more sites.
+  We took it for the 570 or so new rows and entries of the log, which lie in bounded caches. [More sites](#many-sites) bear that out.
 - We have not measured how one tenant's downloads delay another's reads.
+
+### Many sites
+
+A later build, on one node with one core of a machine at a load average of 60. These sites have 50 parts each, and so as many rows as a site of 200 MB, but their files are tiny.
+The figures are the node's anonymous memory, 4 s after each of three restarts in a row. The first after an import probably still holds the rows that it replayed from the journal.
+
+| Further sites | 0 | 500 | 2,000 | 5,000 |
+|---|---|---|---|---|
+| MiB | 15.5, 15.4, 15.3 | 19.1, 15.4, 15.4 | 20.1, 16.7, 16.6 | 28.4, 18.5, 18.1 |
+
+So a site takes about 600 bytes. In another run, 60 whole sites of 10,000 files added 0.9 MiB.
+
+The first byte of 15 dormant sites took a median of 2.3, 3.3 and 2.7 ms in three runs, and that of 15 dormant guests 3.0, 3.0 and 2.3. The slowest were 7, 28 and 16 ms, against 11, 21 and 14.
+Our first attempt gave all guests the same digest. They then needed no wake, and seemed 0.5 ms quicker than the sites.
+
+## Two wrong answers
+
+- Routes match a path as it is sent, and files match it decoded. So `/%62/x` got the file `b/x` past a component at `/b`. Matching routes decoded would change which guest existing
+  services' paths go to. So only a route with files refuses such a path, with 400.
+- A read of an upload asked only whether the service had a row of that name. So a component's digest passed for a listing's, with 200 to `HEAD` and 503 to `GET`. The query now names the kind.
