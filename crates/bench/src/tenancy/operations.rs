@@ -1,4 +1,4 @@
-//! Calls with one key-value operation or none, with and without keys: their times, CPU and segments.
+//! Calls with key-value operations or none, with and without keys: their times, CPU and segments.
 //!
 //! Calls are open-loop and go to any node. A counter must give each confirmed increment its own sum,
 //! and end no lower than the highest. A replay must have its first answer's text.
@@ -34,6 +34,8 @@ pub enum Kind {
     Set,
     Increment,
     Get,
+    /// Four, one after another
+    Gets,
     /// No operation, and a new key
     Keyed,
     KeyedIncrement,
@@ -76,6 +78,7 @@ impl Caller {
                 Kind::Set => format!("kv default set k\n{:100}", ""),
                 Kind::Increment | Kind::KeyedIncrement => format!("kv default increment n{turn} 1"),
                 Kind::Get => format!("kv default get n{turn}"),
+                Kind::Gets => format!("times 4\nkv default get n{turn}"),
             };
             let is_keyed = matches!(kind, Kind::Keyed | Kind::KeyedIncrement | Kind::Replay);
             let key_prefix = is_keyed.then(|| format!("{turn}-{place}"));
@@ -91,7 +94,7 @@ impl Caller {
                 match (kind, text) {
                     (Kind::Set, Some(text)) => ensure!(text == "done", "a set gave {text:?}"),
                     (Kind::Increment | Kind::KeyedIncrement, _) => counters.add(service, text)?,
-                    (Kind::Get, Some(text)) => counters.read(service, text)?,
+                    (Kind::Get | Kind::Gets, Some(text)) => counters.read(service, text)?,
                     (Kind::Replay, Some(text)) => {
                         let is_same = firsts[number].as_ref().is_none_or(|first| first.1 == *text);
                         ensure!(is_same, "a replay differs from its first answer");

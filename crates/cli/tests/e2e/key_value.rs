@@ -95,3 +95,28 @@ fn data_stays_under_its_quota_and_goes_with_a_purge() {
     assert_eq!(kv("keys"), "");
     assert_eq!(kv(&format!("set m\n{large}")), "done");
 }
+
+#[test]
+fn calls_that_read_several_times_go_to_one_node_and_others_stay_at_their_entry() {
+    const CALLS: u64 = 30;
+    let cluster = Cluster::start(3);
+    let activations = |node: usize| -> u64 {
+        let metrics = cluster.control(node, "/metrics").send().body;
+        let mut lines = str::from_utf8(&metrics).unwrap().lines();
+        lines.find_map(|it| it.strip_prefix("torpor_activations_total ")).unwrap().parse().unwrap()
+    };
+    // How many of so many calls through each node run at the busiest.
+    let most = |service: &str, command: &str| {
+        let before = [0, 1, 2].map(activations);
+        for turn in 0..3 * CALLS as usize {
+            assert_eq!(guest(&cluster, turn % 3, service, command), "v");
+        }
+        (0..3).map(|node| activations(node) - before[node]).max().unwrap()
+    };
+    for service in ["once", "often"] {
+        cluster.deploy(service, CAPABLE, STORES);
+        assert_eq!(guest(&cluster, 0, service, "kv default set k\nv"), "done");
+    }
+    wait_until("calls to stay", || most("once", "kv default get k") <= CALLS + CALLS / 3);
+    wait_until("calls to gather", || most("often", "times 3\nkv default get k") >= 5 * CALLS / 2);
+}

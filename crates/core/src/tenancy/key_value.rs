@@ -69,6 +69,7 @@ pub(super) enum Basis {
 pub(super) struct Write(Operation);
 
 pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut Io) {
+    io.accounts.read_habits.count_read(access.hash());
     let read = Read { access, bytes_max: ANSWER_BYTES_USUAL };
     query(id, read, deadline.min(io.now + ASK_FOR), io);
 }

@@ -9,6 +9,7 @@ pub(crate) mod limited;
 pub(crate) mod meter;
 pub(crate) mod quota_grant;
 pub(crate) mod rate;
+mod reading;
 pub(crate) mod share;
 
 use torpor_model::host_call::HostCallId;
@@ -22,6 +23,7 @@ use self::meter::Meter;
 pub use self::meter::UsageSteps;
 use self::quota_grant::QuotaGrants;
 use self::rate::Rates;
+use self::reading::ReadHabits;
 use crate::config::TICK;
 use crate::io::Io;
 use crate::shard::rpc::RpcCaller;
@@ -37,6 +39,7 @@ pub(crate) struct Accounts {
     rpcs: Timed<RpcId, Purpose>,
     limited: Limited,
     rates: Rates,
+    pub read_habits: ReadHabits,
 }
 
 impl Accounts {

@@ -1,4 +1,4 @@
-//! Which replica gets a call: where it needs no hop or finds its code warm, unless that one is busy.
+//! Which replica gets a call: where it needs no hop or finds its code warm or its data near, unless that one is busy.
 //!
 //! A holder announces the share of its calls that it would like to be spared. The share jumps, the
 //! higher the longer calls wait, and sinks slowly when they do not, so it settles near what the holder
@@ -40,6 +40,9 @@ const OWN_WAIT_MAX: Duration = Duration::from_millis(5);
 /// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
 /// the first is about to refuse calls.
 const ADVANTAGE_PERCENT: u8 = 25;
+/// An entry sends a leader calls for the sake of their reads only while it has fewer than this there. Beyond it
+/// reads share their packets anyway, and a busy service would crowd one node.
+const READERS_GIVEN_MAX: u32 = 4;
 
 /// A holder is slow if its results are this much later, on average, than twice those of the median holder.
 const SLOW_MIN: Duration = Duration::from_millis(4);
@@ -203,6 +206,14 @@ pub(in crate::call) fn choose_holder(
         Offer { replica, spare_percent: load.spare_percent, has_cell, given }
     };
     let first = weigh(first);
+    if first.replica == node
+        && io.accounts.read_habits.prefers_leader(service, draw)
+        && io.config.map.replicas(group).contains(&node)
+        && let Some(leader) = io.leader(group).and_then(|(leader, _)| offer(leader)).map(&mut weigh)
+        && leader.is_at_ease()
+    {
+        return Some(leader.replica);
+    }
     if first.has_cell && draw % 100 >= first.spare_percent.into() {
         return Some(first.replica);
     }
@@ -215,6 +226,10 @@ pub(in crate::call) fn choose_holder(
 }
 
 impl Offer {
+    fn is_at_ease(&self) -> bool {
+        self.has_cell && self.spare_percent == 0 && self.given < READERS_GIVEN_MAX
+    }
+
     fn relieves(&self, first: &Offer) -> bool {
         let desperate = first.spare_percent > 100 - ADVANTAGE_PERCENT;
         let advantage = if desperate { 1 } else { ADVANTAGE_PERCENT };

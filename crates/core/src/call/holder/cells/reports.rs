@@ -19,7 +19,7 @@ use crate::io::Io;
 use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 use crate::tenancy::{meter, quota_grant};
-use crate::wire::CallMessage;
+use crate::wire::{CallMessage, is_large};
 
 /// How long a guest goes on after its response without word that its client has the success.
 const CONFIRMATION_WAIT: Duration = LEASE.saturating_mul(2);
@@ -137,6 +137,8 @@ impl Cells {
         }
         self.tentative.vacate(id);
         if let Some(admitted) = self.take(id, io) {
+            let is_small = || admitted.is_small(&finished.ending);
+            io.accounts.read_habits.count_call(service, is_small);
             self.end_as_reported(host, admitted, finished, leases, io);
         }
         true
@@ -185,6 +187,12 @@ impl Cells {
 }
 
 impl Admitted {
+    fn is_small(&self, ending: &Ending) -> bool {
+        self.stream.is_none()
+            && !is_large(&self.pinned.accepted.call.request.body)
+            && !matches!(ending, Ending::Answered(response) if is_large(&response.body))
+    }
+
     fn may_answer(&self, response: &Response) -> bool {
         matches!(self.answer, Answer::Owed)
             && !self.is_in_mid_stream()
