@@ -92,8 +92,26 @@ In an earlier run beside other tests, gets showed no gain: 13.8 against 14.2, an
 
 ### Where a call runs
 
-A forwarded call goes to its service's [home](homes.md), which mostly leads the shard. An entry that is a replica runs the call itself: sending it on to the leader was not built. For one write it would save nothing: the hop to the leader goes, but a command to a node's own leader needs a check of
-the clock first. It would pay for calls with several operations, and needs entries to learn which services make them.
+A forwarded call goes to its service's [home](homes.md), which mostly leads the shard. An entry that was a replica ran every call itself. To see what the leader gains, we sent it all of them, with a switch that we did not keep.
 
-The write's own quorum round cannot be that check. Once an entry is in the log, followers can only take it or depose its leader, and a pause of 300 ms deposes nobody.
-On five nodes a get would gain nothing either: four calls in five would trade the request to the leader for a forwarded call, which is larger.
+```sh
+torpor-bench tenancy --nodes 5 --rates 375 --only set,get,gets
+```
+
+Five nodes shared five cores of a very busy machine, without LTO, in three alternating runs. Medians varied fivefold between equal runs, so we leave them out.
+
+| For each call | At its entry: segments | CPU, µs | At the leader: segments | CPU, µs |
+|---|---|---|---|---|
+| One write | 23.1, 23.3, 23.8 | 4,578, 4,302, 4,418 | 25.0, 28.3, 26.7 | 4,560, 4,880, 4,489 |
+| One read | 18.2, 18.9, 19.2 | 3,404, 3,387, 3,058 | 17.9, 18.5, 18.9 | 3,333, 3,396, 3,289 |
+| Four reads | 45.1, 46.0, 48.0 | 5,733, 5,902, 5,911 | 35.2, 36.0, 38.6 | 5,164, 5,138, 5,520 |
+
+Each read saves a round trip there, and the hop costs one. A write saves none, as a command to a node's own leader needs a check of the clock first. Its own quorum round cannot be that check:
+once an entry is in the log, followers can only take it or depose its leader, and a pause of 300 ms deposes nobody.
+
+So **a replica sends a service's calls to the leader once its own runs of them have averaged one and a half reads** (`tenancy/reading.rs`). Four reads then took 39.6, 42.1 and 38.6 segments, and 5,449, 5,529 and 5,271 µs.
+That is two thirds of the gain, since each entry had only about seven calls for each service, and ran the first ones itself.
+
+- One call in 16 still stays, by which the entry sees a service change. The leader could have said so in each result, but this needs no message.
+- Calls with large bodies or streams count as having no reads.
+- Calls stay while the leader asks to be spared, or has four of this entry's. A busy service would otherwise crowd one node, and its reads share packets anyway.
