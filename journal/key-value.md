@@ -113,5 +113,5 @@ So **a replica sends a service's calls to the leader once its own runs of them h
 That is two thirds of the gain, since each entry had only about seven calls for each service, and ran the first ones itself.
 
 - One call in 16 still stays, by which the entry sees a service change. The leader could have said so in each result, but this needs no message.
-- Calls with large bodies or streams count as having no reads.
+- Calls with large bodies, with streams, or that run for over 100 ms count as having no reads.
 - Calls stay while the leader asks to be spared, or has four of this entry's. A busy service would otherwise crowd one node, and its reads share packets anyway.

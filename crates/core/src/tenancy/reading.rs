@@ -41,7 +41,7 @@ impl ReadHabits {
         habit.uncredited = UNCREDITED_MAX.min(habit.uncredited + 1);
     }
 
-    /// A call has ended here. Unless it `is_small`, its bodies would cost more on a link than its reads do.
+    /// A call has ended here. Unless it `is_small`, its time or its bodies outweigh its reads.
     pub fn count_call(&mut self, service: &ServiceId, is_small: impl FnOnce() -> bool) {
         if self.0.is_empty() {
             return;

@@ -23,6 +23,8 @@ use crate::wire::{CallMessage, is_large};
 
 /// How long a guest goes on after its response without word that its client has the success.
 const CONFIRMATION_WAIT: Duration = LEASE.saturating_mul(2);
+/// A few round trips are no reason to move a call that runs for longer.
+const SMALL_RUN_MAX: Duration = Duration::from_millis(100);
 
 impl Cells {
     /// Whether the activation is on that host. Otherwise the host is killed.
@@ -137,7 +139,7 @@ impl Cells {
         }
         self.tentative.vacate(id);
         if let Some(admitted) = self.take(id, io) {
-            let is_small = || admitted.is_small(&finished.ending);
+            let is_small = || admitted.is_small(&finished);
             io.accounts.read_habits.count_call(service, is_small);
             self.end_as_reported(host, admitted, finished, leases, io);
         }
@@ -187,8 +189,9 @@ impl Cells {
 }
 
 impl Admitted {
-    fn is_small(&self, ending: &Ending) -> bool {
-        self.stream.is_none()
+    fn is_small(&self, Finished { ending, run, .. }: &Finished) -> bool {
+        *run <= SMALL_RUN_MAX
+            && self.stream.is_none()
             && !is_large(&self.pinned.accepted.call.request.body)
             && !matches!(ending, Ending::Answered(response) if is_large(&response.body))
     }
