@@ -35,7 +35,7 @@ Certificates and switches were tested only before they were merged.
 | A backup with certificates could be restored without the key that seals them, and with no warning. | Mended |
 | Routes match a path as it is sent, and files match it decoded. So `/%62/x` got the file `b/x` of the route `/`, past a component at `/b`. | Mended |
 | The record through five switches, with killed cell hosts and reset links, had 211 late answers. 22 pieces of work after a response were cut with no line in the log. | Open |
-| After `upgrade --confirm`, a node whose data folder is put back to before the upgrade does not start with the old program still installed. It says why. | Open |
+| After `upgrade --confirm`, a node whose data folder is put back to before the upgrade does not start with the old program still installed. It says why. | [Mended](switching.md#a-converted-store-and-no-order) |
 | A recovery that takes a shard back to before a tenant's deletion brings its services back. They answer calls with their secrets and data, though the name's next owner cannot read them by the API. | Known before, [documented](../docs/tenants.md#deleting), and open |
 
 ## Not tested
