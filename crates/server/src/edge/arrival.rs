@@ -6,9 +6,10 @@
 //! No wall clock is involved. See `journal/unread-time.md`.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use tokio::net::TcpStream;
@@ -25,11 +26,19 @@ const TLS_BUFFER_BYTES: u64 = 32 << 10;
 
 /// When this thread last served all its ready sockets. An idle thread and a frozen one both sleep
 /// in `epoll_wait`, and only a timer that is late tells them apart.
-pub(super) struct StallDetector(AtomicU64);
+pub(super) struct StallDetector {
+    looked: AtomicU64,
+    /// The last two. A connection that is away may not have run yet when its home has looked.
+    stalls: Mutex<[Range<Instant>; 2]>,
+}
 
 thread_local!(static CURRENT: RefCell<Weak<StallDetector>> = const { RefCell::new(Weak::new()) });
 
 impl StallDetector {
+    fn new(looked: Instant) -> StallDetector {
+        StallDetector { looked: looked.0.into(), stalls: Mutex::default() }
+    }
+
     pub fn of_this_thread() -> Arc<StallDetector> {
         StallDetector::of_this_thread_since(now())
     }
@@ -37,7 +46,7 @@ impl StallDetector {
     /// A thread that has none yet is taken to have last `looked` then.
     pub fn of_this_thread_since(looked: Instant) -> Arc<StallDetector> {
         CURRENT.with_borrow(Weak::upgrade).unwrap_or_else(|| {
-            let stall_detector = Arc::new(StallDetector(looked.0.into()));
+            let stall_detector = Arc::new(StallDetector::new(looked));
             CURRENT.set(Arc::downgrade(&stall_detector));
             tokio::spawn(stall_detector.clone().keep());
             stall_detector
@@ -50,9 +59,19 @@ impl StallDetector {
             // Each yield polls the kernel, and serves what it reports. One poll can be cut short.
             tokio::task::yield_now().await;
             tokio::task::yield_now().await;
-            self.0.store(began.0, Relaxed);
+            self.look(began..now());
             next.await;
         }
+    }
+
+    /// The thread has served all sockets that were ready at the start of that time.
+    fn look(&self, during: Range<Instant>) {
+        let looked = self.last_look();
+        if during.end - looked > UNCOUNTED_WAIT_MAX {
+            let mut stalls = self.stalls();
+            *stalls = [stalls[1].clone(), looked..during.end];
+        }
+        self.looked.store(during.start.0, SeqCst);
     }
 
     /// For how long the thread may have left its sockets unread.
@@ -64,12 +83,30 @@ impl StallDetector {
     /// The earliest that bytes can have come to a socket that was being waited for. The thread
     /// that asks counts too, as a connection may be [away](super::roaming) from that of its socket.
     pub fn earliest(&self, now: Instant) -> Instant {
-        let here = CURRENT.with_borrow(Weak::upgrade).map_or(now, |it| it.looked(now));
-        self.looked(now).min(here)
+        match CURRENT.with_borrow(Weak::upgrade).filter(|it| !std::ptr::eq(&**it, self)) {
+            Some(here) => self.earliest_at(&here, now),
+            None => self.looked(now),
+        }
+    }
+
+    /// A stall of this thread counts until the `other` has had time for what this one then woke there.
+    fn earliest_at(&self, other: &StallDetector, now: Instant) -> Instant {
+        let (looked, served) = (self.looked(now).min(other.looked(now)), other.last_look());
+        let stalls = self.stalls();
+        let unserved = stalls.iter().find(|it| !it.is_empty() && served < it.end + LOOK_INTERVAL);
+        unserved.map_or(looked, |it| it.start.min(looked))
+    }
+
+    fn last_look(&self) -> Instant {
+        Instant(self.looked.load(SeqCst))
+    }
+
+    fn stalls(&self) -> MutexGuard<'_, [Range<Instant>; 2]> {
+        self.stalls.lock().expect("a panic ends the process")
     }
 
     fn looked(&self, now: Instant) -> Instant {
-        let looked = Instant(self.0.load(Relaxed));
+        let looked = self.last_look();
         if now - looked > UNCOUNTED_WAIT_MAX { looked } else { now }
     }
 }
@@ -248,6 +285,18 @@ mod tests {
     use super::*;
     use crate::edge::client::Proxies;
     use crate::edge::proxy_protocol;
+
+    #[test]
+    fn a_freeze_counts_for_a_connection_that_is_away_though_both_threads_have_looked_since() {
+        let at = |ms| Instant(1 << 40) + Duration::from_millis(ms);
+        let [home, spare] = [(); 2].map(|()| StallDetector::new(at(0)));
+        assert_eq!(home.earliest_at(&spare, at(10)), at(10));
+        spare.look(at(2000)..at(2000));
+        home.look(at(2001)..at(2002));
+        assert_eq!(home.earliest_at(&spare, at(2003)), at(0));
+        spare.look(at(2025)..at(2026));
+        assert_eq!(home.earliest_at(&spare, at(2027)), at(2027));
+    }
 
     #[tokio::test]
     async fn a_request_does_not_count_as_arrived_when_its_socket_was_still_empty() {
