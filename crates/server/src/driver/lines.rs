@@ -22,6 +22,8 @@ const FORGIVEN_WAIT_MAX: Duration = Duration::from_millis(300);
 const CALM: Duration = Duration::from_millis(100);
 /// A busy thread comes to each of its connections in about this time.
 const PASS: Duration = Duration::from_millis(10);
+/// So a few late connections cannot keep all the prompt ones out.
+const GIVEN_WAY_PER_LATE_CALL: usize = 3;
 /// The count of late calls then begins again, which bounds it and forgets tenants that have calmed down.
 const LATE_CALLS_MAX: usize = 8192;
 
@@ -35,6 +37,8 @@ pub(super) struct Lines {
     late_at: Instant,
     /// By how many they outnumber those that were in time.
     late_excess: usize,
+    /// The prompt calls that were refused, and have yet to cancel a late one.
+    given_way: usize,
     stalls: Stalls,
     /// Because the queue stood. Whoever reports them resets it.
     pub refused: u32,
@@ -56,6 +60,7 @@ impl Lines {
             late,
             late_at,
             late_excess: 0,
+            given_way: 0,
             refused: 0,
             stalls: Stalls::default(),
         }
@@ -82,10 +87,15 @@ impl Lines {
     /// Whether a call that is not parsed yet is refused. Even a prompt one is, while its tenant's late ones are being refused.
     /// Or the prompt connections would keep the thread busy, and the others would never catch up.
     pub fn turns_away(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        match self.is_late(tenant, arrived, now) {
-            true => self.count_late(tenant, arrived, now),
-            false => now - self.late_at < PASS && self.refuses(tenant),
+        if self.is_late(tenant, arrived, now) {
+            return self.count_late(tenant, arrived, now);
         }
+        let gives_way = now - self.late_at < PASS && self.refuses(tenant);
+        if gives_way {
+            self.given_way = (self.given_way + 1) % GIVEN_WAY_PER_LATE_CALL;
+            self.late_excess -= usize::from(self.given_way == 0);
+        }
+        gives_way
     }
 
     fn refuses(&mut self, tenant: &Name) -> bool {
@@ -262,6 +272,22 @@ mod tests {
         assert_eq!(passing(&mut lines, &flooder, 2 * PATIENCE, now), STANDING_CALLS_MIN);
         assert!(lines.turns_away(&flooder, now, now) && !lines.turns_away(&modest, now, now));
         assert!(!lines.turns_away(&flooder, now + PASS, now + PASS));
+    }
+
+    #[test]
+    fn a_few_late_calls_do_not_keep_the_prompt_ones_out() {
+        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
+        let start = Instant(1 << 40);
+        (0..8).for_each(|step| lines.look(Instant::NEVER, start + step * PATIENCE / 2));
+        let mut now = start + 4 * PATIENCE;
+        (0..8).for_each(|_| _ = passing(&mut lines, &tenant, 2 * PATIENCE, now));
+        let mut refused_in_a_millisecond = || {
+            now = now + Duration::from_millis(1);
+            lines.turns_away(&tenant, now - 2 * PATIENCE, now);
+            (0..100).filter(|_| lines.turns_away(&tenant, now, now)).count()
+        };
+        let refused = [(); 300].map(|()| refused_in_a_millisecond());
+        assert_eq!((refused[0], refused[299]), (100, 0));
     }
 
     #[test]

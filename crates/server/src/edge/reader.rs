@@ -43,6 +43,8 @@ const HTTP2_BYTES: usize = 40 << 10;
 const UNATTENDED_BYTES_MAX: usize = 64 << 10;
 /// What hyper holds for a frame, or for its answer to one.
 const FRAME_BYTES: usize = 256;
+/// A balancer's connection often has one tenant twice in a row, and must not make the others wait for that one's turn.
+const MIXED_READS: u8 = 128;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 const HANG_UP_SEEN_WITHIN: Duration = Duration::from_millis(20);
 
@@ -64,6 +66,8 @@ pub(super) struct ConnectionReader {
     unattended_bytes: usize,
     /// The frames since it last had something to read, and the tenant that it served then.
     lately: (usize, Option<Name>),
+    /// For so many more reads it counts as shared by several tenants.
+    mixed_reads: u8,
     turn: Option<Turn>,
     pause: Option<Pin<Box<Sleep>>>,
     watch: Option<Pin<Box<Sleep>>>,
@@ -89,6 +93,7 @@ impl ConnectionReader {
             source: Source::Neither,
             unattended_bytes: 0,
             lately: (0, None),
+            mixed_reads: 0,
             turn: None,
             pause: None,
             watch: None,
@@ -172,7 +177,11 @@ impl ConnectionReader {
         {
             let (frames, tenant) =
                 std::mem::replace(&mut self.lately, (0, activity.tenant.clone()));
-            let tenant = tenant.filter(|it| Some(it) == activity.tenant.as_ref());
+            self.mixed_reads = match tenant.is_some() && tenant != activity.tenant {
+                true => MIXED_READS,
+                false => self.mixed_reads.saturating_sub(1),
+            };
+            let tenant = tenant.filter(|_| self.mixed_reads == 0);
             self.turn = tenant.and_then(|it| turns::of_read(it, frames));
         }
     }
