@@ -12,6 +12,9 @@ and the next second served 200,000 calls where later ones served 280,000. So the
 Each entry has one window for its calls in transit, with the door's controller, and a fair queue before it. A call gives up its place with its result, or after 100 ms and twice the
 transit, so that sleeping guests do not fill it. A surge far beyond the usual rate begins a trial before any result has come. That ended the late answers [beside a flood of large responses](bugs/late-far-beyond-capacity.md).
 
+While the way queues, a holder's refusal costs the window a whole place. On [39 machines](gate.md#real-machines-disagreed) the rate had served more once refusals earned it no room.
+In a unit test with three refusals in four, that halves the queue. It has not run on real machines.
+
 ## The first attempt
 
 It failed `traffic` in 2 seeds of 14: at a flood's start the p99 of successes was 280 and 289 ms, where 220 is allowed. It also refused a modest tenant in a unit test.

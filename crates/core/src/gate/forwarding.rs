@@ -133,12 +133,20 @@ impl<T> Forwarding<T> {
     }
 
     /// Takes the result of a call that was `sent` to a holder, also of one that was given up.
-    pub fn observe(&mut self, holder: NodeId, sent: Instant, transit: Transit, now: Instant) {
+    pub fn observe(
+        &mut self,
+        holder: NodeId,
+        (sent, was_served): (Instant, bool),
+        transit: Transit,
+        now: Instant,
+    ) {
         self.stalls.beats(TICK, now);
         self.trial().into_iter().for_each(|it| it.count_result(transit, now));
         if let Some(Limit { window, trial: None, .. }) = &mut self.limit {
             match self.transits.unwanted_part() {
                 Some(_) if self.under_way.len() <= UNDER_WAY_MIN => {}
+                // Its packets have taken the place of a call that would have been served.
+                Some(_) if !was_served => window.cut_for_refusal(self.under_way.len(), now),
                 Some(excess) => window.cut_for_queue(excess, self.under_way.len(), now),
                 None => window.widen(now),
             }

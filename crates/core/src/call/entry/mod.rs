@@ -296,12 +296,19 @@ impl Entry {
     }
 
     /// The gate answers for a way that is full to all holders. One that is slow alone is avoided.
-    pub fn observe(&mut self, holder: NodeId, sent: Instant, held: Duration, now: Instant) {
+    pub fn observe(
+        &mut self,
+        holder: NodeId,
+        reply: &Reply,
+        sent: Instant,
+        held: Duration,
+        now: Instant,
+    ) {
         let transit = match held <= HELD_MAX {
             true => Transit::Exact((now - sent).saturating_sub(held)),
             false => Transit::AtLeast((now - sent).saturating_sub(max_elapsed(held))),
         };
-        self.gate.observe(holder, sent, transit, now);
+        self.gate.observe(holder, (sent, reply.kind() != OutcomeKind::Refusal), transit, now);
         if let Transit::Exact(transit) = transit {
             self.questions.observe(transit, now);
             self.slow_holders.observe(holder, self.gate.excess(transit), now);

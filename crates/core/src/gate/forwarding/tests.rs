@@ -59,7 +59,7 @@ fn admitted_as(
             flying.extend(queue.pop_front().map(|sent| (sent, at + far(at))));
         }
         for ((sent, name), _) in flying.extract_if(.., |(_, lands)| *lands <= at) {
-            gate.observe(HOLDER, Instant(0) + ms(sent), Transit::Exact(ms(at - sent)), now);
+            gate.observe(HOLDER, (Instant(0) + ms(sent), true), Transit::Exact(ms(at - sent)), now);
             gate.learn(&name, name.as_str().starts_with('t'));
         }
         if at % 100 == 99 {
@@ -107,7 +107,7 @@ fn a_surge_that_meets_a_stall_or_a_long_way_refuses_nothing() {
 fn calls_that_were_long_at_their_holders_show_a_queue_too() {
     let mut gate = Forwarding::<()>::default();
     for at in 0..2000 {
-        gate.observe(HOLDER, Instant(0), Transit::AtLeast(ms(at / 4)), Instant(0) + ms(at));
+        gate.observe(HOLDER, (Instant(0), true), Transit::AtLeast(ms(at / 4)), Instant(0) + ms(at));
     }
     assert!(gate.limit.is_some());
 }
@@ -131,10 +131,38 @@ fn a_queue_closes_the_gate_though_some_calls_pass_it() {
             flying.push((now, ms(if at % 8 == 0 { 1 } else { at / 4 })));
         }
         for (sent, transit) in flying.extract_if(.., |it| it.0 + it.1 <= now) {
-            gate.observe(HOLDER, sent, Transit::Exact(transit), now);
+            gate.observe(HOLDER, (sent, true), Transit::Exact(transit), now);
         }
     }
     assert!((30..100).contains(&admitted), "{admitted} of 1000");
+}
+
+#[test]
+fn a_full_way_gets_fewer_places_if_its_calls_are_refused() {
+    let admitted = |served_every: u64| {
+        let (mut gate, tenant) = (Forwarding::default(), "t".parse::<Name>().unwrap());
+        let (mut flying, mut free_at) = (Vec::new(), Instant(0));
+        let (mut admitted, mut queued) = (0, Duration::ZERO);
+        for at in 0..3000 {
+            let now = Instant(0) + ms(at);
+            for _ in gate.judge(vec![((), tenant.clone()); 4], now).iter().filter(|it| it.1) {
+                admitted += u32::from(at >= 1000);
+                // The way carries two calls a millisecond.
+                free_at = free_at.max(now) + ms(1) / 2;
+                flying.push((now, at % served_every == 0, free_at - now));
+                queued += if at >= 1000 { free_at - now } else { Duration::ZERO };
+            }
+            for (sent, was_served, transit) in flying.extract_if(.., |it| it.0 + it.2 <= now) {
+                gate.observe(HOLDER, (sent, was_served), Transit::Exact(transit), now);
+            }
+        }
+        (admitted, queued / admitted)
+    };
+    let (all_served, most_refused) = (admitted(1), admitted(4));
+    assert!(
+        all_served.0 > 3900 && most_refused.1 < all_served.1 * 2 / 3,
+        "{all_served:?} {most_refused:?}"
+    );
 }
 
 #[test]
@@ -187,7 +215,7 @@ fn one_slow_holder_closes_no_gate_however_many_of_the_results_are_its_own() {
     let mut gate = Forwarding::<()>::default();
     for at in 0..2000 {
         let (holder, transit) = if at % 10 == 0 { (NodeId(2), 1) } else { (HOLDER, at / 4) };
-        gate.observe(holder, Instant(0), Transit::Exact(ms(transit)), Instant(0) + ms(at));
+        gate.observe(holder, (Instant(0), true), Transit::Exact(ms(transit)), Instant(0) + ms(at));
         assert!(gate.limit.is_none());
     }
 }

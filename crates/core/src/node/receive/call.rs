@@ -55,7 +55,7 @@ impl Node {
                     self.host_calls.callee_wrote(id, written, &mut self.cells);
                 }
                 if from != io.config.node {
-                    self.entry.observe(from, sent, held, io.now);
+                    self.entry.observe(from, &reply, sent, held, io.now);
                     timeout.into_iter().for_each(|it| self.entry.remember_timeout(id, it));
                 }
                 if body_is_ahead {

@@ -73,7 +73,7 @@ impl Cluster {
                 (time(now) - time(sent), &mut self.seconds[sent as usize / 1_000_000]);
             self.machines[entry].gate.observe(
                 NodeId(holder as u16),
-                time(sent),
+                (time(sent), true),
                 Transit::Exact(transit),
                 time(now),
             );
