@@ -12,8 +12,8 @@ use torpor_model::ServiceId;
 use torpor_model::routing::{RoutingMap, spread};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::Entries;
 use crate::control::{Ask, Control};
+use crate::entries::Entries;
 
 const WINDOW_US: u64 = 1_000_000;
 const REFRESH_EVERY: Duration = Duration::from_secs(2);

@@ -7,18 +7,17 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use tempfile::{NamedTempFile, TempDir};
+use torpor_model::Span;
 use torpor_model::cluster_file::FILE_NAME;
-use torpor_model::{Name, Span};
 use torpor_tls::{Authority, is_loopback};
-use xxhash_rust::xxh64::xxh64;
 
 use crate::control::{PATIENCE, POLL_INTERVAL};
+use crate::entries::{Entries, Entry};
 use crate::node::{self, Node};
 use crate::plan::Plan;
 use crate::process::Process;
@@ -107,40 +106,6 @@ fn read_json<T: serde::de::DeserializeOwned>(file: &Path) -> Result<T> {
     let parse = |text: String| Ok(serde_json::from_str(text.trim_start_matches('\u{FEFF}'))?);
     let parsed: Result<T> = std::fs::read_to_string(file).map_err(Into::into).and_then(parse);
     parsed.with_context(|| format!("the cluster file {file:?}"))
-}
-
-/// Where requests can go.
-pub struct Entries {
-    pub nodes: Vec<Entry>,
-    by_name: BTreeMap<String, usize>,
-}
-
-pub struct Entry {
-    pub calls: SocketAddr,
-    pub control: SocketAddr,
-    pub calls_tls: Option<Authority>,
-    pub control_tls: Option<Authority>,
-    down: AtomicBool,
-}
-
-impl Entries {
-    pub fn set_down(&self, node: usize, down: bool) {
-        self.nodes[node].down.store(down, Ordering::Relaxed);
-    }
-
-    /// The node with that name, unless it is killed or the cluster file does not have it.
-    pub fn if_up(&self, name: &Name) -> Option<usize> {
-        let node = *self.by_name.get(name.as_str())?;
-        (!self.nodes[node].down.load(Ordering::Relaxed)).then_some(node)
-    }
-
-    /// A random node that is not killed, or any if all are.
-    pub fn pick(&self, seed: u64) -> usize {
-        let (lot, all) = (xxh64(&seed.to_le_bytes(), 0) as usize, 0..self.nodes.len());
-        let mut up = all.filter(|node| !self.nodes[*node].down.load(Ordering::Relaxed));
-        let turn = lot.checked_rem(up.clone().count());
-        turn.and_then(|turn| up.nth(turn)).unwrap_or(lot % self.nodes.len())
-    }
 }
 
 #[derive(Default)]

@@ -16,7 +16,7 @@ use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{CallKey, Executed, Instant, Problem, ServiceId};
 
 use crate::clock;
-use crate::cluster::Entries;
+use crate::entries::Entries;
 use crate::pool::{Pool, Protocol};
 
 /// How long a cluster that is left in peace gets for anything that it owes.

@@ -21,7 +21,7 @@ use torpor_model::{Instant, Limits, ServiceId};
 use crate::by_map::{Rates, Router};
 use crate::call::{Dialect, Order, ServerTiming};
 use crate::clock::{self, PreciseTimer};
-use crate::cluster::Entries;
+use crate::entries::Entries;
 use crate::floor;
 use crate::plan::Plan;
 use crate::pool::Pool;

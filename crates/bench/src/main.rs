@@ -10,6 +10,7 @@ mod cluster;
 mod component;
 mod control;
 mod disk;
+mod entries;
 mod figures;
 mod floor;
 mod generate;

@@ -11,8 +11,8 @@ use tempfile::{NamedTempFile, TempDir};
 use torpor_check::history::{Fault, FaultKind};
 use torpor_model::{Instant, Size};
 
-use crate::cluster::Entries;
 use crate::control::{Control, PATIENCE, POLL_INTERVAL};
+use crate::entries::Entries;
 use crate::process::Process;
 use crate::relay::Network;
 use crate::trace::FaultAction;

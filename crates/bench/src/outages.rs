@@ -15,7 +15,7 @@ use torpor_check::history::{Fault, FaultKind};
 use torpor_model::Instant;
 
 use crate::clock;
-use crate::cluster::Entries;
+use crate::entries::Entries;
 use crate::pool::{Pool, Protocol};
 
 /// Between probes, and the longest that one may take. A freeze of twice this is always seen.

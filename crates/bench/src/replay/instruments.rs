@@ -8,7 +8,8 @@ use torpor_model::Instant;
 
 use super::LEAD_TIME;
 use crate::clock;
-use crate::cluster::{Description, Entries};
+use crate::cluster::Description;
+use crate::entries::Entries;
 use crate::figures::Observed;
 use crate::floor::Floor;
 use crate::load::{Calls, Load};

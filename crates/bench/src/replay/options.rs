@@ -10,7 +10,8 @@ use torpor_check::Rules;
 use torpor_model::limits::KEY_MARGIN;
 use torpor_model::{Name, Span};
 
-use crate::cluster::{Cluster, Description, Entries};
+use crate::cluster::{Cluster, Description};
+use crate::entries::Entries;
 use crate::languages::Language;
 use crate::plan::Plan;
 use crate::pool::Protocol;

@@ -13,8 +13,9 @@ use torpor_model::api::{ChangeBody, Page, ServiceSummary};
 use super::Row;
 use super::catalog::{Catalog, KIND};
 use crate::call::{Dialect, Order};
-use crate::cluster::{Cluster, Entries};
+use crate::cluster::Cluster;
 use crate::control::{Ask, Control};
+use crate::entries::Entries;
 use crate::pool::{Pool, Protocol};
 use crate::{clock, disk};
 
