@@ -12,15 +12,12 @@ use torpor_split::bulk;
 use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
-use wasmtime_environ::component::{
-    ComponentTranslation, ComponentTypesBuilder, GlobalInitializer, InstantiateModule, Translator,
-};
-use wasmtime_environ::wasmparser::{BinaryReader, Parser, Validator};
-use wasmtime_environ::{
-    Module, ModuleTranslation, PrimaryMap, ScopeVec, StaticModuleIndex, Tunables,
-};
+use wasmtime_environ::Module;
+use wasmtime_environ::component::{GlobalInitializer, InstantiateModule};
+use wasmtime_environ::wasmparser::{BinaryReader, Parser};
 
 use super::tables;
+use super::translated::{Translated, translate};
 use crate::detail::plain;
 use crate::engine::{
     COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, TABLE_ELEMENTS_MAX,
@@ -114,27 +111,6 @@ fn sections_are_whole(bytes: &[u8]) -> bool {
         }
     }
     true
-}
-
-/// A component as Wasmtime reads it. Its functions' instructions have not been validated.
-pub(super) struct Translated<'a> {
-    pub translation: ComponentTranslation,
-    pub modules: PrimaryMap<StaticModuleIndex, ModuleTranslation<'a>>,
-    pub types: ComponentTypesBuilder,
-}
-
-pub(super) fn translate<T>(
-    engine: &Engine,
-    bytes: &[u8],
-    read: impl FnOnce(Translated) -> T,
-) -> Result<T> {
-    let (tunables, scope) = (Tunables::default_u64(), ScopeVec::new());
-    let mut validator = Validator::new_with_features(engine.get_wasm_features());
-    let mut types = ComponentTypesBuilder::new(&validator);
-    let (translation, modules) = Translator::new(&tunables, &mut validator, &mut types, &scope)
-        .translate(bytes)
-        .context("the component is not valid")?;
-    Ok(read(Translated { translation, modules, types }))
 }
 
 /// What instantiating a component takes, counting each module as often as it is instantiated.

@@ -8,6 +8,7 @@ pub(crate) mod build;
 mod direct;
 mod process;
 mod tables;
+mod translated;
 mod trial;
 
 use std::io;

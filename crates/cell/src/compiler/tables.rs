@@ -4,12 +4,11 @@ use torpor_split::lazy::{self, Instance};
 use wasmtime::{Engine, Result};
 use wasmtime_environ::component::{GlobalInitializer, InstantiateModule};
 
-use super::build::{self, Translated};
-use super::direct::exported;
+use super::translated::{Translated, exported, translate};
 
 /// None if the component stays as it is.
 pub(super) fn made_lazy(engine: &Engine, component: &[u8]) -> Result<Option<Vec<u8>>> {
-    build::translate(engine, component, |Translated { translation, modules, .. }| {
+    translate(engine, component, |Translated { translation, modules, .. }| {
         let mut instances = Vec::new();
         for initializer in &translation.component.initializers {
             if let GlobalInitializer::InstantiateModule(module, _) = initializer {

@@ -1,19 +1,19 @@
 //! Compiles an engine of several core modules as [one](torpor_split::fuse), which a host runs directly.
 
 use torpor_model::activation::ComponentFacts;
-use torpor_split::fuse::{Entries, Instance, Item, Source, fuse};
+use torpor_split::fuse::{Entries, Instance, Source, fuse};
 use torpor_split::peel;
 use torpor_split::rewire::{Import, Wiring, rewire};
 use wasmtime::Module;
-use wasmtime_environ::EntityIndex;
 use wasmtime_environ::component::{
-    CanonicalOptionsDataModel, CoreDef, CoreExport, Export, ExportItem, GlobalInitializer,
-    InstantiateModule, StringEncoding, Trampoline,
+    CanonicalOptionsDataModel, CoreDef, Export, GlobalInitializer, InstantiateModule,
+    StringEncoding, Trampoline,
 };
 
 use super::imports::Namer;
 use super::{HANDLERS, handler, linked};
-use crate::compiler::build::{self, Translated};
+use crate::compiler::build;
+use crate::compiler::translated::{Translated, exported, translate};
 use crate::guest::{Linker, has_older_batch};
 
 /// As [`super::compile`], for a skeleton with a handler of WASI 0.2.
@@ -25,7 +25,7 @@ pub(in crate::compiler) fn compile_engine(
     let engine = torpor_split::engine(skeleton, whole.engine().get_wasm_features()).ok()?;
     let hollow = build::build_engine(whole, &peel::hollow(skeleton, |_| true)?).ok()?;
     let has_older_batch = has_older_batch(&hollow.component);
-    let fused = build::translate(whole.engine(), &engine, |it| fused(it, has_older_batch));
+    let fused = translate(whole.engine(), &engine, |it| fused(it, has_older_batch));
     let (module, wiring) = fused.ok()??;
     let module = rewire(&module, &wiring, direct.engine().get_wasm_features())?;
     let facts = ComponentFacts { size_bytes: engine.len() as u64, ..hollow.facts };
@@ -86,21 +86,6 @@ fn fused(translated: Translated, has_older_batch: bool) -> Option<(Vec<u8>, Wiri
     let imports = imports.into_iter().zip(fused.is_called).map(name).collect::<Option<_>>()?;
     let (allocator, handler) = (fused.allocator, fused.handler);
     Some((fused.module, Wiring { imports, memory: 0, allocator, handler, callback: None }))
-}
-
-pub(in crate::compiler) fn exported(definition: &CoreDef) -> Option<Item> {
-    let CoreDef::Export(CoreExport { instance, item: ExportItem::Index(index) }) = definition
-    else {
-        return None;
-    };
-    let number = match *index {
-        EntityIndex::Function(it) => it.as_u32(),
-        EntityIndex::Table(it) => it.as_u32(),
-        EntityIndex::Memory(it) => it.as_u32(),
-        EntityIndex::Global(it) => it.as_u32(),
-        EntityIndex::Tag(it) => it.as_u32(),
-    };
-    Some((instance.as_u32() as usize, number))
 }
 
 #[cfg(test)]

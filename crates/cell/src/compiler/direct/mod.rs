@@ -16,9 +16,10 @@ use wasmtime_environ::component::{
 };
 use wasmtime_environ::{EntityIndex, StaticModuleIndex};
 
-pub(super) use self::fused::{compile_engine, exported};
+pub(super) use self::fused::compile_engine;
 use self::imports::Namer;
-use super::build::{self, Translated};
+use super::build;
+use super::translated::{Translated, translate};
 use crate::guest::{Linker, has_older_batch};
 use crate::text;
 
@@ -48,7 +49,7 @@ pub(super) fn compile(
 ) -> Option<(Module, ComponentFacts)> {
     build::check_envelope(bytes).ok()?;
     let features = direct.engine().get_wasm_features();
-    let peeled = build::translate(whole.engine(), bytes, |translated| {
+    let peeled = translate(whole.engine(), bytes, |translated| {
         let Translated { translation, modules, types } = translated;
         let types = types.finish(&translation.component).0;
         let core = Core::find(&translation, types, |index| modules[index].wasm)?;
