@@ -41,6 +41,25 @@ pub struct Config {
     pub domain: String,
 }
 
+#[cfg(test)]
+impl Config {
+    /// A member of `map` with one cell.
+    pub(crate) fn of(node: NodeId, map: Arc<ClusterMap>) -> Config {
+        Config {
+            node,
+            incarnation: Incarnation(node.0.into()),
+            engine: 0,
+            program: Default::default(),
+            map,
+            bounds: Bounds::new(1, 1),
+            planted: Default::default(),
+            trust_clock: false,
+            secret_key: None,
+            domain: "localhost".into(),
+        }
+    }
+}
+
 /// The size of everything that could otherwise grow. Nodes of one cluster may differ in these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {

@@ -3,7 +3,6 @@ use std::sync::Arc;
 use torpor_state::map::map_of;
 
 use super::*;
-use crate::config::Bounds;
 
 /// Envelopes take no time.
 struct Crowd(Vec<Peers>, Instant);
@@ -11,23 +10,7 @@ struct Crowd(Vec<Peers>, Instant);
 impl Crowd {
     fn of(count: u16) -> Crowd {
         let map = Arc::new(map_of(count));
-        let peers = map.members.iter().map(|member| {
-            let (node, incarnation, bounds) =
-                (member.id, Incarnation(member.id.0.into()), Bounds::new(1, 1));
-            let (map, planted) = (map.clone(), Default::default());
-            Peers::new(&Config {
-                program: Default::default(),
-                node,
-                incarnation,
-                engine: 0,
-                map,
-                bounds,
-                planted,
-                secret_key: None,
-                domain: "localhost".into(),
-                trust_clock: false,
-            })
-        });
+        let peers = map.members.iter().map(|it| Peers::new(&Config::of(it.id, map.clone())));
         Crowd(peers.collect(), Instant(0))
     }
 

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use torpor_state::Incarnation;
 use torpor_state::disk::{Track, Trust, Written};
 use torpor_state::map::map_of;
 
 use super::*;
-use crate::config::{Bounds, Config};
+use crate::config::Config;
 use crate::event::Effect;
 use crate::raft::lazy_followers::QUORUM_WAIT;
 use crate::wire::{Lane, Message, PeerStatus};
@@ -28,21 +27,7 @@ impl Five {
     fn new() -> Five {
         let map = std::sync::Arc::new(map_of(5));
         let start = |&node: &NodeId| {
-            let (incarnation, bounds, planted) =
-                (Incarnation(node.0.into()), Bounds::new(1, 1), Default::default());
-            let map = map.clone();
-            let config = Config {
-                node,
-                incarnation,
-                map,
-                bounds,
-                planted,
-                trust_clock: true,
-                secret_key: None,
-                domain: "localhost".into(),
-                engine: 0,
-                program: Default::default(),
-            };
+            let config = Config { trust_clock: true, ..Config::of(node, map.clone()) };
             let (mut io, base) = (Io::new(config, Instant(1)), LogPosition { term: 1, index: 1 });
             let recovered = RecoveredGroup::of_successor(Trust::Whole, Some(base));
             io.peers.heartbeat(io.now);

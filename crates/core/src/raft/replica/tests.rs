@@ -2,12 +2,11 @@
 
 use raft::eraftpb::Message;
 use torpor_model::Instant;
-use torpor_state::Incarnation;
 use torpor_state::disk::{GroupWrite, Track, Trust, Written};
 use torpor_state::map::map_of;
 
 use super::*;
-use crate::config::{Bounds, Config};
+use crate::config::Config;
 use crate::wire::raft::snapshot_at;
 
 const GROUP: GroupId = GroupId::ROOT;
@@ -24,21 +23,7 @@ impl Follower {
     fn restoring() -> Follower {
         let map = std::sync::Arc::new(map_of(3));
         let (node, leader) = (map.replicas(GROUP)[0], map.replicas(GROUP)[1]);
-        let (bounds, planted) = (Bounds::new(1, 1), Default::default());
-        let (incarnation, engine) = (Incarnation(1), Default::default());
-        let config = Config {
-            node,
-            incarnation,
-            map,
-            bounds,
-            planted,
-            trust_clock: false,
-            secret_key: None,
-            domain: "localhost".into(),
-            engine,
-            program: Default::default(),
-        };
-        let io = Io::new(config, Instant(0));
+        let io = Io::new(Config::of(node, map), Instant(0));
         let base = Some(LogPosition { term: 1, index: 1 });
         let replica = Replica::new(GROUP, RecoveredGroup::of_successor(Trust::Whole, base), &io);
         let mut follower = Follower { replica, leader, io };

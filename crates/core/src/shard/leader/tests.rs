@@ -13,7 +13,7 @@ use torpor_state::{
 };
 
 use super::*;
-use crate::config::{Bounds, Config, TICK};
+use crate::config::{Config, TICK};
 use crate::tenancy::{self, quota_grant};
 use crate::wire::{Guard, Op, PeerStatus, Rpc, RpcId};
 
@@ -62,20 +62,7 @@ impl Lone {
     fn new() -> Lone {
         let map = Arc::new(map_of(1));
         let (group, node) = (map.shards[0].group, map.members[0].id);
-        let (incarnation, bounds, planted) =
-            (Incarnation(1), Bounds::new(1, 1), Default::default());
-        let config = Config {
-            node,
-            incarnation,
-            map,
-            bounds,
-            planted,
-            trust_clock: false,
-            secret_key: None,
-            domain: "localhost".into(),
-            engine: 0,
-            program: Default::default(),
-        };
+        let config = Config::of(node, map);
         let (io, first) = (Io::new(config, Instant(0)), LogPosition { term: 1, index: 1 });
         Lone {
             leader: Leader::establish(group, first, applied(0), io.now, io.now, &io),
