@@ -11,10 +11,10 @@ use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::text_file;
 use torpor_snapshot::{Rehearsal, WarmUp};
 
+use crate::client::TOKEN_VARIABLE;
+use crate::input::read_at_most;
 use crate::oci::LOGIN_VARIABLE;
 use crate::output;
-use crate::package::read_at_most;
-use crate::settings::TOKEN_VARIABLE;
 
 /// The shell's exit code for a program that it cannot find.
 const NOT_FOUND: i32 = 127;

@@ -5,6 +5,7 @@ mod builds;
 mod client;
 mod context;
 mod exit;
+mod input;
 mod local;
 mod manifest;
 mod oci;

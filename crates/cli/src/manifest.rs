@@ -13,10 +13,9 @@ use torpor_model::{Capabilities, Limits, Name, Schedule, text_file};
 
 use crate::builds::Build;
 use crate::exit::Exit;
-use crate::package::read_at_most;
+use crate::input::{MANIFEST_NAME, read_at_most};
 use crate::site::Folder;
 
-pub const FILE_NAME: &str = "torpor.toml";
 const BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, PartialEq)]
@@ -84,15 +83,15 @@ struct WrittenRoute {
 pub fn given_or_here(given: Option<PathBuf>, otherwise: &str) -> anyhow::Result<PathBuf> {
     match given {
         Some(path) => Ok(path),
-        None if Path::new(FILE_NAME).exists() => Ok(FILE_NAME.into()),
+        None if Path::new(MANIFEST_NAME).exists() => Ok(MANIFEST_NAME.into()),
         None => bail!(Exit::Usage.because(format_args!(
-            "there is no {FILE_NAME} here: {otherwise}, or give a manifest with -f"
+            "there is no {MANIFEST_NAME} here: {otherwise}, or give a manifest with -f"
         ))),
     }
 }
 
 pub fn file_of(path: PathBuf) -> PathBuf {
-    if path.is_dir() { path.join(FILE_NAME) } else { path }
+    if path.is_dir() { path.join(MANIFEST_NAME) } else { path }
 }
 
 impl Manifest {

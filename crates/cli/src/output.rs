@@ -9,8 +9,6 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::Context;
 use serde::Serialize;
 
-use crate::settings::Settings;
-
 static READER_LEFT: AtomicBool = AtomicBool::new(false);
 
 /// Whether a result could not be written, because nobody reads stdout any more.
@@ -38,12 +36,8 @@ pub async fn waiting<T>(stage: impl Fn() -> String, work: impl Future<Output = T
 }
 
 /// Prints `value` under `--json`, and otherwise `text`.
-pub fn result(
-    settings: &Settings,
-    value: &impl Serialize,
-    text: impl Display,
-) -> anyhow::Result<()> {
-    let text = match settings.json {
+pub fn result(json: bool, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+    let text = match json {
         true => serde_json::to_string(value)?,
         false => printable(text.to_string().trim_end()),
     };

@@ -1,8 +1,6 @@
 //! A service as it lies on the user's disk, read and checked before anything is sent.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -13,6 +11,7 @@ use torpor_model::{Digest, Generation, Name, Route, ServiceId, Size};
 
 use crate::client::Client;
 use crate::exit::{Exit, Stop};
+use crate::input::read_at_most;
 use crate::manifest::{Manifest, Source};
 use crate::oci::Reference;
 use crate::site::{Site, Stored};
@@ -150,18 +149,4 @@ pub fn name_or(given: Option<Name>, found: &str) -> Result<Name, Stop> {
     given.map_or_else(|| found.parse(), Ok).map_err(|invalid| {
         Exit::Usage.because(format_args!("{invalid}: choose the service's name with --name"))
     })
-}
-
-/// Reads a file that holds `what`.
-pub fn read_at_most(path: &Path, bytes_max: usize, what: &str) -> anyhow::Result<Vec<u8>> {
-    let read = || take_at_most(File::open(path)?, bytes_max, what);
-    read().with_context(|| format!("cannot read {}", path.display()))
-}
-
-/// Counts while it reads, because pipes and devices state no length.
-pub fn take_at_most(source: impl Read, bytes_max: usize, what: &str) -> anyhow::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    source.take(bytes_max as u64 + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() <= bytes_max, "{what} may be at most {}", Size(bytes_max as u64));
-    Ok(bytes)
 }

@@ -11,14 +11,11 @@ use torpor_model::cluster_file::{ClusterFile, ClusterFileNode, DEFAULT_DIR, FILE
 use torpor_model::{Name, ServiceId, text_file};
 use torpor_tls::{Authority, Members};
 
-use crate::client::{Address, Client};
+use crate::client::{Address, Client, TOKEN_VARIABLE};
 use crate::context::Context as Saved;
 use crate::exit::Exit;
 use crate::local::STARTING_FILE_NAME;
 use crate::manifest::{self, Manifest};
-
-/// Not a flag, because other users of a machine can read a process's arguments.
-pub const TOKEN_VARIABLE: &str = "TORPOR_TOKEN";
 
 #[derive(Args)]
 #[command(next_help_heading = "Shared settings (the token comes from TORPOR_TOKEN)")]

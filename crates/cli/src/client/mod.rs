@@ -32,6 +32,8 @@ pub use self::proxy::Proxy;
 use crate::exit::{self, Attempts, Exit, Stop};
 use crate::output;
 
+/// Not a flag, because other users of a machine can read a process's arguments.
+pub const TOKEN_VARIABLE: &str = "TORPOR_TOKEN";
 /// The pauses between attempts. Together they outlast an election and the lease that follows it.
 const PAUSES_MS: [u64; 5] = [200, 400, 800, 1600, 3200];
 const HARMLESS: &str = "Run this again: that is harmless.";

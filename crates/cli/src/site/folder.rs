@@ -9,7 +9,7 @@ use torpor_model::Size;
 use torpor_model::files::validate_path;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::manifest;
+use crate::input::MANIFEST_NAME;
 
 const WELL_KNOWN: &str = ".well-known";
 /// Links between folders can multiply them without any loop.
@@ -70,8 +70,7 @@ impl Folder {
 
     fn hides(&self, relative: &Path) -> bool {
         relative.iter().any(|name| {
-            let is_private =
-                name.as_encoded_bytes().starts_with(b".") || name == manifest::FILE_NAME;
+            let is_private = name.as_encoded_bytes().starts_with(b".") || name == MANIFEST_NAME;
             is_private && name != WELL_KNOWN && !self.publish_hidden.iter().any(|it| name == &**it)
         })
     }

@@ -21,5 +21,5 @@ pub async fn run(project: Project, settings: &Settings) -> anyhow::Result<()> {
         ensure!(source.exists(), "no build made {}: {advice}", source.path().display());
     }
     let value = serde_json::json!({"service": name, "sources": sources});
-    output::result(settings, &value, format_args!("{name} is built: {}", sources.join(", ")))
+    output::result(settings.json, &value, format_args!("{name} is built: {}", sources.join(", ")))
 }

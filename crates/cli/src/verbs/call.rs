@@ -16,8 +16,8 @@ use torpor_model::{CallKey, Code, Generation, Name, OutcomeKind, Problem, Servic
 
 use crate::client::{self, Health, exchange};
 use crate::exit::{self, Exit, Stop};
+use crate::input::{read_at_most, take_at_most};
 use crate::output;
-use crate::package::{read_at_most, take_at_most};
 use crate::settings::{Naming, Settings};
 
 /// How long past the call's deadline its answer may take to arrive.
@@ -146,7 +146,7 @@ fn report(
             headers: answer.headers().iter().map(|(n, v)| (n.to_string(), lossy(v))).collect(),
             body_base64: success.then(|| BASE64_STANDARD.encode(answer.body())),
         };
-        output::result(settings, &recorded, "")
+        output::result(settings.json, &recorded, "")
     } else if success {
         if !status.is_success() {
             output::progress(format_args!("The service answered {status}"));

@@ -9,8 +9,8 @@ use torpor_model::certificate::{
 };
 use torpor_model::text_file;
 
+use crate::input::take_at_most;
 use crate::output;
-use crate::package::take_at_most;
 use crate::settings::Settings;
 
 #[derive(clap::Subcommand)]
@@ -61,7 +61,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             return show_acme(&client.set_acme(authority).await?, settings);
         }
     };
-    output::result(settings, &status, format_args!("{name}: {}", describe(&status)))
+    output::result(settings.json, &status, format_args!("{name}: {}", describe(&status)))
 }
 
 fn read_pem(path: &Path) -> anyhow::Result<String> {
@@ -77,7 +77,7 @@ fn show_acme(status: &AcmeStatus, settings: &Settings) -> anyhow::Result<()> {
         Some((directory, account)) => format!("directory  {directory}\naccount    {account}"),
         None => "ACME is off".into(),
     };
-    output::result(settings, status, text)
+    output::result(settings.json, status, text)
 }
 
 /// One line, which `torpor domain list` shows too.

@@ -58,5 +58,5 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let value = serde_json::json!({
         "service": name, "components": components, "folders": folders, "change": change,
     });
-    output::result(settings, &value, format_args!("{text}{name} can be deployed"))
+    output::result(settings.json, &value, format_args!("{text}{name} can be deployed"))
 }

@@ -16,5 +16,5 @@ pub fn run(arguments: Arguments, mut of: clap::Command, settings: &Settings) -> 
     let mut script = Vec::new();
     clap_complete::generate(arguments.shell, &mut of, "torpor", &mut script);
     let script = String::from_utf8(script)?;
-    output::result(settings, &serde_json::json!({"script": script}), &script)
+    output::result(settings.json, &serde_json::json!({"script": script}), &script)
 }

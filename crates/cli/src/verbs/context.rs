@@ -27,7 +27,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             Context::delete(&name)?;
             exit::took_effect("The context is deleted.");
             let value = serde_json::json!({"context": name});
-            output::result(settings, &value, format_args!("context {name} deleted"))
+            output::result(settings.json, &value, format_args!("context {name} deleted"))
         }
     }
 }
@@ -54,7 +54,7 @@ async fn save(name: Name, settings: &Settings) -> anyhow::Result<()> {
     let value = serde_json::json!({"context": name, "file": context.save(&name)?});
     exit::took_effect("The context is saved.");
     let usage = format!("use it with --context {name}, or TORPOR_CONTEXT={name}");
-    output::result(settings, &value, format_args!("context {name} saved: {usage}"))
+    output::result(settings.json, &value, format_args!("context {name} saved: {usage}"))
 }
 
 fn list(settings: &Settings) -> anyhow::Result<()> {
@@ -67,5 +67,5 @@ fn list(settings: &Settings) -> anyhow::Result<()> {
         );
     }
     let table = output::table(["CONTEXT", "TENANT", "SERVERS"], rows.into_iter());
-    output::result(settings, &values, table)
+    output::result(settings.json, &values, table)
 }

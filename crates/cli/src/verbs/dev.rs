@@ -113,7 +113,11 @@ impl Session<'_> {
         let value = serde_json::json!({
             "tenant": id.tenant, "service": id.service, "generation": generation, "url": url,
         });
-        output::result(self.settings, &value, format_args!("Generation {generation} serves {url}"))
+        output::result(
+            self.settings.json,
+            &value,
+            format_args!("Generation {generation} serves {url}"),
+        )
     }
 
     /// Returns once the files differ and have come to rest, because editors save in several steps.

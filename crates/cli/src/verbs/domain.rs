@@ -39,7 +39,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     let id = naming.service(service, settings)?;
     settings.client()?.change_domain(method, &id, &host).await?;
     let changed = json!({ "tenant": id.tenant, "service": id.service, "host": host });
-    output::result(settings, &changed, format_args!("{id} {done} at {host}"))
+    output::result(settings.json, &changed, format_args!("{id} {done} at {host}"))
 }
 
 async fn list(service: Service, settings: &Settings) -> anyhow::Result<()> {
@@ -52,5 +52,5 @@ async fn list(service: Service, settings: &Settings) -> anyhow::Result<()> {
             super::certificate::describe(&it.tls),
         ]
     });
-    output::result(settings, &domains, output::table(["DOMAIN", "ADDED", "CERTIFICATE"], rows))
+    output::result(settings.json, &domains, output::table(["DOMAIN", "ADDED", "CERTIFICATE"], rows))
 }

@@ -25,7 +25,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         ]
     });
     let table = output::table(["GENERATION", "CREATED", "CAUSE", "COMPONENTS"], rows);
-    output::result(settings, &values, table)
+    output::result(settings.json, &values, table)
 }
 
 pub fn cause(cause: Cause) -> String {

@@ -10,8 +10,8 @@ use torpor_model::key_value::{
 use torpor_model::{Name, text_file};
 
 use crate::client::{escape, service_path};
+use crate::input::take_at_most;
 use crate::output;
-use crate::package::take_at_most;
 use crate::settings::{Naming, Settings};
 
 #[derive(clap::Subcommand)]
@@ -67,7 +67,11 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
     let client = settings.client()?;
     let done = |verb: &str, count: usize| {
         let noun = if count == 1 { "key" } else { "keys" };
-        output::result(settings, &json!({ verb: count }), format_args!("{verb} {count} {noun}"))
+        output::result(
+            settings.json,
+            &json!({ verb: count }),
+            format_args!("{verb} {count} {noun}"),
+        )
     };
     match verb {
         Verb::Get(Key { store, key }) => {
@@ -87,7 +91,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::List(store) => {
             let keys: Vec<String> = client.list(store.path(settings)? + "/keys").await?;
             match settings.json {
-                true => output::result(settings, &keys, ""),
+                true => output::result(settings.json, &keys, ""),
                 false => {
                     keys.iter().try_for_each(|key| output::body(format!("{key}\n").as_bytes()))
                 }

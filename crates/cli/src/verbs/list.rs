@@ -12,5 +12,9 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let rows = services.iter().map(|ServiceSummary { name, generation, created_unix_ms }| {
         [name.to_string(), generation.to_string(), output::time(*created_unix_ms)]
     });
-    output::result(settings, &services, output::table(["SERVICE", "GENERATION", "CHANGED"], rows))
+    output::result(
+        settings.json,
+        &services,
+        output::table(["SERVICE", "GENERATION", "CHANGED"], rows),
+    )
 }

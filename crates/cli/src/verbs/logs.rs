@@ -64,7 +64,7 @@ async fn print(
             ));
         }
         for line in &page.items {
-            output::result(settings, line, describe(line))?;
+            output::result(settings.json, line, describe(line))?;
         }
         if !follow || output::reader_left() {
             return Ok(());

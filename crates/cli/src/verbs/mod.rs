@@ -87,7 +87,7 @@ fn acknowledge(
     done: &str,
 ) -> anyhow::Result<()> {
     let text = format_args!("{id} {done}: generation {}", made.generation);
-    output::result(settings, &Changed { id, made: &made }, text)
+    output::result(settings.json, &Changed { id, made: &made }, text)
 }
 
 /// What `--json` prints of a change.

@@ -136,7 +136,7 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (needs, quoted) = (language.needs(), shlex::try_quote(&shown)?);
     let next = format!("cd {quoted} && torpor dev --watch");
     output::result(
-        settings,
+        settings.json,
         &value,
         format_args!("{name} created. It needs {needs}. Next:\n  {next}"),
     )

@@ -40,7 +40,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         recorded => recorded?,
     };
     let body = BASE64_STANDARD.decode(recorded.body_base64.as_deref().unwrap_or_default())?;
-    output::result(settings, &recorded, fmt::from_fn(|f| describe(f, &recorded, &body)))
+    output::result(settings.json, &recorded, fmt::from_fn(|f| describe(f, &recorded, &body)))
 }
 
 fn describe(f: &mut fmt::Formatter, recorded: &RecordedOutcome, body: &[u8]) -> fmt::Result {

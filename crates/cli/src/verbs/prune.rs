@@ -22,5 +22,5 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let keep = arguments.keep;
     let text = format_args!("{id} keeps at most {keep} generations, and the code that they name");
     let value = serde_json::json!({"tenant": id.tenant, "service": id.service, "keep": keep});
-    output::result(settings, &value, text)
+    output::result(settings.json, &value, text)
 }

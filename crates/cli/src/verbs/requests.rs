@@ -88,7 +88,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         "ARRIVED", "ID", "STATUS", "GEN", "REVISION", "TOTAL", "QUEUE", "WAKE", "GUEST", "HOST",
         "REQUEST",
     ];
-    output::result(settings, &requests, output::table(heading, requests.items.iter().map(row)))
+    output::result(settings.json, &requests, output::table(heading, requests.items.iter().map(row)))
 }
 
 pub(super) fn warn_of(silent: &[Name]) {

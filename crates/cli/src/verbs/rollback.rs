@@ -62,7 +62,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     };
     let live = fmt::from_fn(|f| status::describe_release(f, &id, &release));
     let text = format_args!("{id} {done}: generation {generation}\n{live}");
-    output::result(settings, &Changed { id: &id, made: &made }, text)
+    output::result(settings.json, &Changed { id: &id, made: &made }, text)
 }
 
 /// It passes over deletes, which keep a service's secrets.

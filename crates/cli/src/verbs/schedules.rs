@@ -15,7 +15,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let id = arguments.id(settings)?;
     let path = format!("{}/schedules", service_path(&id));
     let statuses: Vec<ScheduleStatus> = settings.client()?.list(path).await?;
-    output::result(settings, &statuses, fmt::from_fn(|f| describe(f, &id, &statuses)))
+    output::result(settings.json, &statuses, fmt::from_fn(|f| describe(f, &id, &statuses)))
 }
 
 pub fn summary(Schedule { cron, path, jitter, grace }: &Schedule) -> String {

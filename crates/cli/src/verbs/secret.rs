@@ -14,8 +14,8 @@ use torpor_server::{issue_secret_key, secret_key_from};
 use super::{Guard, acknowledge};
 use crate::client::service_path;
 use crate::exit::Exit;
+use crate::input::take_at_most;
 use crate::output;
-use crate::package::take_at_most;
 use crate::settings::{Naming, Service, Settings};
 
 #[derive(clap::Subcommand)]
@@ -62,14 +62,14 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let revisions = record.release.iter().flat_map(|release| release.revisions());
             let names: BTreeSet<_> = revisions.flat_map(|it| it.secrets.0.keys()).collect();
             let table = output::table(["SECRET"], names.iter().map(|name| [name.to_string()]));
-            output::result(settings, &names, table)
+            output::result(settings.json, &names, table)
         }
         Verb::Key { authority, folders } => {
             let authority = secret_key_from(&authority)?;
             let issue = |folder: &PathBuf| issue_secret_key(&authority, folder).transpose();
             let written = folders.iter().filter_map(issue).collect::<Result<Vec<_>, _>>()?;
             let text = format_args!("wrote {} of {} keys", written.len(), folders.len());
-            output::result(settings, &written, text)
+            output::result(settings.json, &written, text)
         }
     }
 }

@@ -81,7 +81,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Run { seed, world, trace } => {
             let plan = world.plan(seed)?;
             let report = torpor_sim::run(&plan, trace.map(create).transpose()?)?;
-            output::result(settings, &report, &report)?;
+            output::result(settings.json, &report, &report)?;
             ensure!(report.held(), "seed {seed} failed");
         }
         Verb::Sweep { seeds, world, threads, replays } => {
@@ -93,7 +93,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
                     output::progress(format_args!("{done} of {total} seeds"));
                 }
             })?;
-            output::result(settings, &summary, &summary)?;
+            output::result(settings.json, &summary, &summary)?;
             ensure!(summary.held(), "the sweep failed");
         }
         Verb::Timeline { trace, call, fault } => {
@@ -101,7 +101,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let subject = subject.unwrap_or(Subject::Overview);
             let read = || Timeline::read(BufReader::new(File::open(&trace)?), subject);
             let timeline = read().with_context(|| trace.display().to_string())?;
-            output::result(settings, &timeline, &timeline)?;
+            output::result(settings.json, &timeline, &timeline)?;
         }
     }
     Ok(())

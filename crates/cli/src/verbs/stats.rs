@@ -65,7 +65,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
             "warning: calls may be missing, as a node started, left or ran out of room in this time",
         );
     }
-    output::result(settings, &stats, table(&stats))?;
+    output::result(settings.json, &stats, table(&stats))?;
     arguments.demands.judge(&stats)
 }
 

@@ -16,7 +16,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let id = arguments.id(settings)?;
     let value: serde_json::Value = settings.client()?.get(service_path(&id)).await?;
     let record = GenerationRecord::deserialize(&value)?;
-    output::result(settings, &value, fmt::from_fn(|f| describe(f, &id, &record)))
+    output::result(settings.json, &value, fmt::from_fn(|f| describe(f, &id, &record)))
 }
 
 fn describe(f: &mut fmt::Formatter, id: &ServiceId, record: &GenerationRecord) -> fmt::Result {

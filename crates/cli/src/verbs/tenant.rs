@@ -173,11 +173,11 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::List => {
             let tenants: Vec<TenantSummary> = client.list("/v1/tenants".into()).await?;
             let rows = tenants.iter().map(|it| [it.tenant.to_string()]);
-            output::result(settings, &tenants, output::table(["TENANT"], rows))
+            output::result(settings.json, &tenants, output::table(["TENANT"], rows))
         }
         Verb::Show(tenant) => {
             let status: TenantStatus = client.get(tenant_path(&named(tenant))).await?;
-            output::result(settings, &status, describe(&status))
+            output::result(settings.json, &status, describe(&status))
         }
         Verb::Suspend { name } => order(&name, TenantState::Suspended, client, settings).await,
         Verb::Resume { name } => order(&name, TenantState::Active, client, settings).await,
@@ -190,16 +190,24 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
                 TokenBody { label, scopes: scopes.map(<_>::from_iter), expires_in, secret: None };
             let value = client.add_token(&named(tenant), asked).await?;
             let token = value["token"].as_str().context("the server's answer holds no token")?;
-            output::result(settings, &value, token)
+            output::result(settings.json, &value, token)
         }
         Verb::Tokens(tenant) => tokens(&named(tenant), client, settings).await,
         Verb::Revoke { tenant, id } => {
             client.revoke_token(&named(tenant), id).await?;
-            output::result(settings, &serde_json::json!({"id": id}), format_args!("{id} revoked"))
+            output::result(
+                settings.json,
+                &serde_json::json!({"id": id}),
+                format_args!("{id} revoked"),
+            )
         }
         Verb::Reinstate { tenant, id } => {
             client.reinstate_token(&named(tenant), id).await?;
-            output::result(settings, &serde_json::json!({"id": id}), format_args!("{id} is good"))
+            output::result(
+                settings.json,
+                &serde_json::json!({"id": id}),
+                format_args!("{id} is good"),
+            )
         }
         Verb::Usage(tenant) => usage(&named(tenant), client, settings).await,
         Verb::Audit { tenant, limit } => audit(&named(tenant), limit, client, settings).await,
@@ -220,7 +228,7 @@ async fn create(
         (false, false) => "has its new quotas",
     };
     let value = serde_json::json!({"tenant": tenant, "created": created});
-    output::result(settings, &value, format_args!("tenant {tenant} {done}"))
+    output::result(settings.json, &value, format_args!("tenant {tenant} {done}"))
 }
 
 async fn order(
@@ -231,7 +239,7 @@ async fn order(
 ) -> anyhow::Result<()> {
     client.order_tenant(tenant, state).await?;
     let value = serde_json::json!({"tenant": tenant, "state": state});
-    output::result(settings, &value, format_args!("tenant {tenant} is {}", state.describe()))
+    output::result(settings.json, &value, format_args!("tenant {tenant} is {}", state.describe()))
 }
 
 async fn delete(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
@@ -247,7 +255,7 @@ async fn delete(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::
         }
     }
     let value = serde_json::json!({"tenant": tenant, "state": "deleted"});
-    output::result(settings, &value, format_args!("tenant {tenant} is deleted"))
+    output::result(settings.json, &value, format_args!("tenant {tenant} is deleted"))
 }
 
 fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStatus) -> String {
@@ -303,7 +311,7 @@ async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::
         [it.id.to_string(), created, state.into(), it.label.clone(), scopes.join(","), expires]
     });
     output::result(
-        settings,
+        settings.json,
         &tokens,
         output::table(["ID", "CREATED", "STATE", "LABEL", "SCOPES", "EXPIRES"], rows),
     )
@@ -319,7 +327,7 @@ async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::R
         ["SERVICE", "CALLS", "CPU (s)", "MEMORY (MiB-s)", "BYTES IN", "BYTES OUT", "KEY-VALUE"],
         rows,
     );
-    output::result(settings, &services, table)
+    output::result(settings.json, &services, table)
 }
 
 async fn audit(
@@ -349,5 +357,5 @@ async fn audit(
         ]
     });
     let table = output::table(["TIME", "BY", "ACTION", "SERVICE", "GENERATION", "DETAIL"], rows);
-    output::result(settings, &entries, table)
+    output::result(settings.json, &entries, table)
 }

@@ -104,7 +104,7 @@ fn report(
     });
     let table = output::table(["NODE", "CALLS", "CONTROL", "PID"], rows);
     let value = serde_json::json!({"cluster": path, "nodes": file.nodes});
-    output::result(settings, &value, format_args!("{table}\n{examples}"))?;
+    output::result(settings.json, &value, format_args!("{table}\n{examples}"))?;
     output::progress(format_args!(
         "The console is at http://{}/console/. Its token is in {}.",
         file.nodes[0].control,

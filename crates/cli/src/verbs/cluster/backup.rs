@@ -62,7 +62,7 @@ pub async fn run(Arguments { dir, keep }: Arguments, settings: &Settings) -> any
         "kept": kept,
         "deleted": deleted,
     });
-    output::result(settings, &value, text)
+    output::result(settings.json, &value, text)
 }
 
 pub fn counts(Tally { shards, rows, components, .. }: Tally) -> String {

@@ -43,7 +43,7 @@ pub fn parse_domain(text: &str) -> anyhow::Result<String> {
 
 pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (value, text) = found(arguments, None)?;
-    output::result(settings, &value, text)
+    output::result(settings.json, &value, text)
 }
 
 /// Returns the result, as JSON and as text.

@@ -12,5 +12,5 @@ struct Answer {
 
 pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let answer: Answer = settings.client()?.get("/v1/cluster/metrics-token".into()).await?;
-    output::result(settings, &answer, &answer.token)
+    output::result(settings.json, &answer, &answer.token)
 }

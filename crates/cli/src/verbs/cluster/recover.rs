@@ -85,7 +85,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     }
     let steps = next_steps(&plan);
     plan.silent.extend(unknown);
-    output::result(settings, &plan, format_args!("{}{steps}", describe(&plan)))
+    output::result(settings.json, &plan, format_args!("{}{steps}", describe(&plan)))
 }
 
 fn has_work(plan: &RecoveryPlan) -> bool {
@@ -147,9 +147,9 @@ fn show(
 ) -> anyhow::Result<()> {
     if !has_work(plan) {
         let text = "Every group has a quorum. There is nothing to recover.";
-        return output::result(settings, plan, text);
+        return output::result(settings.json, plan, text);
     }
-    output::result(settings, plan, describe(plan))?;
+    output::result(settings.json, plan, describe(plan))?;
     if plan.notice.is_none() {
         bail!(Exit::Refused.because("no replica has anything: give --from-backup or --empty"));
     }

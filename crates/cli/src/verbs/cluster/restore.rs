@@ -83,7 +83,11 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let holds = format!("{}, as of {time} (backup {number})", counts(tally));
     if check {
         let value = serde_json::json!({"number": number, "started_unix_ms": started_unix_ms, "read": tally, "tokens": tokens});
-        return output::result(settings, &value, format_args!("The backup is sound: {holds}."));
+        return output::result(
+            settings.json,
+            &value,
+            format_args!("The backup is sound: {holds}."),
+        );
     }
     output::progress(format_args!(
         "Restoring {holds}.\n\
@@ -112,7 +116,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     tokens.iter_mut().for_each(|it| it.token.suspended = !arguments.keep_tokens);
     value["number"] = number.into();
     value["tokens"] = serde_json::json!(tokens);
-    output::result(settings, &value, format_args!("{}{text}", describe(&tokens)))
+    output::result(settings.json, &value, format_args!("{}{text}", describe(&tokens)))
 }
 
 /// It reads only manifests, so `--check` may still find damage.
@@ -139,7 +143,7 @@ fn list(dir: &Path, settings: &Settings) -> anyhow::Result<()> {
         rows.push([number.to_string(), started, count, files]);
     }
     let table = output::table(["NUMBER", "STARTED", "ROWS", "FILES"], rows.into_iter());
-    output::result(settings, &values, table)
+    output::result(settings.json, &values, table)
 }
 
 /// A signal makes `write` fail, and so remove what it has written.

@@ -119,7 +119,7 @@ pub async fn run(
         changed.display()
     );
     let members: Vec<_> = members.iter().map(|holder| &holder.name).collect();
-    output::result(settings, &serde_json::json!({"file": changed, "members": members}), text)
+    output::result(settings.json, &serde_json::json!({"file": changed, "members": members}), text)
 }
 
 impl Nodes<'_> {

@@ -20,7 +20,11 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     let waits = status.groups.iter().any(|group| !group.waits_for.is_empty());
     let advice = if waits { format!("\n{WAITING_ADVICE}") } else { String::new() };
     let obstacles: String = obstacles(&status).iter().flat_map(|it| ["\n", it]).collect();
-    output::result(settings, &status, format_args!("{members}\n{groups}{moves}{obstacles}{advice}"))
+    output::result(
+        settings.json,
+        &status,
+        format_args!("{members}\n{groups}{moves}{obstacles}{advice}"),
+    )
 }
 
 /// What can hold up a move, a sentence each.

@@ -31,5 +31,5 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     if !report.silent.is_empty() {
         text += &format!("\nSilent members: {}", output::names(&report.silent));
     }
-    output::result(settings, &report, text)
+    output::result(settings.json, &report, text)
 }

@@ -32,7 +32,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let client = settings.client()?;
-    let report = |program: Program, text: String| output::result(settings, &program, text);
+    let report = |program: Program, text: String| output::result(settings.json, &program, text);
     if arguments.confirm {
         let order = client.upgrade(Step::Confirm {}).await?;
         exit::took_effect("Each member converts its store when it hears of this.");

@@ -45,5 +45,5 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     output::progress(format_args!(
         "{name} is admitted. The token is its private key: give it to `torpor node join` on its machine."
     ));
-    output::result(settings, &serde_json::json!({"name": name, "token": token}), &token)
+    output::result(settings.json, &serde_json::json!({"name": name, "token": token}), &token)
 }

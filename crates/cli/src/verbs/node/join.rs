@@ -31,5 +31,5 @@ pub fn run(Arguments { token_file, out }: Arguments, settings: &Settings) -> any
         config.display()
     );
     exit::took_effect(&text);
-    output::result(settings, &serde_json::json!({"config": config}), text)
+    output::result(settings.json, &serde_json::json!({"config": config}), text)
 }

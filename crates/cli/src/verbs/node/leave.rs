@@ -106,5 +106,5 @@ async fn wait(
 
 fn report(node: &Name, state: &str, settings: &Settings) -> anyhow::Result<()> {
     let result = serde_json::json!({"name": node, "state": state});
-    output::result(settings, &result, format_args!("{node} is {state}"))
+    output::result(settings.json, &result, format_args!("{node} is {state}"))
 }

@@ -38,5 +38,5 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     );
     exit::took_effect(&text);
     let value = serde_json::json!({"shards": shards, "number": backup.number, "started_unix_ms": started_unix_ms});
-    output::result(settings, &value, text)
+    output::result(settings.json, &value, text)
 }

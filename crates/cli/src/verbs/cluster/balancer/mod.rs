@@ -59,5 +59,5 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let text = match arguments.product {
         Product::Haproxy => haproxy::configuration(&map, &servers, !arguments.no_ipv6),
     };
-    output::result(settings, &serde_json::json!({ "configuration": text }), &text)
+    output::result(settings.json, &serde_json::json!({ "configuration": text }), &text)
 }
