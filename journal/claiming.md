@@ -47,6 +47,8 @@ With writes those cores were full, so the times say little. A guest that writes 
 - Replays of large outcomes over a narrow link timed out. Each had first made its response again, so their claims no longer
   left together, and the later answers waited behind the outcomes of the earlier. A service whose last outcome was too large to
   carry now claims first, which costs it nothing.
+- A claim that was sent again in a later term took its own open record for proof that its first attempt had recorded nothing. But that outcome could have been replayed and have expired
+  while the holder was frozen. Only the simulator keeps outcomes for less than their call's deadline, and a random seed found it.
 - The checker dated a run by its start. But a run can now start first and get its key last, once a very short retention has passed.
 
 ## When to claim

@@ -109,6 +109,10 @@ pub fn expired(world: &mut World) -> Script {
         u64::from(!replay.is_some_and(|it| it.replayed)),
         0,
     )?;
+    // The repeat is then the first attempt of its term.
+    if let Some(leader) = world.leader_of(ledger).filter(|_| world.dice.percent(50)) {
+        world.strike(Fault::Freeze, leader, secs(1));
+    }
     world.run_for(span);
     world.wait_for_answers()
 }

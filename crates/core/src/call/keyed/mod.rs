@@ -34,7 +34,7 @@ use self::claiming::Claimant;
 use self::habits::Habits;
 use self::parked::{PARKED_FOR, Parked};
 use super::{AcceptedCall, Arrival, CallId, Deadline, FencedResult, never_started, rejection};
-use crate::config::{LEASE, TICK};
+use crate::config::{LEASE, TICK, min_elapsed};
 use crate::io::{Io, Signal};
 use crate::shard::lease::{Claim, LeaseRun, RouteLeases};
 use crate::shard::rpc::{RpcCaller, may_be_repeat};
@@ -232,11 +232,14 @@ impl Keyed {
     }
 
     /// The answer that follows is to a claim that was sent twice. A rejection says nothing of the first
-    /// attempt, and a record rules out only those of earlier terms.
+    /// attempt, and a record rules out only those of earlier terms, whose own would still be kept.
     pub fn doubt(&mut self, id: CallId, found: &ShardResponse, asked: Instant, now: Instant) {
         if let Some(call) = self.calls.get_mut(id).filter(|call| call.carried.is_some()) {
-            call.may_yet_count |=
-                matches!(found, ShardResponse::Rejected(_)) || may_be_repeat(asked, asked, now);
+            let may_have_expired = matches!(&call.stage, Stage::Claiming(claimant)
+                if now - claimant.since >= min_elapsed(call.retention));
+            call.may_yet_count |= matches!(found, ShardResponse::Rejected(_))
+                || may_be_repeat(asked, asked, now)
+                || may_have_expired;
         }
     }
 
