@@ -56,6 +56,29 @@ pub fn body(bytes: &[u8]) -> anyhow::Result<()> {
     write(printable(&String::from_utf8_lossy(bytes).replace("\r\n", "\n")).as_bytes())
 }
 
+/// Prints a body in pieces, as [`body`] does. It holds the start of a character that the next piece ends.
+#[derive(Default)]
+pub struct Pieces(Vec<u8>);
+
+impl Pieces {
+    pub fn print(&mut self, piece: &[u8]) -> anyhow::Result<()> {
+        if !io::stdout().is_terminal() {
+            return write(piece);
+        }
+        body(&self.complete(piece))
+    }
+
+    pub fn finish(self) -> anyhow::Result<()> {
+        body(&self.0)
+    }
+
+    fn complete(&mut self, piece: &[u8]) -> Vec<u8> {
+        self.0.extend(piece);
+        let held = self.0.utf8_chunks().last().map_or(0, |it| it.invalid().len());
+        self.0.drain(..self.0.len() - held).collect()
+    }
+}
+
 fn write(bytes: &[u8]) -> anyhow::Result<()> {
     let mut stdout = io::stdout().lock();
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
@@ -109,6 +132,13 @@ mod tests {
     #[test]
     fn control_characters_are_spelled_out() {
         assert_eq!(printable("é\u{1b}[2J\r\u{9b}\n"), "é\\u{1b}[2J\\r\\u{9b}\n");
+    }
+
+    #[test]
+    fn a_character_may_span_two_pieces() {
+        let mut pieces = Pieces::default();
+        assert_eq!(pieces.complete(b"a\xe2\x82"), b"a");
+        assert_eq!(pieces.complete(b"\xacb"), "€b".as_bytes());
     }
 
     #[test]

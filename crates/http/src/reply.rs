@@ -43,7 +43,7 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
     let headers = answer.headers_mut();
     headers.insert(
         headers::OUTCOME,
-        HeaderValue::from_static(if is_head { "streaming" } else { kind.as_str() }),
+        HeaderValue::from_static(if is_head { header::STREAMING } else { kind.as_str() }),
     );
     if let Some(generation) = reply.generation {
         headers.insert(headers::GENERATION, generation.0.into());

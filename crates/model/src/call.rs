@@ -29,6 +29,8 @@ pub mod header {
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
     pub const CLUSTER: &str = "torpor-cluster";
     pub const OUTCOME: &str = "torpor-outcome";
+    /// The value of [`OUTCOME`] in the head of a stream.
+    pub const STREAMING: &str = "streaming";
     pub const GENERATION: &str = "torpor-generation";
     pub const CALL_ID: &str = "torpor-call-id";
     pub const REVISION: &str = "torpor-revision";

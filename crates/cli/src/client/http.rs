@@ -12,9 +12,11 @@ use bytes::Bytes;
 use http::uri::Authority;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use torpor_model::Invalid;
 use torpor_model::cluster_file::ClusterFile;
 use torpor_tls::{Authority as Issuer, Dialer, Stream, is_loopback};
@@ -110,27 +112,74 @@ impl fmt::Display for Address {
 /// Fails with [`Exit::Refused`] if nothing was sent, and otherwise with [`Exit::Unknown`].
 pub async fn exchange(
     address: &Address,
-    mut request: Request<Bytes>,
+    request: Request<Bytes>,
     wait: Duration,
 ) -> Result<Response<Bytes>, Stop> {
+    whole(open(address, request, wait).await?).await
+}
+
+/// As [`exchange`], up to the answer's head. `wait` covers the body too.
+pub async fn open(
+    address: &Address,
+    mut request: Request<Bytes>,
+    wait: Duration,
+) -> Result<Response<Body>, Stop> {
     let host = address.authority.as_str().parse().expect("an authority is a header value");
     request.headers_mut().entry(http::header::HOST).or_insert(host);
     let has_token = request.headers().contains_key(http::header::AUTHORIZATION);
-    let stream =
-        within(CONNECT_TIMEOUT.min(wait), connect(address, has_token)).await.map_err(|error| {
-            Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
-        })?;
-    within(wait, send(stream, request))
-        .await
-        .map_err(|error| Exit::Unknown.because(format_args!("no answer from {address}: {error:#}")))
+    let connecting = Deadline::after(CONNECT_TIMEOUT.min(wait));
+    let stream = connecting.limit(connect(address, has_token)).await.map_err(|error| {
+        Exit::Refused.because(format_args!("cannot connect to {address}: {error:#}"))
+    })?;
+    let (deadline, mut connection) = (Deadline::after(wait), JoinSet::new());
+    let answer = deadline.limit(send(stream, request, &mut connection)).await;
+    let (answer, from) = (answer.map_err(|error| unanswered(address, error))?, address.clone());
+    Ok(answer.map(|incoming| Body { incoming, from, deadline, _connection: connection }))
 }
 
-async fn within<T>(
+/// The body of an answer, as it comes.
+pub struct Body {
+    incoming: Incoming,
+    from: Address,
+    deadline: Deadline,
+    /// Dropping it closes the connection.
+    _connection: JoinSet<hyper::Result<()>>,
+}
+
+impl Body {
+    /// None at the body's clean end.
+    pub async fn piece(&mut self) -> anyhow::Result<Option<Bytes>> {
+        let frame = async { Ok(self.incoming.frame().await.transpose()?) };
+        Ok(self.deadline.limit(frame).await?.map(|frame| frame.into_data().unwrap_or_default()))
+    }
+}
+
+pub async fn whole(answer: Response<Body>) -> Result<Response<Bytes>, Stop> {
+    let (head, mut body) = answer.into_parts();
+    let all = Limited::new(&mut body.incoming, ANSWER_BYTES_MAX).collect();
+    let all = body.deadline.limit(async { all.await.map_err(anyhow::Error::from_boxed) }).await;
+    Ok(Response::from_parts(head, all.map_err(|error| unanswered(&body.from, error))?.to_bytes()))
+}
+
+fn unanswered(address: &Address, error: anyhow::Error) -> Stop {
+    Exit::Unknown.because(format_args!("no answer from {address}: {error:#}"))
+}
+
+#[derive(Clone, Copy)]
+struct Deadline {
+    start: Instant,
     wait: Duration,
-    work: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<T> {
-    let late = |_| anyhow::anyhow!("gave up after {}", humantime::format_duration(wait));
-    timeout(wait, work).await.map_err(late)?
+}
+
+impl Deadline {
+    fn after(wait: Duration) -> Deadline {
+        Deadline { start: Instant::now(), wait }
+    }
+
+    async fn limit<T>(self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        let late = |_| anyhow::anyhow!("gave up after {}", humantime::format_duration(self.wait));
+        timeout_at(self.start + self.wait, work).await.map_err(late)?
+    }
 }
 
 async fn connect(address: &Address, has_token: bool) -> anyhow::Result<Box<dyn Stream>> {
@@ -145,19 +194,18 @@ async fn connect(address: &Address, has_token: bool) -> anyhow::Result<Box<dyn S
     Dialer::new(&address.issuer, address.authority.host(), "http/1.1")?.secure(stream).await
 }
 
-async fn send(stream: Box<dyn Stream>, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
+async fn send(
+    stream: Box<dyn Stream>,
+    request: Request<Bytes>,
+    driver: &mut JoinSet<hyper::Result<()>>,
+) -> anyhow::Result<Response<Incoming>> {
     let (mut sender, connection) = hyper::client::conn::http1::Builder::new()
         .max_headers(ANSWER_HEADERS_MAX)
         .handshake(TokioIo::new(stream))
         .await?;
-    // Dropping the set closes the connection, also when the deadline cancels this exchange.
-    let mut driver = tokio::task::JoinSet::new();
     driver.spawn(connection);
     let meter = request.extensions().get::<Meter>().cloned().unwrap_or_default();
-    let (head, body) =
-        sender.send_request(request.map(|body| meter.body(body))).await?.into_parts();
-    let body = Limited::new(body, ANSWER_BYTES_MAX).collect().await;
-    Ok(Response::from_parts(head, body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
+    Ok(sender.send_request(request.map(|body| meter.body(body))).await?)
 }
 
 #[cfg(test)]

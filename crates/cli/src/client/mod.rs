@@ -26,7 +26,7 @@ use torpor_model::api::{Acknowledgment, ChangeBody, Page};
 use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Release, ServiceId};
 
-pub use self::http::{Address, exchange};
+pub use self::http::{Address, Body, exchange, open, whole};
 use self::meter::Meter;
 pub use self::proxy::Proxy;
 use crate::exit::{self, Attempts, Exit, Stop};

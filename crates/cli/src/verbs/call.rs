@@ -3,18 +3,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http::uri::PathAndQuery;
-use http::{HeaderName, HeaderValue, Method, Request, Response};
+use http::{HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use serde::Deserialize;
 use torpor_model::api::RecordedOutcome;
 use torpor_model::call::{REPEAT_ADVICE, header};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::{CallKey, Code, Generation, Name, OutcomeKind, Problem, ServiceId, Span};
 
-use crate::client::{self, Health, exchange};
+use crate::client::{self, Body, Health};
 use crate::exit::{self, Exit, Stop};
 use crate::input::{read_at_most, take_at_most};
 use crate::output;
@@ -66,8 +66,11 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
 
     let wait = timeout.map_or(TIMEOUT_MAX, |timeout| timeout.min(TIMEOUT_MAX)).0 + ANSWER_GRACE;
     let advise = |stop| advise(stop, &id, key.as_ref());
-    let answer = exchange(&entry, request, wait).await.map_err(advise)?;
-    report(&answer, settings, advise)
+    let answer = client::open(&entry, request, wait).await.map_err(advise)?;
+    if is_stream(&answer) && !settings.json {
+        return print_stream(answer).await;
+    }
+    report(&client::whole(answer).await.map_err(advise)?, settings, advise)
 }
 
 impl Arguments {
@@ -120,7 +123,35 @@ fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     }
 }
 
-/// Prints the answer, and returns how the call ended.
+fn is_stream<B>(answer: &Response<B>) -> bool {
+    answer.headers().get(header::OUTCOME).is_some_and(|it| it == header::STREAMING)
+}
+
+/// Prints each piece as it comes. The call has succeeded only if its body ends cleanly.
+async fn print_stream(mut answer: Response<Body>) -> anyhow::Result<()> {
+    tell_of_status(answer.status());
+    let printing = async {
+        let mut printer = output::Pieces::default();
+        while let Some(piece) = answer.body_mut().piece().await? {
+            printer.print(&piece)?;
+            ensure!(!output::reader_left(), "nobody reads the output");
+        }
+        printer.finish()
+    };
+    let Err(error) = printing.await else { return Ok(()) };
+    let id = answer.headers().get(header::CALL_ID).and_then(|it| it.to_str().ok()).unwrap_or("ID");
+    bail!(Exit::Unknown.because(format_args!(
+        "the stream broke off: {error:#}\n`torpor requests --id {id}` shows how the call ended."
+    )))
+}
+
+fn tell_of_status(status: StatusCode) {
+    if !status.is_success() {
+        output::progress(format_args!("The service answered {status}"));
+    }
+}
+
+/// Prints a whole answer, and returns how the call ended.
 fn report(
     answer: &Response<Bytes>,
     settings: &Settings,
@@ -128,7 +159,8 @@ fn report(
 ) -> anyhow::Result<()> {
     let text = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
     let status = answer.status();
-    let Ok(outcome) = OutcomeKind::deserialize(serde_json::json!(text(header::OUTCOME))) else {
+    let stated = OutcomeKind::deserialize(serde_json::json!(text(header::OUTCOME))).ok();
+    let Some(outcome) = stated.or(is_stream(answer).then_some(OutcomeKind::Success)) else {
         let foreign = format_args!("the answer, {status}, is not a Torpor node's");
         bail!(advise(Exit::Unknown.because(foreign)));
     };
@@ -148,9 +180,7 @@ fn report(
         };
         output::result(settings.json, &recorded, "")
     } else if success {
-        if !status.is_success() {
-            output::progress(format_args!("The service answered {status}"));
-        }
+        tell_of_status(status);
         output::body(answer.body())
     } else {
         Ok(())

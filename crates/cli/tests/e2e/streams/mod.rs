@@ -3,12 +3,13 @@
 mod hops;
 mod relays;
 
+use std::fs::File;
 use std::io::Write;
 
 use http::Version;
 
-use crate::harness::process::{self, Signal};
-use crate::harness::{Cluster, Flow, OPEN_LOOPBACK, raw, repo, wait_until};
+use crate::harness::process::{self, Owned, Signal};
+use crate::harness::{Cluster, Flow, OPEN_LOOPBACK, raw, repo, wait_for, wait_until};
 
 const FLOW: &str = "guests/flow.wasm";
 const GUESTS: [&str; 4] = ["p2", "p3", "p2-whole", "p3-whole"];
@@ -63,6 +64,30 @@ fn an_event_arrives_before_the_next_is_made_and_a_client_that_leaves_frees_its_c
         drop(flow);
         cluster.wait_busy(0, 0);
     }
+}
+
+#[test]
+fn the_command_prints_a_stream_as_it_comes_and_exits_0_only_at_a_clean_end() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    let call = |arguments: &[&str]| cluster.cli(&[&["call", "flow"], arguments].concat());
+    assert_eq!(call(&["/events/2/1"]).ok(), "data: 0\n\ndata: 1\n\n");
+    assert_eq!(call(&["/bytes/1000000"]).ok().len(), 1_000_000);
+    assert_eq!(call(&["/bytes/1000000", "--json"]).json()["outcome"], "success");
+
+    let printed = cluster.path("printed");
+    let mut command = cluster.command(&["call", "flow", ONE_EVENT]);
+    let command = command.stdout(File::create(&printed).unwrap());
+    let mut running = None;
+    wait_until("the first event", || {
+        // A call that was refused for now is made again.
+        if running.as_mut().is_none_or(|it: &mut Owned| it.ended().is_some()) {
+            running = Some(Owned::spawn(command));
+        }
+        std::fs::read(&printed).unwrap() == b"data: 0\n\n"
+    });
+    cluster.kill(0);
+    assert_eq!(wait_for("its end", || running.as_mut()?.ended()).code(), Some(5));
 }
 
 #[test]
