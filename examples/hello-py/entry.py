@@ -2,7 +2,7 @@
 
 import os
 
-from torpor_runtime import client, generators, heap, imports, warm_up, wsgi
+from torpor_runtime import client, generators, heap, imports, sockets, warm_up, wsgi
 from wit_world import exports
 from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
@@ -39,6 +39,7 @@ class WitWorld:
         return log
 
 
-imports.adapt(client.ADAPTERS)
+sockets.open_to_calls()
+imports.adapt(client.ADAPTERS | {"tempfile": wsgi.spool_in_memory})
 imports.keep()
 heap.seal()

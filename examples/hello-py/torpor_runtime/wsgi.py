@@ -22,6 +22,11 @@ Headers = list[tuple[str, str]]
 Write = Callable[[bytes], object]
 
 
+def spool_in_memory(tempfile: Any) -> None:
+    """Frameworks move a large upload to a temporary file, and a component has none."""
+    tempfile.SpooledTemporaryFile.rollover = lambda _: None
+
+
 def environ_of(
     method: str,
     scheme: str,

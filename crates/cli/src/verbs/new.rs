@@ -62,6 +62,7 @@ const PYTHON: &[(&str, &str)] = &python!(
     "torpor_runtime/heap.py",
     "torpor_runtime/imports.py",
     "torpor_runtime/messages.py",
+    "torpor_runtime/sockets.py",
     "torpor_runtime/warm_up.py",
     "torpor_runtime/wsgi.py"
 );

@@ -44,6 +44,13 @@ fn the_weather_example_runs_flask_and_requests() {
     assert!(origin.requests()[0].starts_with("POST /forecast "));
     assert!(call().header("cookie", "city=Oslo").send().whole().contains(r#"value="Oslo""#));
     assert_eq!(cluster.call(0, "app", "/other").send().status, 404);
+
+    // Flask would move a file of this size to the disk.
+    let (part, photo) = ("--b\r\ncontent-disposition: form-data; name", "x".repeat(1 << 20));
+    let form =
+        format!("{part}=photo; filename=a\r\n\r\n{photo}\r\n{part}=city\r\n\r\nRome\r\n--b--\r\n");
+    let page = call().header("content-type", "multipart/form-data; boundary=b").post(form).send();
+    assert!(page.whole().contains("<p>city: Rome</p>"), "{page:?}");
 }
 
 #[test]

@@ -106,7 +106,13 @@ fn python_uses_postgresql_and_outlives_it() {
     let (cluster, mut postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
     cluster.cli(&["new", SERVICE, "--language", "python"]).ok();
     let example = |file| fs::read_to_string(repo(&format!("examples/guestbook/python/{file}")));
-    fs::write(cluster.path("guestbook/app.py"), example("app.py").unwrap()).unwrap();
+    // As `urllib3` does when it is imported.
+    let probe = "
+import contextlib, socket
+with contextlib.suppress(OSError), socket.socket() as probe:
+    probe.bind(('127.0.0.1', 0))
+";
+    fs::write(cluster.path("guestbook/app.py"), example("app.py").unwrap() + probe).unwrap();
     for (from, to) in [("more.toml", "torpor.toml"), ("requirements.txt", "requirements.txt")] {
         let more = example(from).unwrap().replace("postgres://localhost", &grant(&postgres));
         let path = cluster.path(SERVICE).join(to);
