@@ -18,7 +18,7 @@ takes them from the `spin-sdk` wheel. The first try left that wheel unpacked in 
 | Python | 31 s | 9 s |
 | JavaScript | 45 s | 12 s |
 
-These are one run each, all three at once, with a debug `torpor`, a nearby package cache, and a load average of 80 on 32 cores.
+These are one run each, all three at once, with a debug `torpor`, quick downloads, and a load average of 80 on 32 cores.
 
 **`check` starts the real compiler process.** A validator of its own would be quicker, but would drift, and could not see
 a compile that passes its limits. One rule is repeated, that initial memory fits `limits.memory`, because a cluster

@@ -47,7 +47,7 @@ What the newest shares with older backups is read in each run, and is mended.
 
 ## What we got wrong
 
-An independent tester damaged each file of a folder in four ways, and failed or killed a run at its calls to the file system. That found four holes, which now have tests:
+An independent audit damaged each file of a folder in four ways, and failed or killed a run at its calls to the file system. That found four holes, which now have tests:
 
 | Hole | Fix |
 |---|---|

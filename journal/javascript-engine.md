@@ -19,7 +19,7 @@ So `jose`, `marked`, Hono's `etag` and the MCP SDK failed. An edit took 9 to 12 
 
 The set favours the last row. Many cases were written to show StarlingMonkey's faults, and our web APIs were written with the older 357 in view.
 So we then tried 41 new ones that aim at our own code, and 32 agreed with Node. Two gave wrong bytes, and are mended: a byte order mark in a form's field, and a fraction as
-a slice's start. The other seven throw, lack a function, pass the memory limit, or accept or show what Node does not. A tester then found a fault of QuickJS itself, which misread the offset in `2031-04-05 10:00:00-05:30`. `web/dates.ts` mends that.
+a slice's start. The other seven throw, lack a function, pass the memory limit, or accept or show what Node does not. An audit then found a fault of QuickJS itself, which misread the offset in `2031-04-05 10:00:00-05:30`. `web/dates.ts` mends that.
 We did not run the web platform's own tests.
 
 One thing got worse: calls nest about 600 deep, where StarlingMonkey passed 1,000. A frame takes 600 bytes of a guest's 512 KiB of stack.

@@ -2,7 +2,7 @@
 
 The guard has since gone, with [its engine](javascript-engine.md).
 
-**The problem.** Testers found the engine's silent faults one at a time, and each got a patch. Three more were open: a stored string erased its value,
+**The problem.** Audits found the engine's silent faults one at a time, and each got a patch. Three more were open: a stored string erased its value,
 a proxy passed on packed bytes, and locales were ignored. Nothing told us how many were left.
 
 **How we looked.** We wrote about 460 ordinary uses of the language and the web's APIs, and compared a guest's answers with those of Node 24.

@@ -1,6 +1,6 @@
 # Expanding only what a call touches
 
-**The problem.** A wake expands its whole image, which is 43% of a Python wake's CPU. A study had found that a call touches a fifth of it.
+**The problem.** A wake expands its whole image, which is 43% of a Python wake's CPU. A trial had found that a call touches a fifth of it.
 
 Figures are from one core of a virtual machine with a load average of 30 to 40. Ten copies of each app wake in turn, in four rounds.
 

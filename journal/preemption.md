@@ -1,6 +1,6 @@
 # Preempting with no epoch checks
 
-**The problem.** Wasmtime checks an epoch at each function's entry and in each loop. An interpreter does that for every instruction of its own, and a study put the cost at 18%.
+**The problem.** Wasmtime checks an epoch at each function's entry and in each loop. An interpreter does that for every instruction of its own, and a trial put the cost at 18%.
 
 | Option | Verdict |
 |---|---|

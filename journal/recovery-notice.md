@@ -3,7 +3,7 @@
 ## The problem
 
 A recovery used to keep its silent members. One that came back merged its map with the cluster's, dropped its replicas, and was a member again. We
-chose that because a removed node could be told nothing. Each tester of that design found another way for two histories to meet, and each fix added a rule:
+chose that because a removed node could be told nothing. Each audit of that design found another way for two histories to meet, and each fix added a rule:
 blocks of numbers for rival recoveries, merged lists of members, removals that were taken back, a copy of the data folder before a drop, a second era for keys, and a
 node's judgment of whom to believe. Five expected failures were left. Three of them were seen on real processes:
 
@@ -60,7 +60,7 @@ decides: an empty one follows, and any other counts as shut out.
 ## What we got wrong
 
 **A member that joins after a rotation had no notice.** It cannot check the old signature, and links showed only the latest notice. Once the survivor was gone, nobody could tell the old
-majority, and a tester saw both sides acknowledge writes in full reach of each other. Now a link shows all notices, and a node takes a member's word for those up to its own epoch, which cannot
+majority, and an audit saw both sides acknowledge writes in full reach of each other. Now a link shows all notices, and a node takes a member's word for those up to its own epoch, which cannot
 shut it out. An inquiry also shows a machine the very notice that left it out, as it may trust neither the founding's authority nor the present one.
 
 **Machines that were removed after an earlier release's recovery served again.** That release told them to stop. We had deleted that, and there was no notice to take its place. Our first answer was a step in the

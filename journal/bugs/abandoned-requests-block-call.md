@@ -1,6 +1,6 @@
 # Sixteen dropped requests blocked every later host call
 
-**Found by** an independent tester of guests. A guest gave up on 16 requests to a silent server, and its next key-value write hung until the deadline.
+**Found by** an independent audit of guests. A guest gave up on 16 requests to a silent server, and its next key-value write hung until the deadline.
 
 **Cause.** A host call keeps one of 16 permits until the node answers it, and nothing told the node that the guest had stopped waiting. The wait for a permit also
 ignored the request's timeouts.

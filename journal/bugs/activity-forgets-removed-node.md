@@ -1,6 +1,6 @@
 # Activity shrank after a removal, and passed for whole
 
-**Found by** an independent tester of the console. After `node remove`, 40 calls with 20 failures became 20 calls with none, with no `partial` and no `silent`.
+**Found by** an independent audit of the console. After `node remove`, 40 calls with 20 failures became 20 calls with none, with no `partial` and no `silent`.
 
 **Cause.** Each node keeps its own tallies, and only present members are asked or named.
 

@@ -1,6 +1,6 @@
 # Activity that a node had lost was shown as whole
 
-**Found by** independent testers of the console and of clocks. After a restart of the node that had answered 20 failures, the
+**Found by** independent audits of the console and of clocks. After a restart of the node that had answered 20 failures, the
 console said that nothing had failed. With one clock ten minutes ahead, a third of the calls were missing.
 
 **Cause.** A node's history is in memory, by its own clock. It answered zero for any step that it did not have.

@@ -1,6 +1,6 @@
 # The documents said that a removed member's address stays taken
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** An invitation at a removed member's address succeeded, where the table of the API promised 409.
 

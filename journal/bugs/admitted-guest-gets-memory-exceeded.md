@@ -1,6 +1,6 @@
 # A full host failed calls that it should have refused
 
-**Found by** an independent tester, from a caveat in this journal. Of 60 calls that each used 4 of their 128 MiB, 43 got `memory_exceeded` and none was refused.
+**Found by** an independent audit, from a caveat in this journal. Of 60 calls that each used 4 of their 128 MiB, 43 got `memory_exceeded` and none was refused.
 
 **Cause.** A start set aside only the initial memory, under the same ceiling as growth. Starts took the last byte, and each failure made room for the next one to fail.
 

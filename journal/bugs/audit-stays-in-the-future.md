@@ -1,6 +1,6 @@
 # One audit entry from a wrong future put all later ones out of order
 
-**Found by** an independent tester of clocks, by reading. After the clock had once been ahead, every later change of a tenant's
+**Found by** an independent audit of clocks, by reading. After the clock had once been ahead, every later change of a tenant's
 tokens or quotas was listed as newer than all changes of its services, until that time came.
 
 **Cause.** An entry about a tenant never sorted before the one that came before it. And the reinstating of a token was dated by

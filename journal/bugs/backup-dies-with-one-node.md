@@ -1,6 +1,6 @@
 # A backup ended when one node died between its probe and its request
 
-**Found by** an independent tester of the operator's tools. It exited 3, and said to start the cluster.
+**Found by** an independent audit of the operator's tools. It exited 3, and said to start the cluster.
 
 **Cause.** A refused connection was repeated only if that very request had reached a node before.
 

@@ -1,6 +1,6 @@
 # A backup said that it was not made, after it had replaced the earlier one
 
-**Found by** an independent tester of the operator's tools. The target disk had no room to rewrite a pack.
+**Found by** an independent audit of the operator's tools. The target disk had no room to rewrite a pack.
 
 **Cause.** Errors from freeing the earlier backup's room, which comes after the commit, were returned like any other.
 

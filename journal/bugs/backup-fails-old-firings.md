@@ -1,6 +1,6 @@
 # A backup turned earlier firings' successes into failures
 
-**Found by** an independent tester of clocks. With one clock ten minutes behind and another node down, a restore showed
+**Found by** an independent audit of clocks. With one clock ten minutes behind and another node down, a restore showed
 `lease_lost` for every firing of those minutes.
 
 **Cause.** The backup's start was the earlier of two readings, and firings that ended after it are kept as lost.

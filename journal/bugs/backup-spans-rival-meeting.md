@@ -1,6 +1,6 @@
 # A backup went on while two recoveries met, and its restored keys wrote twice
 
-**Found by** an independent tester of the operator's tools. Two halves of a cluster were recovered apart, and met while the later one was being backed up. The backup succeeded. After its restore, all 20 keys
+**Found by** an independent audit of the operator's tools. Two halves of a cluster were recovered apart, and met while the later one was being backed up. The backup succeeded. After its restore, all 20 keys
 that had run after the meeting wrote again.
 
 **Cause.** A backup broke off only if the cluster's era changed, and a meeting with an earlier rival leaves that as it is. So a ledger's mark came from one history and its keys from the other, whose clock was behind.

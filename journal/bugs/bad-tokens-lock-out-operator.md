@@ -1,6 +1,6 @@
 # Invented tokens locked the operator out while a shard was down
 
-**Found by** an independent tester of overload. 400 requests a second, each in the name of another tenant, took every control seat.
+**Found by** an independent audit of overload. 400 requests a second, each in the name of another tenant, took every control seat.
 
 **Cause.** A token's check waited 10 s for a leader, in a share of the tenant that the token claimed.
 

@@ -1,6 +1,6 @@
 # A 0.2 guest hung if it wrote a large body before handing over the head
 
-**Found by** an independent tester of guests. Over 128 KiB before `response-outparam.set` or `outgoing-handler.handle` hung until the deadline.
+**Found by** an independent audit of guests. Over 128 KiB before `response-outparam.set` or `outgoing-handler.handle` hung until the deadline.
 
 **Cause.** A body's channel held two chunks, and nothing reads it before the head is handed over.
 

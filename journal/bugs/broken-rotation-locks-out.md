@@ -1,6 +1,6 @@
 # An interrupted rotation and a lost node locked the operator out
 
-**Found by** an independent tester of the operator's tools. `rotate token` was interrupted, and then a node was lost. The rotation asked for
+**Found by** an independent audit of the operator's tools. `rotate token` was interrupted, and then a node was lost. The rotation asked for
 that node's removal, and `node remove` got 401 and asked for the rotation.
 
 **Cause.** The members had the new token, and the cluster file got it only at the end of the rotation.

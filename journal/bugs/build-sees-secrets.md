@@ -1,6 +1,6 @@
 # A build saw the secrets of its deploy
 
-**Found by** an independent tester of the clients, by reading. `deploy --build --secret KEY` left `KEY` in the environment of every build
+**Found by** an independent audit of the clients, by reading. `deploy --build --secret KEY` left `KEY` in the environment of every build
 script.
 
 **Cause.** Only the two tokens were removed.

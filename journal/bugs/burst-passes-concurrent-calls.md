@@ -1,6 +1,6 @@
 # A burst at a node that knew no quota ran whole
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** Under `concurrent_calls = 2`, 200 calls in one write to a node that had not seen the tenant lately all ran at once. Five were promised.
 

@@ -1,6 +1,6 @@
 # `torpor call` ran in another cluster than the one that was named
 
-**Found by** an independent tester of the clients. The control port was forwarded, and a local cluster had the same port for calls.
+**Found by** an independent audit of the clients. The control port was forwarded, and a local cluster had the same port for calls.
 
 **Cause.** The command joins the given host with the port that `/healthz` names, and nothing checked who listens there.
 

@@ -1,6 +1,6 @@
 # Callees' answers took a node past its memory
 
-**Found by** an independent tester of the clients, as a sibling of [repeats of one key](replays-fill-memory.md).
+**Found by** an independent audit of the clients, as a sibling of [repeats of one key](replays-fill-memory.md).
 
 **How it showed.** On a node of 512 MiB, 40 guests each made 16 calls with a key whose answer had 1 MB. While their cell host was paused for 1.5 s, the node and its children held 672 MiB.
 

@@ -1,6 +1,6 @@
 # A service call that was under way at the response was cut at the client's deadline
 
-**Found by** three independent testers: of guests, of the replicated state, and of clients' records.
+**Found by** three independent audits: of guests, of the replicated state, and of clients' records.
 
 **How it showed.** A guest began a call to another service, responded, and waited for that call, as the documents' own example does. With a short
 `Torpor-Timeout-Ms` the callee was stopped at the client's deadline. The client had its success, and no log said anything.

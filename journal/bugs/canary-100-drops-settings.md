@@ -1,6 +1,6 @@
 # A bare deploy with `--canary 100` dropped the canary's settings
 
-**Found by** an independent tester of the clients. The last step of a loop over 10, 50 and 100 put the old variables back.
+**Found by** an independent audit of the clients. The last step of a loop over 10, 50 and 100 put the old variables back.
 
 **Cause.** The canary's settings were taken only for 1 to 99.
 

@@ -1,6 +1,6 @@
 # A jump of the clock barred hours in which nothing had fired
 
-**Found by** an independent tester of clocks. After 17 days of a daily job, the clock went six hours ahead and came back. No
+**Found by** an independent audit of clocks. After 17 days of a daily job, the clock went six hours ahead and came back. No
 schedule fired for six hours.
 
 **Cause.** A shard keeps 16 stretches in which it has fired, and closed the narrowest gap first. So its oldest wide pauses stayed

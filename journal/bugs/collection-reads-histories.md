@@ -1,6 +1,6 @@
 # Collecting unused uploads read a whole history for each of them
 
-**Found by** an independent tester of bounds.
+**Found by** an independent audit of bounds.
 
 **How it showed.** A service with 100 large generations had 1,000 uploads that were never deployed. When they came due, other tenants' calls with keys failed for 15 s, on an idle node.
 

@@ -1,6 +1,6 @@
 # Key-value writes that come together pass the storage quota (partly open)
 
-**Found by** an independent tester of the fixes for quotas. With room for 30 values of 500 KB in three shards, 24 writers stored up to 13 more, and 60 writers up to 19. One writer stored none.
+**Found by** an independent audit of the fixes for quotas. With room for 30 values of 500 KB in three shards, 24 writers stored up to 13 more, and 60 writers up to 19. One writer stored none.
 
 **Cause.** A write used its shard's [portion](storage-quota-per-shard.md) only when it was applied. All that reached the leader before then, or that waited for the same standing, went into the log. Only the whole quota stopped them there.
 

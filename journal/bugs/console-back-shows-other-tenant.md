@@ -1,6 +1,6 @@
 # Back showed one tenant's page to the next
 
-**Found by** an independent tester of the console. After a sign-out and another tenant's sign-in in the same tab, Back showed the
+**Found by** an independent audit of the console. After a sign-out and another tenant's sign-in in the same tab, Back showed the
 first tenant's variables and log.
 
 **Cause.** The browser revives a whole document from its cache, and a part that was refused kept its last content.

@@ -1,6 +1,6 @@
 # "Busiest tenants" looked live while its node was frozen
 
-**Found by** an independent tester of the clients.
+**Found by** an independent audit of the clients.
 
 **Cause.** The card is drawn from the activity's answers, but stands outside the part that [is dimmed](console-frozen-looks-live.md) when those are late.
 

@@ -1,6 +1,6 @@
 # A double tap confirmed a rollback
 
-**Found by** an independent tester of the console. On a phone, the dialog's button appeared under the finger and took the second
+**Found by** an independent audit of the console. On a phone, the dialog's button appeared under the finger and took the second
 tap.
 
 **Cause.** The dialog took taps at once.

@@ -1,6 +1,6 @@
 # A refusal hid that a rollback may have been made
 
-**Found by** an independent tester of the console. After a lost answer, a second attempt that was refused said that nothing had
+**Found by** an independent audit of the console. After a lost answer, a second attempt that was refused said that nothing had
 changed.
 
 **Cause.** Each attempt was explained by itself.

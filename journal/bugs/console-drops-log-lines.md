@@ -1,6 +1,6 @@
 # The console dropped log lines with no sign
 
-**Found by** an independent tester of the console. Of a burst of 2,000 lines, 500 never appeared. Matches of a filter vanished,
+**Found by** an independent audit of the console. Of a burst of 2,000 lines, 500 never appeared. Matches of a filter vanished,
 and clearing it stopped the following.
 
 **Cause.** After a full page it skipped to the latest lines. It dropped the oldest lines whether or not they matched, and judged

@@ -1,6 +1,6 @@
 # A second Escape hid the answer to a rollback
 
-**Found by** an independent tester of the clients. The dialog closed as if cancelled, and the rollback was then made with no news, and no warning of a missing secret.
+**Found by** an independent audit of the clients. The dialog closed as if cancelled, and the rollback was then made with no news, and no warning of a missing secret.
 
 **Cause.** Chromium lets a page prevent only one `cancel` in a row.
 

@@ -1,6 +1,6 @@
 # Figures from a frozen node looked live
 
-**Found by** an independent tester of the console. They stayed unmarked for 26 s.
+**Found by** an independent audit of the console. They stayed unmarked for 26 s.
 
 **Cause.** Only a failed request dimmed them, and a request waits 25 s.
 

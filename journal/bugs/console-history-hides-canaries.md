@@ -1,6 +1,6 @@
 # The history hid canaries
 
-**Found by** an independent tester of the console. A canary and its rollout looked like the generation before them.
+**Found by** an independent audit of the console. A canary and its rollout looked like the generation before them.
 
 **Cause.** Only the stable revision's first digest was shown.
 

@@ -1,6 +1,6 @@
 # A late refusal signed the next user out
 
-**Found by** an independent tester of the console. A 401 for one token arrived after another had signed in.
+**Found by** an independent audit of the console. A 401 for one token arrived after another had signed in.
 
 **Cause.** Any 401 signed the tab out.
 

@@ -1,6 +1,6 @@
 # A pruned generation took the whole page
 
-**Found by** an independent tester of the console. An address that named it showed only an error.
+**Found by** an independent audit of the console. An address that named it showed only an error.
 
 **Cause.** One failed read failed the history too.
 

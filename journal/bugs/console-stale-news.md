@@ -1,6 +1,6 @@
 # News of a rollback outlived its generation
 
-**Found by** an independent tester of the console. "Generation 8 now takes the calls" stayed after a later deploy or delete.
+**Found by** an independent audit of the console. "Generation 8 now takes the calls" stayed after a later deploy or delete.
 
 **Cause.** Only the next dialog cleared it.
 

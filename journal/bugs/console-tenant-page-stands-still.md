@@ -1,6 +1,6 @@
 # A tenant's page never refreshed
 
-**Found by** an independent tester of the console. Services, usage and changes stayed as they were when the page was opened.
+**Found by** an independent audit of the console. Services, usage and changes stayed as they were when the page was opened.
 
 **Cause.** Those parts were loaded once.
 

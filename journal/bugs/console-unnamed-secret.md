@@ -1,6 +1,6 @@
 # A rollback removed a secret that it had not named
 
-**Found by** an independent tester of the console. Bringing back old secrets also removed a later one.
+**Found by** an independent audit of the console. Bringing back old secrets also removed a later one.
 
 **Cause.** The dialog listed only the old ones.
 

@@ -1,6 +1,6 @@
 # The copy from before a recovery came back
 
-**Found by** an independent tester of the fix that keeps that copy.
+**Found by** an independent audit of the fix that keeps that copy.
 
 **How it showed.** After the operator had deleted the copy, or after a rebuild from an empty disk, the next ordinary move copied the
 whole data folder again.

@@ -1,6 +1,6 @@
 # The copy before a recovery wanted room for the store's holes
 
-**Found by** an independent tester of the operator's tools, by reading. A unit test then showed it: the copy of a store with 512 MiB of holes took that much more.
+**Found by** an independent audit of the operator's tools, by reading. A unit test then showed it: the copy of a store with 512 MiB of holes took that much more.
 
 **Cause.** A store gives unused blocks back to the file system and keeps its length. The copy counted and wrote the whole length. So a node whose store had once been large could wait for room that it did not need.
 

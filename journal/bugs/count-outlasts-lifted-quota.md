@@ -1,6 +1,6 @@
 # A count outlasts a storage quota that is lifted and set again
 
-**Open. Found by** an independent tester of [the basis of a count](count-outlasts-recovery.md). A deploy's count waited 6 s for a paused shard. Meanwhile the quota of 10 MB was lifted, the tenant stored 8 MB,
+**Open. Found by** an independent audit of [the basis of a count](count-outlasts-recovery.md). A deploy's count waited 6 s for a paused shard. Meanwhile the quota of 10 MB was lifted, the tenant stored 8 MB,
 and the quota was set again. The tenant then came to 17.6 MB.
 
 **Cause.** Without a quota on storage, a book does not follow growth. A count's basis says only whether there is such a quota, so it is the same before and after. The count is taken, and lacks what

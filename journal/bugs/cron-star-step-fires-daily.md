@@ -1,6 +1,6 @@
 # `0 9 */1 * MON` fired every day
 
-**Found by** an independent tester who compared Torpor with the tools around it.
+**Found by** an independent audit that compared Torpor with the tools around it.
 
 **Cause.** Where a day and a weekday are both given, a date may match either. In Vixie's cron a field counts as given unless it begins with `*`. In our parser it counts unless it is a bare `*`.
 

@@ -1,6 +1,6 @@
 # A leader that is cut off from half of those that stay is not removed
 
-**Found by** an independent tester of members.
+**Found by** an independent audit of members.
 
 **How it showed.** Of three members, the one to be removed led a shard and had one broken link. `node remove` had not ended after 45 s. It ended at once when that member was killed. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # `torpor up` on a nearly full disk billed calls twice
 
-**Found by** an independent tester of [the fix that keeps usage over the end of `up`](up-loses-usage.md), before it was released. 600 calls were counted as about 880.
+**Found by** an independent audit of [the fix that keeps usage over the end of `up`](up-loses-usage.md), before it was released. 600 calls were counted as about 880.
 
 **Cause.** The journal was written under its final name, and a write that failed left its first part. That part had the calls, and lacked the reports that had covered them.
 

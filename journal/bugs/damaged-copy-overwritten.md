@@ -1,6 +1,6 @@
 # A store that was set aside was overwritten with an empty one
 
-**Found by** an independent tester of the store, by reading; a second tester showed it.
+**Found by** an independent audit of the store, by reading; a second audit showed it.
 
 **How it showed.** On a full disk a node set its damaged store aside and failed to make a new one. Its next start took the
 16 KiB of zeros for damage too, and renamed them over `store.damaged`, the only copy of the data.

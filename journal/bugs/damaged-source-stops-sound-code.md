@@ -1,6 +1,6 @@
 # One flipped bit in an engine's source stopped services whose native code was sound
 
-**Found by** an independent tester of members. One bit was flipped in a lone node's engine. All services ran until a second node joined, and then three of four were refused.
+**Found by** an independent audit of members. One bit was flipped in a lone node's engine. All services ran until a second node joined, and then three of four were refused.
 
 **Cause.** A record has two sections: what a cell host runs, and the source to compile that from. A call reads only the first. A peer's request or the scrub checks both,
 and marked the whole record as unusable, which hid it from cell hosts too. With the source damaged and no other copy, nothing could make it again.

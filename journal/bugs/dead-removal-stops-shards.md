@@ -1,6 +1,6 @@
 # Removing a dead member stopped all shards
 
-**Found by** an independent tester of the store, who tried the fix in [lower-quorum-counts-damage](lower-quorum-counts-damage.md).
+**Found by** an independent audit of the store, which tried the fix in [lower-quorum-counts-damage](lower-quorum-counts-damage.md).
 
 **How it showed.** Of four nodes, one was dead and another had a flipped bit that nothing had read. `node remove` of the dead one stopped the damaged one, and every shard then waited for the dead one.
 

@@ -1,6 +1,6 @@
 # A node whose packs were deleted while it ran never repaired itself
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** After `code/packs` was removed, every store failed and the node stayed unready. With one older pack removed,
 every later collection failed.

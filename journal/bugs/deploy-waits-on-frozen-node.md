@@ -1,6 +1,6 @@
 # A deploy waited ten minutes for a frozen node
 
-**Found by** an independent tester of the clients. Two other nodes were ready.
+**Found by** an independent audit of the clients. Two other nodes were ready.
 
 **Cause.** An upload may take 600 s, and nothing asked whether its node was alive.
 

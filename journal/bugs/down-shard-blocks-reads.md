@@ -1,6 +1,6 @@
 # Reads that waited for a down shard held up reads of healthy shards
 
-**Found by** an independent tester of [the turns for control reads](control-reads-starve-keys.md), before they were released. Beside 400 readers of shards that were down, the same tenant's reads of healthy ones took 2.5 s.
+**Found by** an independent audit of [the turns for control reads](control-reads-starve-keys.md), before they were released. Beside 400 readers of shards that were down, the same tenant's reads of healthy ones took 2.5 s.
 
 **Cause.** A node had one line of turns for all shards, and each read that hung kept a turn for 250 ms.
 

@@ -1,6 +1,6 @@
 # A cursor of the older key-value draft died with its handle
 
-**Found by** an independent tester of clients and connectors. Paging over two calls failed. A cursor from another handle could also give another page with no error.
+**Found by** an independent audit of clients and connectors. Paging over two calls failed. A cursor from another handle could also give another page with no error.
 
 **Cause.** That draft's cursors are numbers, and ours were indexes into a list in the handle.
 

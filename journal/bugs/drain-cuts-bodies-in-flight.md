@@ -1,6 +1,6 @@
 # A drain ended while a response was on its way
 
-**Found by** an independent tester of members, who tried the fix in [remove-cuts-bodies-in-flight](remove-cuts-bodies-in-flight.md).
+**Found by** an independent audit of members, which tried the fix in [remove-cuts-bodies-in-flight](remove-cuts-bodies-in-flight.md).
 
 **How it showed.** `node drain` exited 0 while a large response was still leaving the member. Switching the member off then ended that call as `lease_lost`.
 

@@ -1,6 +1,6 @@
 # A drained member's last clock reading counted for good
 
-**Found by** an independent tester of members and clocks. One of two members was drained and stayed up. A step of 5 s on both clocks then refused rollbacks, and a step back of five minutes stopped all schedules.
+**Found by** an independent audit of members and clocks. One of two members was drained and stayed up. A step of 5 s on both clocks then refused rollbacks, and a step back of five minutes stopped all schedules.
 
 **Cause.** A shard with fewer than three replicas counts the clocks of all members. But members sent their clocks outside their own groups only after a recovery. So the drained member was never read again,
 and its last reading counted as that of a node which is down.

@@ -1,6 +1,6 @@
 # `drain` ended when a link broke
 
-**Found by** an independent tester of calls, by reading. The simulator showed it.
+**Found by** an independent audit of calls, by reading. The simulator showed it.
 
 **How it showed.** The link between the member that was drained and the one that answered broke for a moment. The first counted as drained,
 while its calls still ran. So it did if that link stayed down for 2 s, or if the answering node was cut off from all. A member that the root's leader

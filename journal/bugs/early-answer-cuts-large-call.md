@@ -1,6 +1,6 @@
 # A large request was ended before its timeout
 
-**Found by** an independent tester of [the fix for slow bodies](slow-body-overruns-timeout.md), which brought it out. A request that came while its entry was paused for 260 ms got `deadline_exceeded` that much
+**Found by** an independent audit of [the fix for slow bodies](slow-body-overruns-timeout.md), which brought it out. A request that came while its entry was paused for 260 ms got `deadline_exceeded` that much
 too soon. One that took 6 s to its holder, and started on a generation with a `timeout` of 30 s, was ended at the 7 s of the generation before.
 
 **Cause.** The entry asked while the body was on its way, so it was told the service's timeout of that moment, and not the call's. That lacked the time for which the call lay unread.

@@ -1,6 +1,6 @@
 # An early answer cut an upload, which was reported as sent
 
-**Found by** an independent tester of guests. A server answered 202 at the head and read the 8 MiB body slowly. The node closed the socket halfway, and
+**Found by** an independent audit of guests. A server answered 202 at the head and read the 8 MiB body slowly. The node closed the socket halfway, and
 the guest's transmission future said `Ok`.
 
 **Cause.** Once the answer was read, the connection went among the idle ones while hyper was still writing, and the sweep dropped it. Nothing knew how much

@@ -1,6 +1,6 @@
 # A shard with lost code stayed on two replicas after an early drain
 
-**Found by** an independent tester of [the fix for lost code](lost-code-blocks-moves.md). A drain began before five members joined, and the shard stayed on two replicas beside them.
+**Found by** an independent audit of [the fix for lost code](lost-code-blocks-moves.md). A drain began before five members joined, and the shard stayed on two replicas beside them.
 
 **Cause.** `waits_with_few` compared with the size of the move that was planned before the joins, so that move was never given up. The same kept a shard on three replicas
 when a cluster grew from three to five, if a move had been planned at four.

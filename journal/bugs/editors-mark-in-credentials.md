@@ -1,6 +1,6 @@
 # A byte order mark made the cluster's files unreadable
 
-**Found by** an independent tester of the operator's tools. `cluster.json`, a node's `ca.pem` and `ca.key` were refused once an editor had
+**Found by** an independent audit of the operator's tools. `cluster.json`, a node's `ca.pem` and `ca.key` were refused once an editor had
 put a mark before them, with errors such as "expected value at line 1 column 1". `node invite` failed only after it had admitted the member.
 
 **Cause.** Each reader dropped the mark by itself, and most did not.

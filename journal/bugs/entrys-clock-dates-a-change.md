@@ -1,6 +1,6 @@
 # After a pause, one clock that was ahead dated a deploy
 
-**Found by** an independent tester of clocks. All nodes paused for 2 s while a deploy arrived. Its schedule started 45 s late with
+**Found by** an independent audit of clocks. All nodes paused for 2 s while a deploy arrived. Its schedule started 45 s late with
 no report. With the clock an hour ahead the shard was rewound, and another tenant missed ticks.
 
 **Cause.** Readings last 2 s. A leader that had none kept the time of the node that took the request.

@@ -1,6 +1,6 @@
 # A guest's error text took a secret to the client and the store
 
-**Found by** an independent tester of guests. A guest failed with an `internal-error` that quoted its API key. The 502, the key's outcome and the store's file all had it.
+**Found by** an independent audit of guests. A guest failed with an `internal-error` that quoted its API key. The 502, the key's outcome and the store's file all had it.
 
 **Cause.** The problem's detail was the error's whole text, and only log lines were masked. Those were masked after they had been escaped and cut, which hid secrets with quotes.
 

@@ -1,6 +1,6 @@
 # A node far from a tenant's leader never learned its quotas
 
-**Found by** reading the code, and then shown by an independent tester of the core.
+**Found by** reading the code, and then shown by an independent audit of the core.
 
 **How it showed.** With nodes 330 ms apart, all but the tenant's leader stored ten times its quota of data, and ran 20 calls under a quota of 2.
 

@@ -1,6 +1,6 @@
 # A firing that had answered was recorded as failed when its later work timed out
 
-**Found by** an independent tester of the core. With 15 ms between nodes, a guest answered 200 and then slept into its `timeout`. Three ticks of four were recorded as `deadline_exceeded`.
+**Found by** an independent audit of the core. With 15 ms between nodes, a guest answered 200 and then slept into its `timeout`. Three ticks of four were recorded as `deadline_exceeded`.
 
 **Cause.** The holder kept a firing's response until its guest ended, which was at the deadline. The leader gave up 20 ms later, before the success had come. A holder that died
 or lost its lease during that work took the response with it too. [The earlier fix](firing-fails-after-its-response.md) covered only what the holder could still pass on.

@@ -1,6 +1,6 @@
 # A firing's body was sent to its leader, and its success recorded as a failure
 
-**Found by** an independent tester. A schedule's guest answered 200 with 4 MB, well within its 2 s. Its holder had a link of 10 Mbit/s, and all four ticks were recorded as `deadline_exceeded`.
+**Found by** an independent audit. A schedule's guest answered 200 with 4 MB, well within its 2 s. Its holder had a link of 10 Mbit/s, and all four ticks were recorded as `deadline_exceeded`.
 
 **Cause.** Only the leader dropped the headers and the body, once they had arrived. The holder left them out only of its early word that a guest had responded.
 

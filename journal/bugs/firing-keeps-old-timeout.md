@@ -1,6 +1,6 @@
 # A firing ran a new generation under the old one's timeout
 
-**Found by** an independent tester of the replicated state. A deploy that raised the timeout just before a tick had its job cut at
+**Found by** an independent audit of the replicated state. A deploy that raised the timeout just before a tick had its job cut at
 the old 200 ms.
 
 **Cause.** The leader gave the firing the timeout that it had read with the claim, and a holder only ever lowers one. The claimed

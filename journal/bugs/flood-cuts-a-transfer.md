@@ -1,6 +1,6 @@
 # One tenant's flood had another's transfers closed
 
-**Found by** an independent tester of the bounds, who was looking for the reason why `floods::answers_that_nobody_takes_count` had failed once.
+**Found by** an independent audit of the bounds, which was looking for the reason why `floods::answers_that_nobody_takes_count` had failed once.
 
 **How it showed.** On a node of 512 MiB, 20 HTTP/2 connections asked for answers and took none. Up to a third of another tenant's 1 MiB calls then
 lost their connections while they were moving, with no answer.

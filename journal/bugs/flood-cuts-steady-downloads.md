@@ -1,10 +1,10 @@
 # Trickling uploads got another tenant's steady downloads cut
 
-**Found by** an independent tester of the listener's eviction. Beside 600 uploads of a byte every 40 ms, 6 to 9 of 16 downloads at 100 kB/s were cut after their 200.
+**Found by** an independent audit of the listener's eviction. Beside 600 uploads of a byte every 40 ms, 6 to 9 of 16 downloads at 100 kB/s were cut after their 200.
 
 **Cause.** The node sees a download move only when the kernel takes bytes, which it does in large steps. In between, the download counts as stalled. All moving connections were kept before stalled ones, whoever held them.
 
-**Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others. Another tester split the flood between two tenants, whose halves filled the listener.
+**Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others. Another audit split the flood between two tenants, whose halves filled the listener.
 So all tenants that move an eighth of the bound or more now share that half.
 
 **Not taken.** A least rate for counting as moving. Whatever the rate, a flood can just pass it.

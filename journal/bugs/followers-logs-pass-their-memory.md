@@ -1,6 +1,6 @@
 # Followers' longer logs could pass their part of a node's memory
 
-**Found by** an independent tester of the core, by reading.
+**Found by** an independent audit of the core, by reading.
 
 **Cause.** So that a lagging peer needs no snapshot after a change of leader, each follower kept up to four usual logs for it. A node leads about one shard and follows
 many, so nine shards could take 144 MiB where the logs' part is 16.

@@ -1,6 +1,6 @@
 # A recovery forgot members, and gave their numbers again
 
-**Found by** an independent tester of the operator's tools. A second tester followed it to lost writes.
+**Found by** an independent audit of the operator's tools. A second audit followed it to lost writes.
 
 **How it showed.** A cluster was recovered from a node that had missed a joining. The forgotten member came back, was in no list,
 and aborted at each health check. The next new member got its number, both voted as one, and two sides of a cut took writes.

@@ -1,6 +1,6 @@
 # A backup onto a full disk said to finish an upgrade
 
-**Found by** an independent tester of the operator's tools: "finish any upgrade first: the disk is full".
+**Found by** an independent audit of the operator's tools: "finish any upgrade first: the disk is full".
 
 **Cause.** Every failure to keep a node's code had that advice, which fits only code of another engine.
 

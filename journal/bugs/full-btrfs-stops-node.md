@@ -1,6 +1,6 @@
 # On a full Btrfs a node exited, and could not start
 
-**Found by** an independent tester of the operator's tools. The docs had admitted the exit.
+**Found by** an independent audit of the operator's tools. The docs had admitted the exit.
 
 **How it showed.** With another file taking every block, the node exited with "No space left on device", and again at each start.
 

@@ -1,6 +1,6 @@
 # A node with a full disk could not be replaced
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** With one disk full, a new node joined, and `node remove` of the full one never ended.
 

@@ -1,6 +1,6 @@
 # A node with no free block could not free its own garbage
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** On a full ext4, every collection after `torpor prune` failed with "No space left on device", and 95 MiB stayed.
 
@@ -16,7 +16,7 @@ end, 4 MiB at a time, and cut shorter after each step, which takes a checkpoint 
 **Tests.** `a_collection_on_a_full_disk_borrows_the_room_that_it_needs` and `a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end` in the packs, and
 `the_spare_is_lent_in_part_and_taken_again` in the store.
 
-**What the cutting broke.** An independent tester kept a backup with `cp -al`, and made the next on a short disk. Its collection cut a pack that the kept copy shared, which then
+**What the cutting broke.** An independent audit kept a backup with `cp -al`, and made the next on a short disk. Its collection cut a pack that the kept copy shared, which then
 no longer restored. A pack with several links is now never cut, as `a_pack_that_a_copy_links_to_is_never_cut` shows.
 
 **Still open.** A record must be whole somewhere at every moment, so one that is larger than the loan cannot move. Deleting a pack with another link would free nothing.

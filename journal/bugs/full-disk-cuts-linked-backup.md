@@ -1,6 +1,6 @@
 # On a short disk, the next backup cut the packs of a linked copy
 
-**Found by** an independent tester of recent fixes, before they were released. A backup was kept with `cp -al`, and no longer restored once the next had been made.
+**Found by** an independent audit of recent fixes, before they were released. A backup was kept with `cp -al`, and no longer restored once the next had been made.
 
 **Cause.** Two fixes met. [One](linked-backup-copy-breaks.md) counted on packs never changing. [The other](full-disk-cannot-collect.md) made a collection on a full disk cut a pack shorter in place.
 

@@ -1,6 +1,6 @@
 # Calls with keys of a tenant that was full lost half a second
 
-**Found by** an independent tester of the replicated state.
+**Found by** an independent audit of the replicated state.
 
 **How it showed.** On an idle node, a full tenant's replays with a deadline of 300 ms all got `outcome_unavailable`, and so did its first new key after the quota was lifted.
 

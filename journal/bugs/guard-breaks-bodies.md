@@ -1,6 +1,6 @@
 # The JavaScript guard broke `fetch(url, request)`, and sent used streams
 
-**Found by** an independent tester of the guard, before it was released. A request as options threw for every POST. A stream that had been read in part was sent as a whole body, where the bare engine throws.
+**Found by** an independent audit of the guard, before it was released. A request as options threw for every POST. A stream that had been read in part was sent as a whole body, where the bare engine throws.
 
 **Cause.** The guard made the options the prototype of a copy, so a request's getters ran on the wrong object. And it gave the engine a fresh stream, which hid the state of the real one.
 

@@ -1,6 +1,6 @@
 # The JavaScript guard still sent some used streams as whole bodies
 
-**Found by** an independent tester of [the guard's last repair](guard-breaks-bodies.md). A stream that had gone through `pipeThrough`, or was read after `new Response`, gave an empty or short 200. The bare engine throws.
+**Found by** an independent audit of [the guard's last repair](guard-breaks-bodies.md). A stream that had gone through `pipeThrough`, or was read after `new Response`, gave an empty or short 200. The bare engine throws.
 
 **Cause.** The guard's list of ways to touch a stream lacked `pipeThrough` and the readers' constructors. It asked only when the body was made, but takes its reader at the first pull. And `response.constructor` led past it.
 

@@ -1,6 +1,6 @@
 # With only a part of Landlock, a node started and never got ready
 
-**Found by** an independent tester of the clients. If `landlock_add_rule` or `landlock_restrict_self` failed, there was no refusal, and `--unconfined` did not help.
+**Found by** an independent audit of the clients. If `landlock_add_rule` or `landlock_restrict_self` failed, there was no refusal, and `--unconfined` did not help.
 
 **Cause.** The node's check only created a ruleset. Its children went further, failed, and were started again for ever.
 

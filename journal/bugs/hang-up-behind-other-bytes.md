@@ -1,6 +1,6 @@
 # A hang-up went unseen if any byte followed the request
 
-**Found by** an independent tester of the clients.
+**Found by** an independent audit of the clients.
 
 **How it showed.** An HTTP/1 call with no key ran to its end and wrote after its client had closed, if a pipelined request or a stray line end followed it.
 

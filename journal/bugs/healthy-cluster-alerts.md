@@ -1,6 +1,6 @@
 # A healthy cluster of over 17 nodes showed silent members and lost quorums
 
-**Found by** an independent tester of the operator's tools. With 19 idle nodes, the condition of `TorporLinkDown` held on 16 for good.
+**Found by** an independent audit of the operator's tools. With 19 idle nodes, the condition of `TorporLinkDown` held on 16 for good.
 
 **Cause.** Beyond 17 members, a pair that shares no group and has no work may not beat. `GET /v1/cluster` greets such members first.
 `/metrics` did not, and counted them as silent.

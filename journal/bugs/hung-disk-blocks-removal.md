@@ -1,6 +1,6 @@
 # One member's hung disk blocked the removal of another
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** With one member's file system frozen, the removal of a healthy node had not ended after 90 s. It took 1 s with that
 member killed.

@@ -1,6 +1,6 @@
 # A follower's hung disk made its leader fill its own link
 
-**Found by** an independent tester of the protocols. Healthy nodes sent 113 MiB/s for under 0.4 MB/s of writes.
+**Found by** an independent audit of the protocols. Healthy nodes sent 113 MiB/s for under 0.4 MB/s of writes.
 
 **Cause.** Such a follower answers heartbeats and drops appends. The `raft` crate takes each answer to a heartbeat as leave to send its probe again, or
 to pass its window, and here every round of reads is a heartbeat.

@@ -1,6 +1,6 @@
 # One replica's hung disk stalled the repair of a healthy node
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** A node that had missed deploys asked a peer with a frozen file system, and waited for ten minutes while three
 healthy replicas had the code.

@@ -1,6 +1,6 @@
 # One follower's hung disk stopped uploads on the healthy nodes
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** With one file system frozen, the other nodes answered no upload after about 18. With uploads that share an engine
 they went on, and passed their memory.

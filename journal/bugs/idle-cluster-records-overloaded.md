@@ -1,6 +1,6 @@
 # An idle cluster recorded keys as `overloaded`
 
-**Found by** an independent tester of clocks and deadlines.
+**Found by** an independent audit of clocks and deadlines.
 
 **How it showed.** A third of the keys whose deadlines were about one commit long got `outcome_unavailable`, and then `overloaded` for good, with nothing else running.
 

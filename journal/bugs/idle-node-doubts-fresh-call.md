@@ -1,6 +1,6 @@
 # An idle node refused a fresh call as one that had lain unread
 
-**Found by** an independent tester of the edge's fixes. It came with [the dating of unread calls](unread-call-has-a-wrong-date.md), and was never released.
+**Found by** an independent audit of the edge's fixes. It came with [the dating of unread calls](unread-call-has-a-wrong-date.md), and was never released.
 
 **How it showed.** A client sent a POST with a timeout of 500 ms about 38 ms after it had connected. Up to 8 of 200 such calls got `overloaded`.
 

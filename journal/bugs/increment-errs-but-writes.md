@@ -1,6 +1,6 @@
 # `increment` of the older key-value draft gave an error and still wrote
 
-**Found by** two independent testers, of the replicated state and of guests.
+**Found by** two independent audits, of the replicated state and of guests.
 
 **How it showed.** On a counter that held -5, each `increment` of `wasi:keyvalue@0.2.0-draft` answered with an error that had no code, and counted all the same.
 

@@ -1,6 +1,6 @@
 # After a change of leader, one tenant's long firings stopped the shard's other ticks
 
-**Found by** an independent tester of the core. Syncs took 200 ms, and a node joined while one tenant had 480 long firings. While those ended, another tenant's schedules
+**Found by** an independent audit of the core. Syncs took 200 ms, and a node joined while one tenant had 480 long firings. While those ended, another tenant's schedules
 fired nothing for 18 s, and 33 ticks were missed.
 
 **Cause.** A leader has one entry at a time that either ends inherited claims or makes new ones, and ending came first. It was due whenever the set of renewed claims had changed,

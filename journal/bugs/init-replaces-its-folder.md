@@ -1,6 +1,6 @@
 # `cluster init` could not fill a folder that was there
 
-**Found by** an independent tester of the operator's tools. `--out` failed on an empty mount point and on a link to an empty folder. A
+**Found by** an independent audit of the operator's tools. `--out` failed on an empty mount point and on a link to an empty folder. A
 folder of mode 0700 became 0755.
 
 **Cause.** The output was written beside the folder, and renamed over it. `node join` and `cluster restore` did the same.

@@ -1,6 +1,6 @@
 # An interrupted restore left half a folder, or a hidden copy for good
 
-**Found by** an independent tester of the operator's tools. After Ctrl-C, tenants' data and keys stayed in a folder with a random name. With
+**Found by** an independent audit of the operator's tools. After Ctrl-C, tenants' data and keys stayed in a folder with a random name. With
 `--data`, `up` would have founded an empty cluster in what was left.
 
 **Cause.** Only destructors cleaned up, and no signal was handled.

@@ -1,6 +1,6 @@
 # JavaScript could not clone or copy a request
 
-**Found by** an independent tester, from a caveat in this journal. `request.clone()` threw once the headers had been read, and `new Request(request)` trapped.
+**Found by** an independent audit, from a caveat in this journal. `request.clone()` threw once the headers had been read, and `new Request(request)` trapped.
 
 **Cause.** Both are faults of the engine with incoming requests, and show under other hosts too.
 

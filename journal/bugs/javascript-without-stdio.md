@@ -1,6 +1,6 @@
 # JavaScript built without stdio answered 200 with half a body
 
-**Found by** an independent tester, from a caveat in the documents. A stream gave a string, and the client got the chunks before it as a success.
+**Found by** an independent audit, from a caveat in the documents. A stream gave a string, and the client got the chunks before it as a success.
 
 **Cause.** The engine's only sign of a broken stream is a line on standard error, which `--disable stdio` removes. No host can tell such a call from a good one.
 

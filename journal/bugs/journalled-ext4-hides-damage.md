@@ -1,6 +1,6 @@
 # Direct reads were answered by the page cache
 
-**Found by** an independent tester of the store, who tried [the fix before it](read-back-misses-damage.md).
+**Found by** an independent audit of the store, which tried [the fix before it](read-back-misses-damage.md).
 
 **How it showed.** On ext4 with `data=journal`, a bit changed on the device below one of two nodes. `node remove` of the other found nothing, and the rows or the code were lost at the next boot.
 

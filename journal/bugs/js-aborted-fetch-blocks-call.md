@@ -1,6 +1,6 @@
 # Sixteen aborted fetches still block a JavaScript guest
 
-**Found by** an independent tester of [the fix for dropped requests](abandoned-requests-block-call.md). Each fetch is rejected on time, but its socket stays open, and the next one waits until the deadline.
+**Found by** an independent audit of [the fix for dropped requests](abandoned-requests-block-call.md). Each fetch is rejected on time, but its socket stays open, and the next one waits until the deadline.
 
 **Cause.** On an abort, the engine drops its pollable and keeps the response's future. To the host these are 16 requests that the guest may still ask for.
 

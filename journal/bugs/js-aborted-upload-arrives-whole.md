@@ -1,6 +1,6 @@
 # An upload that JavaScript had aborted arrived as whole
 
-**Found by** an independent tester of clients and connectors, who tried the fix in [js-ordinary-bodies-fail](js-ordinary-bodies-fail.md).
+**Found by** an independent audit of clients and connectors, which tried the fix in [js-ordinary-bodies-fail](js-ordinary-bodies-fail.md).
 
 **How it showed.** A guest aborted a streamed upload, got `AbortError`, and closed its writer in `finally`. The server then got a complete request with half the body.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `guard.js` gives each `fetch` of a stream its own gate, which never ends after the abort. The node sends no byte of a body before its end. The source is read out, and cancelled after 16 MiB.
 
-**First attempt.** It stopped and cancelled the source itself. Another independent tester showed that this froze a clone that was kept for a retry, missed the upload of a clone, and met the engine's trap on cancelling a piped body.
+**First attempt.** It stopped and cancelled the source itself. Another independent audit showed that this froze a clone that was kept for a retry, missed the upload of a clone, and met the engine's trap on cancelling a piped body.
 
 **Passed over.** Failing that stream, which fails the whole call.
 

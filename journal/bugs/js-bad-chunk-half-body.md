@@ -1,6 +1,6 @@
 # JavaScript answered 200 with half a body after a long bad chunk
 
-**Found by** an independent tester of guests. A stream gave a string of 200 KB where bytes belong.
+**Found by** an independent audit of guests. A stream gave a string of 200 KB where bytes belong.
 
 **Cause.** The engine finishes the body, and then prints its warning with the value. We acted at the end of that line. Printing took more than a slice, and the response left when the slice ended.
 

@@ -1,6 +1,6 @@
 # JavaScript took a cut gzip for whole
 
-**Found by** an independent tester of clients and connectors. Half a gzip file through `DecompressionStream` gave 200 with half the data.
+**Found by** an independent audit of clients and connectors. Half a gzip file through `DecompressionStream` gave 200 with half the data.
 
 **Cause.** The engine ignores what zlib returns. It only throws at the end, if input was left unread. So it misses data that is cut short, and a fault that
 shows in the very last byte, such as a wrong checksum of the `deflate` format. No host can see this: the guest closes a stream.

@@ -1,6 +1,6 @@
 # One JavaScript digest in 20,000 was wrong
 
-**Found by** an independent tester of clients and connectors.
+**Found by** an independent audit of clients and connectors.
 
 **Cause.** A small typed array has its bytes inside the object. The engine takes their address, and a collection can move them before they are read.
 

@@ -1,6 +1,6 @@
 # JavaScript sent a form as it was later
 
-**Found by** an independent tester of clients and connectors. A loop that changed one form and fetched with it sent the last values three times, or freed memory.
+**Found by** an independent audit of clients and connectors. A loop that changed one form and fetched with it sent the last values three times, or freed memory.
 
 **Cause.** The engine reads a `FormData` or `URLSearchParams` body only when it sends it.
 

@@ -1,6 +1,6 @@
 # JavaScript read a compressed answer as text
 
-**Found by** an independent tester of clients and connectors, who tried the fix in [js-ordinary-bodies-fail](js-ordinary-bodies-fail.md).
+**Found by** an independent audit of clients and connectors, which tried the fix in [js-ordinary-bodies-fail](js-ordinary-bodies-fail.md).
 
 **How it showed.** A guest passed on a browser's `Accept-Encoding`, read the answer with `text()`, and answered 200 with garbage.
 

@@ -1,6 +1,6 @@
 # A JavaScript HMAC key was freed memory
 
-**Found by** an independent tester of clients and connectors. A key imported as a JWK signed wrongly, and two services with different secrets accepted each other's signatures. A raw key went wrong after a garbage collection.
+**Found by** an independent audit of clients and connectors. A key imported as a JWK signed wrongly, and two services with different secrets accepted each other's signatures. A raw key went wrong after a garbage collection.
 
 **Cause.** The engine's key only points to the bytes that it was made from. Those of a JWK are freed at once. No host can see this, and there is no newer engine.
 

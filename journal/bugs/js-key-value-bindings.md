@@ -1,6 +1,6 @@
 # JavaScript's bindings store a string as nothing, and cannot count down
 
-**Found by** an independent tester of clients and connectors. `bucket.set(key, "text")` succeeded and stored an empty value. A negative `increment` trapped.
+**Found by** an independent audit of clients and connectors. `bucket.set(key, "text")` succeeded and stored an empty value. A negative `increment` trapped.
 
 **Cause.** The bindings that `componentize-js` generates take a value with no length in bytes for an empty list, and refuse a negative 64-bit argument.
 

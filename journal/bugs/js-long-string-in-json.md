@@ -1,6 +1,6 @@
 # JavaScript runs out of memory on a long string in JSON
 
-**Found by** an independent tester of clients and connectors.
+**Found by** an independent audit of clients and connectors.
 
 **How it showed.** At the default 128 MiB, `JSON.stringify` throws "out of memory" for a string of 2 MB, and `Response.json` from 1 MB. One of 9 MB works.
 

@@ -1,6 +1,6 @@
 # A URL's `searchParams` read freed memory
 
-**Found by** an independent tester of clients and connectors. After a garbage collection, `new URL(request.url).searchParams` gave null, or another URL's value, in a call that ended with 200.
+**Found by** an independent audit of clients and connectors. After a garbage collection, `new URL(request.url).searchParams` gave null, or another URL's value, in a call that ended with 200.
 
 **Cause.** The engine frees what the two objects share when the URL is collected. It also forgets a signal from `AbortSignal.any`, with its listeners.
 

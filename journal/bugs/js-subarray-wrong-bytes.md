@@ -1,6 +1,6 @@
 # JavaScript sent the wrong bytes for a view of a buffer
 
-**Found by** an independent tester of guests. A response's chunk `bytes.subarray(7)` gave the start of the buffer: the bytes that the guest had cut off.
+**Found by** an independent audit of guests. A response's chunk `bytes.subarray(7)` gave the start of the buffer: the bytes that the guest had cut off.
 
 **Cause.** The engine of componentize-js 0.23.0 ignores a chunk's offset. The host gets bytes, and cannot know that they are the wrong ones.
 

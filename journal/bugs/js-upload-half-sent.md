@@ -1,6 +1,6 @@
 # JavaScript sent half an upload as a whole one
 
-**Found by** an independent tester of guests. An upload's stream gave bytes and then a string. `fetch` was rejected, yet the server got a well-formed request with the first part.
+**Found by** an independent audit of guests. An upload's stream gave bytes and then a string. `fetch` was rejected, yet the server got a well-formed request with the first part.
 
 **Cause.** The engine finishes the body and prints nothing, so the host sees a good upload.
 

@@ -1,6 +1,6 @@
 # A JSON secret masked every brace in the log
 
-**Found by** an independent tester of clients and connectors. Also, `connected to postgres` became `connected to [secret]` beside a secret URL, which tells its start.
+**Found by** an independent audit of clients and connectors. Also, `connected to postgres` became `connected to [secret]` beside a secret URL, which tells its start.
 
 **Cause.** Every line of a secret was masked by itself, even `{`. The start of a secret was masked at the end of every line, though only a cut line can end in one.
 

@@ -1,6 +1,6 @@
 # A deploy or a prune erased the data that a delete had kept
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** After `torpor delete`, a deploy of the same name, as any pipeline makes on the next push, erased the key-value data for good and said nothing. So did `prune --keep 1`.
 

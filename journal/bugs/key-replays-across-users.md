@@ -1,6 +1,6 @@
 # A second user got the first one's answer by sending the same key
 
-**Found by** an independent tester who went through the admitted limits.
+**Found by** an independent audit that went through the admitted limits.
 
 **How it showed.** A service with default settings told its users apart by `X-User`, or by the header of an identity proxy. Another user, or nobody, sent the same
 key and request, and got the first user's body and cookie.

@@ -1,6 +1,6 @@
 # A call with a key waited out its whole deadline for a ledger that it could not hear
 
-**Found by** an independent tester who checked clients' records against the promises.
+**Found by** an independent audit that checked clients' records against the promises.
 
 **How it showed.** With one link cut, some keyed calls sat for 12 s, neither run nor refused. Any other node would have run them at once.
 

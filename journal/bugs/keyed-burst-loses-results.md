@@ -1,6 +1,6 @@
 # A burst of large outcomes recorded finished calls as `lease_lost`
 
-**Found by** an independent tester of the core. Three nodes on 100 Mbit/s got 60 calls with keys, each with an answer of 1 MB. Every guest ran to its end and no
+**Found by** an independent audit of the core. Three nodes on 100 Mbit/s got 60 calls with keys, each with an answer of 1 MB. Every guest ran to its end and no
 node failed, yet about half of the keys were `lease_lost` for good. [The pause of a move](slow-syncs-move-cuts-calls.md) did the same on slow disks.
 
 **Cause.** A result was fenced once, by the end of its route lease as the guest finished. It then queued for more than those 2 s, although the lease was being

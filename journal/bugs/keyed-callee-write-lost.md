@@ -1,6 +1,6 @@
 # After a recovery, a caller replays a success whose callee's write is lost
 
-**Found by** an independent tester of [the fix for keys after a recovery](recover-runs-key-twice.md). The callee had a key of its own. In two runs, 11 of 26 and 18 of 25 callers replayed such a success.
+**Found by** an independent audit of [the fix for keys after a recovery](recover-runs-key-twice.md). The callee had a key of its own. In two runs, 11 of 26 and 18 of 25 callers replayed such a success.
 
 **Cause.** A record counts only its own guest's writes.
 
@@ -8,7 +8,7 @@
 Naming the callees' keys would not have done: they may expire long before the caller's, and many callees have none.
 
 **Later.** If the caller's record is lost and only a callee wrote, the key is new. A callee without a key then [wrote again](unkeyed-callee-writes-again.md), until a later fix.
-A tester of this fix showed that the writes of a callee that then failed are not counted. Its caller was told only that it may have run, so we corrected the page and not the rule.
+An audit of this fix showed that the writes of a callee that then failed are not counted. Its caller was told only that it may have run, so we corrected the page and not the rule.
 
 **Cost.** About 15 bytes in a record for each service that was written to, and one read for each of those when a key from before a recovery is replayed. A record names at most 128 services.
 A key that wrote to more gets `lease_lost` after any recovery or restore.

@@ -1,6 +1,6 @@
 # The death of a ledger's leader failed keyed calls on other nodes
 
-**Found by** an independent tester who checked clients' records against the promises.
+**Found by** an independent audit that checked clients' records against the promises.
 
 **How it showed.** On 25 nodes, one node was killed. A fifth of the long keyed calls on healthy nodes ended as `lease_lost`, for
 good. On 15 nodes none did.

@@ -1,6 +1,6 @@
 # A replica that was catching up took calls, and their writes timed out
 
-**Found by** an independent tester of the protocols. A node that had missed 90 MB of writes started behind a link of 50 Mbit/s. It said
+**Found by** an independent audit of the protocols. A node that had missed 90 MB of writes started behind a link of 50 Mbit/s. It said
 that it was not ready, yet its peers forwarded calls to it. About 40 of 590 ended as `outcome_unavailable`.
 
 **Cause.** A node offered each shard for which it had a route lease, and a lease needs only the last change of a route. The leaders' answers

@@ -1,6 +1,6 @@
 # A key ran twice while its first outcome was still on its way
 
-**Found by** an independent tester of [the fix for bursts of outcomes](keyed-burst-loses-results.md). With a `timeout` of 3 s, a `key_retention` of 5 s and answers of 1 MB over
+**Found by** an independent audit of [the fix for bursts of outcomes](keyed-burst-loses-results.md). With a `timeout` of 3 s, a `key_retention` of 5 s and answers of 1 MB over
 50 Mbit/s, 66 of 100 guests ran twice. Their clients had heard only `undecided`.
 
 **Cause.** An open claim's row is kept for the call's timeout, a lease and the retention. That fix offered an outcome for 30 s, and lengthened only what a key's writes leave in their
@@ -10,7 +10,7 @@ shard. So the row expired first, and the key was new. The room that the leader h
 
 Of 30 keys with small answers behind such a burst, 7 ran twice before the fix, and none after it.
 
-**A second cause.** The tester's case still ran a key twice, after its retention. That counts from the recording, whether or not a client has read it. Asking each ledger's own leader
+**A second cause.** The audit's case still ran a key twice, after its retention. That counts from the recording, whether or not a client has read it. Asking each ledger's own leader
 showed this for all 17 keys that ran twice in eight runs: each had been recorded over 5 s before its second run. Two things kept its client from the outcome:
 
 - Replays [starved each other](replays-collapse.md). That is fixed. Three runs before that fix had 3, 13 and 2 such keys, and eight after it had 6, 2 and otherwise none.

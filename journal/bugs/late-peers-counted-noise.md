@@ -11,4 +11,4 @@ Only the late ones had sleepers, whose holders ask for their tenants' quotas. An
 
 **Test.** `late-peers`, which held in seeds 100 to 199.
 
-**Review.** An independent tester found the old test wrong, and the bounds the same. The late spell with operators had no sleepers, which it now has again. Operators' envelopes are no longer counted.
+**Review.** An independent audit found the old test wrong, and the bounds the same. The late spell with operators had no sleepers, which it now has again. Operators' envelopes are no longer counted.

@@ -1,6 +1,6 @@
 # A late pre-vote counted toward the next term
 
-**Found by** an independent tester, in reading the protocols.
+**Found by** an independent audit, in reading the protocols.
 
 **How it showed.** In a unit test only. A roll call's fence relies on a quorum having entered the term before any candidate's.
 

@@ -1,6 +1,6 @@
 # A prune or a quota acted again after its command had ended
 
-**Found by** an independent tester of the clients. The first attempts of `torpor prune` and `torpor tenant quota` lay unread in a
+**Found by** an independent audit of the clients. The first attempts of `torpor prune` and `torpor tenant quota` lay unread in a
 frozen node. Both commands went on at another node and exited 0. When the first thawed, it put back a quota that had been raised since, and
 pruned a service that had been deleted since, which erased its data.
 

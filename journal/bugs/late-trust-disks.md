@@ -1,6 +1,6 @@
 # A late `trust-disks` covered a disk that was put back afterwards
 
-**Found by** an independent tester who followed up leads. The node that passed the order on froze, the command ended at another, and
+**Found by** an independent audit that followed up leads. The node that passed the order on froze, the command ended at another, and
 after the thaw the order ended a wait of a later reboot. A deploy and a write were lost.
 
 **Cause.** The order's 3 s were counted in ticks, which stop while a node is frozen. And it said nothing of which waits the operator had meant.

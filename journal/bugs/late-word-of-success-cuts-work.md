@@ -1,6 +1,6 @@
 # Work after the response was cut although its success was recorded
 
-**Found by** an independent tester of [the fix for bursts of outcomes](keyed-burst-loses-results.md). Behind outcomes of 900 KB on 30 Mbit/s, 1 to 7% of the successes with keys lost their work after the response.
+**Found by** an independent audit of [the fix for bursts of outcomes](keyed-burst-loses-results.md). Behind outcomes of 900 KB on 30 Mbit/s, 1 to 7% of the successes with keys lost their work after the response.
 The service's log said "nobody confirmed the call's success".
 
 **Cause.** Until its holder hears that the success is recorded, a guest goes on under its claim. The ledger's leader closed that claim as soon as it had recorded the success. Its answer

@@ -1,6 +1,6 @@
 # A leader whose appends were all lost kept the lead
 
-**Found by** an independent tester, in reading the protocols. It showed in a unit test: the shard committed nothing for as long as the test ran.
+**Found by** an independent audit, in reading the protocols. It showed in a unit test: the shard committed nothing for as long as the test ran.
 
 **Cause.** Raft judges a leader by the answers to its heartbeats, and those go on another lane than appends.
 

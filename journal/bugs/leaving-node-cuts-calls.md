@@ -1,6 +1,6 @@
 # A removal cut running calls, and a drain did not wait for any
 
-**Found by** three independent testers: of the replicated state, of clients' records, and of the operator's tools.
+**Found by** three independent audits: of the replicated state, of clients' records, and of the operator's tools.
 
 **How it showed.** `node remove` ended after 0.3 s while guests ran on the node as an outpost, or while it had forwarded calls. Those failed, and work
 after a recorded success was lost without a line in any log. `node drain` said "drained" with busy cells.

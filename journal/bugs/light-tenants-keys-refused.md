@@ -8,7 +8,7 @@ Of eight at once, two to five got `quota_exceeded`.
 **Fix.** If eight running calls or fewer take all of a tenant's room, its next claim waits at the leader for up to 200 ms. The scenario has
 its first workload back, and allows no refusal.
 
-Our first version waited for as long as any promise had begun or ended within a second. A later tester showed that replays made and ended
+Our first version waited for as long as any promise had begun or ended within a second. A later audit showed that replays made and ended
 promises too. So the line passed one a second, and replays beside long calls timed out.
 
 **Left.** Beside calls that run for longer, such a claim is still refused. A smaller promise would lose the outcome of a call that ran, and a longer wait

@@ -1,6 +1,6 @@
 # The next backup destroyed a copy that was made with hard links
 
-**Found by** an independent tester of the operator's tools. A backup was kept with `cp -al`. After one more backup into the first folder,
+**Found by** an independent audit of the operator's tools. A backup was kept with `cp -al`. After one more backup into the first folder,
 the copy's restore failed, as if its code were damaged.
 
 **Cause.** The index of code is changed in place, so the copy's index came to name packs that only the first folder had. A restore

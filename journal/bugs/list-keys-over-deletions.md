@@ -1,6 +1,6 @@
 # One tenant's `list-keys` over deleted keys held every reader of a node
 
-**Found by** an independent tester of bounds.
+**Found by** an independent audit of bounds.
 
 **How it showed.** A store was used as a queue, with its first 1.2 million keys deleted. One page took 420 ms. Beside 16 clients that listed it, 40% of another tenant's reads missed a deadline of 200 ms.
 

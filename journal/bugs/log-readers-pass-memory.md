@@ -1,6 +1,6 @@
 # Readers of a log took a node past its memory
 
-**Found by** an independent tester of [the fix for short pages](log-tail-silently-short.md), which had doubled it. Forty readers of lines with control characters took a node of 512 MiB to 1,216 MiB. Readers of a history reached 470 MiB.
+**Found by** an independent audit of [the fix for short pages](log-tail-silently-short.md), which had doubled it. Forty readers of lines with control characters took a node of 512 MiB to 1,216 MiB. Readers of a history reached 470 MiB.
 
 **Cause.** A page is bounded by its items, and JSON takes six bytes for a control character. Nothing counted the lines while they were gathered. The listener counts a finished answer, but closes connections only a little later.
 

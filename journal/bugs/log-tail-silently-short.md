@@ -1,6 +1,6 @@
 # A page of long log lines was short, and did not say so
 
-**Found by** an independent tester of the console. Of 200 kept lines of 4,000 bytes, `logs -n 200` and the console showed 123.
+**Found by** an independent audit of the console. Of 200 kept lines of 4,000 bytes, `logs -n 200` and the console showed 123.
 
 **Cause.** A node answered a reader with 512 KiB at most, though it keeps 1 MiB of a service. Readers take a short page for the end.
 

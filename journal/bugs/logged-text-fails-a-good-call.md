@@ -1,6 +1,6 @@
 # Logging the engine's warning failed a good call
 
-**Found by** an independent tester, from a caveat in this journal. `console.error` of the engine's "event loop terminated" line, between two chunks, gave 502.
+**Found by** an independent audit, from a caveat in this journal. `console.error` of the engine's "event loop terminated" line, between two chunks, gave 502.
 
 **Cause.** The write itself was a trap.
 

@@ -1,6 +1,6 @@
 # Log lines stayed dated in the future
 
-**Found by** an independent tester of clocks. After a node's clock was a day ahead for 3 s, all its later lines carried that time
+**Found by** an independent audit of clocks. After a node's clock was a day ahead for 3 s, all its later lines carried that time
 and pushed newer lines off the last page.
 
 **Cause.** A node's stamps never went back, because readers sorted all lines by time and had to keep each node's order.

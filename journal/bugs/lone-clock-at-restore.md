@@ -1,6 +1,6 @@
 # A single node's clock decided a restore
 
-**Found by** an independent tester of the operator's tools, and a review of the simulator. A node that was behind the command's machine fired lost
+**Found by** an independent audit of the operator's tools, and a review of the simulator. A node that was behind the command's machine fired lost
 ticks again, and the scenario had been changed to leave that case out. And a restore with the clock a day ahead stopped all schedules for
 that day, also after the clock was set right.
 

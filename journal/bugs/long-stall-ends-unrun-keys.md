@@ -1,6 +1,6 @@
 # A long stall ended unrun keys as `lease_lost`
 
-**Found by** an independent tester of the fix for slow claims. After a disk stall of 13 s, keys that never ran said `executed: maybe`. Before that fix they were refused with `executed: no`.
+**Found by** an independent audit of the fix for slow claims. After a disk stall of 13 s, keys that never ran said `executed: maybe`. Before that fix they were refused with `executed: no`.
 
 **Cause.** The holder offered the withdrawal of its claim for only 4 s. The claim committed later, and stayed open. Reading found two more ways to an open claim:
 a new leader refused the repeat of a claim that its predecessor had committed, and a withdrawal overtook a claim that waited at the leader for its tenant's standing.

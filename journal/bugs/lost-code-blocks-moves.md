@@ -1,6 +1,6 @@
 # One lost component blocked every move and rebuild
 
-**Found by** an independent tester, from a lead in the store.
+**Found by** an independent audit, from a lead in the store.
 
 **How it showed.** A cluster of one had a flipped bit in the code of an old generation. Two nodes joined, and no group ever got a
 second replica. In a cluster of three, an emptied node never voted again.
@@ -13,7 +13,7 @@ not compiling. Only one that is dead or leaving may be silent.
 
 **What we passed over.** Reusing the count of what a pass could not obtain. That includes timeouts and broken links.
 
-**Why it was undone.** An independent tester of that fix flipped one bit in a lone node's index. The node said that it lacked code which was sound in its packs, `node remove` went through,
+**Why it was undone.** An independent audit of that fix flipped one bit in a lone node's index. The node said that it lacked code which was sound in its packs, `node remove` went through,
 and the last copy was gone. A node now searches its packs before it answers so. But by reading, its answer can still be wrong: where only an engine's slot is lost, and where
 another shard's replicas have the component. A wait is better than a loss.
 

@@ -1,6 +1,6 @@
 # Code that was damaged for good raised no alert
 
-**Found by** an independent tester of the operator's tools. One flipped bit made a lone node refuse a service from then on. It was ready, and
+**Found by** an independent audit of the operator's tools. One flipped bit made a lone node refuse a service from then on. It was ready, and
 `torpor_components_wanted` was 0.
 
 **Cause.** The gauge was the size of the store's table of code to fetch. Code that goes missing later is found by counts, outside that table.

@@ -1,6 +1,6 @@
 # A shard that named lost code stayed on two replicas beside idle members
 
-**Found by** an independent tester of the fix for lost code.
+**Found by** an independent audit of the fix for lost code.
 
 **How it showed.** A cluster grew to seven while a founder was leaving. One shard named code of which no whole copy was left, and kept its two replicas until the
 operator acted, so any one failure would have stopped it.

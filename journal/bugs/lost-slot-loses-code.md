@@ -1,6 +1,6 @@
 # Damage to the index alone made a node delete sound code
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** With two pages of `code/index` zeroed, a single node started, failed those services, and then collected their
 pack. Deleting the index afterwards brought nothing back.

@@ -1,6 +1,6 @@
 # A lost slot made a collection delete a service's engine
 
-**Found by** an independent tester of the store, who tried to break [the fix for lost slots](lost-slot-loses-code.md).
+**Found by** an independent audit of the store, which tried to break [the fix for lost slots](lost-slot-loses-code.md).
 
 **How it showed.** On a single node, one bit was flipped in the slot of the last service that used an engine. The next collection deleted
 that engine and its base, and the service was gone for good.

@@ -1,6 +1,6 @@
 # Shrinking from five nodes to three made two damaged disks a quorum
 
-**Found by** a developer, who looked for siblings of [a bug in the reading before a move](read-back-misses-damage.md), and by an independent tester of the store.
+**Found by** a developer, who looked for siblings of [a bug in the reading before a move](read-back-misses-damage.md), and by an independent audit of the store.
 
 **How it showed.** Two of five nodes had damage that nothing had read, which five survive. Two whole nodes were removed. Once the damaged ones restarted, the shards refused all calls, and needed a recovery. After one more removal, all data was lost.
 

@@ -1,6 +1,6 @@
 # A change was made, and its command exited 1
 
-**Found by** an independent tester of the clients. With stdout on a full disk, `deploy`, `rollback` and `delete` failed after their
+**Found by** an independent audit of the clients. With stdout on a full disk, `deploy`, `rollback` and `delete` failed after their
 acknowledgment. A script that repeats a rollback undoes it.
 
 **Cause.** Only the request itself knew whether anything may have happened. Each later error had its own code.

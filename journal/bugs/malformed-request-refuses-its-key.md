@@ -1,6 +1,6 @@
 # A request that could not be parsed was told `refusal`, though it had a key
 
-**Found by** an independent tester of the clients.
+**Found by** an independent audit of the clients.
 
 **How it showed.** A raw quote in the query, or over 1,024 headers, got the final outcome `refusal`. The same key got `success` before or after.
 

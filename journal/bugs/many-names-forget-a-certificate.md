@@ -1,6 +1,6 @@
 # Handshakes for other names made a node forget its last good certificate
 
-**Found by** an independent tester of density.
+**Found by** an independent audit of density.
 
 **How it showed.** A certificate's file was replaced by one that could not be used. After clients had named 8,500 other hosts, the node showed its member certificate instead of the last good one.
 

@@ -1,6 +1,6 @@
 # After a restore, a key that wrote to many services was never replayed
 
-**Found by** an independent tester of the operator's tools. A key's callees had written in 120 services. After a restore, on links with 8 ms each way, every repeat got `outcome_unavailable` after 3.5 s.
+**Found by** an independent audit of the operator's tools. A key's callees had written in 120 services. After a restore, on links with 8 ms each way, every repeat got `outcome_unavailable` after 3.5 s.
 
 **Cause.** The node asked about [one write after another](keyed-callee-write-lost.md), each with a confirmed read, and a call waits only so long for its ledger. The next repeat began again with the first.
 

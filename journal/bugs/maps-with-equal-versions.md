@@ -1,6 +1,6 @@
 # Two different maps could have the same version
 
-**Found by** an independent tester, in reading the protocols.
+**Found by** an independent audit, in reading the protocols.
 
 **How it showed.** In a unit test only. Two shards of equal width moved, and each map knew of one move. A node pulls only a higher
 version, so neither side would learn the other's move until something else changed.

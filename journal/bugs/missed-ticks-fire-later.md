@@ -1,6 +1,6 @@
 # Ticks that were reported as missed fire later
 
-**Found by** a review of the promises, and shown by an independent tester of the core. All clocks jumped an hour ahead, and the hour's ticks were reported as `too_late`. The clocks were set right, and those ticks fired.
+**Found by** a review of the promises, and shown by an independent audit of the core. All clocks jumped an hour ahead, and the hour's ticks were reported as `too_late`. The clocks were set right, and those ticks fired.
 None ran twice, but they stayed counted as missed.
 
 **Cause.** A jump ahead looks like an outage, so the report is due. A rewind bars only the stretches in which ticks were claimed.

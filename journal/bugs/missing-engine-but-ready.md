@@ -1,6 +1,6 @@
 # A node that had lost an engine's pack said ready
 
-**Found by** an independent tester, following a lead from the tests of the store.
+**Found by** an independent audit, following a lead from the tests of the store.
 
 **How it showed.** Three nodes in turn started without the pack of a shared engine. Each was ready at once and wanted nothing. After
 the third, every service on that engine was gone.

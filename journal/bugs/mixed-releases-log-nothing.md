@@ -1,6 +1,6 @@
 # An upgraded node that was only dialled logged no mismatch of versions
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** The first of three nodes was upgraded alone. It stayed apart, and its log did not say why.
 

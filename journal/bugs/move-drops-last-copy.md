@@ -1,6 +1,6 @@
 # A move dropped the last copy of some code
 
-**Found by** an independent tester of [the first fix for lost code](lost-code-blocks-moves.md), before it was released. One bit was flipped in a lone node's index, a second node joined, and the first was removed. The service was refused from then on.
+**Found by** an independent audit of [the first fix for lost code](lost-code-blocks-moves.md), before it was released. One bit was flipped in a lone node's index, a second node joined, and the first was removed. The service was refused from then on.
 
 **Cause.** The node answered its peer from the index alone, and so denied code that was sound in its packs. Three denials made the code count as lost, and the fix let a move go on without lost code.
 

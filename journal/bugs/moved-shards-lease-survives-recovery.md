@@ -1,6 +1,6 @@
 # A call outlived a recovery under the lease of a shard that had moved
 
-**Found by** an independent tester who read the code of leases, and then shown in the simulator. A long call began, its shard moved, and its node was then cut off with a quorum of old replicas.
+**Found by** an independent audit that read the code of leases, and then shown in the simulator. A long call began, its shard moved, and its node was then cut off with a quorum of old replicas.
 When the node heard of the recovery, the call went on. It could have written to the recovered shard, on a generation that the recovery had lost.
 
 **Cause.** A node that learns of a recovery ended the leases of the shards in its map. A call that began before a move runs under the parent's lease, which the recovered leader went on renewing.

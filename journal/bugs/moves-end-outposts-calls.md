@@ -1,6 +1,6 @@
 # A drain or a join ended the calls that ran on outposts
 
-**Found by** an independent tester of the replicated state.
+**Found by** an independent audit of the replicated state.
 
 **How it showed.** About a second after moves began, outposts logged a lapsed sublease, and each call in flight there got `lease_lost`.
 The service's own shard did not have to move.

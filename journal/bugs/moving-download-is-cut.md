@@ -1,6 +1,6 @@
 # One tenant's large answers had another's moving download cut
 
-**Found by** an independent tester of the edge's fixes. It came with [the fix for slow readers](slow-readers-lose-anothers-response.md), and was never released.
+**Found by** an independent audit of the edge's fixes. It came with [the fix for slow readers](slow-readers-lose-anothers-response.md), and was never released.
 
 **How it showed.** On a node of 512 MiB, three clients of one tenant each took 8 MiB at a steady 50 kB/s. When clients of another tenant asked for 12 MiB each, two of the downloads were closed.
 

@@ -1,6 +1,6 @@
 # A JavaScript service named `xn--a` trapped on every call
 
-**Found by** an independent tester of the clients.
+**Found by** an independent audit of the clients.
 
 **Cause.** In a URL, a label that starts with `xn--` must be Punycode. The engine parses the request's URL before any of the service's code runs. Browsers cannot call such a host either.
 

@@ -1,6 +1,6 @@
 # A deploy that lowered `timeout` ended calls of the generation before
 
-**Found by** an independent tester of clocks and timeouts.
+**Found by** an independent audit of clocks and timeouts.
 
 **How it showed.** A holder was frozen for 700 ms while a deploy lowered the timeout to 200 ms. Calls that had begun under 30 s got `deadline_exceeded`.
 

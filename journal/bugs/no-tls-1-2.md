@@ -1,6 +1,6 @@
 # TLS 1.2 was promised and absent
 
-**Found by** an independent tester of guests. Both listeners refused a client that had only TLS 1.2, and every outbound request to such a server failed
+**Found by** an independent audit of guests. Both listeners refused a client that had only TLS 1.2, and every outbound request to such a server failed
 with `TLS-protocol-error`.
 
 **Cause.** Three crates each named `rustls` without its default features, and none added `tls12`. "The safe default versions" then means 1.3 alone. Every

@@ -1,6 +1,6 @@
 # Every JavaScript firing of a tenant named `1042` trapped
 
-**Found by** an independent tester. The deploy and clients' calls succeeded, and each firing was `guest_trapped` before the service's code ran.
+**Found by** an independent audit. The deploy and clients' calls succeeded, and each firing was `guest_trapped` before the service's code ran.
 
 **Cause.** A firing's authority was `<service>.<tenant>`. By the URL Standard, a host that ends in a number must be an IPv4 address, so the engine could not make the request.
 

@@ -1,6 +1,6 @@
 # A backup of 0.3.0 was restored without a word of what it lacks
 
-**Found by** an independent tester of the operator's tools. Keys that were under way during that backup wrote twice, or replayed a success
+**Found by** an independent audit of the operator's tools. Keys that were under way during that backup wrote twice, or replayed a success
 without its write.
 
 **Cause.** Backups of format 1 do not note those keys, and were read like later ones.

@@ -1,6 +1,6 @@
 # An old disk from a time of one replica voted at once
 
-**Found by** an independent tester of the store, and again for a recovery, a restore and a drain down to one node.
+**Found by** an independent audit of the store, and again for a recovery, a restore and a drain down to one node.
 
 **How it showed.** A node's volume was copied while it was the only replica, and the cluster grew to three. With the copy put
 back, a reboot and one other node away, an acknowledged deploy was gone, a key ran twice, and the replicas stayed different.

@@ -1,6 +1,6 @@
 # An old removal stopped a recovered cluster
 
-**Found by** an independent tester of the fix that keeps removals through a recovery.
+**Found by** an independent audit of the fix that keeps removals through a recovery.
 
 **How it showed.** n3 was removed while it was down, and the cluster was later recovered from n3. When an old member returned, every shard
 lost its quorum. Where n3 was still the only replica, its data was out of reach.

@@ -1,6 +1,6 @@
 # A member that returned after a recovery destroyed the only copy of acknowledged changes
 
-**Found by** an independent tester of the operator's tools. The guide had admitted it.
+**Found by** an independent audit of the operator's tools. The guide had admitted it.
 
 **How it showed.** A cluster was recovered from a node that had missed a deploy and a write. A supervisor then started a node that
 had both. It rejoined within seconds, and kept nothing.

@@ -1,6 +1,6 @@
 # Secrets that were copied during a rotation brought a void token back
 
-**Found by** an independent tester of the commands. The secrets were copied while `rotate token` was unfinished. It was finished, and its
+**Found by** an independent audit of the commands. The secrets were copied while `rotate token` was unfinished. It was finished, and its
 token was later replaced. `rotate token --secrets COPY` then made that void token the operator's again.
 
 **Cause.** A rotation took up any next token that it found, and took its serial from the members, so it counted as the newest. A copy with

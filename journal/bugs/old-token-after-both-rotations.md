@@ -1,6 +1,6 @@
 # Credentials from before both rotations brought the old token back
 
-**Found by** an independent tester of the commands. After `rotate certificates` and `rotate token`, a lone node's earlier credentials were
+**Found by** an independent audit of the commands. After `rotate certificates` and `rotate token`, a lone node's earlier credentials were
 put back. The old token purged a service, and the present one got 401.
 
 **Cause.** The node checked the [record in its data folder](old-token-on-cut-off-node.md) as it checks a peer's. The authority that was put

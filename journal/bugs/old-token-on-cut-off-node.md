@@ -1,6 +1,6 @@
 # A replaced operator's token could order a recovery
 
-**Found by** an independent tester of the operator's tools. A node's credentials were put back to before a rotation, and it started while
+**Found by** an independent audit of the operator's tools. A node's credentials were put back to before a rotation, and it started while
 cut off. The old token recovered the cluster from it, which undid a deploy.
 
 **Cause.** The node's only record of the token lay in its credentials.

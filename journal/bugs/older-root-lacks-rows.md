@@ -1,6 +1,6 @@
 # One flipped bit emptied a shard, and the store said "intact"
 
-**Found by** an independent tester of the store, after a split. A second tester reached it after a restore and after the
+**Found by** an independent audit of the store, after a split. A second audit reached it after a restore and after the
 conversion of a store of format 1.
 
 **How it showed.** With one bit flipped in the newer root page, a node started as intact, with empty or stale shards at the

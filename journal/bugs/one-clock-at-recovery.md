@@ -1,6 +1,6 @@
 # One wrong clock at a recovery repeated ticks, or stopped all schedules
 
-**Found by** an independent tester of clocks. Two of five nodes survived, and `cluster recover` ran on the one with a wrong clock.
+**Found by** an independent audit of clocks. Two of five nodes survived, and `cluster recover` ran on the one with a wrong clock.
 With it 30 s behind, 42 ticks ran twice. With it a day ahead, no schedule fired for a day, also after it was set right.
 
 **Cause.** The operator's clock and the replicas' counted as two witnesses, but one machine can be both. Two readings that

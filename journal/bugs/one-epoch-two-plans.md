@@ -1,6 +1,6 @@
 # Two maps with different moves had one version
 
-**Found by** an independent tester of the core, by reading. Only a unit test has shown it.
+**Found by** an independent audit of the core, by reading. Only a unit test has shown it.
 
 **Cause.** A root that is its own only replica, and whose disk is put back, can decide one epoch twice. A map's version did not cover the
 planned moves, so two nodes could keep different ones until the root's next decision, and a merge depended on its order.

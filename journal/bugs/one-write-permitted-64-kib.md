@@ -1,6 +1,6 @@
 # Hono's adapter trapped above 64 KiB
 
-**Found by** an independent tester, with the adapter that Hono's guide for WASI names.
+**Found by** an independent audit, with the adapter that Hono's guide for WASI names.
 
 **Cause.** The adapter miscounts the last piece of a chunk that is larger than one permit of `check-write`. Wasmtime permits 1 MiB, and we permitted 64 KiB.
 

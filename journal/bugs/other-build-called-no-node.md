@@ -1,6 +1,6 @@
 # The command took a node of the last release for no Torpor node
 
-**Found by** an independent tester of the operator's tools. `cluster status`, `recover` and `trust-disks` said that the answer was "not a Torpor node's".
+**Found by** an independent audit of the operator's tools. `cluster status`, `recover` and `trust-disks` said that the answer was "not a Torpor node's".
 
 **Cause.** Their answers have gained fields, and every answer that could not be read had the same error.
 

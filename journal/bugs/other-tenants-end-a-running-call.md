@@ -1,6 +1,6 @@
 # Other tenants' small calls ended a running one
 
-**Found by** an independent tester, from a caveat in the documents. A keyed call within its limit got `memory_exceeded` for good, when three others started.
+**Found by** an independent audit, from a caveat in the documents. A keyed call within its limit got `memory_exceeded` for good, when three others started.
 
 **Cause.** A host evicted the largest call whenever half of its reserve was used, with no request waiting.
 

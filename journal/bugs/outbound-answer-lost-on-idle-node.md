@@ -1,6 +1,6 @@
 # An idle node lost the answer to a large request
 
-**Found by** an independent tester of bounds. On a node of 1 GiB, a request of 12 MiB with an answer of 12 MiB always lost the answer, after the server had acted.
+**Found by** an independent audit of bounds. On a node of 1 GiB, a request of 12 MiB with an answer of 12 MiB always lost the answer, after the server had acted.
 
 **Cause.** The request kept its claim on the pool of outbound bytes until its answer was whole, and the pool has no room for two such bodies.
 

@@ -1,6 +1,6 @@
 # `torpor outcome` exited 3 while the call still ran
 
-**Found by** an independent tester of the clients. A script that reads 3 as "it did not happen" takes a new key, and runs the call twice.
+**Found by** an independent audit of the clients. A script that reads 3 as "it did not happen" takes a new key, and runs the call twice.
 
 **Cause.** A read that stays unanswered is a refusal, and `outcome` passed that on.
 

@@ -1,6 +1,6 @@
 # Outposts lost their calls while four replicas could have renewed their sublease
 
-**Found by** an independent tester who checked clients' records against the promises, and in a second form by a tester of the core.
+**Found by** an independent audit that checked clients' records against the promises, and in a second form by an audit of the core.
 
 **How it showed.** One link was cut, between a shard's leader and a hot service's home replica. Every call in flight on all of that
 service's outposts ended as `lease_lost`. The same happened a second after all nodes were asked to stop.

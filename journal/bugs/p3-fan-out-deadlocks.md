@@ -1,6 +1,6 @@
 # A WASI 0.3 guest that fetched much at once, and stored the answers, hung
 
-**Found by** an independent tester of the core. With 100 fetches at once, each followed by a write, the call always ran into its deadline.
+**Found by** an independent audit of the core. With 100 fetches at once, each followed by a write, the call always ran into its deadline.
 
 **Cause.** A guest's host calls queue for 16 permits, in order. A write blocks the store's event loop. The permits that came free went to requests ahead of it, which only that loop polled, so they were never used or returned.
 

@@ -1,6 +1,6 @@
 # A 0.3 guest hung from its third call on
 
-**Found by** an independent tester of guests. It read exactly `content-length` bytes, and awaited the trailers.
+**Found by** an independent audit of guests. It read exactly `content-length` bytes, and awaited the trailers.
 
 **Cause.** The first two calls run as a component, where the host reads ahead and so resolves the trailers. The direct path resolved them only at a further read.
 

@@ -1,6 +1,6 @@
 # The prompt stored only the first line of a pasted secret
 
-**Found by** an independent tester of the clients. The command exited 0, and left the other lines for the shell to run.
+**Found by** an independent audit of the clients. The command exited 0, and left the other lines for the shell to run.
 
 **Cause.** It read one line.
 

@@ -1,6 +1,6 @@
 # One tenant's burst of prunes or rollbacks stopped every shard
 
-**Found by** independent testers of load and of bounds: one with prunes, and one with rollbacks that were all rejected.
+**Found by** independent audits of load and of bounds: one with prunes, and one with rollbacks that were all rejected.
 
 **How it showed.** A service had 1 MB of history. After 2,400 such requests at once, other tenants' plain calls failed until 9 to 24 s after the last answer.
 

@@ -1,6 +1,6 @@
 # `prune --json` printed nothing
 
-**Found by** an independent tester of the clients: stdout was empty after an action that cannot be undone.
+**Found by** an independent audit of the clients: stdout was empty after an action that cannot be undone.
 
 **Cause.** The verb printed its result as progress.
 

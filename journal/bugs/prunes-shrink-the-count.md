@@ -1,6 +1,6 @@
 # Each deploy and prune made a tenant's count of bytes too low
 
-**Found by** an independent tester of the operator's tools. After 120 deploys and prunes, uploads stored 12.4 MB under a quota of 10 MB.
+**Found by** an independent audit of the operator's tools. After 120 deploys and prunes, uploads stored 12.4 MB under a quota of 10 MB.
 
 **Cause.** An upload is booked by its size, and what a prune frees in steps of 64 KiB of the shard's total. The two need not cancel, and
 nothing counted the shards until the estimate was full.

@@ -1,6 +1,6 @@
 # Freeing a purged store took time in the square of its keys
 
-**Found by** two independent testers, of load and of the replicated state.
+**Found by** two independent audits, of load and of the replicated state.
 
 **How it showed.** After `delete --purge` of 3 million small keys, every replica's apply thread was busy for 14 minutes, and other tenants' calls with keys missed their deadlines.
 

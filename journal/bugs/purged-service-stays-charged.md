@@ -1,6 +1,6 @@
 # A purged service stays charged about 200 bytes (open)
 
-**Found by** an independent tester, in the tenant's figures.
+**Found by** an independent audit, in the tenant's figures.
 
 **Cause.** Its last generation is kept for good, so that a service of the same name goes on with higher numbers. A tenant is charged for each row that it makes a node keep.
 

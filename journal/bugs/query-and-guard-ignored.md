@@ -1,6 +1,6 @@
 # Control requests ignored a query and a guard
 
-**Found by** an independent tester who followed up leads. `prune?keep=50` kept two generations, a prune with a wrong `If-Match` went through, and
+**Found by** an independent audit that followed up leads. `prune?keep=50` kept two generations, a prune with a wrong `If-Match` went through, and
 `generations?canary=10` gave the new code every call.
 
 **Cause.** Each route parsed what it wanted, and nothing looked at the rest.

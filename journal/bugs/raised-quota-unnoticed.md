@@ -1,6 +1,6 @@
 # A store that had met a file system's quota never wrote again
 
-**Found by** an independent tester, by reading the store's upkeep.
+**Found by** an independent audit, by reading the store's upkeep.
 
 **How it showed.** In a test on a disk that refuses blocks while it reports free ones, as a user's quota does: after the quota was
 raised, every write still waited.

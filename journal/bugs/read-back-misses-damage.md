@@ -1,6 +1,6 @@
 # The reading before a move missed the journal, and believed the page cache
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** In a cluster of two, one node's disk was damaged while it ran. `node remove` of the other logged `ReadingBack` and ended. After its next start, the last node had
 lost confirmed data. One flipped bit was enough: in the journal, or in rows or code that the kernel had cached. So were a damaged label, two damaged roots, and a deleted store.

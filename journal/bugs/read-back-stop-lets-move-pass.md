@@ -1,6 +1,6 @@
 # A node that stopped at damage let a removal pass another's reading
 
-**Found by** an independent tester, who tried the fix in [dead-removal-stops-shards](dead-removal-stops-shards.md).
+**Found by** an independent audit, which tried the fix in [dead-removal-stops-shards](dead-removal-stops-shards.md).
 
 **How it showed.** Two of four nodes had damaged rows that nothing had read, and a whole one was removed. The first found its damage and stopped. The removal
 then ended, the second stopped too, and shards stayed down with two of three replicas lost.

@@ -1,6 +1,6 @@
 # A leader answered reads from rows that were older than what its followers ran
 
-**Found by** an independent tester of the replicated state.
+**Found by** an independent audit of the replicated state.
 
 **How it showed.** A service was deleted and deployed anew while clients called it, and the disk of its shard's leader stalled for 400 ms.
 Calls of the new generation read a value that the deploy had erased. With no fault it happened in 3 of 3,426 tries. A control

@@ -1,6 +1,6 @@
 # A replica that was far behind said ready
 
-**Found by** an independent tester of the protocols.
+**Found by** an independent audit of the protocols.
 
 **How it showed.** A node that had missed 100 MB of writes was ready 0.8 s after its start. The next node was then stopped, as the docs
 say, and every write to the shard failed.

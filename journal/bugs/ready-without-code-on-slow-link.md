@@ -1,6 +1,6 @@
 # A node that was behind only with its code said that it was ready
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** Behind a link of 8 Mbit/s, a replica was ready for about 40 s while it lacked up to five components, and refused 17 of
 30 calls that its peers could have run.

@@ -1,6 +1,6 @@
 # A node that had missed deploys said ready without their code
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** After missing 100 deploys, a node was ready for 13 s and more while it fetched them, and refused calls that its
 peers could have taken.

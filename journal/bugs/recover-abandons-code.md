@@ -1,6 +1,6 @@
 # A recovery that lost "nothing" lost code that a survivor had
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** The best survivor was still fetching code over a slow link. The recovery ended and counted no loss, but most
 services were refused from then on, and the other survivor collected the last copies.

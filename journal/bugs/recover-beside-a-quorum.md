@@ -1,6 +1,6 @@
 # `recover` at a stale node ran beside a live quorum
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** A node was cut off while the two others were replaced. A recovery at that node succeeded. When the network
 healed, its era outranked the live groups, and they dropped an acknowledged deploy and a write.

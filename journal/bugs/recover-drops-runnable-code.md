@@ -1,6 +1,6 @@
 # `recover` gave up damaged code that still ran
 
-**Found by** an independent tester of [the fix that keeps such code running](damaged-source-stops-sound-code.md). After a flipped bit in an engine's source and a recovery, five services of six answered only until the next collection had deleted their code.
+**Found by** an independent audit of [the fix that keeps such code running](damaged-source-stops-sound-code.md). After a flipped bit in an engine's source and a recovery, five services of six answered only until the next collection had deleted their code.
 
 **Cause.** A recovery had the rows forget all code of which no survivor had a whole copy.
 

@@ -1,6 +1,6 @@
 # A recovery that was confirmed as losing nothing turned lossy
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** A survivor restarted in the middle of a recovery whose plan lost nothing. The command repeated its request and
 succeeded. Tokens were then suspended, and keys that had been told `success` answered `lease_lost`.

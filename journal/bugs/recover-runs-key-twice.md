@@ -1,6 +1,6 @@
 # After a recovery, a key wrote twice, or replayed a success without its write
 
-**Found by** an independent tester of the operator's tools. The guide had admitted it.
+**Found by** an independent audit of the operator's tools. The guide had admitted it.
 
 **How it showed.** Two of three nodes were lost under keyed writes, and the cluster was recovered from the third. Of the last keys that
 were told `success`, some ran and wrote again, some replayed a success whose write was gone, and some answered `lease_lost`.

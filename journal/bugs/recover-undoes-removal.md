@@ -1,6 +1,6 @@
 # A removed member became a replica again after a recovery
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** A member was removed while another was down, and the cluster was recovered from that other. The removed machine
 started, was marked active, and served data that was written after its removal.

@@ -1,6 +1,6 @@
 # A recovery could lift a tenant's storage quota
 
-**Found by** an independent tester of [the fix for low counts](upgrade-keeps-low-count.md), which caused it. After a recovery that left another shard down, a full tenant stored 28 MB more under a quota of 3 MB.
+**Found by** an independent audit of [the fix for low counts](upgrade-keeps-low-count.md), which caused it. After a recovery that left another shard down, a full tenant stored 28 MB more under a quota of 3 MB.
 
 **Cause.** The recovery dropped the tenant's estimate, and calls took that for an empty tenant. No count can end while a shard is down, so each shard allowed the whole quota.
 Any change of the tenant's quotas dropped the estimate too, and so did its first deploy after an upgrade.

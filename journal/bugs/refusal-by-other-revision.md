@@ -1,6 +1,6 @@
 # After a recovery, another revision's refusal hid a callee's write
 
-**Found by** an independent tester of [the fix for such refusals](refusal-hides-callees-write.md). Keys whose callees had written lost their records. Their repeats got a recorded refusal
+**Found by** an independent audit of [the fix for such refusals](refusal-hides-callees-write.md). Keys whose callees had written lost their records. Their repeats got a recorded refusal
 from a canary without `allowed_services`, or after a deploy had shortened `key_retention`. A new key then wrote twice.
 
 **Cause.** Only the revision that the repeat drew was asked whether it has callees, and for how long they keep a key's writes.

@@ -1,6 +1,6 @@
 # After a recovery, a recorded refusal hid a callee's write
 
-**Found by** an independent tester of the operator's tools. A recovery lost the records of keys whose callees had written. They were sent again while their tenant was at its quota of calls, and all 12 got a recorded
+**Found by** an independent audit of the operator's tools. A recovery lost the records of keys whose callees had written. They were sent again while their tenant was at its quota of calls, and all 12 got a recorded
 refusal with `executed: no`. A client that goes on with a new key then writes twice.
 
 **Cause.** A refusal waited only until the shard of the key's own service had vouched for it. A callee's shard is asked when the guest calls it, and a refused guest calls nobody.
@@ -16,6 +16,6 @@ A node counts that time from its start, or from when it learned of the recovery.
 The writer's name is known only to a run of the callee between them. So the caller's node would have to turn every refused callee of a call with a key into `lease_lost`, for the same hour after each start.
 That would hide from all such guests that a callee is overloaded or absent, so it was not built.
 
-A later tester found that [another revision could still refuse](refusal-by-other-revision.md), and so could [a call from before the recovery](refusal-spans-recovery.md).
+A later audit found that [another revision could still refuse](refusal-by-other-revision.md), and so could [a call from before the recovery](refusal-spans-recovery.md).
 
 **Tests.** `a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed`, in the simulator. `a_refused_callee_whose_own_callee_has_written_is_not_said_never_to_have_run` is expected to fail.

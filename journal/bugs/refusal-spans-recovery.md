@@ -1,6 +1,6 @@
 # A call that waited through a recovery got a recorded refusal
 
-**Found by** an independent tester of [the fix for such refusals](refusal-hides-callees-write.md). Keys whose callees had written lost their records, and were sent again while their ledger was down. Their holder was
+**Found by** an independent audit of [the fix for such refusals](refusal-hides-callees-write.md). Keys whose callees had written lost their records, and were sent again while their ledger was down. Their holder was
 paused through the recovery. All 12 got a recorded `route_unavailable`, and a new key wrote twice.
 
 **Cause.** Whether callees are in doubt was decided when the call came, which was before its holder knew of the recovery.

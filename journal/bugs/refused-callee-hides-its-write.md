@@ -1,6 +1,6 @@
 # A guest was told that a callee had not run, though it had written before a recovery
 
-**Found by** an independent tester of [the fix for callees without keys](unkeyed-callee-writes-again.md), which caused it. Keys whose records were lost were sent again while their callee's shard was paused.
+**Found by** an independent audit of [the fix for callees without keys](unkeyed-callee-writes-again.md), which caused it. Keys whose records were lost were sent again while their callee's shard was paused.
 In 12 of 29 the guest got `executed: no`, and its response was recorded for good, while the callee's write was kept.
 
 **Cause.** A call whose shard did not answer the question about earlier writes was refused, as one that finds no holder is.

@@ -1,6 +1,6 @@
 # Routes in brackets and regular expressions deployed, and never matched
 
-**Found by** an independent tester of the clients, with `/api/[id]`, `/api/[...slug]` and `/api/(.+)`.
+**Found by** an independent audit of the clients, with `/api/[id]`, `/api/[...slug]` and `/api/(.+)`.
 
 **Cause.** [The last fix](route-pattern-siblings.md) knew neither way to write a pattern.
 

@@ -1,6 +1,6 @@
 # Pulls failed on relative redirects, and on other spellings of a challenge
 
-**Found by** an independent tester of the clients. `Location: ../x` and `//host/x`, `Realm=`, and an empty `token` beside `access_token` all
+**Found by** an independent audit of the clients. `Location: ../x` and `//host/x`, `Realm=`, and an empty `token` beside `access_token` all
 broke a pull.
 
 **Cause.** The command resolved locations by itself, and compared too strictly.

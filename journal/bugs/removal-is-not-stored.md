@@ -1,6 +1,6 @@
 # A node forgot a removal that it had seen
 
-**Found by** an independent tester of the fixes of recovery, while writing another script.
+**Found by** an independent audit of the fixes of recovery, while writing another script.
 
 **How it showed.** Six seconds after a removal, a killed node came back with the map from before it. A recovery from that node made the
 removed machine a member again.

@@ -1,6 +1,6 @@
 # A removal cut calls whose bodies were on their way
 
-**Found by** an independent tester of the core, who tried the fix in [slow-response-is-lease-lost](slow-response-is-lease-lost.md).
+**Found by** an independent audit of the core, which tried the fix in [slow-response-is-lease-lost](slow-response-is-lease-lost.md).
 
 **How it showed.** A request and a response of 6 MB were on a narrow link to and from a member. `node remove` exited 0 after a second, and both calls got `lease_lost`. A SIGTERM lost neither.
 

@@ -1,6 +1,6 @@
 # `node remove` exited 3 after the removal, or waited for ever
 
-**Found by** an independent tester of the operator's tools. It was run against the member that it removed.
+**Found by** an independent audit of the operator's tools. It was run against the member that it removed.
 
 **Cause.** The wait made a new client from the cluster file, which no longer listed that server, and its errors counted as refusals. Without
 a file it asked a node that is shut out before it hears of that.

@@ -1,6 +1,6 @@
 # A drain or a removal never ended while another member was dead
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** With one of five members marked dead, `node remove` of a second printed its progress for ever.
 

@@ -1,6 +1,6 @@
 # After the loss of a zone, the removal of its nodes never ended
 
-**Found by** an independent tester of the operator's tools. Of ten nodes, a zone of three was lost. The first removal ended, and the second waited for good.
+**Found by** an independent audit of the operator's tools. Of ten nodes, a zone of three was lost. The first removal ended, and the second waited for good.
 
 **Cause.** With so many silent, none is marked dead. So the last of them still counted as a place for the zone's replica, and no replica is put on a silent node.
 The same held up a drain beside one silent member that had no replica yet, until that was marked dead.

@@ -1,6 +1,6 @@
 # `node remove` threw away the usage that the node had not reported
 
-**Found by** an independent tester of the operator's tools. The node's last calls were never counted, among them the long ones that the
+**Found by** an independent audit of the operator's tools. The node's last calls were never counted, among them the long ones that the
 removal had waited for.
 
 **Cause.** The node said that it was done once it had no calls, and was shut out before its next report.

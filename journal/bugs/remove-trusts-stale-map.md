@@ -1,6 +1,6 @@
 # `node remove` took a map that never knew the member for its removal
 
-**Found by** an independent tester of members. The command waited for a long call on a member that had joined later. The founder that it asked restarted with an empty disk, and its links came up late.
+**Found by** an independent audit of members. The command waited for a long call on a member that had joined later. The founder that it asked restarted with an empty disk, and its links came up late.
 The command printed that the member was removed and exited with 0, while the member still ran its call.
 
 **Cause.** A member that is absent from the status counted as gone, also for a drain. A node that hears no root leader answers from its own map, here the founders'.

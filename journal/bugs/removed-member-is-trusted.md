@@ -1,6 +1,6 @@
 # Clients went on trusting a removed member's certificate
 
-**Found by** independent testers of the clients and of the operator's tools. A context that was saved after `node remove` sent its token to
+**Found by** independent audits of the clients and of the operator's tools. A context that was saved after `node remove` sent its token to
 a server with the removed certificate. So did a command with only `--ca`.
 
 **Cause.** Only a cluster file said who the members are, and `--ca` switched that off.

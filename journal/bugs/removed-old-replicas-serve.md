@@ -1,6 +1,6 @@
 # Removed old replicas never learned of a recovery
 
-**Found by** an independent tester of the fixes of recovery.
+**Found by** an independent audit of the fixes of recovery.
 
 **How it showed.** The cluster was recovered from n3, and n1 and n2 were removed, as the guide says. Those two came back, in full reach of n3. They
 were ready, served the old state and acknowledged writes, for good.

@@ -1,6 +1,6 @@
 # Repeated asks flooded a link
 
-**Found by** an independent tester of the protocols. Four guests that read 4 MB each made a leader send five times what they got, and another tenant's calls failed.
+**Found by** an independent audit of the protocols. Four guests that read 4 MB each made a leader send five times what they got, and another tenant's calls failed.
 
 **Cause.** An ask was sent whole every 400 ms, and the leader answered each copy that came after it had queued an answer. So a lane that was 400 ms behind fell further behind.
 

@@ -1,6 +1,6 @@
 # Replacing dead nodes filled healthy disks, whose nodes then stayed unready
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** After two of seven nearly full nodes died, the others used up their reserves as learners. Two failed `/readyz` for good,
 and the moves never ended.

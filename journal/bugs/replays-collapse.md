@@ -1,6 +1,6 @@
 # Many replays of large outcomes starved each other
 
-**Found by** an independent tester of the core. 100 clients asked for recorded outcomes of 1 MB over 50 Mbit/s. A quarter never got theirs, though the link stayed full.
+**Found by** an independent audit of the core. 100 clients asked for recorded outcomes of 1 MB over 50 Mbit/s. A quarter never got theirs, though the link stayed full.
 With deadlines of 3 s and clients that repeat, 13 had none after 90 s and 633 MB.
 
 **Causes.** Each made outcomes cross the link for nobody.

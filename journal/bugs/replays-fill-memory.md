@@ -1,6 +1,6 @@
 # Repeats of one key took every replica past its memory
 
-**Found by** an independent tester of load and limits.
+**Found by** an independent audit of load and limits.
 
 **How it showed.** One call with a key had an answer of 1 MB. When 3,000 clients repeated it at once, three nodes of 512 MiB all passed their
 memory, and again at each start. A replica that merely caught up with 3,000 such repeats took 2.9 GB.

@@ -1,6 +1,6 @@
 # Replays timed out behind claims that waited for room
 
-**Found by** an independent tester of [the fix for light tenants' keys](light-tenants-keys-refused.md), before it was released. Beside 125 long calls with keys on small disks, 18 of 30 replays got `outcome_unavailable`.
+**Found by** an independent audit of [the fix for light tenants' keys](light-tenants-keys-refused.md), before it was released. Beside 125 long calls with keys on small disks, 18 of 30 replays got `outcome_unavailable`.
 
 **Cause.** A claim waited while any promise of room had begun or ended within a second. Each replay made and ended one too, so the line passed one claim a second.
 

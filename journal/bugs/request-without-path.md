@@ -1,6 +1,6 @@
 # An outbound request with no path, or a left-over length, was rejected
 
-**Found by** an independent tester of clients and connectors. A request with no path got `HTTP-protocol-error`. One with no body and a client's
+**Found by** an independent audit of clients and connectors. A request with no path got `HTTP-protocol-error`. One with no body and a client's
 `content-length` failed too.
 
 **Cause.** Wasmtime checks both before our hook sees the request.

@@ -1,6 +1,6 @@
 # A complete response waited for the memory of the work after it
 
-**Found by** an independent tester of [the wait for memory](growth-fails-on-a-full-host.md). It came with that, and was never released.
+**Found by** an independent audit of [the wait for memory](growth-fails-on-a-full-host.md). It came with that, and was never released.
 
 **How it showed.** On a full host, a guest completed its response and then asked for 40 MB. Its client got `deadline_exceeded`, and with a key that was recorded.
 

@@ -1,6 +1,6 @@
 # A restore charged a tenant for outcomes that were not there
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** Keyed calls with large answers ran during a backup. After the restore, and after they had all expired, megabytes
 were still charged, and an upload within the quota was refused.

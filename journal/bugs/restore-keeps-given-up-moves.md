@@ -1,6 +1,6 @@
 # A restored shard remembered the moves that the old cluster had given up
 
-**Found by** an independent tester of the operator's tools, by reading. It did no harm in one small run.
+**Found by** an independent audit of the operator's tools, by reading. It did no harm in one small run.
 
 **Cause.** A shard keeps the highest move that it has given up in a row, and a restore copied that row. The new cluster numbers its moves
 from the start, so that shard would take all of them up to that number for given up. After a recovery the number also names an era.

@@ -1,6 +1,6 @@
 # A restored key replayed a success whose write was absent
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** A backup took longer than a service's `key_retention`. After the restore, a quarter of the replayed successes
 had no write.

@@ -1,6 +1,6 @@
 # A restore made a revoked token good again
 
-**Found by** an independent tester of the operator's tools. The documents admitted it, and the command listed the tokens.
+**Found by** an independent audit of the operator's tools. The documents admitted it, and the command listed the tokens.
 
 **Cause.** A recovery suspended tokens, and a restore did not.
 

@@ -1,6 +1,6 @@
 # A restore without the key put signed-in clients' outcomes out of reach
 
-**Found by** an independent tester of the operator's tools. No service had a secret, so the restore asked for no key. A repeat with
+**Found by** an independent audit of the operator's tools. No service had a secret, so the restore asked for no key. A repeat with
 `Authorization` then got `key_reused`.
 
 **Cause.** The hash of a call's credentials is keyed by the key of secrets, but the restore looked only for secrets.

@@ -1,6 +1,6 @@
 # The `ca.key` of a restored cluster opened none of its secrets
 
-**Found by** an independent tester who followed up leads. `cluster backup` said to keep `ca.key` or `secrets.key`, and for a restored
+**Found by** an independent audit that followed up leads. `cluster backup` said to keep `ca.key` or `secrets.key`, and for a restored
 cluster the first was of no use.
 
 **Cause.** A restore makes a new authority and keeps the old key of secrets, which is otherwise derived from the authority's.

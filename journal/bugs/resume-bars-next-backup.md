@@ -1,6 +1,6 @@
 # After a restore, the second backup was refused
 
-**Found by** an independent tester of the operator's tools. A single node whose clock was behind the command's was restored, and backed up at once. Every later backup into that folder
+**Found by** an independent audit of the operator's tools. A single node whose clock was behind the command's was restored, and backed up at once. Every later backup into that folder
 was refused as being from after a recovery.
 
 **Cause.** A backup knew a shard's last restore by the number that its generations skip to. That number rises once more when the shard learns the time, which can be after a backup.

@@ -1,6 +1,6 @@
 # A slow commit used up a key's retention
 
-**Found by** an independent tester of the replicated state.
+**Found by** an independent audit of the replicated state.
 
 **How it showed.** With `key_retention = "2s"`, the disk stalled for 3 s while an outcome was being recorded. A repeat 0.3 s after the success ran the guest again.
 

@@ -1,6 +1,6 @@
 # Two rival recoveries still gave one number twice
 
-**Found by** an independent tester of the fix for recoveries that know nothing of each other.
+**Found by** an independent audit of the fix for recoveries that know nothing of each other.
 
 **How it showed.** One of the two leaders had missed a removal. Each side's next member got the number 325, and one of them stayed unready.
 

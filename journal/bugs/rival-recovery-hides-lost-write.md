@@ -1,6 +1,6 @@
 # Of two rival recoveries, the earlier can tear a key unnoticed
 
-**Found by** an independent tester who read [the fix for keys after a recovery](recover-runs-key-twice.md), and then shown in the simulator. Two halves of a cluster were each recovered without the other.
+**Found by** an independent audit that read [the fix for keys after a recovery](recover-runs-key-twice.md), and then shown in the simulator. Two halves of a cluster were each recovered without the other.
 A key then ran in the later half. When the halves met, the earlier recovery replaced its service's shard, and the key replayed a success whose write was gone.
 
 **Cause.** A key is compared with its writes only if it ran in another era than the present one. The merged cluster is in the later of the two eras.

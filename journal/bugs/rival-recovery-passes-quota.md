@@ -1,6 +1,6 @@
 # After two recoveries met, a tenant passed its quota of services
 
-**Found by** an independent tester of [the same fix for keys](rival-recovery-hides-lost-write.md). The earlier recovery brought four services, and a tenant with 5 of 5 deployed four more.
+**Found by** an independent audit of [the same fix for keys](rival-recovery-hides-lost-write.md). The earlier recovery brought four services, and a tenant with 5 of 5 deployed four more.
 
 **Cause.** A book is [counted again in each era](recovery-lifts-storage-quota.md), and the merged cluster stays in the later one.
 

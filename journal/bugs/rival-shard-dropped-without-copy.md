@@ -1,6 +1,6 @@
 # A replica that a rival recovery had replaced was dropped with no copy
 
-**Found by** an independent tester of recoveries, by reading. A test of the map showed it.
+**Found by** an independent audit of recoveries, by reading. A test of the map showed it.
 
 **How it showed.** Two recoveries knew nothing of each other, and took different shards. A node of the later one was away until the root had moved the
 other's shard. It took that for an ordinary move, and would have dropped its replica without `before-recovery-N`.

@@ -1,6 +1,6 @@
 # A full tenant's rollbacks went through beyond their allowance
 
-**Found by** an independent tester of bounds.
+**Found by** an independent audit of bounds.
 
 **How it showed.** A tenant was over its quota, and its service had over 1 MiB of history. One rollback in 40 was still made, and with a full history up to 97 in a row.
 

@@ -1,6 +1,6 @@
 # A rollback took "the old secrets" from before the last canary
 
-**Found by** an independent tester of the replicated state.
+**Found by** an independent audit of the replicated state.
 
 **How it showed.** Revision A got a secret while B was its canary. B was promoted, and the secret deleted. A rollback to A then did not name it in
 `missing_secrets`, and `--with-secrets` did not bring it back.

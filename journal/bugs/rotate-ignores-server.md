@@ -1,6 +1,6 @@
 # `cluster rotate` ignored `--server`
 
-**Found by** an independent tester of the operator's tools. With `TORPOR_SERVER` naming one cluster, it rotated the one whose folder lay
+**Found by** an independent audit of the operator's tools. With `TORPOR_SERVER` naming one cluster, it rotated the one whose folder lay
 above the working directory.
 
 **Cause.** It needs a cluster file, and took the nearest without a look at the servers.

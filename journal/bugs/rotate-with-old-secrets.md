@@ -1,6 +1,6 @@
 # A rotation with an old copy of the secrets locked the operator out
 
-**Found by** an independent tester of the operator's tools. It overwrote `ca.pem` before the first node refused its signature. `node invite`
+**Found by** an independent audit of the operator's tools. It overwrote `ca.pem` before the first node refused its signature. `node invite`
 with that copy admitted a member that nobody would trust.
 
 **Cause.** Both compared only the cluster's ID.

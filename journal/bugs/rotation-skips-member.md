@@ -1,6 +1,6 @@
 # A rotation skipped a member, and stopped the cluster
 
-**Found by** an independent tester of the operator's tools. The first node of the cluster file was cut off while a member joined. `rotate
+**Found by** an independent audit of the operator's tools. The first node of the cluster file was cut off while a member joined. `rotate
 certificates` exited 0 without that member, whose links then closed, and every group lost its quorum.
 
 **Cause.** The command took the members from the first node that answered.

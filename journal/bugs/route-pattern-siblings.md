@@ -1,6 +1,6 @@
 # More ways to write a pattern deployed, and never matched
 
-**Found by** an independent tester of the commands. `/api/{id}`, `/api/<id>`, `/api*` and `/*.js` were taken letter by letter.
+**Found by** an independent audit of the commands. `/api/{id}`, `/api/<id>`, `/api*` and `/*.js` were taken letter by letter.
 
 **Cause.** [The first fix](route-patterns-never-match.md) knew only whole segments and a leading colon.
 

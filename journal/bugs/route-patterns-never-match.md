@@ -1,6 +1,6 @@
 # Routes that were written as patterns deployed, and never matched
 
-**Found by** an independent tester of the clients. With `/api/:id/...` or `/api/*`, calls went to the component of `/`.
+**Found by** an independent audit of the clients. With `/api/:id/...` or `/api/*`, calls went to the component of `/`.
 
 **Cause.** A prefix could be any printable path.
 

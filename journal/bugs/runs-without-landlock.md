@@ -1,6 +1,6 @@
 # A node ran guests without Landlock, and only its log said so
 
-**Found by** an independent tester, from a caveat in the documents. With Landlock's system calls failing, the node was ready and served tenants.
+**Found by** an independent audit, from a caveat in the documents. With Landlock's system calls failing, the node was ready and served tenants.
 
 **Cause.** A cell host only warned.
 

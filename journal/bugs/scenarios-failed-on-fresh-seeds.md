@@ -1,6 +1,6 @@
 # Scenarios failed on fresh seeds, and at other sizes
 
-**Found by** an independent tester, who swept the named scenarios.
+**Found by** an independent audit, which swept the named scenarios.
 
 **Cause.** In `brief-outage`, only a leader kept a longer log for a follower that was behind, so the next leader sent a snapshot for 19 entries. "Behind" was
 also counted in entries only. The scripts of `stale-survivor` and `hindered-recovery` count on every node being a replica of every shard.

@@ -1,6 +1,6 @@
 # A new schedule fired ticks from before its deploy
 
-**Found by** an independent tester of clocks. With one clock ten minutes behind and another node down, a new schedule ran five
+**Found by** an independent audit of clocks. With one clock ten minutes behind and another node down, a new schedule ran five
 past ticks, and its generation was dated ten minutes early.
 
 **Cause.** A change was dated with the time that a quorum had reached, which of two readings is the earlier.

@@ -1,6 +1,6 @@
 # Schedules were charged to nobody
 
-**Found by** an independent tester of bounds.
+**Found by** an independent audit of bounds.
 
 **How it showed.** A tenant with a storage quota of 200 KB deployed small services with 16 schedules each. It was charged 200 KB, and its backup had 4.3 MB.
 

@@ -1,6 +1,6 @@
 # The scrub took a zeroed record for padding
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** In a cluster of two, the sector in which a small record started was zeroed on one node. `node remove` of the other logged `ReadingBack` and ended, and that service never ran again.
 

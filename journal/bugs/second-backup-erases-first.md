@@ -1,6 +1,6 @@
 # The regular backup erased the only copy of what a recovery had lost
 
-**Found by** an independent tester of the operator's tools. After `recover --empty`, the next backup into the usual folder replaced the last
+**Found by** an independent audit of the operator's tools. After `recover --empty`, the next backup into the usual folder replaced the last
 good one with an empty cluster. The documents admitted it.
 
 **Cause.** A backup replaced any other of the same cluster.

@@ -1,6 +1,6 @@
 # After a second loss of all disks, the regular backup erased the only copy
 
-**Found by** an independent tester of the commands. A lone node lost its data and was recovered, twice, with a backup in between. Ten
+**Found by** an independent audit of the commands. A lone node lost its data and was recovered, twice, with a backup in between. Ten
 deploys later the next backup replaced that one.
 
 **Cause.** [The first fix](second-backup-erases-first.md) took the era to rise with each recovery. But with no disk left the map comes from

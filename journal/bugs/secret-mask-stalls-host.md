@@ -1,6 +1,6 @@
 # One print froze a cell host for 5 s
 
-**Found by** an independent tester under stress. With a secret of 16,000 short lines, a print of 64 KiB took so long that the node killed the host, with other tenants' calls.
+**Found by** an independent audit under stress. With a secret of 16,000 short lines, a print of 64 KiB took so long that the node killed the host, with other tenants' calls.
 
 **Cause.** Each line was searched once for each line of each secret, in one host function.
 

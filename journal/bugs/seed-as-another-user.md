@@ -1,6 +1,6 @@
 # `node seed` as root left packs that the node could not open
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** The command succeeded. The node, which runs as its own user, could not read the new pack.
 

@@ -1,6 +1,6 @@
 # `node seed` took a backup of 0.3.0 without a word about its keys
 
-**Found by** an independent tester of the operator's tools, by reading.
+**Found by** an independent audit of the operator's tools, by reading.
 
 **Cause.** Such a backup does not say which keys were under way, so one may run twice or replay a success without its writes. Only `cluster restore` checked for that, though `node seed` installs the same rows.
 

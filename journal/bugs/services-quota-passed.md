@@ -1,6 +1,6 @@
 # A deploy whose node stalled took a tenant past its quota of services
 
-**Found by** an independent tester who tried the known issues. Under a quota of one, two deploys made two services, if the first one's node
+**Found by** an independent audit that tried the known issues. Under a quota of one, two deploys made two services, if the first one's node
 stalled between its charge and its change. Uploads passed the storage quota in the same way, during a whole compile.
 
 **Cause.** A census replaced the estimate, and added back only the charges that were made after it began.

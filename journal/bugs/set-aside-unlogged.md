@@ -1,6 +1,6 @@
 # On a full disk a damaged store was set aside without a word
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** The log had `DiskFull`, and then "the store is new". Nothing told the operator, who was asked for room, that
 `store.damaged` might be the only copy.

@@ -1,6 +1,6 @@
 # `credential_headers` and `sticky_header` accepted headers that the node removes
 
-**Found by** independent testers of the clients and of the state, separately.
+**Found by** independent audits of the clients and of the state, separately.
 
 **How it showed.** With `X-Real-IP` in either setting, the deploy succeeded and the setting did nothing. One value went to both sides of a canary, and any client got
 another's recorded answer, even with another `Authorization`.

@@ -1,12 +1,12 @@
 # A guest whose response was shed wrote after its call had failed
 
-**Found by** an independent tester of the fences. A tenant's downloads filled the way from a holder to an entry. A client got `response_too_large`, read no write, and 4 to 6 s later the guest wrote.
+**Found by** an independent audit of the fences. A tenant's downloads filled the way from a holder to an entry. A client got `response_too_large`, read no write, and 4 to 6 s later the guest wrote.
 
 **Cause.** The link turned the result into a failure, and gave it a fence that had passed, so that the entry would wait until the guest could act no more. A later change let the entry ask for a new
 fence for a late body. It did so here too, and then confirmed a success to the holder and gave the client the failure. The simulator never shed a body, so no sweep could see it.
 
 **Fix.** The link no longer signals by a false fence. The entry itself gives up any result that is no success while its guest still runs, before it looks at fences, and reports `lease_lost` once the call's
-lease has ended. A callee's result passes the same entry. Only clearing the lease at the link also passed the tester's script, but would have left the same trap for the next change.
+lease has ended. A callee's result passes the same entry. Only clearing the lease at the link also passed the audit's script, but would have left the same trap for the next change.
 
 **The other places where a success can be lost.**
 

@@ -1,6 +1,6 @@
 # After a recovery, a callee with a short-lived key writes again
 
-**Found by** an independent tester of [the fix for callees without keys](unkeyed-callee-writes-again.md). A caller's record was lost 40 s after its call. Its callee had a key with a retention of 2 s.
+**Found by** an independent audit of [the fix for callees without keys](unkeyed-callee-writes-again.md). A caller's record was lost 40 s after its call. Its callee had a key with a retention of 2 s.
 Of 60 keys, 30 ran again and wrote twice. A callee that gets a new key in each run does the same with any retention.
 
 **Cause.** A callee with a key inherits no claim. Its writes leave only its own, which is right for that key and says nothing of the caller's.

@@ -1,6 +1,6 @@
 # A silent upload kept its tenant from deploying for ten minutes
 
-**Found by** an independent tester of the clients. On a node of 1 GiB, an upload of 24 MB went silent at 90%, as when a laptop sleeps. Every later deploy of that file got `overloaded`.
+**Found by** an independent audit of the clients. On a node of 1 GiB, an upload of 24 MB went silent at 90%, as when a laptop sleeps. Every later deploy of that file got `overloaded`.
 
 **Cause.** An upload holds its room until its 10 minutes are over. Only the call listener gave up a tenant's stalled transfers when that tenant was refused room.
 

@@ -1,6 +1,6 @@
 # Final slashes made a prefix beat a longer one
 
-**Found by** an independent tester of the clients. With the routes `/a///` and `/a/b`, calls of `/a/b` went to the first.
+**Found by** an independent audit of the clients. With the routes `/a///` and `/a/b`, calls of `/a/b` went to the first.
 
 **Cause.** Final slashes were left out for matching, and counted for the length.
 

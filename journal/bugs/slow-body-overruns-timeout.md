@@ -1,6 +1,6 @@
 # A service's timeout was overrun while a large body was on its way
 
-**Found by** an independent tester, with no fault. Under a `timeout` of 1 s, a request or a response of 4 MB on a link of 8 Mbit/s had its answer after 4.3 s.
+**Found by** an independent audit, with no fault. Under a `timeout` of 1 s, a request or a response of 4 MB on a link of 8 Mbit/s had its answer after 4.3 s.
 
 **Cause.** The entry learned the timeout only by asking, and a few slow calls had used up its budget of questions. The holder's own word comes only for a call that it has,
 and it did not have the request yet, or was done with the response.

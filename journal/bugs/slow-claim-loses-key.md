@@ -1,6 +1,6 @@
 # A claim that took over 2 s ended its key as `lease_lost`
 
-**Found by** independent testers of the core and of the operator's tools.
+**Found by** independent audits of the core and of the operator's tools.
 
 **How it showed.** A disk stalled for 3 s. Calls with keys and 20 s of time failed for good at their first write. Calls without keys succeeded.
 

@@ -1,6 +1,6 @@
 # A node whose syncs took seconds refused the calls that it held
 
-**Found by** an independent reviewer of the tests, who saw that the scenario `slow-leader` left that node's calls out.
+**Found by** an independent audit of the tests, which saw that the scenario `slow-leader` left that node's calls out.
 
 **Cause.** After a change, a route lease is renewed only once the node has applied it. A slow disk let the lease lapse, and the node went on taking calls until that moment.
 

@@ -1,6 +1,6 @@
 # With slow disks, a leader's death ends calls on the other nodes (open)
 
-**Found by** an independent tester of the core. With syncs of 250 ms on all disks, a kill of one node ended 12 calls on a survivor as `lease_lost`. Only the calls on the dead node
+**Found by** an independent audit of the core. With syncs of 250 ms on all disks, a kill of one node ended 12 calls on a survivor as `lease_lost`. Only the calls on the dead node
 should fail. In the simulator, every running call of the shard ends so with syncs of 500 ms.
 
 **Cause.** Nobody renews a route lease from a leader's death until its successor has applied an entry. That takes 600 to 700 ms of silence and then three syncs in a row: the

@@ -1,6 +1,6 @@
 # Slow readers made a prompt client lose the response of a call that had run
 
-**Found by** an independent tester who went through the admitted limits.
+**Found by** an independent audit that went through the admitted limits.
 
 **How it showed.** On a node of 512 MiB, 40 clients did not read their answers. A prompt client of another service of that tenant got `response_too_large`, each time after its write.
 

@@ -1,6 +1,6 @@
 # On slow disks, a move that keeps no replica refuses calls
 
-**Found by** an independent tester of members and schedules.
+**Found by** an independent audit of members and schedules.
 
 **How it showed.** Five nodes grew to ten, with syncs of 200 to 400 ms. Of about 6,000 calls, 7 to 34 got `route_unavailable` after 500 ms, unrun. At 120 ms none did.
 

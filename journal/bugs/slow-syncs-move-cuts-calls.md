@@ -1,6 +1,6 @@
 # With slow disks, a join or a removal ended running calls
 
-**Found by** an independent tester of the protocols. With syncs of 120 to 150 ms and no fault, about 12 of 600 calls of one second got
+**Found by** an independent audit of the protocols. With syncs of 120 to 150 ms and no fault, about 12 of 600 calls of one second got
 `lease_lost` when a node joined and another left.
 
 **Cause.** A released leader renews nothing, and its heir renews only after the handover's checkpoint, two votes and its first entry. Those

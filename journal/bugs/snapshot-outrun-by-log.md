@@ -1,6 +1,6 @@
 # Steady writes outran every snapshot
 
-**Found by** an independent tester of the protocols. With 3 MB/s of writes to a shard of 200 MB, an emptied node installed one snapshot after another.
+**Found by** an independent audit of the protocols. With 3 MB/s of writes to a shard of 200 MB, an emptied node installed one snapshot after another.
 
 **Cause.** A leader keeps at most eight usual logs, in memory. If more was written during the copy, the entries after the snapshot were gone.
 

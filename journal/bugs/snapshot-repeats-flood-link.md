@@ -1,6 +1,6 @@
 # A snapshot flooded a narrow link, and started over for ever
 
-**Found by** an independent tester of the protocols. An emptied node that got 30 Mbit/s received 412 MiB for 100 MB of rows, and installed nothing.
+**Found by** an independent audit of the protocols. An emptied node that got 30 Mbit/s received 412 MiB for 100 MB of rows, and installed nothing.
 
 **Cause.** The follower asked for the same chunk every 800 ms, and the leader sent it each time, on a lane that had lost nothing. Once a chunk
 took 3 s behind the copies, all staged rows were dropped. One sync of 3 s did the same, as the follower was silent meanwhile.

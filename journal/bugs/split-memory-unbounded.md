@@ -1,6 +1,6 @@
 # Small uploads took 64 MiB each in the node's own process
 
-**Found by** an independent tester of memory and load.
+**Found by** an independent audit of memory and load.
 
 **How it showed.** Uploads of 233 KiB with one byte on each of 15,800 pages took a node of 512 MiB past its memory. An upload of
 repeated data sections took 16 times its size.

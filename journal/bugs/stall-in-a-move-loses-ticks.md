@@ -1,6 +1,6 @@
 # A stall during a move or a stop, or a long one, still lost ticks
 
-**Found by** an independent tester of the fixes for schedules. A leader's disk stalled for 7 s while a node joined, or while it got SIGTERM. Its due ticks never ran.
+**Found by** an independent audit of the fixes for schedules. A leader's disk stalled for 7 s while a node joined, or while it got SIGTERM. Its due ticks never ran.
 A stall of over 30 s did the same.
 
 **Cause.** The former leader held its successor off until its own disk had told it which ticks it had claimed. A move ended that, a stop did not wait for it,

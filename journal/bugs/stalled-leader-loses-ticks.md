@@ -1,6 +1,6 @@
 # A stall of the leader's disk lost the ticks that were due
 
-**Found by** an independent tester of the core. The disk stalled for 4.5 s around a tick, which got `lease_lost` and never ran.
+**Found by** an independent audit of the core. The disk stalled for 4.5 s around a tick, which got `lease_lost` and never ran.
 
 **Cause.** The followers committed the claim, but the leader learns what it has claimed only by applying it. It handed over the
 lead, and its successor gave the ticks up 2 s later, as nobody had renewed them.

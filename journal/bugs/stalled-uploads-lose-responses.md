@@ -1,6 +1,6 @@
 # Stalled uploads stayed while their tenant's responses were lost
 
-**Found by** an independent tester of [the reserve for responses](response-finds-no-room.md). That had undone a part of an earlier fix, and was never released.
+**Found by** an independent audit of [the reserve for responses](response-finds-no-room.md). That had undone a part of an earlier fix, and was never released.
 
 **How it showed.** On a node of 512 MiB, two uploads of 15 MB stalled. Of four answers of 5 MB at once, three were lost, round after round.
 

@@ -1,6 +1,6 @@
 # The standard's `get-many` was refused at deploy
 
-**Found by** an independent tester of guests, who built against `wasi:keyvalue@0.2.0-draft2` from the standard's own repository.
+**Found by** an independent audit of guests, which built against `wasi:keyvalue@0.2.0-draft2` from the standard's own repository.
 
 **Cause.** Two result types are in use under that one name, and we linked only the one that our examples have.
 

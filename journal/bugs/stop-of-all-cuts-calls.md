@@ -1,6 +1,6 @@
 # Stopping all nodes cut the calls of the one that was signalled last
 
-**Found by** an independent tester of the core.
+**Found by** an independent audit of the core.
 
 **How it showed.** Three nodes got SIGTERM 0.2 s apart. The first two left after their notice, and the long calls of the third ended
 as `lease_lost`.

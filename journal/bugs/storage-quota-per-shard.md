@@ -1,6 +1,6 @@
 # A storage quota was passed once for each shard
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** Under a quota of 10 MB, one client that made one request after another stored 30 MB of outcomes, or 27 MB of key-value data, on three nodes.
 

@@ -1,6 +1,6 @@
 # A tenant could erase its own audit trail
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** A tenant's token made a deploy, and then a prune or 100 harmless changes. The deploy's entry was gone, and the prune left none.
 

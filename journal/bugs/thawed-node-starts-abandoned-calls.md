@@ -1,6 +1,6 @@
 # After a short freeze, a node started calls that had been given up during it
 
-**Found by** an independent tester who checked clients' histories, and for HTTP/2 by one of the clients.
+**Found by** an independent audit that checked clients' histories, and for HTTP/2 by one of the clients.
 
 **How it showed.** Nine in ten of the calls whose clients had closed during a freeze of 1 s got a cell, and one in a hundred wrote. So did calls whose HTTP/2 resets lay behind them.
 

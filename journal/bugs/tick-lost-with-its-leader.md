@@ -1,6 +1,6 @@
 # A leader that dies just after it claims a tick loses it (a stated limit)
 
-**Found by** an independent tester of schedules, beside [the stalls that lost ticks](stall-in-a-move-loses-ticks.md). The tick is recorded as `lease_lost`, and its guest never ran.
+**Found by** an independent audit of schedules, beside [the stalls that lost ticks](stall-in-a-move-loses-ticks.md). The tick is recorded as `lease_lost`, and its guest never ran.
 
 **Cause.** The claim has committed, and its leader dies before it has started the guest.
 

@@ -1,6 +1,6 @@
 # A guest that was stopped at its deadline seldom got a log line
 
-**Found by** an independent tester of the fix for callees' deadlines. None of 40 callees got a line, and 8 of 40 calls from clients.
+**Found by** an independent audit of the fix for callees' deadlines. None of 40 callees got a line, and 8 of 40 calls from clients.
 
 **Cause.** Only the cell host wrote that line, and the node's cancellation usually came first. A callee's deadline is the node's alone.
 

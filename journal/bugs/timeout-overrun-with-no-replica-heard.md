@@ -1,6 +1,6 @@
 # An entry that heard no replica overran a short `timeout` by 2 s
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** With a timeout of 100 ms and all replicas paused, a call was answered after 2 s. The promise allows 700 ms more than the timeout.
 

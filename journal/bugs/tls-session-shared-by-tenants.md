@@ -1,6 +1,6 @@
 # One tenant resumed another's TLS session
 
-**Found by** an independent tester of guests. Two tenants called one HTTPS server, and the second came with the first one's ticket.
+**Found by** an independent audit of guests. Two tenants called one HTTPS server, and the second came with the first one's ticket.
 
 **Cause.** The node has one client configuration, and rustls keeps sessions by the server's name alone.
 

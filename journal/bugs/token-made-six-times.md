@@ -1,6 +1,6 @@
 # One `tenant token` made up to six tokens, and exited 3
 
-**Found by** an independent tester of the clients, with a proxy that lost answers. Each attempt left a good token, and the exit code said that
+**Found by** an independent audit of the clients, with a proxy that lost answers. Each attempt left a good token, and the exit code said that
 nothing had happened.
 
 **Cause.** A node drew a new token for each request, and the command held a lost answer to be harmless.

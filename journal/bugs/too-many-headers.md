@@ -1,6 +1,6 @@
 # One call with thousands of headers aborted a node, or held its thread
 
-**Found by** independent testers of stress and of the bounds.
+**Found by** independent audits of stress and of the bounds.
 
 **How it showed.** An HTTP/2 request with about 6,600 chosen, empty headers aborted the node if its guest answered with them or sent them on, and ended the cell
 host if a callee did. With a key, each node that replayed the outcome aborted too. Requests with 13,000 names of one hash held a call thread for 0.4 s each.

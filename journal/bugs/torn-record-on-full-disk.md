@@ -1,6 +1,6 @@
 # A kill and a start on a full disk made a node give up its sound store
 
-**Found by** an independent tester of the store.
+**Found by** an independent audit of the store.
 
 **How it showed.** After `kill -9` within a large commit, a start on a full disk logged "two extents overlap" and set the store
 aside. A single node had lost everything.

@@ -1,6 +1,6 @@
 # Trailers were dropped with no sign
 
-**Found by** an independent tester, from a caveat in the documents. A response with `grpc-status: 13` as a trailer came as a plain 200.
+**Found by** an independent audit, from a caveat in the documents. A response with `grpc-status: 13` as a trailer came as a plain 200.
 
 **Cause.** Messages have no place for trailers. Carrying them would be a new feature.
 

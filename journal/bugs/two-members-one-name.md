@@ -1,6 +1,6 @@
 # An order went to the wrong one of two members with one name
 
-**Found by** an independent tester of recoveries, by reading. A test of the root's state showed it.
+**Found by** an independent audit of recoveries, by reading. A test of the root's state showed it.
 
 **How it showed.** A recovery forgot a member, and its name was given again. The forgotten one returned as a shard's replica, so both were members.
 `node drain` and `node remove` then reported that they had taken the order, and gave it to the one that was leaving anyway.

@@ -1,6 +1,6 @@
 # Two recoveries that knew nothing of each other fused
 
-**Found by** an independent tester of the fixes of recovery.
+**Found by** an independent audit of the fixes of recovery.
 
 **How it showed.** Recover from n3, lose n3, recover from n2, and let n3 return. An acknowledged write was gone, and the two nodes ran
 different generations for good.

@@ -1,6 +1,6 @@
 # A client could forge `Torpor-Caller` by spelling it with an underscore
 
-**Found by** an independent tester who followed up others' leads.
+**Found by** an independent audit that followed up other audits' leads.
 
 **How it showed.** A guest was given a client's `Torpor_Caller`, which WSGI and CGI present exactly like the real header.
 

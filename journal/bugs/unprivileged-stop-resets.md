@@ -1,6 +1,6 @@
 # Without privileges, a graceful stop reset connections that had sent their calls
 
-**Found by** an independent tester who ran a node as the shipped unit does.
+**Found by** an independent audit that ran a node as the shipped unit does.
 
 **How it showed.** Over a link with some delay, clients that connected as the listener closed were reset with no answer. Each stop logged `ListenerClosesAbruptly`.
 

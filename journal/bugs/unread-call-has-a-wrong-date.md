@@ -1,6 +1,6 @@
 # A call that had lain unread ran after its deadline, or expired before it
 
-**Found by** an independent tester of the clients, and one who went through the admitted limits.
+**Found by** an independent audit of the clients, and one that went through the admitted limits.
 
 **How it showed.** A frozen node ran a call 600 ms after its deadline, if its body had come later than its head. The other way round, calls that came 50 ms before the thaw
 got `deadline_exceeded` at once if they were large or shared a connection, and a key recorded a guest that was cut off early.

@@ -1,6 +1,6 @@
 # A removal dropped the last whole copy of code
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent audit of the operator's tools.
 
 **How it showed.** In a cluster of two, one node's copy of some code was damaged, and nothing had read it. `node remove` of the other ended at once, and the service never ran again.
 

@@ -1,6 +1,6 @@
 # One HTTP/2 answer that nobody took cost other tenants their calls
 
-**Found by** an independent tester who followed up others' leads.
+**Found by** an independent audit that followed up other audits' leads.
 
 **How it showed.** One stream's window stayed shut. After 61 s the node closed the whole connection, and with it another tenant's running call.
 

@@ -1,6 +1,6 @@
 # Under overload, a key that never ran ended as `lease_lost`
 
-**Found by** an independent tester of the core.
+**Found by** an independent audit of the core.
 
 **How it showed.** With slow syncs and 900 impatient clients, some keys said "the call's holder fell silent" and `executed: maybe`. No node had failed.
 

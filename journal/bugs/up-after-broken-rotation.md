@@ -1,6 +1,6 @@
 # `up` could not reopen its cluster after an interrupted rotation of the token
 
-**Found by** an independent tester of the operator's tools. `up` got 401 from all nodes, and the rotation could not be run again without the
+**Found by** an independent audit of the operator's tools. `up` got 401 from all nodes, and the rotation could not be run again without the
 file that `up` writes when it is ready.
 
 **Cause.** `up` knew only `operator.token`, which a rotation replaces last.

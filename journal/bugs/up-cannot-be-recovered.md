@@ -1,6 +1,6 @@
 # `cluster recover` waited for the `up` that waited for it
 
-**Found by** an independent tester of the operator's tools. A local cluster had lost its quorum, and `recover` said that it was not ready,
+**Found by** an independent audit of the operator's tools. A local cluster had lost its quorum, and `recover` said that it was not ready,
 even with `--server` and a token.
 
 **Cause.** `up` writes `cluster.json` only once it is ready, and commands stop at a folder that has none.

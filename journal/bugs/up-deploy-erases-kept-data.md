@@ -1,6 +1,6 @@
 # `up --deploy` erased the data that a delete had kept
 
-**Found by** an independent tester of the clients. A service was deleted, the same `up` command was run again, and a rollback found no data.
+**Found by** an independent audit of the clients. A service was deleted, the same `up` command was run again, and a rollback found no data.
 
 **Cause.** `up` took a deleted service for a new one, and [a deploy erased such data](kept-data-erased.md). `dev` deploys at each start too.
 

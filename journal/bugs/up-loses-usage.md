@@ -1,6 +1,6 @@
 # Ending `torpor up` threw away unreported usage
 
-**Found by** an independent tester of the operator's tools. None of 50 calls from just before the end was counted.
+**Found by** an independent audit of the operator's tools. None of 50 calls from just before the end was counted.
 
 **Cause.** `up` removes its nodes' witnesses in memory, and the journals of usage went with them.
 

@@ -1,6 +1,6 @@
 # After an upgrade or a restore, a tenant passed its quotas
 
-**Found by** an independent tester of the operator's tools. A tenant had 8 MB of outcomes under a quota of 10 MB when its cluster was upgraded from 0.3.0. Uploads then took it to 17.9 MB.
+**Found by** an independent audit of the operator's tools. A tenant had 8 MB of outcomes under a quota of 10 MB when its cluster was upgraded from 0.3.0. Uploads then took it to 17.9 MB.
 Another made services during a backup, and had 30 under a quota of 20 after the restore.
 
 **Cause.** Its book kept the old estimate, which left out outcomes and history, and nothing is counted until an estimate is full. A book that is restored or recovered can lack reports in the same way.

@@ -1,6 +1,6 @@
 # An outcome that 0.3.0 recorded was replayed to any credentials
 
-**Found by** an independent tester of upgrades.
+**Found by** an independent audit of upgrades.
 
 **How it showed.** One user made a call with a key on 0.3.0. After the upgrade, a second user and a client with no credentials sent the same request with that key, and got the first one's answer.
 

@@ -1,6 +1,6 @@
 # Uploads passed a storage quota by up to 64 KiB for each shard
 
-**Found by** an independent tester of the operator's tools. On seven nodes, 170 small outcomes and then serial uploads stored 1.14 MB under a quota of 1 MB.
+**Found by** an independent audit of the operator's tools. On seven nodes, 170 small outcomes and then serial uploads stored 1.14 MB under a quota of 1 MB.
 
 **Cause.** A shard tells its total in whole steps of 64 KiB, so the book lacks the rest. An upload was admitted with no census while the estimate had room.
 

@@ -1,6 +1,6 @@
 # Usage was lost when a node was killed
 
-**Found by** an independent tester who tried the known issues.
+**Found by** an independent audit that tried the known issues.
 
 **How it showed.** 300 calls succeeded, and their node was killed 0.3 s later. None was ever counted. With 100 tenants, two thirds were lost after 5 s.
 

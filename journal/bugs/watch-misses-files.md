@@ -1,6 +1,6 @@
 # `dev --watch` followed no file of `src/**`
 
-**Found by** an independent tester of the clients. It said that it was watching, and never built again.
+**Found by** an independent audit of the clients. It said that it was watching, and never built again.
 
 **Cause.** A final `**` matches only folders, and only files were stamped.
 

@@ -1,6 +1,6 @@
 # A node overwrote whatever file was named as its witness
 
-**Found by** an independent tester of the operator's tools. A wrong path turned `secrets.key` into a witness.
+**Found by** an independent audit of the operator's tools. A wrong path turned `secrets.key` into a witness.
 
 **Cause.** Any file without a label counted as a damaged witness.
 
