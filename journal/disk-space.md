@@ -49,4 +49,17 @@ inside its reserve is ignored while a quorum is not.
 - *A tenant with no room may roll back if its history grows no longer.* The checker of lost generations objected, rightly. Such changes are now refused
   once a service's history is large, and nothing is dropped unasked.
 
-[docs/storage.md](../docs/storage.md#measured) has the figures.
+## Measured
+
+Three nodes on one 32-core machine, a development build, each on a tmpfs of 1.5 GB. Eight clients of one tenant flood for 25 to 60 s. In each run another
+tenant's calls with keys all succeeded, `/readyz` was always 200, and after `kill -9` of all nodes the cluster was ready within 1.1 s.
+
+| Flood | Quota | Stored | Least free on a disk | Median refusal |
+|---|---|---|---|---|
+| Calls with keys and answers of 1 MB | None | 569 MB | 516 MiB | 20 ms |
+| Key-value writes of 500 KB to eight services | None | 573 MB | 436 MiB | 17 ms |
+| Uploads of 4 MiB that are never deployed | 10 MiB | 26 MB | 1,326 MiB | 36 ms |
+| The same | None | 1,030 MB | 402 MiB | 35 ms |
+
+`scripts/test --only cli/e2e storage --include-ignored` runs these floods on smaller disks. Those without a quota need `unshare` and
+`nsenter`, and fail where a user may mount nothing.

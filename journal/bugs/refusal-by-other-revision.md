@@ -12,4 +12,4 @@ retention that is allowed would end all final refusals of a recovered cluster fo
 
 **Cost.** During a rollout in a recovered cluster, a revision without callees answers `undecided` as the other does.
 
-**Tests.** `nor_is_one_that_meets_a_canary_without_callees`, in the simulator. `nor_is_one_whose_service_has_lost_its_callees_since` is expected to fail.
+**Tests.** `nor_is_one_that_meets_a_canary_without_callees`, in the simulator. `a_refusal_by_a_revision_without_callees_tells_nothing_of_a_run_that_was_lost` shows the open case.

@@ -18,4 +18,4 @@ That would hide from all such guests that a callee is overloaded or absent, so i
 
 A later audit found that [another revision could still refuse](refusal-by-other-revision.md), and so could [a call from before the recovery](refusal-spans-recovery.md).
 
-**Tests.** `a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed`, in the simulator. `a_refused_callee_whose_own_callee_has_written_is_not_said_never_to_have_run` is expected to fail.
+**Tests.** `a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed`, in the simulator. `nor_does_the_refusal_of_a_callee_whose_own_callee_wrote_in_that_run` shows the open case.

@@ -8,4 +8,4 @@ Of 60 keys, 30 ran again and wrote twice. A callee that gets a new key in each r
 **Open.** No fix was built, for lack of time. Each write would have to leave a claim for every caller above it that has a key, up to nine, where a log entry has room for one.
 A longer life for the callee's own claim does not help: its ledger has had that claim, so the key has expired and is new.
 
-**Test.** `nor_does_a_callee_that_gets_a_new_key_in_each_run` is expected to fail.
+**Test.** `a_callee_that_gets_a_new_key_in_each_run_writes_again_as_nothing_is_left_to_tell` shows it.
