@@ -21,7 +21,7 @@ and signed in the inquiry that reaches nodes of any protocol.
 
 ## Deadlines in the pause
 
-At first a node stopped accepting for the whole pause, and calls lay in the kernel. An audit's history check then found answers that came up to 1.3 s after their deadlines.
+At first a node stopped accepting for the whole pause, and calls lay in the kernel. An audit's history check then found answers that came over a second after their deadlines.
 
 Each row is one run of that check: five nodes and its client on three cores of a busy machine, about 400 calls a second, killed cell hosts and reset links, and a switch every 8 to 10 s.
 Long calls were always in flight, so each switch waited its full 1.3 s. The first row is an optimised build and the others are debug builds.

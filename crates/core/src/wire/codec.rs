@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::{Envelope, Lane, Message};
 
 /// The first byte of every encoded envelope. Nodes speak only their own version, so an upgrade that raises
-/// it stops all nodes (`docs/upgrading.md`).
+/// it switches all nodes together (`docs/upgrading.md`).
 pub const VERSION: u8 = 6;
 
 const KIND_BYTES: usize = 2;

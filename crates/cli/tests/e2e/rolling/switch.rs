@@ -58,6 +58,15 @@ fn wait_linked(cluster: &Cluster) {
     }
 }
 
+fn deploy_slow(cluster: &Cluster) {
+    cluster.deploy("slow", "guests/tour.wasm", "limits.timeout = '15m'");
+}
+
+/// Starts work after a response, for which the next switch waits as long as it waits for anything.
+fn prolong_the_pause(cluster: &Cluster) {
+    assert_eq!(cluster.call(0, "slow", "/then/sleep/900000").send().status, 202);
+}
+
 type Client<'a> = &'a (dyn Fn() -> Option<String> + Sync);
 
 /// Repeats each client's call while the command runs. Returns what they complain of.
@@ -104,6 +113,7 @@ fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> Vec<Str
 fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
     let cluster = Cluster::start(3);
     cluster.deploy("probe", PROBE, "");
+    deploy_slow(&cluster);
     let ([old, next], haproxy) = (install_next(&cluster), Haproxy::start(&cluster, str::to_owned));
     let mut idle = raw::connect(&cluster.file.nodes[0].calls);
     let mut use_idle = || {
@@ -118,6 +128,9 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
             [(UPGRADE, &next), (BACK, &old)].iter().zip(&mut were_clean)
         {
             wait_linked(&cluster);
+            if *command == BACK {
+                prolong_the_pause(&cluster);
+            }
             let began = Instant::now();
             let failures = under_load(&cluster, &haproxy, command);
             println!("{command:?} took {:?}, and these failed: {failures:#?}", began.elapsed());
@@ -179,7 +192,7 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     let cluster = Cluster::start(1);
     cluster.deploy("probe", PROBE, "");
     cluster.deploy("quick", PROBE, "limits.timeout = '400ms'");
-    cluster.deploy("slow", "guests/tour.wasm", "limits.timeout = '15m'");
+    deploy_slow(&cluster);
     install_next(&cluster);
     let haproxy = Haproxy::start(&cluster, str::to_owned);
     let hasty = |ask: Ask| ask.header("torpor-timeout-ms", "400");
@@ -202,18 +215,15 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     let (mut commands, mut were_refused) = ([UPGRADE, BACK].into_iter().cycle(), [false; 4]);
     wait_until("each client to be refused in time", || {
         let after = format!("?after={}", logs("")["next"].as_str().unwrap());
-        // It keeps the node from switching for as long as anything can.
-        assert_eq!(cluster.call(0, "slow", "/then/sleep/900000").send().status, 202);
+        prolong_the_pause(&cluster);
         let refusals = during(cluster.command(commands.next().unwrap()), clients);
         were_refused.iter_mut().zip(refusals).for_each(|(was, it)| *was |= !it.is_empty());
         let page = logs(&after);
-        let line = "stopped after its response: its node switched to another program";
-        assert_eq!(
-            (&page["items"][0]["text"], &page["gaps"]),
-            (&json!(line), &json!([])),
-            "{page}"
-        );
-        were_refused == [true; 4]
+        let line = page["items"][0]["text"].as_str().unwrap_or_default();
+        assert!(line.starts_with("stopped after its response: "), "{page}");
+        assert_eq!(page["gaps"], json!([]));
+        // On a busy machine a lost lease can come first.
+        were_refused == [true; 4] && line.ends_with("its node switched to another program")
     });
 }
 
