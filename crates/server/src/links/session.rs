@@ -198,7 +198,11 @@ impl Session<'_> {
     async fn run_lane(&self, lane: Lane, stream: DelayingStream, on: &Handle) -> io::Result<()> {
         let mut task = JoinSet::new();
         task.spawn_on(lane::run(stream, lane, self.queues.clone(), self.inlets.clone()), on);
-        task.join_next().await.expect("it has one")?
+        match task.join_next().await.expect("it has one") {
+            Ok(ended) => ended,
+            // Its runtime has ended, and so will this one: no link is lost.
+            Err(_cancelled) => std::future::pending().await,
+        }
     }
 }
 
