@@ -46,6 +46,9 @@ Wrong guesses:
 
 - **That the time between two programs is short.** It is about 40 ms with an empty store. Under load, opening the store took up to 0.85 s, and all late answers of the second row came from there.
 - **That one look at a connection is enough.** Over HTTP/2, later streams have deadlines of their own. The audit got late answers, and `deadline_exceeded` for calls that still had seconds.
+- **That each reader can date the requests anew.** The kernel knows only when a socket's last byte came. So the second lobby gave all streams the date of the last, and refused late.
+  The call listener then gave them that of the first, and failed them early or as in doubt. Now a request is dated once, by the lobby that first sees it.
+  Its date and deadline pass on with the socket, as does a service's `timeout`, which the new program cannot look up yet.
 
 What remains is the `exec` itself. The last run also had one `deadline_exceeded` 63 ms early, which is within the [doubt about an unread head](unread-time.md).
 

@@ -6,12 +6,14 @@
 //! No wall clock is involved. See `journal/unread-time.md`.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use torpor_cell::{TcpSilence, now};
 use torpor_model::Instant;
@@ -112,7 +114,7 @@ impl StallDetector {
 }
 
 /// When a request's head arrived.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct ArrivalTime {
     pub earliest: Instant,
     /// How much later it may have been.
@@ -147,6 +149,15 @@ impl ArrivalTimes {
     }
 }
 
+/// What a lobby has seen of a socket's unread bytes.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Dates {
+    /// From the first byte on: the length of each run, and when the heads that end in it arrived.
+    runs: VecDeque<(usize, ArrivalTime)>,
+    /// No head beyond those came before this.
+    earliest: Instant,
+}
+
 /// Follows one connection's reads.
 pub(super) struct Arrivals {
     stall_detector: Arc<StallDetector>,
@@ -160,12 +171,16 @@ pub(super) struct Arrivals {
     bytes_read: u64,
     /// For a socket that never runs empty: the bytes beyond this count came after that time.
     mark: Option<(u64, Instant)>,
+    /// The unread part of [`Dates::runs`].
+    dated: VecDeque<(usize, ArrivalTime)>,
 }
 
 /// When the bytes of a read arrived.
 pub(super) enum Arrived {
     Now(Instant),
     Earlier(ArrivalTime),
+    /// As a lobby saw.
+    Dated(ArrivalTime),
 }
 
 impl Arrivals {
@@ -182,14 +197,49 @@ impl Arrivals {
             is_tls: false,
             bytes_read: 0,
             mark: None,
+            dated: VecDeque::new(),
         }
     }
 
-    /// For a socket that the last program has passed on between two requests. It holds at most one.
-    pub fn passed(socket: &TcpStream) -> Arrivals {
-        let (arrivals, last) =
-            (Arrivals::new(socket), now() - TcpSilence::of(socket.as_fd()).incoming);
-        Arrivals { earliest: arrivals.earliest.max(last), ..arrivals }
+    /// For a socket that may have waited for a change of program. One that `was_used` was passed on between two
+    /// requests, and holds at most one.
+    pub fn resumed(socket: &TcpStream, was_used: bool, dates: Dates) -> Arrivals {
+        let arrivals = Arrivals::new(socket);
+        let mut earliest = arrivals.earliest.max(dates.earliest);
+        if was_used && dates.runs.is_empty() {
+            earliest = earliest.max(now() - TcpSilence::of(socket.as_fd()).incoming);
+        }
+        Arrivals { earliest, dated: dates.runs, ..arrivals }
+    }
+
+    /// For a lobby, which `began` to look then, and found further heads within the first `bytes`.
+    pub fn date(&mut self, socket: &TcpStream, began: Instant, bytes: usize) -> ArrivalTime {
+        let earliest = self.earliest;
+        let uncertainty = now() - TcpSilence::of(socket.as_fd()).incoming - earliest;
+        let arrival = match uncertainty > UNCOUNTED_WAIT_MAX {
+            true => ArrivalTime { earliest, uncertainty, read_late: None },
+            false => {
+                ArrivalTime { earliest: began.min(earliest + uncertainty), ..Default::default() }
+            }
+        };
+        let dated: usize = self.dated.iter().map(|(length, _)| length).sum();
+        self.dated.extend((bytes > dated).then(|| (bytes - dated, arrival)));
+        arrival
+    }
+
+    /// A lobby has seen every head that came before `time`.
+    pub fn seen_until(&mut self, time: Instant) {
+        self.earliest = self.earliest.max(time);
+    }
+
+    pub fn into_dates(mut self) -> Dates {
+        self.pause();
+        Dates { runs: self.dated, earliest: self.earliest }
+    }
+
+    /// The most that the next read may take, for all of it to have one date.
+    pub fn run_bytes(&self) -> usize {
+        self.dated.front().map_or(usize::MAX, |(length, _)| *length)
     }
 
     /// For after a proxy's header, which is taken off the socket untimed.
@@ -243,6 +293,10 @@ impl Arrivals {
 
     pub fn count(&mut self, bytes: usize) {
         self.bytes_read += bytes as u64;
+        if let Some((length, _)) = self.dated.front_mut() {
+            *length -= bytes;
+            self.dated.pop_front_if(|(length, _)| *length == 0);
+        }
     }
 
     /// Finds the arrival time of a read that is not yet counted. A freeze may lie between when it
@@ -253,6 +307,9 @@ impl Arrivals {
         self.last_read = began;
         if let Some((_, marked)) = self.mark.take_if(|(bytes, _)| self.bytes_read >= *bytes) {
             self.earliest = self.earliest.max(marked);
+        }
+        if let Some(&(_, arrival)) = self.dated.front() {
+            return Arrived::Dated(ArrivalTime { read_late: Some(began), ..arrival });
         }
         if now - self.earliest <= UNCOUNTED_WAIT_MAX {
             return Arrived::Now(now);
@@ -286,6 +343,13 @@ mod tests {
     use crate::edge::client::Proxies;
     use crate::edge::proxy_protocol;
 
+    fn earliest(arrived: Arrived) -> Instant {
+        match arrived {
+            Arrived::Now(time) => time,
+            Arrived::Earlier(it) | Arrived::Dated(it) => it.earliest,
+        }
+    }
+
     #[test]
     fn a_freeze_counts_for_a_connection_that_is_away_though_both_threads_have_looked_since() {
         let at = |ms| Instant(1 << 40) + Duration::from_millis(ms);
@@ -312,8 +376,7 @@ mod tests {
         client.write_all(b"GET").await.unwrap();
         socket.readable().await.unwrap();
         arrivals.opened(false);
-        let (Arrived::Now(earliest) | Arrived::Earlier(ArrivalTime { earliest, .. })) =
-            arrivals.time_read(&socket, now());
+        let earliest = earliest(arrivals.time_read(&socket, now()));
         assert!(earliest > still_empty);
     }
 
@@ -338,8 +401,7 @@ mod tests {
             opening.await.unwrap();
         }
         arrivals.opened(false);
-        let (Arrived::Now(earliest) | Arrived::Earlier(ArrivalTime { earliest, .. })) =
-            arrivals.time_read(&socket, now());
+        let earliest = earliest(arrivals.time_read(&socket, now()));
         assert!(earliest > only_header + UNCOUNTED_WAIT_MAX);
     }
 }

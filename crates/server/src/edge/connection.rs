@@ -30,7 +30,7 @@ use super::arrival::Arrivals;
 use super::body::Body;
 use super::call::Download;
 use super::linger::Lingering;
-use super::passing::{Origin, PASSING_GRACE};
+use super::passing::{History, Origin, PASSING_GRACE};
 use super::payload::Payload;
 use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX, Socket};
 use super::screen::HEADER_LIST_BYTES_MAX;
@@ -91,7 +91,7 @@ pub(super) fn protocols() -> Builder<Eager> {
 }
 
 pub(super) async fn serve(
-    (mut socket, mut origin): (TcpStream, Option<Origin>),
+    (mut socket, History { mut origin, dates, .. }): (TcpStream, History),
     certificates: Option<Arc<Certificates>>,
     proxies: Proxies,
     mut slot: ConnectionSlot,
@@ -100,8 +100,7 @@ pub(super) async fn serve(
 ) {
     let opened_by = Instant::now() + CLIENT_TIMEOUT;
     let Ok(peer) = socket.peer_addr().map(|peer| peer.ip()) else { return };
-    let mut arrivals =
-        if origin.is_some() { Arrivals::passed(&socket) } else { Arrivals::new(&socket) };
+    let mut arrivals = Arrivals::resumed(&socket, origin.is_some(), dates);
     let first_byte = async {
         if origin.is_none() {
             origin = Some(proxy_protocol::open(&mut socket, peer, &proxies, &mut arrivals).await?);

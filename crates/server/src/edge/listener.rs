@@ -7,7 +7,9 @@ use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::closing::{HANDSHAKES_END_WITHIN, refuse_new_connections};
-use super::{Certificates, ConnectionTable, Crowd, Edge, Passed, Proxies, connection, roaming};
+use super::{
+    Certificates, ConnectionTable, Crowd, Edge, History, Passed, Proxies, connection, roaming,
+};
 use crate::net::{self, Backlog};
 use crate::workers::{Workers, is_flooded};
 
@@ -88,9 +90,9 @@ impl Listener {
     async fn accept(&self, mut inherited: Vec<Passed>, edge: Arc<impl Edge>, workers: Workers) {
         let http = Arc::new(connection::protocols());
         loop {
-            let (socket, origin) = match inherited.pop() {
-                Some(Passed { socket, origin }) => (Ok(socket), origin),
-                None => (net::accept(&self.socket).await.into_std(), None),
+            let (socket, history) = match inherited.pop() {
+                Some(Passed { socket, history }) => (Ok(socket), history),
+                None => (net::accept(&self.socket).await.into_std(), History::default()),
             };
             let Ok(socket) = socket else { continue };
             let slot = self.table.admit().await;
@@ -99,7 +101,7 @@ impl Listener {
             roaming::spawn(workers.place(), is_flooded, async move {
                 // A socket is watched by the runtime that it is made in.
                 if let Ok(socket) = TcpStream::from_std(socket) {
-                    connection::serve((socket, origin), certificates, proxies, slot, &http, edge)
+                    connection::serve((socket, history), certificates, proxies, slot, &http, edge)
                         .await;
                 }
             });

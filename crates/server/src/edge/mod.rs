@@ -52,7 +52,8 @@ pub(crate) use self::connection_table::{ConnectionTable, Crowd};
 pub(crate) use self::control::{ControlEdge, Health, LOG_LINES_MAX, Watched};
 use self::early_refusals::Summary;
 pub(crate) use self::listener::Listener;
-pub(crate) use self::passing::{Origin, Passed};
+use self::passing::Origin;
+pub(crate) use self::passing::{History, Passed};
 pub(crate) use self::tls::{Certificates, Stored};
 
 pub(crate) trait Edge: Send + Sync + 'static {

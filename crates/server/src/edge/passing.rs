@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use torpor_cell::descriptors::duplicate;
 
 use super::activity::{Activity, Output, Stage};
+use super::arrival::Dates;
+use super::call::Requests;
 use super::{ConnectionSlot, ConnectionTable};
 
 /// A busy client sends its next request within this, and is then told that the connection ends.
@@ -30,8 +32,16 @@ pub(crate) struct Origin {
 
 pub(crate) struct Passed {
     pub socket: TcpStream,
+    pub history: History,
+}
+
+/// What is known of a connection that waits. It passes to the next program with the socket.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct History {
     /// None if nothing has been read from it.
     pub origin: Option<Origin>,
+    pub dates: Dates,
+    pub requests: Requests,
 }
 
 /// Some while a listener passes its connections on.
@@ -48,7 +58,8 @@ impl Passing {
     }
 
     pub fn add(&self, socket: TcpStream, origin: Option<Origin>) {
-        self.with(|passed| passed.as_mut().map(|it| it.push(Passed { socket, origin })));
+        let history = History { origin, ..History::default() };
+        self.with(|passed| passed.as_mut().map(|it| it.push(Passed { socket, history })));
     }
 }
 

@@ -286,6 +286,7 @@ impl ConnectionReader {
         context: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        let most = most.min(self.arrivals.run_bytes());
         let (start, room) = (buf.filled().len(), most.min(buf.remaining()));
         let began = (self.source == Source::Neither).then(now);
         if Pin::new(&mut socket.take(most as u64)).poll_read(context, buf)?.is_pending() {
@@ -314,6 +315,14 @@ impl ConnectionReader {
                 let is_all = self.read_ahead(socket, read, context)? && queued(socket.tcp()) == 0;
                 let left = self.frames.heads_ending(&self.kept).filter(|_| is_all);
                 activity.arrival_times = ArrivalTimes { all, left };
+                buf.set_filled(start);
+                return Poll::Ready(Ok(()));
+            }
+            Some(Arrived::Dated(all)) => {
+                refuse_if_hung_up(socket.tcp())?;
+                self.arrivals.mark(queued(socket.tcp()));
+                (self.kept, activity.arrival_times) =
+                    (Bytes::copy_from_slice(read), ArrivalTimes { all, left: None });
                 buf.set_filled(start);
                 return Poll::Ready(Ok(()));
             }

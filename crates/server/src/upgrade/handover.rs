@@ -22,7 +22,7 @@ use torpor_cell::descriptors::inherit;
 use torpor_core::upgrade::PassedLogs;
 
 use super::Places;
-use crate::edge::{ConnectionTable, Leaving, Lobby, Origin, Passed, Timeouts};
+use crate::edge::{ConnectionTable, History, Leaving, Lobby, Passed, Timeouts};
 use crate::{log, net};
 
 /// The path of the program that the supervisor started.
@@ -34,8 +34,8 @@ const SOCKETS_VARIABLE: &str = "TORPOR_SOCKETS";
 struct List {
     /// That of calls comes first.
     listeners: Vec<RawFd>,
-    calls: Vec<(RawFd, Option<Origin>)>,
-    control: Vec<(RawFd, Option<Origin>)>,
+    calls: Vec<(RawFd, History)>,
+    control: Vec<(RawFd, History)>,
     /// In a file of their own, so that a release which cannot read them loses nothing else.
     logs: Option<RawFd>,
     /// For connections of callers.
@@ -69,7 +69,7 @@ impl Sockets {
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
         let List { listeners, calls, control, logs, room } = read(number.parse()?)?;
         let logs = logs.and_then(|number| read(number).ok());
-        let take = |(number, origin)| Ok(Passed { socket: inherit(number)?.into(), origin });
+        let take = |(number, history)| Ok(Passed { socket: inherit(number)?.into(), history });
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(take).collect::<io::Result<_>>());
         let listeners = listeners.into_iter().map(|it| inherit(it).map(Into::into));
@@ -126,7 +126,7 @@ impl Sockets {
         let (room, waited) = (tables[0].room(), self.lobby.map(Lobby::close));
         let [mut calls, control] = tables.map(|table| table.take_passed());
         calls.extend(waited.into_iter().flatten());
-        let leave = |Passed { socket, origin }| Ok((leave_open(socket)?, origin));
+        let leave = |Passed { socket, history }| Ok((leave_open(socket)?, history));
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
         let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;

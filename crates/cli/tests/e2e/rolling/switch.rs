@@ -228,6 +228,39 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
 }
 
 #[test]
+fn calls_that_wait_on_one_http2_connection_all_run() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    deploy_slow(&cluster);
+    install_next(&cluster);
+    let log = cluster.path(".torpor/n1.log");
+    let logged = |event| fs::read_to_string(&log).unwrap().matches(event).count();
+    let head = |stream| raw::head(stream, HOST, "/sleep/1", &[], raw::END_STREAM);
+    let mut commands = [UPGRADE, BACK].into_iter().cycle();
+    wait_until("two calls that came far apart in one pause to run", || {
+        prolong_the_pause(&cluster);
+        let (pauses, mut command) =
+            (logged(" Switching"), cluster.command(commands.next().unwrap()));
+        let operator = thread::spawn(move || run(&mut command));
+        wait_until("the pause", || logged(" Switching") > pauses);
+        let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+        raw::send(&mut socket, &[raw::opening(), head(1)].concat());
+        // No call runs if its date is in doubt by this much.
+        thread::sleep(Duration::from_millis(800));
+        socket.set_nonblocking(true).unwrap();
+        let has_waited = socket.peek(&mut [0]).is_err();
+        socket.set_nonblocking(false).unwrap();
+        let bodies = has_waited.then(|| {
+            raw::send(&mut socket, &head(3));
+            raw::bodies_of_http2(&mut socket, 2)
+        });
+        operator.join().unwrap().ok();
+        println!("{bodies:?}");
+        bodies.is_some_and(|it| it == ["slept"; 2])
+    });
+}
+
+#[test]
 fn no_node_switches_unless_all_can() {
     let cluster = Cluster::start(3);
     let step = |body: &str| cluster.control(0, "/v1/cluster/upgrade").post(body.to_owned()).send();

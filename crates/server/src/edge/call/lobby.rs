@@ -1,54 +1,49 @@
 //! Where callers wait while the node changes its program: in the old one until its last moment, and in the new one
 //! from its first until it can answer. So it has a thread of its own, and needs nothing else of the node.
 //!
-//! Requests stay unread, so that either program can serve them. They are only peeked at, for their deadlines. One
-//! that cannot wait is refused in time, and so are the others on its connection. Over TLS nothing waits but a
-//! handshake, so no deadline has begun.
+//! Requests stay unread, so that either program can serve them. They are only [peeked at](super::peeking), and each
+//! is dated once: that date holds in the next lobby, and for the call. One that cannot wait is refused in time, and
+//! so are the others on its connection. Over TLS nothing waits but a handshake, so no deadline has begun.
 
 use std::convert::Infallible;
-use std::future::{pending, ready};
+use std::future::ready;
 use std::io;
-use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use http::header::CONNECTION;
-use http::request::Parts;
-use http::{HeaderValue, Request, Response, Version};
-use http_body_util::{Empty, Full};
+use http::{HeaderValue, Request, Version};
+use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::task::{JoinSet, yield_now};
+use tokio::task::JoinSet;
+use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
-use torpor_cell::{TcpSilence, now};
-use torpor_core::refuse_unaddressed_by;
+use torpor_cell::now;
+use torpor_model::Code;
 use torpor_model::call::{Reply, never_started};
-use torpor_model::limits::HEADER_BYTES_MAX;
-use torpor_model::{Code, Instant};
 
 use super::Timeouts;
+use super::peeking::{Peeker, Requests};
 use super::response::rejection;
 use super::underway::new_ids;
 use crate::edge::closing::Closing;
 use crate::edge::connection::protocols;
 use crate::edge::linger::Lingering;
 use crate::edge::passing::LOOK_INTERVAL;
-use crate::edge::tls::HANDSHAKE_RECORD;
-use crate::edge::{ConnectionTable, Passed, headers, proxy_protocol, reply};
+use crate::edge::{ConnectionTable, History, Passed, reply};
 use crate::net;
 
 /// Generous for the time between two programs, in which nobody can refuse a call.
 const GAP: Duration = Duration::from_millis(100);
-const PEEKED_BYTES_MAX: usize = 2 * HEADER_BYTES_MAX;
 /// For a client to take its refusal, and for the last refusals to be written.
 const REFUSAL_TIME_MAX: Duration = Duration::from_secs(1);
 const LAST_REFUSALS_WITHIN: Duration = Duration::from_millis(10);
@@ -101,8 +96,7 @@ struct Attendant {
 
 enum Exit {
     Waited(Passed),
-    /// With the length of a proxy's header that is still unread, and each request's deadline.
-    Overdue(TcpStream, usize, Vec<Instant>),
+    Overdue(TcpStream, Requests),
 }
 
 impl Attendant {
@@ -117,14 +111,17 @@ impl Attendant {
             tokio::select! {
                 Some(exit) = waiting.next() => match exit {
                     Some(Exit::Waited(passed)) => waited.push(passed),
-                    Some(Exit::Overdue(socket, skipped, deadlines)) => {
-                        let refusal = refuse(socket, skipped, deadlines);
-                        refusals.spawn(timeout(REFUSAL_TIME_MAX, refusal));
+                    Some(Exit::Overdue(socket, requests)) => {
+                        // The first poll writes the answers, so that the lobby's end cannot overtake them.
+                        let mut refusal = Box::pin(refuse(socket, requests));
+                        if unconstrained(&mut refusal).now_or_never().is_none() {
+                            refusals.spawn(timeout(REFUSAL_TIME_MAX, refusal));
+                        }
                     }
                     None => {}
                 },
                 socket = net::accept(&self.listener), if accepts => {
-                    let new = |socket| self.wait(Passed { socket, origin: None });
+                    let new = |socket| self.wait(Passed { socket, history: History::default() });
                     waiting.extend(socket.into_std().map(new));
                 }
                 _ = look.tick() => {
@@ -138,99 +135,34 @@ impl Attendant {
         waited
     }
 
-    async fn wait(&self, Passed { socket, origin }: Passed) -> Option<Exit> {
+    async fn wait(&self, Passed { socket, history }: Passed) -> Option<Exit> {
         let socket = TcpStream::from_std(socket).ok()?;
-        let (mut due, mut deadlines) = (Instant::NEVER, Vec::new());
-        let mut peeked = Peeked { is_new: origin.is_none(), ..Peeked::default() };
-        let until_due = async {
-            while let Ok((heads, arrived)) = timeout(due - now(), peeked.more(&socket)).await {
-                let deadline = |time: Option<_>| time.map_or(Instant::NEVER, |it| arrived + it);
-                let asked = |head: &Parts| headers::timeout(&head.headers).ok()?;
-                let first = deadlines.len();
-                deadlines.extend(heads.iter().map(|it| deadline(asked(it))));
-                due = due.min(refuse_unaddressed_by(heads.iter().filter_map(asked).min(), arrived));
-                let Some(Leaving { timeouts, .. }) = &self.leaving else { continue };
-                for (head, own) in heads.into_iter().zip(&mut deadlines[first..]) {
-                    let allowed = timeout(due - now(), timeouts.of(head)).await.ok().flatten();
-                    *own = deadline(allowed).min(*own);
-                    due = due.min(refuse_unaddressed_by(allowed, arrived));
+        let (mut peeker, mut lookups) = (Peeker::new(&socket, history), FuturesUnordered::new());
+        loop {
+            let due = sleep(peeker.requests.due() - now());
+            tokio::select! {
+                (heads, arrival) = peeker.more(&socket) => {
+                    let Some(Leaving { timeouts, .. }) = &self.leaving else { continue };
+                    let look_up = |(index, head)| timeouts.of(head).map(move |it| (index, arrival, it));
+                    lookups.extend(heads.into_iter().map(look_up));
                 }
+                Some((index, arrival, time)) = lookups.next() => peeker.requests.limit(index, arrival, time),
+                () = due => break,
+                () = self.ends.begun() => break,
             }
-        };
-        tokio::select! {
-            () = until_due => {}
-            () = self.ends.begun() => {}
         }
         let is_leaving = self.leaving.is_some() && self.ends.has_begun();
-        Some(match due <= now() + if is_leaving { GAP } else { Duration::ZERO } {
-            true => Exit::Overdue(socket, peeked.skipped, deadlines),
-            false => Exit::Waited(Passed { socket: socket.into_std().ok()?, origin }),
+        let history = peeker.into_history();
+        let can_wait = self.ends.has_begun()
+            && history.requests.due() > now() + if is_leaving { GAP } else { Duration::ZERO };
+        Some(match can_wait {
+            true => Exit::Waited(Passed { socket: socket.into_std().ok()?, history }),
+            false => Exit::Overdue(socket, history.requests),
         })
     }
 }
 
-/// How much of a connection has been seen.
-#[derive(Default)]
-struct Peeked {
-    /// Nothing has been read from it, so it may begin with a proxy's header, of `skipped` bytes.
-    is_new: bool,
-    skipped: usize,
-    bytes: usize,
-    heads: usize,
-    is_over: bool,
-}
-
-impl Peeked {
-    /// Waits for further heads. Returns them, and when they came.
-    async fn more(&mut self, socket: &TcpStream) -> (Vec<Parts>, Instant) {
-        while !self.is_over && proxy_protocol::first_byte(socket).await.is_ok() {
-            let queued = rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize;
-            if queued > self.bytes {
-                let mut bytes = vec![0; queued.min(PEEKED_BYTES_MAX)];
-                let Ok(length) = socket.peek(&mut bytes).await else { break };
-                let bytes = &bytes[..length];
-                self.skipped = if self.is_new { proxy_protocol::length(bytes) } else { 0 };
-                if bytes.get(self.skipped) == Some(&HANDSHAKE_RECORD) {
-                    break;
-                }
-                let heads = parse(&bytes[self.skipped..]).await.into_iter().skip(self.heads);
-                let heads = Vec::from_iter(heads);
-                let is_http1 = heads.iter().any(|it| it.version != Version::HTTP_2);
-                self.is_over = is_http1 || queued >= PEEKED_BYTES_MAX;
-                (self.bytes, self.heads) = (queued, self.heads + heads.len());
-                if !heads.is_empty() {
-                    return (heads, now() - TcpSilence::of(socket.as_fd()).incoming);
-                }
-            }
-            sleep(LOOK_INTERVAL).await;
-        }
-        pending().await
-    }
-}
-
-/// The heads that hyper finds in the first bytes of a connection, of either version of HTTP.
-async fn parse(bytes: &[u8]) -> Vec<Parts> {
-    let (mut client, server) = tokio::io::duplex(PEEKED_BYTES_MAX);
-    let (heads, http) = (Mutex::new(Vec::new()), protocols());
-    let service = service_fn(|request: Request<Incoming>| {
-        heads.lock().expect("a panic ends the process").push(request.into_parts().0);
-        pending::<Result<Response<Empty<Bytes>>, Infallible>>()
-    });
-    let read = async {
-        if client.write_all(bytes).await.is_ok() {
-            let _malformed = http.serve_connection(TokioIo::new(server), service).await;
-        }
-    };
-    // It has all bytes from the start, so a poll is enough if no budget cuts that short.
-    tokio::select! {
-        biased;
-        () = tokio::task::coop::unconstrained(read) => {}
-        () = yield_now() => {}
-    }
-    heads.into_inner().expect("a panic ends the process")
-}
-
-async fn refuse(mut socket: TcpStream, skipped: usize, deadlines: Vec<Instant>) {
+async fn refuse(mut socket: TcpStream, Requests { skipped, deadlines, .. }: Requests) {
     if socket.read_exact(&mut vec![0; skipped]).await.is_err() {
         return;
     }
@@ -261,4 +193,47 @@ async fn refuse(mut socket: TcpStream, skipped: usize, deadlines: Vec<Instant>) 
         () = has_refused.notified() => served.as_mut().graceful_shutdown(),
     }
     let _client_left = served.await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::thread::sleep;
+
+    use super::*;
+
+    const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+    /// A GET whose client waits for a minute.
+    fn head(stream: u8) -> Vec<u8> {
+        let block = b"\x82\x86\x84\x01\x01a\0\x11torpor-timeout-ms\x0560000";
+        [&[0, 0, block.len() as u8, 1, 5, 0, 0, 0, stream][..], block].concat()
+    }
+
+    #[test]
+    fn a_request_keeps_its_deadline_in_the_next_lobby_though_more_has_come_behind_it() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut waiting = Vec::new();
+        let mut send = |bytes: &[u8], count: usize| {
+            client.write_all(bytes).unwrap();
+            for _ in 0..1000 {
+                let lobby =
+                    Lobby::open(&listener, (std::mem::take(&mut waiting), 1), None).unwrap();
+                sleep(LOOK_INTERVAL);
+                waiting = lobby.close();
+                let requests = waiting.first().map(|it| &it.history.requests);
+                if let Some(it) = requests.filter(|it| it.deadlines.len() == count) {
+                    return (it.due(), it.deadlines.clone());
+                }
+            }
+            panic!("no lobby has found request {count}");
+        };
+        let (due, first) = send(&[OPENING, &head(1)].concat(), 1);
+        sleep(Duration::from_millis(200));
+        let (due_then, both) = send(&head(3), 2);
+        assert_eq!((due_then, both[0]), (due, first[0]));
+        assert!(both[1] - both[0] > Duration::from_millis(100));
+    }
 }
