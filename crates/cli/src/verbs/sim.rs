@@ -88,7 +88,10 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let total = seeds.end - seeds.start;
             let (plan, replay_program) = (world.plan(seeds.start)?, Some(std::env::current_exe()?));
             let sweep = Sweep { plan, seeds, threads, replays, replay_program };
-            let summary = torpor_sim::sweep(&sweep, &|done, _: &Report| {
+            let summary = torpor_sim::sweep(&sweep, &|done, report: &Report| {
+                if let Some(first) = report.failures.first() {
+                    output::progress(format_args!("seed {} breaks {}", report.seed, first.rule));
+                }
                 if done.is_multiple_of(total.div_ceil(PROGRESS_STEPS)) {
                     output::progress(format_args!("{done} of {total} seeds"));
                 }
