@@ -1,6 +1,6 @@
 //! Each planted bug must be caught by a checker, and not merely by a panic or a lack of progress.
 
-use std::thread;
+use std::{env, iter, thread};
 
 use torpor_sim::{Failure, Plan, Scenario, run};
 use torpor_state::planted::{Bug, Planted};
@@ -19,7 +19,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         }
         Bug::Impatient | Bug::HastyVerdict | Bug::ReadPastWrite => Scenario::GivenUp,
         Bug::CertifyAnyName | Bug::OrderWithoutClaim | Bug::UnpacedOrders => Scenario::Certificates,
-        Bug::ForgottenBody => Scenario::GivenUp,
+        Bug::ForgottenBody | Bug::RunAbandoned => Scenario::GivenUp,
         Bug::NoLeap | Bug::LeapToBound | Bug::LeapEndsWaits | Bug::ReadPastLeap => {
             Scenario::HiddenPause
         }
@@ -97,37 +97,38 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     (scenario, nodes)
 }
 
-/// The lowest seed in which a checker objects. Most bugs show in the first few, so the number of
-/// seeds that run at once starts at one, and doubles up to the number of cores.
-fn first_catch(plan: Plan) -> Option<(Plan, Failure)> {
-    let catch = |seed| {
+/// The seeds in which a checker objects, lowest first. Most bugs show in the first few, so the
+/// number of seeds that run at once starts at one, and doubles up to the number of cores.
+fn catches(plan: Plan) -> impl Iterator<Item = (Plan, Failure)> {
+    let catch = move |seed| {
         let plan = Plan { seed, ..plan };
         let failures = run(&plan, None).unwrap().failures;
         let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;
         Some((plan, found))
     };
     let cores = thread::available_parallelism().unwrap().get() as u64;
-    let mut next = 0;
-    while next < SEEDS_MAX {
-        let seeds = next..(next + next.clamp(1, cores)).min(SEEDS_MAX);
-        next = seeds.end;
-        let caught = thread::scope(|scope| {
+    let batches = iter::successors(Some(0..1), move |last| {
+        let next = last.end;
+        (next < SEEDS_MAX).then(|| next..(next + next.min(cores)).min(SEEDS_MAX))
+    });
+    batches.flat_map(move |seeds| {
+        thread::scope(|scope| {
             let runs: Vec<_> = seeds.map(|seed| scope.spawn(move || catch(seed))).collect();
-            runs.into_iter().find_map(|it| it.join().unwrap())
-        });
-        if caught.is_some() {
-            return caught;
-        }
-    }
-    None
+            runs.into_iter().filter_map(|it| it.join().unwrap()).collect::<Vec<_>>()
+        })
+    })
 }
 
+/// With `CATCHES=10`, it goes on to the tenth seed that catches the bug, to show how rare those are.
 fn assert_caught(bug: Bug, (scenario, nodes): (Scenario, Option<u16>)) {
-    let caught = first_catch(Plan { seed: 0, scenario, nodes, planted: Planted::with(bug) });
-    let (plan, failure) =
-        caught.unwrap_or_else(|| panic!("no checker caught {bug:?} in {scenario}"));
-    println!("{bug:?}: seed {} of {scenario} breaks {}", plan.seed, failure.rule);
-    let sound = run(&Plan { planted: Planted::default(), ..plan }, None).unwrap();
+    let wanted = env::var("CATCHES").map_or(1, |it| it.parse().expect("CATCHES is a number"));
+    let plan = Plan { seed: 0, scenario, nodes, planted: Planted::with(bug) };
+    let caught: Vec<_> = catches(plan).take(wanted).collect();
+    let seeds: Vec<_> = caught.iter().map(|(plan, _)| plan.seed).collect();
+    assert_eq!(seeds.len(), wanted, "a checker caught {bug:?} in seeds {seeds:?} of {scenario}");
+    let (plan, failure) = &caught[0];
+    println!("{bug:?}: seeds {seeds:?} of {scenario} catch it, the first as {}", failure.rule);
+    let sound = run(&Plan { planted: Planted::default(), ..*plan }, None).unwrap();
     assert!(sound.held(), "the seed fails without {bug:?} too: {sound}");
 }
 

@@ -30,6 +30,7 @@ pub fn play(world: &mut World) -> Script {
     let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
     let entry = world.nodes().find(|it| !replicas.contains(it)).expect("the cluster is large");
     world.call_until_success(entry, &service)?;
+    delay_dispatches(world, entry, &service)?;
     let writer = format!("/sleep/{}/data", LIFE.as_millis());
 
     for target in
@@ -78,6 +79,21 @@ fn call_all(world: &mut World, entry: NodeId, draft: CallDraft) {
 fn cut(world: &mut World, from: &[NodeId], to: &[NodeId]) {
     let (from, to) = (from.iter().copied().collect(), to.iter().copied().collect());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LIFE);
+}
+
+/// Calls reach their holder long after their entry has given them up, and it hears nothing else from there.
+fn delay_dispatches(world: &mut World, entry: NodeId, service: &ServiceId) -> Script {
+    const WAY: Duration = secs(7);
+    world.network.lags.insert((entry, Lane::Calls), Lag { by: WAY, until: world.now + WAY });
+    call_all(world, entry, CallDraft::plain(service));
+    world.run_for(ms(20));
+    for lane in Lane::ALL.into_iter().filter(|it| *it != Lane::Calls).map(Some) {
+        let (from, to) = ([entry].into(), world.nodes().filter(|it| *it != entry).collect());
+        world.raise(Barrier { from, to, both_ways: true, lane, holds: false }, WAY + ms(200));
+    }
+    world.run_for(WAY * 2);
+    world.wait_until_ready()?;
+    world.call_until_success(entry, service)
 }
 
 /// Only the entry hears that its links broke, and its word to the holders is slow.
