@@ -81,7 +81,7 @@ those between nodes were appends and their answers. At 150 entries a second for 
 | Send at once only to the two followers that make a quorum, and to the others with the next tick (chosen) | Below |
 
 A commit that is 8 ms late goes to all, and whoever held it up becomes a reserve. So a frozen follower costs one commit 8 ms, and slow machines drift to the
-back. The time is fixed because an average would learn to put up with a slow follower. Route changes go to all at once, as before.
+back. The time was [at first](#a-wait-that-grows) fixed, because an average would learn to put up with a slow follower. Route changes go to all at once, as before.
 
 | Three alternating runs each | Before (`e17e9ca`) | After |
 |---|---|---|
@@ -158,7 +158,7 @@ So the limit was a queue, and not the CPU. The median doubled with each step, wh
 | A segment's filter stays in memory longer than its index (`0a0cee6b`). We had guessed that both overfill their cache near ten million keys. | With the cache cut to 512 KiB and 320,000 keys, applying a key took 13.6 and 14.8 µs, against 14.5 and 13.6. Removed. |
 
 We timed the slices in one store, on busy cores: small commits beside applies of 2,000 entries. In four pairs of runs their p90 was 8 to 13 ms, against 16 to 41. Checkpoints and merges took about a quarter more CPU there,
-probably as each slice leaves its own version of a row. **The gain for a whole cluster is not measured.** All figures below are from before the slices.
+probably as each slice leaves its own version of a row. **The gain for a whole cluster is not measured.** This section's other figures are from before the slices.
 
 | Three runs, two of them with the first two variants | Reached with 99.9% success | Success at the next step |
 |---|---|---|
@@ -188,7 +188,53 @@ In the first row, about an eighth of the calls took a second commit, as their se
 The rest is one commit: six messages and three syncs, which wake threads 19 times. Each wakeup costs 80 to 150 µs here, and but for the allocator no function of ours has 1% of that profile.
 Only waiting for more entries would share them.
 
+## Cheaper applies
+
+Three changes went into the store, each on top of the last. We ran its `ledger` example of all four builds at the same time, on four cores of a very busy machine without LTO, three times.
+Figures are µs of CPU for a key, with 640,000 to 1.3 million stored. They are over twice those [above](#ten-million-keys), so compare them only with each other.
+
+| Build | Apply | Its own gain | Checkpoints and merges |
+|---|---|---|---|
+| Before (`90dac662`) | 35.6, 33.8, 36.2 | | 19.7, 19.3, 20.3 |
+| Rows are encoded with no `memcpy` for each single byte (`d81b3213`) | 35.1, 32.5, 35.0 | 1% to 4% | 20.0, 19.5, 20.0 |
+| A run holds on to the filters that lookups ask (`6ebbe26c`) | 33.2, 30.7, 33.2 | 5% to 6% | 20.1, 19.5, 20.1 |
+| Entries are applied to a draft, and memtables find keys by hash and keep their bytes in chunks (`095b74f3`) | 26.1, 23.5, 25.6 | 21% to 23% | 12.8, 11.9, 12.9 |
+
+The last also spares appends their wait for the store's lock, which this example's one thread cannot show. Its hashes and its chunks had each been tried alone, and had shown nothing in noisier runs.
+A key still gets dearer as the ledger grows: the first 160,000 took 19.2 to 20.1 µs to apply.
+
+## Several threads that apply
+
+We took the one thread that applies for the limit of the rate, as it was 70% busy. `92d37085` shares a long apply among up to three threads, each with its own groups.
+We ran `scenario keyed --nodes 5` on 32 quiet cores with `f8f066bc`, and after each run again with that build held to one thread:
+
+| Offered a second | Three threads: good, % | p50, ms | One thread: good, % | p50, ms |
+|---|---|---|---|---|
+| 25,000 | 100 | 11.4, 12.4, 12.2 | 100 | 9.8, 9.3, 10.4 |
+| 37,500 | 100, 99.98, 99.97 | 26, 25, 37 | 100, 99.81, 100 | 18, 19, 20 |
+| 50,000 | 99.63, 99.99, 99.27 | 65, 49, 71 | 99.96, not reached, 99.90 | 40, 44 |
+| 62,500, in the runs that got there | 80 | 74 | 79, 76 | 58, 78 |
+
+**The guess was wrong.** Three threads give no more capacity, take the same CPU, and have the worse median in every pair. We did not trace why.
+
+## A wait that grows
+
+On small machines a commit takes about the 8 ms after which it goes to the lazy followers too. With `ae1ea3a7`, each late commit adds 1 ms to that wait, up to 24, and nine timely ones take 1 ms off.
+We made commits slow by giving five nodes four cores of a quiet machine, and switched the growth off in the same build. Three alternating runs of `tenancy --only keyed`:
+
+| Calls a second | Always 8 ms: segments | CPU, µs | Growing: segments | CPU, µs |
+|---|---|---|---|---|
+| 2,000 | 15.5, 16.2, 14.8 | 1,333, 1,425, 1,403 | 16.5, 16.1, 15.0 | 1,375, 1,415, 1,395 |
+| 4,000 | 8.8, 9.5, 8.2 | 713, 731, 730 | 9.3, 9.5, 7.5 | 692, 734, 695 |
+
+**That shows no gain.** But full cores gather entries anyway. The case that it is meant for, lone commits that are slow, was not measured. Its price is that a follower that freezes can hold a commit for 24 ms.
+
 ## What is left
 
-- One thread applies for all of a node's groups, at about 15 µs per call and more as the ledger grows. 100,000 calls a second leave it 10. A lock for each group would let several apply.
-- A call that writes stores its record and a row in the index of expiry times, twice. The stored format fixes that.
+[Performance](../docs/performance.md#keys-and-writes) has the figures of `f8f066bc`, with all of the above.
+
+- **The rate.** The nodes use 22 of the 32 cores at 50,000 calls a second, and no more at 62,500, where a fifth of the calls fail. The load tool shares the machine. The limit is not the thread that applies, and we have not found it.
+- **Many keys.** In one run at 62,500 a second, the best second had 51,237 good calls with 885,000 keys stored, and 48,799 with ten million. That is 5% less. But the 39 phases ranged from 38,000 to 55,000,
+  and eight in a row near the middle had 43,000 to 45,000. So the end point is as much luck as the 26% before.
+- **A call that writes** stores its record and a row in the index of expiry times, twice. The stored format fixes that. With a key it still has [three commits](claiming.md#a-first-write-that-carries-the-claim).
+- **A call with no operation,** to a service with stores, takes 10% to 12% more CPU than in the release, and two or three more segments. It asks for its [second clock](key-value.md#shared-rounds-and-the-second-clock) when it ends.
