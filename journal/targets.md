@@ -4,17 +4,21 @@
 
 ## Keys and writes
 
+These are of `f8f066bc`, on 32 quiet cores without LTO. Under load means 10,000 calls a second on five nodes.
+
 | Target | Figure | Result | Cause |
 |---|---|---|---|
-| A key at 75 calls a second a node: -67% CPU, -50% packets, -67% median | -21%, -35%, -32% * | Missed | [A lone commit](commit-path.md#the-roofline) has three syncs and many wakeups |
-| The same with a write | -31%, -35%, -33% * | Missed | [Its further commits](claiming.md) |
-| The same under load, at 25,000 a second | CPU -16%, median -60%. Packets and writes not measured. | Missed | [The call itself](keyed-speed.md#one-commit-on-32-cores) is over half |
-| A write: -50% CPU | -43% * | Missed | [A lone commit](commit-path.md#the-roofline) |
-| A replay: -80% CPU | -55% * | Missed | It costs [what a plain call does](keyed-speed.md#at-75-calls-a-second-for-each-node) |
-| 100,000 keyed calls a second, also with half for one service | 37,500 in two runs of three, and 25,000 in one, either way | Missed | [One thread applies](keyed-speed.md#what-limits-the-rate), and 50,000 take 21 cores |
-| Under 10% less capacity with 10 million keys | 26% less † | Missed | Probably [the merges](keyed-speed.md#what-limits-the-rate) |
-| A p99 under 250 ms after a leader is killed at peak | 99 to 121 ms | Met | |
-| No more needless elections | 10 in six kills and returns, against 9 | Not shown | |
+| A key at 75 calls a second a node: -67% CPU, -50% packets, -67% median | -44%, -36%, -52% | Missed | [A lone commit](commit-path.md#the-roofline) has three syncs and many wakeups |
+| The same with a write | -39%, -42%, -31% | Missed | It still has [three commits](claiming.md#a-first-write-that-carries-the-claim) |
+| A key under load | -29%, -9%, -53%. At 25,000 a second, CPU -15% and median -64%. | Missed | Entries share commits in the release too, and a plain call takes seven eighths of the CPU allowed |
+| The same with a write | -29%, -38%, +3% | Missed | Three commits in a row |
+| A write: -50% CPU | -45%, and -35% under load | Missed | [Its commit](commit-path.md#the-roofline) is three fifths of the call or more |
+| A replay: -80% CPU | -68%, and -63% under load | Missed | It has no commit, and already costs less than a plain call |
+| 100,000 keyed calls a second | 37,500, 50,000 and 37,500, against 25,000 | Missed | 50,000 take 22 cores. Why the nodes use no more is [not traced](keyed-speed.md#what-is-left). |
+| The same with half for one service | 50,000, 25,000 and 50,000, against 25,000 | Missed | The same |
+| Under 10% less capacity with 10 million keys than with 100,000 | 5% less than with 885,000, but up to 25% less on the way. One run. | Not shown | It [swings](keyed-speed.md#what-is-left), probably with the merges |
+| A p99 under 250 ms after a leader is killed at peak | 106 and 179 ms at 37,500 a second. At 50,000, 9% of the calls failed. | Met in two runs of three | At 50,000, over 1% failed before the kill too |
+| No more needless elections | 10 in six kills and returns, against 10 | Met | |
 
 ## A call's CPU
 
