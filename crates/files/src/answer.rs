@@ -10,7 +10,7 @@ use torpor_model::call::{HeadersBuilder, Response};
 use torpor_model::files::{Files, validate_path};
 
 use crate::conditions::{Asked, accepts, evaluate};
-use crate::serve::{Host, Lacking, Site};
+use crate::site::{Host, Lacking, Site};
 use crate::table::Entry;
 
 const CACHE_CONTROL: &str = "cache-control";

@@ -12,6 +12,7 @@ mod conditions;
 mod listing;
 mod plan;
 mod serve;
+mod site;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -21,5 +22,6 @@ pub use self::listing::{
     Content, FILES_MAX, LISTING_BYTES_MAX, Listing, PART_BYTES_MAX, Part, SITE_BYTES_MAX,
 };
 pub use self::plan::{Plan, Segment};
-pub use self::serve::{Host, serve};
+pub use self::serve::serve;
+pub use self::site::Host;
 pub use self::table::store_listing;

@@ -10,35 +10,15 @@ use torpor_model::activation::Ending;
 use torpor_model::call::Response;
 use torpor_model::files::FileOrder;
 use torpor_model::stream::{FREE_BYTES, PIECE_BYTES_MAX, Streams, Writer};
-use torpor_model::{Code, Digest, Instant, Problem, Size};
+use torpor_model::{Code, Instant, Problem, Size};
 
 use crate::answer::{Answer, Found};
 use crate::blocks::{Read, Target};
 use crate::listing::PART_BYTES_MAX;
-use crate::table::{Entry, Key};
+use crate::site::{Host, Lacking, Site};
+use crate::table::Entry;
 
 const SEGMENT_BYTES: u64 = PART_BYTES_MAX as u64;
-
-/// What a driver does for one call.
-pub trait Host {
-    /// None if the record is missing or damaged.
-    fn read(&mut self, read: Read) -> impl Future<Output = Option<Bytes>>;
-    /// Has the node fetch a record. Says whether it is whole before `until`.
-    fn repair(&mut self, name: Digest, until: Instant) -> impl Future<Output = bool>;
-    fn send_head(&mut self, head: Response);
-    /// Calls `work` now and after each frame from the reader, until that gives something. What it writes is sent.
-    fn writer<T>(&mut self, work: impl FnMut(&mut Writer) -> Option<T>) -> impl Future<Output = T>;
-}
-
-pub(crate) struct Site<'a, H> {
-    pub order: &'a FileOrder,
-    host: &'a mut H,
-    /// For a repair.
-    waits_until: Instant,
-}
-
-/// A record could not be had in time.
-pub(crate) struct Lacking;
 
 /// What is left to send of a file.
 struct Body {
@@ -51,12 +31,6 @@ struct Body {
 pub async fn serve(order: &FileOrder, host: &mut impl Host) -> Ending {
     let mut site = Site { order, host, waits_until: order.refuse_by };
     site.respond().await.map_or_else(Ending::Failed, Ending::Answered)
-}
-
-impl From<Lacking> for Problem {
-    fn from(_: Lacking) -> Problem {
-        Code::RouteUnavailable.because("the holder's copy of the files is being repaired")
-    }
 }
 
 impl<H: Host> Site<'_, H> {
@@ -124,20 +98,5 @@ impl<H: Host> Site<'_, H> {
         let Entry { part: name, offset, .. } = body.file.entry;
         let from = offset as usize + within as usize;
         self.read(Read { name, target: Target::Bytes(from..from + bytes) }).await
-    }
-
-    pub async fn look_up(&mut self, path: &str, segment: u64) -> Result<Option<Entry>, Lacking> {
-        let key = Key::of(self.order.listing, path, segment);
-        Ok(key.find(&self.read(key.read(self.order.listing)).await?))
-    }
-
-    async fn read(&mut self, read: Read) -> Result<Bytes, Lacking> {
-        if let Some(bytes) = self.host.read(read.clone()).await {
-            return Ok(bytes);
-        }
-        match self.host.repair(read.name, self.waits_until).await {
-            true => self.host.read(read).await.ok_or(Lacking),
-            false => Err(Lacking),
-        }
     }
 }
