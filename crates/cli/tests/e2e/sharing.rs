@@ -40,18 +40,18 @@ fn deployed() -> Cluster {
     deployed_on(3)
 }
 
+fn deploy_for_new_tenant(cluster: &Cluster, node: usize, tenant: &str, upload: Vec<u8>) {
+    cluster.control(0, &format!("/v1/tenants/{tenant}")).post("{}").method("PUT").send().json(201);
+    let digest = Digest::of(&upload);
+    assert_eq!(put(cluster, node, tenant, upload).status, 201);
+    activate(cluster, tenant, digest).json(201);
+}
+
 /// All but the last upload through node 0, and the last through the next.
 fn deployed_on(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes);
     for (index, tenant) in TENANTS.into_iter().enumerate() {
-        cluster
-            .control(0, &format!("/v1/tenants/{tenant}"))
-            .post("{}")
-            .method("PUT")
-            .send()
-            .json(201);
-        assert_eq!(put(&cluster, index / 4 % nodes, tenant, upload_of(tenant)).status, 201);
-        activate(&cluster, tenant, Digest::of(&upload_of(tenant))).json(201);
+        deploy_for_new_tenant(&cluster, index / 4 % nodes, tenant, upload_of(tenant));
     }
     cluster
 }
@@ -154,17 +154,7 @@ fn a_large_engine_that_all_nodes_want_at_once_is_compiled_once_and_loaded_with_n
     );
     std::thread::scope(|scope| {
         for (node, tenant, upload) in uploads {
-            scope.spawn(move || {
-                cluster
-                    .control(0, &format!("/v1/tenants/{tenant}"))
-                    .post("{}")
-                    .method("PUT")
-                    .send()
-                    .json(201);
-                let digest = Digest::of(&upload);
-                assert_eq!(put(cluster, node, tenant, upload).status, 201);
-                activate(cluster, tenant, digest).json(201);
-            });
+            scope.spawn(move || deploy_for_new_tenant(cluster, node, tenant, upload));
         }
     });
     let count = |node: usize, event| {
