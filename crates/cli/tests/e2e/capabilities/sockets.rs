@@ -74,13 +74,17 @@ impl Server {
     }
 
     fn meet_for(&self, ask: Ask) -> (TcpStream, Call) {
-        let is_refused = |it: &Answer| it.headers.contains_key("retry-after");
-        let admitted = move || Some(ask.once().ok()).filter(|it| !it.iter().any(is_refused));
-        let call = thread::spawn(move || wait_for("a call to be admitted", admitted));
+        let call = start(ask);
         let (socket, _) = wait_for("a connection", || self.listener.accept().ok());
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         (socket, call)
     }
+}
+
+fn start(ask: Ask) -> Call {
+    let is_refused = |it: &Answer| it.headers.contains_key("retry-after");
+    let admitted = move || Some(ask.once().ok()).filter(|it| !it.iter().any(is_refused));
+    thread::spawn(move || wait_for("a call to be admitted", admitted))
 }
 
 fn text(call: Call) -> String {
@@ -211,6 +215,45 @@ fn a_nodes_own_ports_are_closed_unless_its_file_names_others() {
         let connect = |target| run(&cluster, "whole", &format!("connect {target}"));
         assert_eq!(targets.each_ref().map(connect), expected);
     }
+}
+
+#[test]
+fn a_tenants_connections_and_requests_have_one_share_and_leave_room_for_others() {
+    let (mut cluster, server) = (granted(1), Server::new());
+    cluster.cli(&["tenant", "create", "acme"]).ok();
+    deploy(&cluster, "acme", &["tcp://127.0.0.1:*"]);
+    let grant = "capabilities.allowed_outbound_hosts = ['http://127.0.0.1:*']";
+    cluster.deploy("http", super::GUESTS[0].1, grant);
+    // Under an eighth of these files are for outbound sockets.
+    let limited = ["sh", "-c", "ulimit -n 1024 && exec \"$@\"", "sh"];
+    cluster.file.nodes[0].command.splice(..0, limited.map(Into::into));
+    cluster.power_cut();
+
+    let script = format!("connect 127.0.0.1:{}; read 1", server.port);
+    let mut open = Vec::new();
+    let turned_away = loop {
+        assert!(open.len() < 1024 / 8);
+        let call = start(ask(&cluster, "direct", &script));
+        let connected = || match server.listener.accept() {
+            Ok((socket, _)) => Some(Some(socket)),
+            Err(_) => call.is_finished().then_some(None),
+        };
+        match wait_for("a connection or an answer", connected) {
+            Some(socket) => open.push((socket, call)),
+            None => break call,
+        }
+    };
+    assert_eq!(text(turned_away).split(" (").next(), Some("error: No file descriptors available"));
+    let fetched = run(&cluster, "http", &format!("fetch http://127.0.0.1:{}/", server.port));
+    assert!(fetched.contains("ConnectionLimitReached"), "{fetched}");
+    let echo = format!("connect 127.0.0.1:{}; write a; read 1", echo_port());
+    assert_eq!(run(&cluster, "whole.acme", &echo), "a");
+
+    for (mut socket, call) in open {
+        socket.write_all(b"b").unwrap();
+        assert_eq!(text(call), "b");
+    }
+    wait_until("the share to come back", || run(&cluster, "direct", &echo) == "a");
 }
 
 #[test]
