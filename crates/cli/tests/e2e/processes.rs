@@ -1,7 +1,7 @@
 //! A node's children: replaced when they fail, and never left behind.
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Answer, Cluster, PROBE, wait_for, wait_until};
+use crate::harness::{Answer, Cluster, PROBE, raw, wait_for, wait_until};
 
 /// Fills both hosts' cells, signals one host, and checks that only its calls fail.
 fn lose_a_cell_host(signal: Signal) {
@@ -106,4 +106,33 @@ fn no_process_outlives_up_however_it_ends() {
         assert_eq!(status.success(), signal != Signal::KILL);
         process::wait_gone(&everybody);
     }
+}
+
+#[test]
+fn one_thread_keeps_a_large_nodes_busy_core_and_gives_it_back() {
+    const STREAMS: u32 = 64;
+    let cluster = Cluster::start_with(1, &["--cores", "12", "--cells", "1536"]);
+    cluster.deploy("probe", PROBE, "");
+    let kept_seconds = || {
+        let metrics = cluster.control(0, "/metrics").send();
+        let mut lines = str::from_utf8(&metrics.body).unwrap().lines();
+        let value = lines.find_map(|it| it.strip_prefix("torpor_core_kept_seconds_total "));
+        value.unwrap().parse::<f64>().unwrap()
+    };
+    let host = "probe.default.localhost";
+    let head = |index| raw::head(2 * index + 1, host, "/counter", &[], raw::END_STREAM);
+    let calls = [raw::opening(), (0..STREAMS).flat_map(head).collect()].concat();
+    wait_until("the core to be kept", || {
+        let mut sockets = [(); 48].map(|()| raw::connect(&cluster.file.nodes[0].calls));
+        sockets.iter_mut().for_each(|socket| raw::send(socket, &calls));
+        for body in sockets.iter_mut().flat_map(|it| raw::bodies_of_http2(it, STREAMS as usize)) {
+            assert!(body == "1" || body.contains("\"code\""), "{body}");
+        }
+        kept_seconds() > 0.0
+    });
+    wait_until("the keeper to leave", || {
+        let before = kept_seconds();
+        assert_eq!(cluster.call(0, "probe", "/counter").send().text(), "1");
+        kept_seconds() == before
+    });
 }
