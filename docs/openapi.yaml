@@ -551,6 +551,104 @@ paths:
           description: It is durable
           content: {application/json: {schema: {$ref: "#/components/schemas/Stored"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/parts/{digest}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/digest"
+    get:
+      operationId: downloadPart
+      summary: Get back a part of static files. `HEAD` only tells whether the service has it.
+      responses:
+        "200":
+          description: The uploaded bytes
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: uploadPart
+      summary: Store 1 byte to 4 MiB of static files' bytes
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The service had it
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredFiles"}}}
+        "201":
+          description: It is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredFiles"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/listings/{digest}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/digest"
+    get:
+      operationId: downloadListing
+      summary: Get back a listing of static files. `HEAD` only tells whether the service has it.
+      responses:
+        "200":
+          description: The uploaded bytes
+          content: {application/json: {schema: {$ref: "#/components/schemas/Listing"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: uploadListing
+      summary: Store a listing, once the service has all its parts
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Listing"}}}
+      responses:
+        "200":
+          description: The service had it
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredFiles"}}}
+        "201":
+          description: It is durable
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredFiles"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/domains:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: listDomains
+      summary: List a service's custom domains by name, with their certificates
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/domains/{host}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/host"
+    put:
+      operationId: addDomain
+      summary: Give a service a custom domain
+      description: A tenant's token needs proof by a DNS TXT record, which the refusal `domain_unproven` gives.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The service had it
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainName"}}}
+        "201":
+          description: Every node follows it
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainName"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeDomain
+      summary: Remove a custom domain, with its certificate
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: No node follows it
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainName"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/generations:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -819,6 +917,8 @@ components:
     ofStatus: {name: status, in: query, description: Such as 404 or 5xx, schema: {type: string, pattern: "^[1-9]([0-9]{2}|xx)$"}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     service: {name: service, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    host: {name: host, in: path, required: true, description: A DNS name outside the cluster's domain, schema: {type: string}}
+    certificate: {name: name, in: path, required: true, description: "A DNS name, or one after `*.`", schema: {type: string}}
     member: {name: member, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     digest: {name: digest, in: path, required: true, schema: {$ref: "#/components/schemas/Digest"}}
     generation: {name: generation, in: path, required: true, schema: {type: integer, minimum: 0}}
@@ -833,7 +933,7 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment, if it has the same token.
+      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment, if it has the same token. For a write to a store it is 5 minutes.
       schema: {type: string, maxLength: 255}
     ifMatch:
       name: If-Match
@@ -867,6 +967,24 @@ components:
             next_unix_ms: {type: [integer, "null"], description: Null while an order is under way or due}
             failures: {type: integer}
             error: {type: [string, "null"]}
+    DomainName:
+      type: object
+      required: [host]
+      properties:
+        host: {type: string, description: In lower case and in Punycode}
+    Domain:
+      type: object
+      required: [host, created_unix_ms, tls]
+      properties:
+        host: {type: string}
+        created_unix_ms: {type: integer}
+        tls: {$ref: "#/components/schemas/CertificateStatus"}
+    DomainPage:
+      type: object
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Domain"}}
+        next: {type: [string, "null"]}
     AcmeDirectory:
       type: object
       required: [directory]
@@ -1216,7 +1334,8 @@ components:
         action:
           enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
                  create_tenant, set_quotas, add_token, revoke_token, reinstate_token, prune,
-                 suspend_tenant, resume_tenant]
+                 suspend_tenant, resume_tenant, add_domain, remove_domain, lose_domain,
+                 set_certificate, delete_certificate]
         service: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         generation: {type: [integer, "null"]}
         detail: {type: string}
@@ -1245,6 +1364,33 @@ components:
       properties:
         component: {$ref: "#/components/schemas/Digest"}
         warnings: {type: array, items: {type: string}, description: "Why it may give wrong answers, such as JavaScript from componentize-js"}
+    StoredFiles:
+      type: object
+      required: [digest]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+    Listing:
+      type: object
+      required: [parts, files]
+      properties:
+        parts: {type: array, items: {$ref: "#/components/schemas/ListedPart"}}
+        files: {type: object, description: By their paths, additionalProperties: {$ref: "#/components/schemas/ListedFile"}}
+    ListedPart:
+      type: object
+      required: [digest, size]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+        size: {type: integer, minimum: 1, maximum: 4194304}
+    ListedFile:
+      type: object
+      required: [digest, size, at]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+        size: {type: integer, minimum: 0}
+        at:
+          description: For each 4 MiB of the file, a position in `parts` and an offset in that part
+          type: array
+          items: {type: array, items: {type: integer, minimum: 0}, minItems: 2, maxItems: 2}
     Acknowledgment:
       type: object
       required: [generation]
@@ -1302,10 +1448,17 @@ components:
     Route:
       type: object
       additionalProperties: false
-      required: [prefix, component]
+      required: [prefix]
       properties:
         prefix: {type: string}
         component: {$ref: "#/components/schemas/Digest"}
+        files: {$ref: "#/components/schemas/Digest", description: A listing of static files. The fields below need it.}
+        index: {type: string, default: index.html, description: The file that stands for its folder}
+        fallback: {type: string, description: The file that answers for those which the listing lacks}
+        fallback_status: {enum: [200, 404], default: 200}
+        precompressed: {type: boolean, default: false, description: Whether `a.js.br` and `a.js.gz` answer for `a.js`}
+        headers: {$ref: "#/components/schemas/Strings"}
+      oneOf: [{required: [component]}, {required: [files]}]
     Limits:
       type: object
       additionalProperties: false

@@ -146,18 +146,44 @@ impl Described {
         self.ok("get S/generations", Value::Null);
     }
 
-    fn use_certificates(&mut self) {
+    fn use_files(&mut self) {
+        let part = Digest::of(b"hi");
+        let listing = json!({
+            "parts": [{"digest": part, "size": 2}],
+            "files": {"a.html": {"digest": part, "size": 2, "at": [[0, 0]]}},
+        });
+        let listing = listing.to_string();
+        self.set("{service}", "site");
+        for (kind, bytes) in [("parts", "hi"), ("listings", &listing)] {
+            self.set("{digest}", Digest::of(bytes.as_bytes()));
+            for status in [201, 200] {
+                assert_eq!(self.send(&format!("put S/{kind}/{{digest}}"), bytes).status, status);
+            }
+            assert_eq!(self.send(&format!("get S/{kind}/{{digest}}"), "").body, bytes);
+        }
+        let route = json!({
+            "prefix": "/", "files": Digest::of(listing.as_bytes()), "index": "a.html",
+            "fallback": "a.html", "fallback_status": 404, "precompressed": true,
+            "headers": {"x-a": "b"},
+        });
+        self.ok("post S/generations", json!({"routes": [route]}));
+        self.ok("get S", Value::Null);
+    }
+
+    fn use_a_domain(&mut self) {
         let (name, path) = ("certified.test", "/v1/certificates/{name}");
-        self.cluster.deploy_hello("hi");
-        self.cluster.cli(&["domain", "add", "hello", name]).ok();
+        self.set("{host}", name);
         self.set("{name}", name);
+        self.ok("put S/domains/{host}", Value::Null);
         self.ok(&format!("post {path}/renew"), Value::Null);
         self.send(&format!("put {path}"), Made::new(name).pem());
+        assert_eq!(self.ok("get S/domains", Value::Null)["items"][0]["host"], name);
         self.ok("put /v1/cluster/acme", mock_directory());
         for path in ["/v1/cluster/acme", path] {
             self.ok(&format!("get {path}"), Value::Null);
             self.ok(&format!("delete {path}"), Value::Null);
         }
+        self.ok("delete S/domains/{host}", Value::Null);
     }
 
     fn use_a_tenant(&mut self) {
@@ -212,13 +238,17 @@ impl Described {
 fn the_description_matches_the_server() {
     let text = fs::read_to_string(repo("docs/openapi.yaml")).unwrap();
     let mut document: Value = serde_norway::from_str(&text).unwrap();
+    for reference in text.split("\"#").skip(1).filter_map(|it| it.split('"').next()) {
+        assert!(document.pointer(reference).is_some(), "nothing lies at {reference}");
+    }
     close_objects(&mut document["components"]["schemas"]);
     let names = ["{tenant}", "{service}", "{member}", "{generation}", "{key}", "{secret}"];
     let values = names.into_iter().zip(["default", "a", "n2", "2", "k", "A"].map(String::from));
     let (cluster, values) = (Cluster::start(1), values.collect());
     let mut api = Described { cluster, document, values, succeeded: BTreeSet::new() };
     api.use_a_service();
-    api.use_certificates();
+    api.use_files();
+    api.use_a_domain();
     api.use_a_tenant();
     api.use_the_cluster();
 

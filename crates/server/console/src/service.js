@@ -2,6 +2,7 @@
 
 import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
+import { domains } from "./domains.js";
 import { date } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
@@ -136,7 +137,7 @@ export function servicePage(visit, tenant, service) {
           ),
     ]);
     if (!calls.firstChild)
-      calls.append(...[stats, requests, logs].map((it) => it(path, visit.signal)));
+      calls.append(...[stats, requests, domains, logs].map((it) => it(path, visit.signal)));
     const history = card(
       "Generations",
       remark("newest first"),

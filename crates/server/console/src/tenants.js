@@ -5,7 +5,7 @@ import { get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { bytes, count, date, micros, visible, words } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
-import { card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
+import { badge, card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
 
 const TENANTS_PER_PAGE = 120;
 const SERVICES_PER_PAGE = 20;
@@ -26,7 +26,7 @@ export function tenantsPage({ query, signal }) {
 }
 
 /** @param {TenantStatus} status */
-function holdings({ holdings, quotas, usage }) {
+function holdings({ state, holdings, quotas, usage }) {
   const { services, storage_bytes, ...others } = quotas;
   /** @param {(value: number) => string} format @param {number} held @param {number | undefined} quota */
   const within = (format, held, quota) =>
@@ -39,10 +39,13 @@ function holdings({ holdings, quotas, usage }) {
   ]);
   return [
     facts([
+      ["State", badge(state === "active" ? "good" : "warn", words(state))],
       ["Services", within(whole, holdings.services, services)],
       ["Storage", within(bytes, holdings.storage_bytes, storage_bytes)],
       ["Calls so far", count(usage.calls)],
       ["CPU so far", micros(usage.cpu_us)],
+      ["Bodies so far", `${bytes(usage.request_bytes)} in, ${bytes(usage.response_bytes)} out`],
+      ["Key-value operations", count(usage.key_value_operations)],
       ...limits,
     ]),
   ];
@@ -56,6 +59,7 @@ function changes(tenant, { items }) {
       { title: visible(detail) },
       `${words(action)} `,
       service && link(place(tenant, service), service),
+      /_(domain|certificate)$/.test(action) && ` ${detail}`,
     ),
     token ? h("code", {}, token) : "operator",
     date(unix_ms),

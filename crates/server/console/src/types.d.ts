@@ -100,10 +100,24 @@ interface Cluster {
   groups: Group[];
   moves: number;
 }
+interface Domain {
+  host: string;
+  tls: {
+    certificate: { source: string; expires_unix_ms: number } | null;
+    order: { error: string | null } | null;
+  };
+}
 interface TenantStatus {
+  state: string;
   quotas: Record<string, number>;
   holdings: { services: number; storage_bytes: number };
-  usage: { calls: number; cpu_us: number };
+  usage: {
+    calls: number;
+    cpu_us: number;
+    request_bytes: number;
+    response_bytes: number;
+    key_value_operations: number;
+  };
 }
 interface ServiceSummary {
   name: string;

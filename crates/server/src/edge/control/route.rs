@@ -1,5 +1,8 @@
 //! The paths and methods of the control API, and who may use each.
 
+#[cfg(test)]
+mod described;
+
 use http::Method;
 use percent_encoding::percent_decode_str;
 use torpor_model::certificate::CertificateName;
