@@ -10,6 +10,7 @@ use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Respo
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::files::FileOrder;
 use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
+use torpor_model::logs::CallOutput;
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
 use torpor_model::{Code, Digest, Generation, Instant, Name, Outcome, Problem, ServiceId};
@@ -237,6 +238,8 @@ pub enum Effect {
 
     /// A guest's call or a firing has ended. The driver records its own clients' calls.
     Called(ServiceId, Box<Record>),
+    /// The node has kept these lines, which a driver may export.
+    Printed(Box<CallOutput>),
     /// Gets `Event::Surveyed` from the driver's [history](crate::telemetry::calls::History). May be ignored.
     Survey(Box<Survey>),
     /// For that history too. May be ignored.

@@ -11,6 +11,7 @@ use torpor_cell::{Heap, now};
 use torpor_core::event::Event;
 use torpor_core::telemetry::calls::{Batch, Clock, History, Record, Survey};
 use torpor_model::activity::SLOT_SECONDS;
+use torpor_model::logs::CallOutput;
 use torpor_model::{Generation, Name, ServiceId};
 
 use crate::driver::Inputs;
@@ -65,6 +66,8 @@ impl Recorder {
             self.ask(Task::Collect);
         }
     }
+
+    pub fn add_output(&self, _: CallOutput) {}
 
     pub fn ask(&self, task: Task) {
         let _is_full = self.tasks.try_send(task);

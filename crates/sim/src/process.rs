@@ -272,7 +272,7 @@ impl World {
                 self.set_connecting(node, id, false);
                 self.disconnect_server(node, id);
             }
-            Effect::Map(_) => {}
+            Effect::Map(_) | Effect::Printed(_) => {}
             Effect::Upgrade(effect) => self.upgrade_effect(node, effect),
             Effect::Called(service, record) => self.record_call(node, service, *record),
             Effect::Survey(survey) => self.survey_calls(node, &survey),

@@ -296,6 +296,7 @@ impl Driver {
             }
             Effect::Announce(notice) => self.outputs.links.announce(notice),
             Effect::Called(service, record) => self.outputs.recorder.add(Some(service), *record),
+            Effect::Printed(output) => self.outputs.recorder.add_output(*output),
             Effect::Survey(survey) => self.outputs.recorder.ask(Task::Survey(survey)),
             Effect::ForgetCalls { tenant, up_to } => {
                 self.outputs.recorder.ask(Task::Forget(tenant, up_to))

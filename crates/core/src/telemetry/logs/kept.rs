@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ActivationId;
 use torpor_model::call::CallUid;
-use torpor_model::logs::{CallOutput, GapCause, LINE_BYTES_MAX, Output, Stream, TraceId};
+use torpor_model::logs::{CallOutput, GapCause, Output, Stream, TraceId};
 use torpor_model::{Generation, Name, ServiceId};
 
 /// So that one service leaves room for the others of its tenant. It bounds an answer to a reader too.
@@ -114,8 +114,7 @@ impl Kept {
         let first = self.number + 1;
         self.number += lines.len() as u64;
         self.change(&id.tenant, |tenant| {
-            for (number, (stream, mut text)) in (first..).zip(lines) {
-                text.truncate(text.floor_char_boundary(LINE_BYTES_MAX));
+            for (number, (stream, text)) in (first..).zip(lines) {
                 let line = Line {
                     number,
                     unix_us,

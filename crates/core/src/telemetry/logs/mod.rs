@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::logs::{CallOutput, Cursor, Gap, GapCause, LogLine, LogPage, Position};
+use torpor_model::logs::{
+    CallOutput, Cursor, Gap, GapCause, LINE_BYTES_MAX, LogLine, LogPage, Position,
+};
 use torpor_model::{Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -94,9 +96,13 @@ impl Logs {
         self.readers.next_due()
     }
 
-    pub fn add(&mut self, output: CallOutput, io: &Io) {
+    pub fn add(&mut self, mut output: CallOutput, io: &mut Io) {
+        for (_, text) in &mut output.output.lines {
+            text.truncate(text.floor_char_boundary(LINE_BYTES_MAX));
+        }
         let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
-        self.kept.add(output, unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
+        self.kept.add(output.clone(), unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
+        io.effects.push(Effect::Printed(output.into()));
     }
 
     pub fn pass_on(self, io: &Io) -> PassedLogs {
