@@ -43,4 +43,4 @@ The holder times them, and not the cell host, because the call that matters most
 
 ## What is left
 
-The cost for a call has not been measured against its 2%. Nothing exports records or guests' logs, by OTLP or otherwise.
+The cost for a call has not been measured against its 2%.

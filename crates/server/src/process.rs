@@ -20,7 +20,7 @@ use torpor_store::{Condition, OpenError, Opened};
 use crate::certificates::Orderer;
 use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
-use crate::driver::{self, Outputs};
+use crate::driver::{self, Inputs, Outputs};
 use crate::edge::{
     CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Stored,
     Timeouts, Watched,
@@ -29,6 +29,7 @@ use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
 use crate::names::Names;
+use crate::otlp::Exporter;
 use crate::outbound::Outbound;
 use crate::pool::Pool;
 use crate::proofs::Proofs;
@@ -186,7 +187,7 @@ fn serve(
         store: disk.store.clone(),
         files: Pool::start("upgrade-files", 1)?,
     };
-    let recorder = Recorder::start(sizing.call_threads, sizing.memory.records, inputs.clone())?;
+    let recorder = start_recorder(&config, sizing, inputs.clone())?;
     let outputs = Outputs {
         recorder: recorder.clone(),
         links: links.clone(),
@@ -210,7 +211,7 @@ fn serve(
     let call_edge = CallEdge {
         names: names.clone(),
         cluster: keyring.cluster.clone(),
-        recorder,
+        recorder: recorder.clone(),
         domain: config.domain.clone(),
         inputs: inputs.clone(),
         room: room.clone(),
@@ -237,6 +238,7 @@ fn serve(
         data: config.data.clone(),
         certificates,
         orderer,
+        exporter: recorder.exporter.clone(),
     };
     let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
@@ -287,6 +289,10 @@ fn serve(
     });
     drop((accepting, call_threads, control, peers, heartbeats));
     let logs = core.stop();
+    // In a switch, clients wait for the next program.
+    if successor.is_none() {
+        recorder.finish_export();
+    }
     Ok(successor.map(|(program, mut sockets)| {
         sockets.logs = logs;
         (program, sockets)
@@ -315,6 +321,13 @@ fn core_config(
         secret_key,
         domain: config.domain.clone(),
     }
+}
+
+/// Export takes half of the memory for records.
+fn start_recorder(config: &NodeConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Recorder> {
+    let bytes = sizing.memory.records / if config.otlp.is_some() { 2 } else { 1 };
+    let exporter = config.otlp.as_ref().map(|it| Exporter::start(it, &config.name, bytes));
+    Ok(Recorder::start(sizing.call_threads, bytes, exporter.transpose()?, inputs)?)
 }
 
 fn child(role: &str) -> ChildCommand {

@@ -15,6 +15,7 @@ use torpor_model::logs::CallOutput;
 use torpor_model::{Generation, Name, ServiceId};
 
 use crate::driver::Inputs;
+use crate::otlp::Exporter;
 use crate::workers;
 
 /// Beyond it a task is dropped. Its reader then names this node as silent, and each later read repeats a `Forget`.
@@ -24,6 +25,7 @@ const TASKS_MAX: usize = 1024;
 pub(crate) struct Recorder {
     batches: Arc<[OpenBatch]>,
     tasks: Sender<Task>,
+    pub exporter: Option<Arc<Exporter>>,
 }
 
 #[repr(align(128))]
@@ -39,6 +41,12 @@ impl OpenBatch {
     fn lock(&self) -> MutexGuard<'_, Batch> {
         self.0.lock().expect("a panic ends the process")
     }
+
+    fn collect(&self, exporter: Option<&Exporter>) -> Batch {
+        let batch = std::mem::replace(&mut *self.lock(), Batch::new(exporter.is_some()));
+        exporter.inspect(|it| it.add_calls(&batch));
+        batch
+    }
 }
 
 impl Recorder {
@@ -46,16 +54,18 @@ impl Recorder {
     pub fn start(
         call_threads: usize,
         bytes_max: usize,
+        exporter: Option<Exporter>,
         inputs: Inputs,
     ) -> std::io::Result<Recorder> {
+        let exporter = exporter.map(Arc::new);
         let batches: Arc<[_]> =
-            (0..call_threads).map(|_| OpenBatch(Batch::new(false).into())).collect();
+            (0..call_threads).map(|_| OpenBatch(Batch::new(exporter.is_some()).into())).collect();
         let (tasks, queue) = crossbeam_channel::bounded(TASKS_MAX);
-        let recorder = Recorder { batches: batches.clone(), tasks };
+        let recorder = Recorder { batches: batches.clone(), tasks, exporter: exporter.clone() };
         let history = History::new(now(), bytes_max);
         std::thread::Builder::new().name("records".into()).spawn(move || {
             Heap::enable_thread_cache();
-            keep(history, &batches, &queue, &inputs);
+            keep(history, (&batches, exporter.as_deref()), &queue, &inputs);
         })?;
         Ok(recorder)
     }
@@ -67,10 +77,22 @@ impl Recorder {
         }
     }
 
-    pub fn add_output(&self, _: CallOutput) {}
+    pub fn add_output(&self, output: CallOutput) {
+        if let Some(exporter) = &self.exporter {
+            exporter.add_output(output);
+        }
+    }
 
     pub fn ask(&self, task: Task) {
         let _is_full = self.tasks.try_send(task);
+    }
+
+    /// For a node that has answered its last call.
+    pub fn finish_export(&self) {
+        if let Some(exporter) = &self.exporter {
+            self.batches.iter().for_each(|open| _ = open.collect(Some(exporter)));
+            exporter.drain();
+        }
     }
 }
 
@@ -78,7 +100,12 @@ pub(crate) fn clock() -> Clock {
     Clock { now: now(), unix: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() }
 }
 
-fn keep(mut history: History, batches: &[OpenBatch], tasks: &Receiver<Task>, inputs: &Inputs) {
+fn keep(
+    mut history: History,
+    (batches, exporter): (&[OpenBatch], Option<&Exporter>),
+    tasks: &Receiver<Task>,
+    inputs: &Inputs,
+) {
     let mut collected = clock();
     loop {
         let slot_ends =
@@ -86,8 +113,7 @@ fn keep(mut history: History, batches: &[OpenBatch], tasks: &Receiver<Task>, inp
         let task = tasks.recv_timeout(collected.now + (slot_ends - collected.unix) - now());
         collected = clock();
         for open in batches {
-            let batch = std::mem::replace(&mut *open.lock(), Batch::new(false));
-            history.add(batch, clock());
+            history.add(open.collect(exporter), clock());
         }
         match task {
             Ok(Task::Survey(survey)) => {

@@ -1,5 +1,7 @@
 //! Call IDs, records and stats: why was this call slow, or a 500?
 
+mod otlp;
+
 use std::collections::BTreeSet;
 
 use hyper::Version;

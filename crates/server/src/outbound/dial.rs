@@ -5,7 +5,6 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -13,9 +12,7 @@ use http_body_util::{Either, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use rustls::client::Resumption;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -72,21 +69,7 @@ pub(super) struct Dialer {
 
 impl Dialer {
     pub fn new(config: &OutboundConfig) -> anyhow::Result<Dialer> {
-        let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
-        if let Some(path) = &config.ca_file {
-            let mut add = || {
-                let added = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
-                ensure!(!added.is_empty(), "it holds no PEM certificate");
-                Ok(added.into_iter().try_for_each(|it| roots.add(it))?)
-            };
-            add().with_context(|| format!("cannot use outbound.ca_file, {}", path.display()))?;
-        }
-        #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut tls = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let mut tls = crate::trust::client_tls("outbound.ca_file", config.ca_file.as_deref())?;
         // Sessions are kept by the server's name alone, so one tenant would resume another's.
         tls.resumption = Resumption::disabled();
         let listeners =

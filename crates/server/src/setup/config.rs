@@ -13,6 +13,7 @@ use torpor_model::{Name, Size, Span, text_file};
 use super::collection::CollectionConfig;
 use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
+use crate::otlp::OtlpConfig;
 use crate::outbound::OutboundConfig;
 
 pub const DEFAULT_DOMAIN: &str = "localhost";
@@ -72,6 +73,9 @@ pub struct NodeConfig {
     pub next_program: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
+    /// Where records of calls and guests' lines are sent, so that they outlast an hour and a restart. It is off because
+    /// it needs a receiver, and costs CPU for each call. `journal/export.md` has the figures.
+    pub otlp: Option<OtlpConfig>,
     #[serde(default, skip_serializing_if = "CollectionConfig::is_default")]
     pub collection: CollectionConfig,
     /// The address that this node dials for a member, in place of the one in the cluster map.
@@ -145,11 +149,17 @@ impl NodeConfig {
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let always = [&mut self.data, &mut self.credentials, &mut self.witness];
-        always.into_iter().chain(&mut self.next_program).chain(&mut self.outbound.ca_file)
+        let of_otlp = self.otlp.as_mut().and_then(|it| it.ca_file.as_mut());
+        always
+            .into_iter()
+            .chain(&mut self.next_program)
+            .chain(&mut self.outbound.ca_file)
+            .chain(of_otlp)
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
         self.collection.resolve()?;
+        self.otlp.iter().try_for_each(OtlpConfig::validate)?;
         let longest = torpor_model::limits::TIMEOUT_MAX;
         ensure!(self.stream_time <= Some(longest), "stream_time may be at most {longest}");
         check_address("peer_listen", &self.peer_listen)?;
@@ -227,6 +237,11 @@ mod tests {
             (format!("{FILE}trusted_proxies = ['::1', 'lb']"), "\"lb\" is no address"),
             (format!("{FILE}domain = 'a..b'"), "the domain \"a..b\""),
             (format!("{FILE}[peers]\nn2 = 'host'"), "peers.n2 is \"host\""),
+            (format!("{FILE}otlp.endpoint = 'collector:4318'"), "otlp.endpoint must be a URL"),
+            (format!("{FILE}otlp.endpoint = 'http://a:b@c'"), "with no query or login"),
+            (format!("{FILE}otlp.endpoint = 'http://c/v1/logs/'"), "must end before"),
+            (format!("{FILE}otlp.headers.a = 'b'"), "missing field `endpoint`"),
+            (format!("{FILE}[otlp]\nendpoint = 'http://c'\nheaders.'a b' = ''"), "no valid HTTP"),
             (FILE.replace("/var/witness", "n1/witness"), "witness must lie outside"),
         ] {
             let error = format!("{:#}", load(dir.path(), &text).unwrap_err());

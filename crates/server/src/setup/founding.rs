@@ -179,6 +179,7 @@ impl Founder {
             cpu_baseline: None,
             next_program: None,
             outbound: Default::default(),
+            otlp: None,
             peers: BTreeMap::new(),
         };
         config.inside(Path::new(""))

@@ -27,7 +27,7 @@ pub const OPEN_LOOPBACK: [&str; 4] = ["--cores", "1", "--allow-network", "127.0.
 pub struct Origin {
     pub url: String,
     /// Its self-signed certificate, if it speaks TLS.
-    pem: String,
+    pub pem: String,
     seen: Arc<Seen>,
 }
 

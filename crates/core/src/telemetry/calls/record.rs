@@ -162,7 +162,16 @@ impl Record {
         }
     }
 
-    pub(super) fn text_bytes(&self) -> usize {
+    /// Whether it has failed, or took a quarter of a second.
+    pub fn is_notable(&self) -> bool {
+        is_failed(self.kind.status) || self.total_us >= SPEEDS_US[3]
+    }
+
+    pub fn has_generation(&self) -> bool {
+        self.kind.generation.is_some()
+    }
+
+    pub fn text_bytes(&self) -> usize {
         self.begun.path.len() + self.detail.as_ref().map_or(0, |it| it.len())
     }
 

@@ -13,6 +13,7 @@ use crate::driver::Inspection;
 use crate::edge::{Answer, Certificates, ConnectionTable, answer_of};
 use crate::links::Links;
 use crate::metrics::{self, Level, Metrics};
+use crate::otlp::Exporter;
 use crate::responses::Room;
 
 /// The parts that the control listener only reads.
@@ -26,6 +27,7 @@ pub(crate) struct Watched {
     pub data: PathBuf,
     pub certificates: Arc<Certificates>,
     pub orderer: Arc<Orderer>,
+    pub exporter: Option<Arc<Exporter>>,
 }
 
 impl ControlEdge {
@@ -40,6 +42,7 @@ impl ControlEdge {
             data,
             certificates,
             orderer,
+            exporter,
         } = &self.watched;
         self.inputs.greet_members().await;
         let Inspection { status, cluster, tables, mut levels, .. } = self.inputs.inspect().await;
@@ -54,6 +57,7 @@ impl ControlEdge {
         levels.extend(links.levels());
         levels.extend(certificates.stored.levels());
         levels.extend(self.code.levels());
+        levels.extend(exporter.iter().flat_map(|it| it.levels()));
         levels.extend([
             Level::of("upload_bytes", &self.uploads),
             Level::of_awaited("log_lines", &self.log_lines),
@@ -72,7 +76,9 @@ impl ControlEdge {
             (data.clone(), certificates.clone(), orderer.first_expiry());
         let of_files = self.files.run(move || vitals::of_files(&data, &certificates, expiry)).await;
         let of_cluster = vitals::of_cluster(&cluster);
-        let readings = [readings.into(), of_cluster, of_files, orderer.readings().into()].concat();
+        let of_export = exporter.iter().flat_map(|it| it.readings()).collect();
+        let readings =
+            [readings.into(), of_cluster, of_files, orderer.readings().into(), of_export].concat();
         let accept = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let (content_type, text) =
             metrics::negotiate(metrics.render(&tables, &levels, &readings), accept);

@@ -60,7 +60,7 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub(super) fn unix_at(self, earlier: Instant) -> Duration {
+    pub fn unix_at(self, earlier: Instant) -> Duration {
         self.unix.saturating_sub(self.now - earlier)
     }
 }

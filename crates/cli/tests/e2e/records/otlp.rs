@@ -1,0 +1,215 @@
+//! Export by OTLP, to a real collector and to receivers that fail.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
+
+use super::{CAPABLE, digest, id, record};
+use crate::harness::process::{self, Owned, Signal};
+use crate::harness::{Ask, Cluster, Haproxy, Origin, PROBE, wait_for, wait_until};
+
+const TRACE: &str = "0af7651916cd43dd8448eb211c80319c";
+const CLIENTS_SPAN: &str = "b7ad6b7169203331";
+
+/// The fields and attributes of a span or a line, with those of its resource.
+type Item = BTreeMap<String, String>;
+
+/// Rotel, which prints all that it gets.
+struct Collector {
+    /// It cannot be given an open socket. So it has a loopback address of its own, where its port stays free.
+    ip: String,
+    process: Option<Owned>,
+}
+
+impl Collector {
+    fn down() -> Collector {
+        let [a, b] = [(); 2].map(|()| rand::random_range(1..255));
+        Collector { ip: format!("127.44.{a}.{b}"), process: None }
+    }
+
+    fn start(&mut self, cluster: &Cluster) {
+        let mut command = Command::new("rotel-agent");
+        command.args(["start", "--exporter", "blackhole", "--debug-log-verbosity", "detailed"]);
+        command.args(["--debug-log", "traces", "--debug-log", "logs"]);
+        command.args(["--otlp-grpc-endpoint", &format!("{}:4317", self.ip)]);
+        command.args(["--otlp-http-endpoint", &format!("{}:4318", self.ip)]);
+        let log = File::create(cluster.path("collector.txt")).unwrap();
+        self.process = Some(Owned::spawn(command.stdout(log)));
+    }
+}
+
+/// The first that the collector has printed with all of `wanted`.
+#[track_caller]
+fn received(cluster: &Cluster, wanted: &[(&str, &str)]) -> Item {
+    let matches =
+        |item: &Item| wanted.iter().all(|(key, it)| item.get(*key) == Some(&it.to_string()));
+    let find = || {
+        let text = fs::read_to_string(cluster.path("collector.txt")).unwrap();
+        let (mut resource, mut items) = (Item::new(), Vec::new());
+        for line in text.split_inclusive('\n').filter(|it| it.ends_with('\n')) {
+            if line.starts_with("Span #") || line.starts_with("LogRecord #") {
+                items.push(resource.clone());
+            }
+            let Some((key, value)) = line.split_once(':') else { continue };
+            let (key, value) = (key.trim_matches([' ', '-', '>']), value.trim());
+            let value = value.split_once('(').map_or(value, |it| it.1.trim_end_matches(')'));
+            match key {
+                "Resource attributes" => resource.clear(),
+                _ if key.starts_with("service.") => _ = resource.insert(key.into(), value.into()),
+                _ => _ = items.last_mut().map(|it| it.insert(key.into(), value.into())),
+            }
+        }
+        items.into_iter().find(matches)
+    };
+    wait_for(&format!("an item with {wanted:?}"), find)
+}
+
+fn export_to(cluster: &mut Cluster, settings: &str) {
+    let settings: toml::Table = settings.parse().unwrap();
+    cluster.nodes().for_each(|node| cluster.configure(node, "otlp", settings.clone()));
+    cluster.power_cut();
+}
+
+fn reading(cluster: &Cluster, name: &str) -> Option<u64> {
+    let metrics = cluster.control(0, "/metrics").send().body;
+    let mut lines = str::from_utf8(&metrics).unwrap().lines();
+    lines.find_map(|it| it.strip_prefix("torpor_")?.strip_prefix(name)?.trim().parse().ok())
+}
+
+fn log(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.path("restarted-0.log")).unwrap()
+}
+
+#[test]
+#[ignore = "needs haproxy and rotel-agent"]
+fn a_collector_gets_calls_and_lines_as_one_trace_though_it_was_down_and_a_node_stops() {
+    let (mut cluster, mut collector) = (Cluster::start(3), Collector::down());
+    assert_eq!(reading(&cluster, "otlp_spans_sent"), None);
+    cluster.configure(2, "stop_notice", "0s");
+    export_to(&mut cluster, &format!("endpoint = 'http://{}:4318/'", collector.ip));
+    cluster.deploy("back", CAPABLE, "");
+    cluster.deploy("front", CAPABLE, "capabilities.allowed_services = ['back']");
+    let haproxy = Haproxy::start(&cluster, str::to_owned);
+    let ask = Ask::new(&haproxy.plain, "front.default.localhost", "/orders?token=private");
+    let ask = ask.post("fetch http://back.torpor.internal/stock\nprint\nin stock\n");
+    let traced = ask.header("traceparent", &format!("00-{TRACE}-{CLIENTS_SPAN}-01"));
+    let call = wait_for("its callee to run", || {
+        Some(traced.send()).filter(|it| it.status == 200 && it.text().starts_with("200"))
+    });
+    cluster.call(0, "back", "/").post("print\nearly\n").send();
+    wait_until("a failed attempt", || log(&cluster).contains("ExportFailed"));
+    collector.start(&cluster);
+
+    let kept = record(&cluster, "front", id(&call));
+    received(
+        &cluster,
+        &[
+            ("ID", id(&call)),
+            ("Trace ID", TRACE),
+            ("Parent ID", CLIENTS_SPAN),
+            ("Name", "POST"),
+            ("Kind", "SPAN_KIND_SERVER"),
+            ("service.namespace", "default"),
+            ("service.name", "front"),
+            ("service.instance.id", kept["node"].as_str().unwrap()),
+            ("url.path", "/orders"),
+            ("http.response.status_code", "200"),
+            ("torpor.revision", &digest(CAPABLE)),
+            ("torpor.host_us", &kept["parts"]["host_us"].to_string()),
+        ],
+    );
+    let back = [("Trace ID", TRACE), ("service.name", "back")];
+    let callee = received(&cluster, &[back[0], back[1], ("Parent ID", id(&call))]);
+    let line = [("Span ID", &*callee["ID"]), ("Body", "in stock"), ("log.iostream", "stdout")];
+    received(&cluster, &[&back[..], &line].concat());
+
+    let trapped = cluster.call(1, "back", "/").post("trap").send();
+    let invented = cluster.call(2, "invented", "/").send();
+    process::signal(cluster.pid(2), Signal::TERM);
+    process::wait_gone(&[cluster.pid(2)]);
+    let own_trace = id(&trapped).repeat(2);
+    let failure = [("Status code", "STATUS_CODE_ERROR"), ("error.type", "guest_trapped")];
+    received(&cluster, &[("Trace ID", &own_trace), failure[0], failure[1]]);
+    received(&cluster, &[("Trace ID", &own_trace), ("log.iostream", "torpor")]);
+    let names = [("service.name", "torpor"), ("torpor.service", "invented")];
+    received(&cluster, &[("ID", id(&invented)), names[0], names[1]]);
+}
+
+#[test]
+fn a_silent_receiver_holds_up_no_call_and_a_tenant_that_prints_much_loses_only_its_own_lines() {
+    let (mut cluster, silent) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.configure(0, "memory", "512MiB");
+    export_to(&mut cluster, &format!("endpoint = 'http://{}'", silent.local_addr().unwrap()));
+    cluster.deploy("loud", CAPABLE, "");
+    cluster.cli(&["deploy", "--tenant", "other"]).ok();
+    let page = format!("print\n{}", format!("{}\n", "x".repeat(2000)).repeat(4));
+    let loud = cluster.call(0, "loud", "/").post(page);
+    wait_until("lines to be dropped", || {
+        loud.send().text();
+        reading(&cluster, "otlp_lines_lost") > Some(0)
+    });
+    let queue =
+        |what: &str| reading(&cluster, &format!("queue_{what}{{queue=\"otlp_log_bytes\"}}"));
+    let full = queue("depth");
+    let quiet = Ask::new(&cluster.file.nodes[0].calls, "loud.other.localhost", "/");
+    quiet.post("print\nhello\n").send().text();
+    wait_until("the other tenant's line to find room", || queue("depth") > full);
+    assert!(queue("depth") <= queue("bound") && reading(&cluster, "otlp_lines_sent") == Some(0));
+}
+
+#[test]
+fn a_request_is_repeated_only_if_the_receivers_answer_allows_it() {
+    let (mut cluster, receiver) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.deploy("probe", PROBE, "");
+    export_to(&mut cluster, &format!("endpoint = 'http://{}'", receiver.local_addr().unwrap()));
+    // Returns the body of the request that it has answered.
+    let answer = |status: &str, reply: &[u8]| {
+        let (mut stream, mut head) = (BufReader::new(receiver.accept().unwrap().0), String::new());
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(stream.read_line(&mut head).unwrap(), 0);
+        }
+        let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")).unwrap();
+        let mut body = vec![0; length.parse().unwrap()];
+        stream.read_exact(&mut body).unwrap();
+        let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\n\r\n");
+        stream.get_mut().write_all(&[head.as_bytes(), reply].concat()).unwrap();
+        String::from_utf8_lossy(&body).into_owned()
+    };
+    // `partial_success { rejected_spans: 1 }`
+    let rejection = [0x0a, 0x02, 0x08, 0x01];
+    let busy = ("503 Busy\r\nretry-after: 1", &b""[..]);
+    for (answers, sent_and_lost) in [
+        (&[busy, ("no status", b""), ("200 OK", b"no protobuf")][..], [1, 0]),
+        (&[("401 Unauthorized", b"")], [1, 1]),
+        (&[("200 OK", &rejection)], [1, 2]),
+    ] {
+        let call = cluster.call(0, "probe", "/").once().unwrap();
+        // A read has the node collect its records at once.
+        cluster.control(0, "S/probe/stats").send();
+        answers.iter().for_each(|(status, it)| assert!(answer(status, it).contains(id(&call))));
+        let counts = || ["otlp_spans_sent", "otlp_spans_lost"].map(|it| reading(&cluster, it));
+        wait_until("it to be counted", || counts() == sent_and_lost.map(Some));
+    }
+    wait_until("the cause", || log(&cluster).contains("answers 503 Service Unavailable"));
+}
+
+#[test]
+fn a_receiver_behind_tls_gets_the_headers_only_once_it_is_trusted() {
+    let (mut cluster, receiver) = (Cluster::start(1), Origin::start("https"));
+    cluster.deploy("a", CAPABLE, "");
+    let settings = format!("endpoint = '{}/otlp'\nheaders.X-Key = 'private'\n", receiver.url);
+    export_to(&mut cluster, &settings);
+    cluster.call(0, "a", "/").post("print\nhello\n").send();
+    wait_until("the cause", || log(&cluster).contains("UnknownIssuer"));
+    assert!(receiver.requests().is_empty() && !log(&cluster).contains("private"));
+
+    fs::write(cluster.path("receiver.pem"), &receiver.pem).unwrap();
+    export_to(&mut cluster, &(settings + "ca_file = '../receiver.pem'"));
+    cluster.call(0, "a", "/").post("print\nhello\n").send();
+    let request = wait_for("a request", || {
+        receiver.requests().into_iter().find(|it| it.starts_with("POST /otlp/v1/logs "))
+    });
+    assert!(request.contains("x-key: private\r\n") && request.contains("hello"), "{request}");
+}

@@ -1,0 +1,25 @@
+# Export by OTLP
+
+## The problem
+
+[Records](call-records.md) last an hour and logs until a restart, and a hosting company keeps both for weeks, in a system that it already has. Export must cost nothing while it is off,
+and a receiver that is slow or gone must delay no call and fill no memory.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Library | OpenTelemetry's SDK | Its resource belongs to a provider, and here each of millions of services is one. Its queue knows no tenants. |
+| | **Its generated messages, on the HTTP client that ACME uses** | Two new direct dependencies, and no gRPC stack |
+| Source | A read of the history every few seconds | The history keeps only the latest 128 of a class, so a busy service would lose most calls. |
+| | **The batches, as the history's thread collects them** | A call does what it did before. With export on, a batch keeps every record. |
+| Setting | A row of cluster data, as for ACME | A node that lacks the setting loses only its own telemetry, and collectors usually run on each machine. |
+| | **The node's file** | |
+| Queue | One for all | A flood of quick calls or of lines would push out the failure that somebody looks for. |
+| | **Three, each shared by tenants** | Items stay unencoded, so a retry holds one body at most. |
+
+A span's ID is its call's ID. A line and its span may leave from different nodes, and so meet at the receiver with no message between those.
+
+The tests use [Rotel](https://pypi.org/project/rotel/), a collector that prints what it has decoded. Debian has none. Receivers that are silent, busy or behind TLS are played by the tests themselves.
