@@ -56,6 +56,27 @@ That is `6a443b32` against `dae2c48c`, on two cores. Six sparse runs each averag
 
 [The mix of languages](../docs/performance.md#a-mix-of-languages) had no target. On 28 cores it makes 3,100 to 3,400 calls a second, or 1,000 wakes with none refused.
 
+## TypeScript, databases and static files
+
+Tests are in `crates/cli/tests/e2e`, and CI runs them all. None checks a time. A figure with no link is of `ced1df6c` without LTO, on two cores of a machine at a load average of 65 to 340.
+
+| Target | Figure | Result | Test |
+|---|---|---|---|
+| A new project takes `export default { fetch }`, packages, data and secrets | | Met | `authoring.rs` |
+| `jose`, `marked`, Hono's `etag` and the MCP SDK run unpatched | | Met | `guests/typescript.rs` |
+| JavaScript answers as Node does | 398 of 409 cases. Nine throw, and two fail their call. | Met but for [those](../guests/web-cases/gaps.txt) | `bodies/web.rs` |
+| An edit answers within 2 s: a new TypeScript project | 1.0 to 1.4 s in ten edits * | Met | |
+| The same with those four packages and a warm-up | 1.7 to 2.6 s * | Met in seven edits of ten | |
+| The same for Flask, which had no target | 31 to 47 s *. One run of `componentize-py` took 34 CPU-seconds. | | |
+| TCP is denied until granted, and has HTTP's addresses, fences and shares | | Met, for WASI 0.2 | `capabilities/sockets.rs` |
+| Rust and Python use PostgreSQL. Rust also uses TLS, and Redis. | | Met | `capabilities/databases/` |
+| A Rust call with its own connection: PostgreSQL, the pooler, Redis | [15 to 23, 2.7 to 4.1, and 1.8 to 1.9 ms](../docs/databases.md#what-a-connection-costs) †*. At a load average over 200, six medians were 43 to 77, 11 to 30, and 8 to 24. | Stated | |
+| Static files switch with the generation, need no cell, are stored once and stay in their folder | | Met | `code/files.rs`, `code/files/` |
+| A dormant site of 10,000 files and 200 MB costs no memory | [About 600 bytes](static-files.md#many-sites) for one with as many rows †*. Sixty whole ones added 0.9 MiB. | Met but for its rows | |
+| Its first byte comes as quickly as a small guest's | Medians of 3.0, 3.6 and 4.2 ms, against 6.4, 4.1 and 3.9 *. The slowest of 36 took 37, against 14. | Met by the median | |
+| Python takes Flask, and has an HTTP client | | Met | `guests/python.rs` |
+| `torpor kv` reads, seeds and exports | | Met | `key_value/command.rs` |
+
 ## Against the first whole build
 
 ```sh
