@@ -215,7 +215,7 @@ We ran `scenario keyed --nodes 5` on 32 quiet cores with `f8f066bc`, and after e
 | 50,000 | 99.63, 99.99, 99.27 | 65, 49, 71 | 99.96, not reached, 99.90 | 40, 44 |
 | 62,500, in the runs that got there | 80 | 74 | 79, 76 | 58, 78 |
 
-**The guess was wrong.** Three threads give no more capacity, take the same CPU, and have the worse median in every pair. We did not trace why. The change is still in the code, and by these figures should go.
+**The guess was wrong.** Three threads give no more capacity, take the same CPU, and have the worse median in every pair. We did not trace why. So one thread applies again.
 
 ## A wait that grows
 

@@ -1,12 +1,11 @@
-//! The threads that work on the store: a writer for the logs and one for the map, some that apply, some readers, one for
-//! long reads, one for snapshots, one for upkeep and one that watches the room on the disk. What is small and
+//! The threads that work on the store: a writer for each track, some readers, one for long reads,
+//! one for snapshots, one for upkeep and one that watches the room on the disk. What is small and
 //! all in memory needs none of them, and is done in the core's turn.
 //!
 //! The core bounds the reads that it has outstanding, so the queues here need no bound of their
 //! own. A write waits while the disk is full. Any other error ends the process, because nobody knows
 //! any more what the disk holds.
 
-mod applies;
 mod jobs;
 mod room;
 mod upkeep;
@@ -22,12 +21,11 @@ use torpor_cell::{Heap, now};
 use torpor_core::config::Bounds;
 use torpor_core::event::Event;
 use torpor_model::{Digest, Instant, Name};
-use torpor_state::disk::{Read, ReadId, Track, Write, Written};
+use torpor_state::disk::{Read, ReadId, Track, Write};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{DiskError, Query};
 use torpor_store::{OpenError, Opened, Options, RealDisk, Store};
 
-use self::applies::Part;
 use self::jobs::Jobs;
 pub(crate) use self::room::disk_bytes;
 use super::{Input, Inputs};
@@ -109,7 +107,6 @@ pub(crate) fn check_store(
 
 enum Job {
     Write(Write),
-    Apply(Part),
     Read(ReadId, Read),
     /// If it turns out long, it goes to this queue, so that it holds up no brief read.
     BriefRead(ReadId, Read, Queue),
@@ -134,7 +131,6 @@ pub(crate) struct DiskThreads {
     inputs: Inputs,
     writes: Queue,
     applies: Queue,
-    appliers: usize,
     maps: Queue,
     reads: Queue,
     long_reads: Queue,
@@ -153,14 +149,11 @@ impl DiskThreads {
         let watch = move || or_exit("measure", room::watch(&watched, &told));
         thread::Builder::new().name("store-room".into()).spawn(watch)?;
         let worker = Worker { store, inputs: inputs.clone(), upkeep: upkeep.thread().clone() };
-        // Readers mostly wait for the disk, but these need a core each.
-        let appliers = (readers - 1).max(1);
         Ok(DiskThreads {
             store: shared,
             inputs: inputs.clone(),
             writes: Queue::start("store-write", 1, &worker)?,
-            applies: Queue::start("store-apply", appliers, &worker)?,
-            appliers,
+            applies: Queue::start("store-apply", 1, &worker)?,
             maps: Queue::start("store-map", 1, &worker)?,
             reads: Queue::start("store-read", readers, &worker)?,
             long_reads: Queue::start("store-long-read", 1, &worker)?,
@@ -175,20 +168,17 @@ impl DiskThreads {
 
     /// This and the next two return what must be woken after the turn.
     #[must_use]
-    pub fn write(&self, write: Write) -> Vec<Waker> {
+    pub fn write(&self, write: Write) -> Option<Waker> {
         if let Some(written) = self.store.write_at_once(&write) {
             self.report(Event::Written(written));
-            return Vec::new();
+            return None;
         }
         let queue = match write.track() {
             Track::Log => &self.writes,
+            Track::Apply => &self.applies,
             Track::Map => &self.maps,
-            Track::Apply => {
-                let parts = applies::divide(write, self.appliers).into_iter();
-                return parts.filter_map(|it| self.applies.submit(None, Job::Apply(it))).collect();
-            }
         };
-        Vec::from_iter(queue.submit(None, Job::Write(write)))
+        queue.submit(None, Job::Write(write))
     }
 
     #[must_use]
@@ -216,7 +206,7 @@ impl DiskThreads {
     pub fn levels(&self, bounds: &Bounds) -> [Level; 3] {
         [
             self.writes.level("store_writes", 1),
-            self.applies.level("store_applies", self.appliers),
+            self.applies.level("store_applies", 1),
             self.reads.level("store_reads", bounds.calls),
         ]
     }
@@ -296,24 +286,21 @@ struct Worker {
 }
 
 impl Worker {
-    fn write(&self, write: &Write) -> Written {
-        let is_full = |error: &_| matches!(error, DiskError::Full);
-        let written = room::when_there_is_room(|| self.store.write(write), is_full);
-        let written = or_exit("write to", written);
-        if self.store.needs_upkeep() {
-            self.upkeep.unpark();
-        }
-        written
-    }
-
     fn work(&self, job: Job) {
         let store = &self.store;
         self.inputs.complete_blocking(match job {
-            Job::Write(write) => Event::Written(self.write(&write)),
-            Job::Apply(part) => {
-                let written = self.write(&part.write);
-                let Some(whole) = part.end(written) else { return };
-                Event::Written(whole)
+            Job::Write(write) => {
+                let written = or_exit(
+                    "write to",
+                    room::when_there_is_room(
+                        || store.write(&write),
+                        |error| matches!(error, DiskError::Full),
+                    ),
+                );
+                if store.needs_upkeep() {
+                    self.upkeep.unpark();
+                }
+                Event::Written(written)
             }
             Job::Read(id, read) => Event::Read { id, result: or_exit("read", store.read(&read)) },
             Job::BriefRead(id, read, long) => match or_exit("read", store.read_briefly(&read)) {
