@@ -134,3 +134,8 @@ With 64 clients the loss did not come back: `948f162b` made 376, 429 and 407 ech
 
 With two clients it is real: 264, 254 and 292 against 274, 412 and 457. The node then uses 1.1 cores, and in a profile one host had ten times the samples of the other.
 We take [the rule for resting hosts](#one-host-in-place-of-two) for the cause: a host sleeps while a large response waits for credit, so it also gets the next call. We did not change it.
+
+That guess was wrong. `f444ccd8` spread such calls over the hosts and gained nothing, as the kernel ran both hosts on one core, so we removed it. A large response needed seven passes of its host's loop,
+each behind another guest's turn. Since `733c4a05` it leaves between two turns.
+
+With two clients, `ced1df6c` makes 322, 384 and 259 echoes a second, against the release's 297, 436 and 301. We did not measure that change by itself on a quiet machine. 64 clients had [a new problem](large-refusals.md).

@@ -9,7 +9,7 @@ use torpor_core::event::Port;
 use torpor_fair::Permit;
 use torpor_model::call::Call;
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::stream::Streams;
+use torpor_model::stream::{Streams, WHOLE_BYTES_MAX};
 use torpor_model::{Limits, Name, Problem};
 
 use super::CallEdge;
@@ -28,6 +28,9 @@ const UPLOAD_TIME_MAX: Duration = Duration::from_secs(120);
 const KEYED_PACE: Pace = Pace { bytes_per_second: 24 << 20, wait_max: Duration::from_millis(500) };
 /// A body beyond that pace is refused at once, and then lies unread for this long, which holds its sender back.
 const REST: Duration = Duration::from_millis(250);
+/// Within what a call may wait at its entry. A body of [`DELAYED_FULLY_BYTES`] gets all of it, and a smaller one its part.
+const REFUSAL_DELAY_MAX: Duration = Duration::from_millis(80);
+const DELAYED_FULLY_BYTES: u32 = 1 << 20;
 /// A head is held as hyper parsed it, and as the core got it.
 const HEAD_COPIES: usize = 2;
 const SEATED_HEAD_BYTES_MAX: usize = 3 << 10;
@@ -49,8 +52,15 @@ impl CallEdge {
         let (tenant, arrived, read) = (&call.service.tenant, body.arrival.earliest, now());
         slot.serve(Some(tenant))?;
         let reclaim = |wanted| slot.table.reclaim(wanted);
-        self.room.admit(&call, reclaim)?;
-        let seat = self.inputs.seat(&call, read)?;
+        let answer_by = torpor_core::refuse_by(&call, arrived);
+        let seated = self.room.admit(&call, reclaim).and_then(|()| self.inputs.seat(&call, read));
+        if seated.is_err()
+            && let Some(delay) =
+                refusal_delay(head.version, body.declared_length(), answer_by - read)
+        {
+            Box::pin(tokio::time::sleep(delay)).await;
+        }
+        let seat = seated?;
         body.count_for(tenant);
         // The service's own timeout is not known here.
         let time_max = call.timeout.unwrap_or(Limits::default().timeout.0).min(UPLOAD_TIME_MAX);
@@ -64,7 +74,6 @@ impl CallEdge {
         }
         let dated =
             call.timeout.map_or(Ok(()), |timeout| call.check_arrival(read - arrived, timeout));
-        let answer_by = torpor_core::refuse_by(&call, arrived);
         let may_stream = call.key.is_none() && head.version >= Version::HTTP_11 && dated.is_ok();
         let leaves_ahead = may_stream && !body.travels_whole().await;
         if leaves_ahead {
@@ -110,5 +119,31 @@ impl CallEdge {
         }
         let claim = self.room.bodies.try_acquire(Some(tenant.clone()), bytes);
         claim.map(Some).ok_or_else(|| no_room_for("headers"))
+    }
+}
+
+/// A refused body is still read, to be discarded, so senders that repeat it at once would fill the thread.
+/// Over HTTP/2 a body that lies unread would hold up its connection's other streams.
+fn refusal_delay(version: Version, length: Option<u64>, time_left: Duration) -> Option<Duration> {
+    let length = length.filter(|it| version != Version::HTTP_2 && *it > WHOLE_BYTES_MAX as u64)?;
+    let bytes = length.min(DELAYED_FULLY_BYTES.into()) as u32;
+    Some((REFUSAL_DELAY_MAX * bytes / DELAYED_FULLY_BYTES).min(time_left / 2))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_body_on_its_own_connection_delays_its_refusal_and_never_past_its_time() {
+        let delay_ms = |version, length, left_ms| {
+            refusal_delay(version, length, Duration::from_millis(left_ms)).map(|it| it.as_millis())
+        };
+        assert_eq!(delay_ms(Version::HTTP_11, Some(1 << 18), 1000), Some(20));
+        assert_eq!(delay_ms(Version::HTTP_11, Some(u64::MAX), 1000), Some(80));
+        assert_eq!(delay_ms(Version::HTTP_11, Some(1 << 20), 30), Some(15));
+        assert_eq!(delay_ms(Version::HTTP_11, Some(WHOLE_BYTES_MAX as u64), 1000), None);
+        assert_eq!(delay_ms(Version::HTTP_11, None, 1000), None);
+        assert_eq!(delay_ms(Version::HTTP_2, Some(1 << 20), 1000), None);
     }
 }
