@@ -87,8 +87,7 @@ async fn sort(stage: &Stage<'_>, fleet: Fleet, entries: &[usize]) -> Result<[Fle
 async fn activations(stage: &Stage<'_>, nodes: &[usize]) -> Result<u64> {
     let mut sum = 0;
     for node in nodes {
-        let metrics = stage.control.attempt(*node, &Ask::new(Method::GET, "/metrics".into())).await;
-        let text = String::from_utf8(metrics.response?.into_body().into())?;
+        let text = stage.metrics(*node).await?;
         let count = text.lines().find_map(|line| line.strip_prefix(ACTIVATIONS));
         sum += count.context("a node does not count its activations")?.parse::<u64>()?;
     }

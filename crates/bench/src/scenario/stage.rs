@@ -225,6 +225,11 @@ impl<'a> Stage<'a> {
         Ok(played)
     }
 
+    pub async fn metrics(&self, node: usize) -> Result<String> {
+        let asked = self.control.attempt(node, &Ask::new(Method::GET, "/metrics".into())).await;
+        Ok(String::from_utf8(asked.response?.into_body().into())?)
+    }
+
     /// What the nodes use in a second with no calls.
     pub async fn idle_cpu_per_s(&self) -> Result<Duration> {
         const SECONDS: u32 = 3;

@@ -1,5 +1,6 @@
 //! Steady calls, while each node in turn is stopped again and again, with all its processes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ const TURN_S: f64 = 4.0;
 const STALL_S: f64 = 0.2;
 /// So a stall begins once a second, on average.
 const GAP_S: Range<f64> = 0.4..1.2;
+const OVERLOADS: &str = "torpor_overloads_total{cause=\"";
 
 pub async fn play<'a>(
     stage: &mut Stage<'_>,
@@ -24,6 +26,7 @@ pub async fn play<'a>(
     summary: &mut Summary,
 ) -> Result<()> {
     let (mut calls, mut refused, mut good, mut stalls) = (0, 0, 0, 0);
+    let earlier = causes(stage).await?;
     for node in 0..stage.cluster.nodes.len() {
         let phase = Phase { streams: vec![stream(0.0..TURN_S)], ..Phase::default() };
         let (title, faults) = (format!("{name}, stalls of node {node}"), faults(node));
@@ -37,7 +40,25 @@ pub async fn play<'a>(
         "{name}, {stalls} stalls: {refused} of {calls} refused; {others} failed otherwise"
     );
     summary.target(refused == 0, text);
+    for (cause, total) in causes(stage).await? {
+        if let count @ 1.. = total - earlier.get(&cause).unwrap_or(&0) {
+            summary.note(format_args!("         {count} for {cause}"));
+        }
+    }
     Ok(())
+}
+
+/// How many calls all nodes have refused so far, for each cause.
+async fn causes(stage: &Stage<'_>) -> Result<BTreeMap<String, u64>> {
+    let mut causes = BTreeMap::new();
+    for node in 0..stage.cluster.nodes.len() {
+        let text = stage.metrics(node).await?;
+        let counts = text.lines().filter_map(|it| it.strip_prefix(OVERLOADS)?.split_once("\"} "));
+        for (cause, count) in counts {
+            *causes.entry(cause.to_owned()).or_default() += count.parse::<u64>()?;
+        }
+    }
+    Ok(causes)
 }
 
 fn faults(node: usize) -> Vec<(Duration, FaultAction)> {
