@@ -1,6 +1,7 @@
 //! TLS on both listeners, with the members' certificates and with an operator's.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use http_body_util::Empty;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto, version};
+use tokio_rustls::rustls::{ClientConfig, HandshakeKind, RootCertStore, crypto, version};
 
 use crate::harness::{Cluster, run, wait_until};
 use crate::members::{invite, join};
@@ -77,6 +78,30 @@ fn both_listeners_agree_to_each_version_of_http_that_they_speak() {
                     && client.alpn_protocol() == Some(protocol.as_bytes())
             });
         }
+    }
+}
+
+#[test]
+fn a_ticket_resumes_its_session_after_many_others() {
+    /// More than a server's cache of sessions would hold.
+    const CLIENTS: usize = 300;
+    let cluster = Cluster::start(1);
+    let certificate = install(&cluster, "default.pem", HOST);
+    let new_client = || Arc::new(trusting(certificate.der().clone()));
+    let visit = |config: &Arc<ClientConfig>| {
+        let mut client = rustls::ClientConnection::new(config.clone(), HOST.try_into()?)?;
+        let mut socket = std::net::TcpStream::connect(&cluster.file.nodes[0].calls)?;
+        socket.set_nodelay(true)?;
+        let mut stream = rustls::Stream::new(&mut client, &mut socket);
+        // The tickets come before the answer.
+        stream.write_all(format!("GET / HTTP/1.1\r\nhost: {HOST}\r\n\r\n").as_bytes())?;
+        stream.read_exact(&mut [0])?;
+        anyhow::Ok(client.handshake_kind())
+    };
+    wait_until("the certificate", || visit(&new_client()).is_ok());
+    let clients: Vec<_> = std::iter::repeat_with(new_client).take(CLIENTS).collect();
+    for kind in [HandshakeKind::Full, HandshakeKind::Resumed] {
+        clients.iter().for_each(|client| assert_eq!(visit(client).unwrap(), Some(kind)));
     }
 }
 
