@@ -24,12 +24,12 @@ These are of `f8f066bc`, on 32 quiet cores without LTO. Under load means 10,000 
 
 | Target | Figure | Result | Cause |
 |---|---|---|---|
-| 2.5 times the calls for each core: two cores, 750 a second | 1.2 * | Missed | [The roofline](cold-calls.md#the-roofline) leaves nothing for our own code |
-| On 16 cores under load | 1.35 by CPU, and 1.1 by rate | Missed | [The core's lock](core-lock.md#splitting-the-core) |
-| Five nodes, a tenth keyed | 1.24 | Missed | That roofline, and the commits |
-| A wake p99 of 3 ms at 70% of the capacity | 21.7, 3.1 and 6.2 ms | Missed | It is 3 ms when idle, and [the wait](call-profile.md#wakes-at-70-of-the-capacity) grows with the load |
-| Twice `wasmtime serve` on 2 cores | 1.9, 2.1 and 2.2 | Met by the median | |
-| On 8 and 16 cores | 1.5 and 1.2 | Missed | Half its CPU, but [cores stay idle](core-lock.md) |
+| 2.5 times the calls for each core: two cores, 750 a second | 1.14 | Missed | [The roofline](cold-calls.md#the-roofline) leaves nothing for our own code |
+| On 16 cores under load | 1.4 by CPU, and 1.6 by rate | Missed | One thread takes [all the core's turns](core-lock.md#a-keeper-that-only-takes-turns) |
+| Five nodes, a tenth keyed | 1.26 | Missed | That roofline, and the commits |
+| A wake p99 of 3 ms at 70% of the capacity | 2.2, 2.2 and 10.9 ms | Met in two runs of three | The third had [a busy host](core-lock.md#against-the-release). The search may understate the capacity. |
+| Twice `wasmtime serve` on 2 cores | 1.96, against the peer's earlier runs | Not shown | Side by side, an earlier build had 1.9 to 2.2 |
+| On 8 and 16 cores | 1.6 on both, against those runs | Missed | A call takes over half of the peer's CPU there |
 | 60 machines at 750 a node: 99.99% succeed | 99.998% and 99.98% † | Met in one run of two | [Stalls](stalls.md) |
 | 330 µs a call there | 800 † | Missed | [Sparse calls](cold-calls.md), the hop and the keys |
 | 99.9% succeed at 1,500 a node | 97.9% † | Missed | [The machines are full](real-machines.md) |
@@ -38,6 +38,8 @@ These are of `f8f066bc`, on 32 quiet cores without LTO. Under load means 10,000 
 That is `6a443b32` against `dae2c48c`, on two cores. Six sparse runs each averaged 479 µs against 483. Nine full ones averaged 51.9 against 50.1, and their pairs ranged from -8% to +18%.
 
 ## Real guests
+
+These are of builds up to `6a443b32`, before a large node had its further call threads and its keeper.
 
 | Target | Figure | Result | Cause |
 |---|---|---|---|
