@@ -62,4 +62,28 @@ Three nodes of a development build and one client shared three cores of a busy m
 | A custom domain | 262, 281, 270 | 0.41, 0.42, 0.39 |
 
 The difference is within the noise. Beside 16 connections that sent 5,000 invented hosts a second, neither host had a refusal, and their p99 was 8.4 and 8.8 ms. Adding a domain took 4.14 s.
-Millions of names were not tried.
+
+## Half a million names
+
+Three one-core nodes of `ced1df6c`, built without LTO, shared three cores with their client, a compiler and other tests. So the times are far above a quiet machine's.
+The operator added names to 100 services of 10 tenants through the API, 3,000 at a time. Each node held every name, and none had a certificate.
+
+| On each node | 100 names | 500,000 |
+|---|---|---|
+| The front's anonymous memory 8 s after a restart, MiB | 17 | 28 |
+| The same while names were being added | | 84 to 88 at 20,000, and 119 to 123 at the end |
+| The same after 30,000 calls to different names, with no restart | | 89 to 93 |
+| Disk with the audit trail, MiB | 67 | 166 |
+
+Those 30,000 calls, 20 at a time, all got their own service's answer, as did 5,000 more after the restart. These are three runs of 1,000 calls of each kind, shuffled and sent one at a time:
+
+| Host | p50, ms | p99 |
+|---|---|---|
+| The service's own | 1.9, 2.0, 2.8 | 16, 18, 20 |
+| One of ten busy names | 2.0, 2.4, 3.4 | 17, 21, 27 |
+| A random name | 4.0, 4.5, 7.3 | 29, 31, 36 |
+
+Three earlier runs beside more tests had medians of up to 4.0, 5.4 and 7.6 ms, and a p99 of up to 145.
+
+Adding is the slow part. A request keeps one of its node's 1,024 seats while it waits out the lease, so a node adds at most 250 names a second. Here the cores were the limit, at 350 a second in all.
+Two requests in five had to be repeated: 180,000 got `overloaded`, 104,000 `outcome_unavailable` and 31,000 `shard_unavailable`. A million names, and many certificates, were not tried.

@@ -23,3 +23,15 @@ Only the chosen ones were built.
 A span's ID is its call's ID. A line and its span may leave from different nodes, and so meet at the receiver with no message between those.
 
 The tests use [Rotel](https://pypi.org/project/rotel/), a collector that prints what it has decoded. Debian has none. Receivers that are silent, busy or behind TLS are played by the tests themselves.
+
+## Figures
+
+One one-core node of a development build, Rotel and a client shared three cores of a busy machine. Runs of 5,000 calls, one at a time, took turns. The guest printed nothing.
+
+| CPU for a call, µs | Off | On |
+|---|---|---|
+| The export's thread | None | 9.7, 10.4, 10.0 |
+| The history's thread | 0.1, 0.2, 0.1 | 1.0, 0.9, 0.9 |
+| The whole front, which mostly shows the machine's load | 217, 506, 167 | 529, 180, 165 |
+
+Rotel took every span, at up to 2,400 calls a second. Higher rates were not tried.

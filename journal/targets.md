@@ -58,6 +58,17 @@ These are of builds up to `6a443b32`, before a large node had its further call t
 
 [The mix of languages](../docs/performance.md#a-mix-of-languages) had no target. On 28 cores it makes 3,100 to 3,400 calls a second, or 1,000 wakes with none refused.
 
+## Hosting
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| Millions of custom domains | With 500,000, each of 35,000 calls to random ones reached its own service | Shown for half a million, without certificates | [Adding them](domains.md#half-a-million-names) took 24 minutes on three busy cores |
+| No memory for a dormant name | 11 MiB more a node after a restart, or 23 bytes a name | Nearly met | Not traced |
+| Lookups are cached | A cached name adds 0.1 to 0.7 ms to a call's median, and another 2.1 to 4.6 * | Met | A lookup is a read at its shard's leader |
+| Export by OTLP, to a real collector | All 15,000 spans were taken, at 11 µs of CPU each * | Met | [Its figures](export.md#figures) |
+
+Their 3% of CPU is under [A call's CPU](#a-calls-cpu), and [Switching](switching.md) has an upgrade's pause.
+
 ## TypeScript, databases and static files
 
 Tests are in `crates/cli/tests/e2e`, and CI runs them all. None checks a time. A figure with no link is of `ced1df6c` without LTO, on two cores of a machine at a load average of 65 to 340.
