@@ -57,6 +57,11 @@ What remains is the `exec` itself. The last run also had one `deadline_exceeded`
 The `exec` killed guests without a word, and took the guests' logs with it. So even a line about an earlier cut was lost. Now the core stops its guests first, with `lease_lost`,
 and the logs pass to the next program as JSON, with their numbers. A release that cannot read them starts with none, and readers are told of a gap.
 
+## A signal in the switch
+
+An audit sent SIGTERM at 12 moments of a switch. Twice it was lost: it came after the pause, when the handler still caught it but no runtime was left to notice. The node now looks again just before the `exec`.
+A signal between that and the next program's handler kills the process, as in any start.
+
 ## A converted store, and no order
 
 Until the operator installs the new program, the supervisor starts the old one, which reads the order from the data folder and gives way. With an old or empty folder it found no order,

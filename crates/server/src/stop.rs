@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 use torpor_core::event::{Event, Stop};
@@ -38,6 +39,13 @@ impl Signals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+    }
+
+    /// For when all runtimes have ended. A signal is noticed only while one waits.
+    pub fn has_any_come(mut self) -> io::Result<bool> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(1)).await });
+        Ok(self.next().now_or_never().is_some())
     }
 }
 

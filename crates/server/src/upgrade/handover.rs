@@ -9,6 +9,7 @@ use std::net::ToSocketAddrs;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -23,6 +24,7 @@ use torpor_core::upgrade::PassedLogs;
 
 use super::Places;
 use crate::edge::{ConnectionTable, History, Leaving, Lobby, Passed, Timeouts};
+use crate::stop::Signals;
 use crate::{log, net};
 
 /// The path of the program that the supervisor started.
@@ -50,6 +52,8 @@ pub(crate) struct Sockets {
     control: Vec<Passed>,
     /// Of calls and of control, once they pass their connections on.
     tables: Option<[Arc<ConnectionTable>; 2]>,
+    /// Those since the pause began. The next program would not learn of them.
+    signals: Option<Signals>,
     pub logs: Option<PassedLogs>,
 }
 
@@ -76,7 +80,7 @@ impl Sockets {
         let listeners: Vec<_> = listeners.collect::<io::Result<_>>()?;
         let of_calls = listeners.first().context("there is no listener")?;
         let lobby = Some(Lobby::open(of_calls, (calls?, room), None)?);
-        Ok(Sockets { listeners, lobby, control: control?, tables: None, logs })
+        Ok(Sockets { listeners, lobby, control: control?, logs, ..Sockets::default() })
     }
 
     /// The connections of calls and of control, if any sockets were inherited. Take them just before they are served.
@@ -88,7 +92,7 @@ impl Sockets {
         let (room, leaving) = (tables[0].room(), Leaving { table: tables[0].clone(), timeouts });
         // Without it callers wait all the same, in the kernel.
         self.lobby = Lobby::open(&self.listeners[0], (Vec::new(), room), Some(leaving)).ok();
-        self.tables = Some(tables);
+        (self.tables, self.signals) = (Some(tables), Signals::listen().ok());
     }
 
     pub fn are_any(&self) -> bool {
@@ -114,10 +118,15 @@ impl Sockets {
         Ok(listener)
     }
 
-    /// Returns only if it fails.
-    pub fn hand_over(self, places: &Places, program: &Path) -> anyhow::Result<()> {
+    /// Returns only if it fails, or if the node has been told to stop.
+    pub fn hand_over(mut self, places: &Places, program: &Path) -> anyhow::Result<()> {
+        let signals = self.signals.take();
         let list = self.leave_open().context("cannot pass the sockets on")?;
-        Err(exec(places, program, Some(list)))
+        let mut command = announce(places, program);
+        if signals.map_or(Ok(false), Signals::has_any_come)? {
+            return Ok(());
+        }
+        Err(exec(command.env(SOCKETS_VARIABLE, list.to_string())))
     }
 
     fn leave_open(self) -> io::Result<RawFd> {
@@ -151,13 +160,18 @@ fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {
     Ok(descriptor.into_raw_fd())
 }
 
-/// Call it on the main thread, to which a supervisor's death signal belongs.
-pub(super) fn exec(places: &Places, program: &Path, list: Option<RawFd>) -> anyhow::Error {
+/// Writes this program's last log line, and returns the command for the next.
+pub(super) fn announce(places: &Places, program: &Path) -> Command {
     tracing::info!(event = "HandingOver", program = %program.display(), "runs another program");
     log::flush();
-    let mut command = std::process::Command::new(program);
+    let mut command = Command::new(program);
     command.args(["node", "run", "--config"]).arg(&places.file);
     command.env(INSTALLED_VARIABLE, &places.installed);
-    command.envs(list.map(|number| (SOCKETS_VARIABLE, number.to_string())));
-    anyhow::Error::new(command.exec()).context(format!("cannot run {}", program.display()))
+    command
+}
+
+/// Call it on the main thread, to which a supervisor's death signal belongs.
+pub(super) fn exec(command: &mut Command) -> anyhow::Error {
+    let error = anyhow::Error::new(command.exec());
+    error.context(format!("cannot run {}", command.get_program().display()))
 }

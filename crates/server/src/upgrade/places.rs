@@ -67,7 +67,7 @@ impl Places {
         let Some(wanted) = wanted.filter(|_| !handover::has_taken_over()) else { return Ok(()) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(self.find(wanted)) {
-            Ok(path) => Err(handover::exec(self, &path, None)),
+            Ok(path) => Err(handover::exec(&mut handover::announce(self, &path))),
             Err(_) => Ok(()),
         }
     }
@@ -78,7 +78,7 @@ impl Places {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(describe(&self.next)) {
             Ok(next) if next.store_format >= format && !handover::has_taken_over() => {
-                Err(handover::exec(self, &self.next, None))
+                Err(handover::exec(&mut handover::announce(self, &self.next)))
             }
             _ => Ok(()),
         }

@@ -261,6 +261,21 @@ fn calls_that_wait_on_one_http2_connection_all_run() {
 }
 
 #[test]
+fn a_signal_between_the_pause_and_the_next_program_stops_the_node() {
+    let cluster = Cluster::start(1);
+    install_next(&cluster);
+    let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap();
+    let mut names = threads.map(|it| it.unwrap().path().join("comm"));
+    let accepts = names.find(|it| fs::read(it).is_ok_and(|it| it == b"accept\n")).unwrap();
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    // That thread ends with the pause. What follows is too short to sleep between looks.
+    wait_until("the pause to end", || (0..100_000).any(|_| !accepts.exists()));
+    process::signal(cluster.pid(0), Signal::TERM);
+    process::wait_gone(&[cluster.pid(0)]);
+}
+
+#[test]
 fn no_node_switches_unless_all_can() {
     let cluster = Cluster::start(3);
     let step = |body: &str| cluster.control(0, "/v1/cluster/upgrade").post(body.to_owned()).send();
