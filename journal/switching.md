@@ -52,6 +52,24 @@ Wrong guesses:
 
 What remains is the `exec` itself. The last run also had one `deadline_exceeded` 63 ms early, which is within the [doubt about an unread head](unread-time.md).
 
+## What clients saw
+
+Each row is ten switches, five each way, of a debug build. Three nodes, HAProxy and one client shared three cores of a busy machine. The client made about 100 calls a second, over both versions of HTTP, and 30% had keys.
+A third used TLS. All but plain HTTP/2 went through HAProxy.
+
+| Build | Case | Calls | Failed | Slowest |
+|---|---|---|---|---|
+| `3441fed1` | Short calls only | 3,422 | 2 | 0.74 s |
+| `3441fed1` | Long calls hold each pause | 4,615 | 0 | 2.0 s |
+| `8dcd03bb` | The same, at a load average of 130 on 32 cores | 4,131 | 1 | 3.4 s |
+| `3441fed1` | A node is killed in each switch, and started 2 s later | 5,382 | 29 | 0.83 s |
+
+The killed node was ready 0.35 to 0.56 s after its start. In the other rows no connection was refused. Their three failures were HTTP/1.1 requests over TLS whose connection closed with no answer.
+They probably crossed the closing of an idle connection, which cannot pass to the next program with its TLS state. That was not traced.
+
+With deadlines of 0.4, 0.9 and 5 s, straight to the nodes and without TLS, none of 4,230 answers of `8dcd03bb` was over 100 ms late or early. With TLS and about 130 calls a second, at a load average near 190, 37 were late.
+The build before it had 39 at a load average of 66. The client's own stalls were not measured in those two runs. Refusals for a deadline in doubt fell from 52 to 0.
+
 ## Work that is cut
 
 The `exec` killed guests without a word, and took the guests' logs with it. So even a line about an earlier cut was lost. Now the core stops its guests first, with `lease_lost`,
