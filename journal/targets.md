@@ -90,6 +90,35 @@ Tests are in `crates/cli/tests/e2e`, and CI runs them all. None checks a time. A
 | Python takes Flask, and has an HTTP client | | Met | `guests/python.rs` |
 | `torpor kv` reads, seeds and exports | | Met | `key_value/command.rs` |
 
+## Overload
+
+[Each run](../docs/performance.md#overload) is of `ced1df6c` or `c666a456`, without LTO. Of 24 floods, one met all four of its targets. Each row for a guest counts runs with and without keys. Many machines are not part of this table.
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| Successes stay over 90% of their best: guests of 1 ms, at 3 and 10 times | 88% to 97% | Met in 10 runs of 12 | |
+| Trivial guests, at 3 times | 52% to 90% | Missed in 5 of 6 | Refusals take CPU, so [the roofline](cheap-refusals.md#figures) is about 90% |
+| At 10 times | 0% to 44% | Missed | The roofline is about 50%. The rest is not traced. |
+| 99% of refusals in 50 ms: guests of 1 ms, at 3 times | 71 to 88 ms | Missed | A flood's first calls [wait as a burst would](one-gate.md#what-is-left). 139 to 172 of its first 250 ms are refused slowly, which is over 1%. |
+| At 10 times | 21 to 26 ms, and 36 to 75 with keys | Met without keys | The same, with about 350 calls |
+| Trivial guests | 21 to 125 ms at 3 times, and 161 to 842 at 10 | Missed in 10 of 12 | At 3 times, the flood's start. At 10, refusals stay slow throughout. |
+| No late answer | None in 21 floods, and 590 to 2,921 in three | Missed for trivial guests at 10 times | We infer that calls lie in the sockets, as the node cannot refuse them fast enough |
+| Normal 1 s after the drop | 0.25 to 4 s or more | Met in 14 of 24 | Not traced. One slow quarter of a second counts, whatever caused it. In one run, refusals went on for seconds. |
+| A bystander gets 99.9%, beside each of seven noises | 34,440 of 34,440 | Met | For one noise, 720 keys and 600 deploys are too few to prove it |
+| Its p99 within 10 ms: beside spinning tenants, handshakes and large wakes | At worst +2, +6 and +8 ms | Met | |
+| Beside `all` | +10 to +25 | Missed | The six cores are saturated |
+| Beside 50,000 firings | Calls +10 to +11, keys +27 to +30, deploys +35 to +79 | Missed | Their batches fill the core's turns and the thread that applies |
+| Beside 1,000 deploys | Calls +5 to +6, keys +21 to +111, deploys +30 to +131 | Missed but for calls | About 100,000 refusals on the one control thread |
+| Beside keyed answers of 1 MB | Calls +48 to +79, keys +115 to +176, deploys +151 to +166 | Missed | Call threads and links spend their time on the flood's bodies |
+| No refusal at half of capacity, with stalls of 200 ms: guests of 1 ms | 3 of 68,952 | Met in 1 of 3 | Not traced |
+| Trivial guests | 0% to 1.4% | Met in 1 of 6 | Not traced. The runs that were offered over 24,000 calls a second refused most. |
+
+The bystander's causes are from [earlier profiles](one-fair-queue.md#what-is-left).
+
+Two figures are worse than earlier ones, though the builds were not run in turn. At ten times, `15b283f5` kept [33% to 50%](cheap-refusals.md#figures) of its trivial calls, against 0% to 39% now.
+Beside large answers, `f9ddfcd6` gave plain calls [a p99 of 33 to 52 ms](one-fair-queue.md#paces-and-smaller-batches), against 50 to 81. A profile of a flood on a busy machine
+showed no small fix: no function had over 5% of the call threads' time.
+
 ## Against the first whole build
 
 ```sh
