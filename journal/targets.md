@@ -119,6 +119,22 @@ Two figures are worse than earlier ones, though the builds were not run in turn.
 Beside large answers, `f9ddfcd6` gave plain calls [a p99 of 33 to 52 ms](one-fair-queue.md#paces-and-smaller-batches), against 50 to 81. A profile of a flood on a busy machine
 showed no small fix: no function had over 5% of the call threads' time.
 
+## 400 machines
+
+[One run](real-machines.md#the-whole-load-with-one-gate), whose record has what we know of the causes.
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| 99.99% succeed at the steady peak | 99.83% | Missed | Refusals, a quarter of them at one machine |
+| A wake p99 of 1.5 times the floor's plus 3 ms, which is 78 | 250 ms | Missed | Threads wait for cores that they share with the tunnel |
+| 99.9% at well entries: the storm | 97.2% | Missed | Code waits to be loaded |
+| The hot service | 99.77% | Missed | Little worse than the steady peak |
+| The freeze | 99.92% | Met | |
+| No late answer at a well entry | 5,095 of 65 million | Missed | Not traced. The floor has late answers too. |
+| Nothing is lost | Nothing | Met | |
+| At three times the rate, 90% of the successes, and normal 1 s later | 85% of the steady peak's. The second second had 99.0%. | Missed | Refusals take packets and CPU too |
+| By the map, 99.9% at 600,000 a second | 98.95% at 614,000, and 99.37% with `trust_clock`. Both hold it at 458,000. | Missed | The machines are three quarters full, and the floor has 99.90% |
+
 ## Against the first whole build
 
 ```sh
