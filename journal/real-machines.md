@@ -224,10 +224,10 @@ The earlier runs had other machines, so each comparison here is rough.
 
 - Late answers fell from 59,152 to 5,095, and the steady rate's failures from 0.5% to 0.17%. The median wake rose from 13 to 24 ms, but this run had probes and that one none. By the map, with none, it was 7.3 against 7.5.
 - At the steady rate, each of three sampled machines had 0.5 to 0.7 of a core idle, yet its call threads waited for a core longer than they ran. The tunnel and its kernel work took about 0.75 of a core, and Torpor 0.6.
-  We take that wait, at each of a call's steps, for the cause of the p99. One machine had a quarter of the failures, and over half of those by the map.
+  We take that wait, at each of a call's steps, for the cause of the p99. One machine had a quarter of the failures, and over half of those by the map at that rate.
 - The storm refused 5% of the wakes in its two seconds. Over the whole run, 16,332 refusals were for code that waited to be loaded, which is about the storm's 17,524.
 - At three times the rate, 254,000 calls a second succeeded, or 85% of the steady rate's. Of all refusals, 74% were for `network` and 21% for `core_queue`.
-- `trust_clock` saves 2.4 segments and 56 µs a call at 308,000 a second. At 766,000 it saves nothing, as calls there share their checks of the clock.
+- `trust_clock` saves 2.4 segments and 56 µs a call at 308,000 a second. At 766,000 it saves nothing, probably as calls there share their checks of the clock.
 - The floor itself had late answers, up to 1.5% in some seconds. So some of Torpor's are the network's or a load tool's. We could not tell how many.
 - One upload, of a service with its own code, had no answer in 120 s during the import. Its node logged nothing about it, and went on serving. We guess that it waited for a compiler, and did not trace it.
 
