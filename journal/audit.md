@@ -24,13 +24,17 @@ Each record has all 25 kinds of fault, two at a time while the cluster grows and
 | The network | A node cut off from all, from some or from one; loss in one direction or the other; resets; random loss; a narrow link |
 | All nodes at once | A crash, a power cut |
 
-| Build | Calls | Of those, succeeded | Changes | Key-value operations | Violations |
-|---|---|---|---|---|---|
-| `ced1df6c` | 27,345 | About half | 745 | 6,542 | 0 |
-| `3441fed1`, with large bodies too | 58,533 | About 70% | 1,220 | 22,100 | 0 |
+| Build | Calls | Of those, succeeded | Changes | Key-value operations | Lost or wrong | Late |
+|---|---|---|---|---|---|---|
+| `ced1df6c`, beside a second cluster and builds | 27,345 | About half | 745 | 6,542 | 0 | 59, by up to 1.3 s |
+| `3441fed1`, with large bodies too | 58,533 | About 70% | 1,220 | 22,100 | 0 | 0 |
 
-The checker allows an answer to be 100 ms late, plus the time for which the client itself stalled. So it does not prove the promised 50 ms.
-It also excused 11 calls that began after their deadline behind an entry whose clock stood still. The rig's kernel received them during the pause, which that of a paused machine would not.
+At first the checker found no late answer in either. But of 26 faults that we planted in a record, it missed one: the late answer. It excused all time in which the client
+had stalled, which was 95% or more of each run. Now it excuses 100 ms and the stalls at a call's two ends, and finds that fault. It still does not prove the promised 50 ms.
+
+For 50 of the 59 late answers, `Server-Timing` shows an end within 100 ms of the deadline. We take the starved cores for the cause, as the client stalled for up to 2.7 s, but did not prove that.
+
+The checker also excused 11 calls that began after their deadline behind an entry whose clock stood still. The rig's kernel received them during the pause, which that of a paused machine would not.
 
 ## What else held
 
@@ -64,6 +68,7 @@ These were tested on earlier builds of this version, and not again:
 |---|---|
 | For under a second after a recovery, the next owner of a tenant's name replayed the deleted owner's outcomes. A request needs the same key, body and credentials. | [Documented](../docs/tenants.md#after-a-recovery) |
 | While builds crowded the cores, two runs of about ten switches had 27 and 52 wrong answers. Nearly all were late, by up to about 0.5 s. The same load without switches had none, nor had switches on quieter cores. | The client itself stalled for 0.4 s, so we do not know the node's part |
+| A record through five switches on crowded cores had 4 late answers in 13,150. Three overran only their service's `timeout`, and one its deadline by 0.1 s. | The former is [documented](../docs/upgrading.md#what-clients-see) |
 | A switch closes idle TLS connections, and a request that is sent on one just then gets no answer. That seems to have hit 6 of 13,150 calls in five switches. | The closing is [documented](../docs/upgrading.md#what-clients-see) |
 | A SIGTERM in the first moment of the next program kills the node, which so does not exit with 0. | [Documented](../docs/upgrading.md#stopping) |
 | While the receiver of the export is away, calls to invented tenants fill the queue of spans, as each name gets a share. A quiet tenant lost 50 of its 98 spans. A real tenant's flood cost it none. | Open |
@@ -73,7 +78,7 @@ These were tested on earlier builds of this version, and not again:
 | Find | Mended by |
 |---|---|
 | In a network that the operator had opened, guests could connect to the nodes' own call and control ports. | `84dc6e05` |
-| A backup with certificates could be restored without the key that seals them, and with no warning. | A check in the restore |
+| A backup with certificates could be restored without the key that seals them, and with no warning. | The restore needs the key |
 | Routes match a path as it is sent, and files match it decoded. So `/%62/x` got the file `b/x` of the route `/`, past a component at `/b`. | `8870c482` |
 | A switch answered calls late, and cut work after a response with no line in the log. | `bf46f5c1`, `a369c168`, `8dcd03bb` |
 | After `upgrade --confirm`, a node whose data folder was put back to before the upgrade did not start. | [Switching](switching.md#a-converted-store-and-no-order) |
@@ -84,14 +89,13 @@ These were tested on earlier builds of this version, and not again:
 
 ## Earlier finds
 
-On `ced1df6c`, the 154 scripts ran six at a time:
+On `3441fed1`, the 154 scripts ran six at a time:
 
 | Scripts | Result |
 |---|---|
-| 144 | Right. Five of them failed to set up beside the others, and were run again. |
-| 4 | Show stated limits: three of [components from componentize-js](../docs/javascript.md#components-from-componentize-js), and `lease_lost` for a key [after a recovery](../docs/backup.md#what-may-be-lost) |
-| 5 | Cannot set their case up any more, so they prove nothing |
-| 1 | Could not write its 4.5 million keys in time |
+| 146 | Right. For one of them the rig failed to set its network up, so it was run again. |
+| 4 | Show known limits: three of [components from componentize-js](../docs/javascript.md#components-from-componentize-js), and `lease_lost` for a key [after a recovery](../docs/backup.md#what-may-be-lost). The manual does not name one of the three, that copying a request can fail. |
+| 4 | Cannot set their case up any more, so they prove nothing |
 
 ## Changed tests
 
