@@ -16,6 +16,7 @@ mod switch;
 mod sync_times;
 mod writes;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use torpor_model::activation::HostId;
@@ -35,7 +36,9 @@ use self::reshape::Reshape;
 pub(crate) use self::stop::Stopping;
 pub(crate) use self::sync_times::is_much_slower;
 use self::writes::Writes;
-use crate::call::{Cells, Client, Entry, HostCalls, Keyed, Resolver, withhold_overdue_results};
+use crate::call::{
+    CallId, Cells, Client, Entry, HostCalls, Keyed, Resolver, withhold_overdue_results,
+};
 use crate::code::repair::Repair;
 use crate::config::{Config, TICK};
 use crate::control::{Control, ControlReply, ControlRequest};
@@ -61,6 +64,9 @@ pub struct Node {
     names: Names,
     entry: Entry,
     resolver: Resolver,
+    /// The calls that were disowned in this tick. A keyed one stays here after that, and a word that cannot
+    /// be sent breaks the link again.
+    disowned: BTreeSet<CallId>,
     keyed: Keyed,
     cells: Cells,
     host_calls: HostCalls,
@@ -98,6 +104,7 @@ impl Node {
             names: Names::default(),
             entry: Entry::default(),
             resolver: Resolver::default(),
+            disowned: BTreeSet::new(),
             keyed: Keyed::default(),
             cells: Cells::new(&io.config.bounds),
             host_calls: HostCalls::default(),
@@ -341,6 +348,7 @@ impl Node {
     }
 
     fn tick(&mut self) {
+        self.disowned.clear();
         let stalled = self.writes.tick() || self.recovery.is_shut_out;
         self.retry_waiters();
         self.tick_map();

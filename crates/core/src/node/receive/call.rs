@@ -176,7 +176,9 @@ impl Node {
         ];
         for id in stages.into_iter().flatten().collect::<BTreeSet<_>>() {
             self.abandon(id);
-            id.disown(&mut self.io);
+            if self.disowned.insert(id) {
+                id.disown(&mut self.io);
+            }
         }
     }
 }

@@ -13,7 +13,8 @@ use super::*;
 use crate::clients::Stream;
 use crate::dice::Dice;
 use crate::faults::Fault;
-use crate::network::Narrows;
+use crate::network::{Barrier, Narrows};
+use crate::observer::EnvelopeKind;
 use crate::setup::Setup;
 use crate::{Plan, Scenario};
 
@@ -55,6 +56,31 @@ fn a_claim_that_was_turned_away_records_nothing_when_the_network_repeats_it() {
             let again = answer(world, NodeId(1), &draft)?;
             assert!(again.code != Some(Code::KeyReused) && !again.replayed, "{again:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_holder_whose_link_keeps_breaking_disowns_a_keyed_call_at_most_once_a_tick() {
+    run(10, |world| {
+        let service = prepare(world)?.remove(0);
+        let holders = world.map.replicas(world.shard_of(&service)).to_vec();
+        let entry = world.nodes().find(|it| !holders.contains(it)).expect("the cluster is large");
+        let (key, target) = (Some(world.new_key()), "/sleep/1500".into());
+        world.call(
+            entry,
+            CallDraft { key, target, ..CallDraft::plain(&service) },
+            Box::new(|_, _| {}),
+        );
+        world.run_for(ms(200));
+        let (from, to) = (holders.iter().copied().collect(), [entry].into());
+        let lane = Some(Lane::Calls);
+        world.raise(Barrier { from, to, both_ways: false, lane, holds: false }, secs(1));
+        holders.iter().for_each(|holder| world.break_link(*holder, entry));
+        world.observer.sent_kinds.clear();
+        world.run_for(secs(1));
+        let sent = world.observer.sent_kinds[&EnvelopeKind::Calls];
+        assert!(sent <= 12, "{sent} envelopes");
         Ok(())
     });
 }
