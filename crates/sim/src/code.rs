@@ -68,6 +68,7 @@ impl World {
             CodeEffect::ReadBack => {
                 self.after_in(node, before + self.setup.read_back_time, move |world| {
                     world.observer.work.read_backs += 1;
+                    world.machines[node].disk.contents().code.scrub();
                     let store = &world.process(node).store;
                     match store.scrub_again().and_then(|room| store.scrub(u64::MAX).map(|()| room))
                     {

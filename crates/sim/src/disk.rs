@@ -211,6 +211,11 @@ impl Code {
         self.claimed.insert(component);
     }
 
+    /// As in the packs, what a reading finds damaged counts as absent from then on.
+    pub fn scrub(&mut self) {
+        self.present.retain(|it| !self.spoiled.contains(it));
+    }
+
     /// Drops and returns all that is neither marked nor claimed.
     pub fn sweep(&mut self, marked: &BTreeSet<Digest>) -> Vec<Digest> {
         let unused = |it: &Digest| !marked.contains(it) && !self.claimed.contains(it);

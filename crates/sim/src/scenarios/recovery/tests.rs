@@ -91,7 +91,7 @@ fn damage(world: &mut World, node: NodeId) {
 
 fn has_all_code(world: &World, node: NodeId) -> bool {
     let code = &world.machines[node].disk.contents().code;
-    world.observer.uploads.iter().all(|(_, component)| code.present.contains(component))
+    world.observer.uploads.iter().all(|(_, component)| code.is_whole(*component))
 }
 
 /// The one node whose code is whole is removed, and the others are slow to fetch it.
@@ -112,7 +112,10 @@ fn unread_damage_stays<const LEFT: usize>(world: &mut World) -> Script {
     let (quorum, whole) = (LEFT / 2 + 1, Vec::from_iter(world.nodes().skip(LEFT)));
     world.run_for(secs(1));
     for damaged in world.nodes().take(quorum) {
-        world.machines[damaged].disk.contents().code.present.clear();
+        let code = &mut world.machines[damaged].disk.contents().code;
+        code.spoiled = code.present.clone();
+        // Only a reading finds those that stay in the index.
+        code.present.retain(|_| world.dice.percent(50));
     }
     whole.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
     world.wait_for("the removals", secs(120), |world| {
