@@ -109,6 +109,8 @@ We first guessed that a random read after each delete would find the second. It 
 | Code that a shard names is on a quorum, during a handover | Four disks had turned the shard's rows into its heir's, 0.1 ms before any node brought that map into force. So the check believed the fifth replica, which had been cut off since before an unused upload was collected. 1 of 100,000 seeds. | Once a disk has handed over, the heirs' rows count. |
 | A call keeps to its service's timeout, unless it was forwarded | Only a dispatch counted as forwarding. A large body went ahead to a holder that heard nobody, and no other replica could name the timeout. The entry answered within the client's 5 s, but not the service's 3 s. 1 of 2,000 seeds. | A body that goes ahead counts too. That is the limit of the design above. |
 | No piece of a stream is read after its fence | After the last byte of a declared length, which is checked against the call's success, a slow client came to the end marker 400 ms later. Nothing is written for that. 1 of 12 seeds of `sites`. | The end after a declared length is not judged again. |
+| A firing starts within a lease of its generation's end | A lone node admitted a firing, acknowledged a deploy, and was paused with its clock for 2.5 s. It could not know, and calls were excused for that already. 1 of 44,000 seeds. | That lease is counted on the holder's clock. |
+| Code is on a quorum after a move | The simulated reading before a move to fewer replicas read only rows, so damaged code passed for whole. The real one reads both. 1 of 60 seeds of `sites`. | The check is the same, and the simulated reading finds damaged code. |
 
 An independent review of the first four changes found that three checks ask less than they could:
 

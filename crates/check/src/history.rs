@@ -239,6 +239,8 @@ pub struct FiringRun {
     pub tick_unix_ms: u64,
     pub generation: Generation,
     pub start: Instant,
+    /// For how long its holder's clock stood still, while it counted the last lease before that.
+    pub paused_ms: u64,
 }
 
 /// A `GET S/schedules` that answered 200.

@@ -2,6 +2,7 @@
 //! and does not run once its generation is gone.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use torpor_model::schedule::{Firing, MissCause, ScheduleEvent, ScheduleStatus};
 use torpor_model::{Executed, Generation, Instant};
@@ -35,7 +36,8 @@ pub fn check(
                 format_args!("{run:?} repeats the run at {}", At(other.start)),
             );
         }
-        if run.generation < catalog.acknowledged.before(run.start - rules.lease) {
+        let lease = rules.lease + Duration::from_millis(run.paused_ms);
+        if run.generation < catalog.acknowledged.before(run.start - lease) {
             let detail = format_args!("{run:?} started a lease after its generation was replaced");
             findings.add(Rule::StaleGeneration, detail);
         }
@@ -159,7 +161,7 @@ mod tests {
     fn ran(second: u64) -> FiringRun {
         let (cron, path, tick_unix_ms) = (CRON.into(), "/".into(), second * 1000);
         let (generation, start) = (Generation(1), ms(tick_unix_ms));
-        FiringRun { service: service(), cron, path, tick_unix_ms, generation, start }
+        FiringRun { service: service(), cron, path, tick_unix_ms, generation, start, paused_ms: 0 }
     }
 
     fn fired(second: u64, code: Option<Code>) -> ScheduleEvent {
@@ -204,6 +206,14 @@ mod tests {
         assert_eq!(broken![ran(1), good(), good()], []);
         assert_eq!(broken![ran(1), ran(1), good()], [Rule::RanTwice]);
         assert_eq!(broken![ran(1), good(), seen(2, 1, &[fired(1, lost)])], [Rule::TwoOutcomes]);
+    }
+
+    #[test]
+    fn the_lease_for_a_firings_start_stands_still_with_its_holders_clock() {
+        let rollout = || deploy(2, 0, 1000).acknowledged(2);
+        let after = |paused_ms| FiringRun { paused_ms, ..ran(6) };
+        assert_eq!(broken![rollout(), after(3500)], []);
+        assert_eq!(broken![rollout(), after(2500)], [Rule::StaleGeneration]);
     }
 
     #[test]

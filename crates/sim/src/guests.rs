@@ -150,7 +150,7 @@ impl World {
         if secret != Some(version) && !self.observer.secrets.contains(&(service.clone(), secret)) {
             self.fail("WrongSecret", format_args!("{service} ran {version} with {secret:?}"));
         }
-        let firing = self.firing_run(activation);
+        let firing = self.firing_run(node, activation);
         let purpose = match &firing {
             Some(Record::FiringRun(run)) => Purpose::of_firing(run),
             _ => Purpose::Call(call_of(request)),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use torpor_check::history::{FiringRun, Record};
-use torpor_core::config::TICK;
+use torpor_core::config::{LEASE, TICK};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::event::Event;
 use torpor_model::activation::Activation;
@@ -15,7 +15,7 @@ use torpor_model::{Executed, Instant, Revision, Schedule, ServiceId, Span};
 use torpor_state::map::NodeId;
 
 use crate::audit::RECOVERY;
-use crate::clock::true_unix_ms;
+use crate::clock::{longest, true_unix_ms};
 use crate::dice::{ms, secs};
 use crate::rare::Rare;
 use crate::world::{Script, World, failure};
@@ -94,7 +94,7 @@ impl World {
     }
 
     /// The record of a guest that starts now, if a schedule called it.
-    pub fn firing_run(&mut self, activation: &Activation) -> Option<Record> {
+    pub fn firing_run(&mut self, node: NodeId, activation: &Activation) -> Option<Record> {
         let Activation { service, request, lease, variables, .. } = activation;
         let cron = String::from_utf8_lossy(request.schedule()?).into_owned();
         let path = request.target.to_string();
@@ -105,7 +105,16 @@ impl World {
         let tick = humantime::parse_rfc3339(str::from_utf8(tick).ok()?).ok()?;
         let tick_unix_ms = tick.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis() as u64;
         let (service, generation, start) = (service.clone(), lease.generation, self.now);
-        Some(FiringRun { service, cron, path, tick_unix_ms, generation, start }.into())
+        let pauses = self.machines[node].pauses.iter();
+        let paused = pauses.rfold(Duration::ZERO, |paused, it| {
+            if start - it.end < longest(LEASE) + paused {
+                paused + (it.end - it.start)
+            } else {
+                paused
+            }
+        });
+        let paused_ms = paused.as_millis() as u64;
+        Some(FiringRun { service, cron, path, tick_unix_ms, generation, start, paused_ms }.into())
     }
 
     pub fn read_schedules(&mut self, service: &ServiceId) -> Script<Vec<ScheduleStatus>> {
