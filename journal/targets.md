@@ -2,6 +2,25 @@
 
 [Performance](../docs/performance.md) has the method and each run. Ratios are of medians, against release `14d1862`. A figure marked † is from an earlier build, and one marked * from a busy machine.
 
+## A node's traffic
+
+The simulated counts are of `ced1df6c`, one run of `torpor sim run --scenario envelopes --seed 1 --nodes N` each.
+Three figures are for 5% of the services active, for 55% with one hot, and for that with 150 ms more in each round trip.
+
+| Target | Figure | Result | Cause |
+|---|---|---|---|
+| 2.1 envelopes for a forwarded call | 2.0 on 100 and 400 nodes, and at most 2.1 on 1,000, in each phase | Met | |
+| 150 a second beside those, on 100 nodes | 147, 138, 137 | Met | |
+| On 400 | 145, 143, 141 | Met | |
+| On 1,000, without the checks of clocks | At most 150, at most 150, 171 | Missed on the slow network | Probably [reports of usage](usage.md#options), which grow with the shards |
+| 40 real nodes, a tenth keyed: half the packets | 58% † | Missed | [The call and its hop take nine of 15](quiet-network.md#figures) |
+| 60 machines: 1.25 times the floor's segments, with the hop | 1.29 † | Missed | [The run](real-machines.md#the-targets-rate-after-the-quiet-network) includes two segments of [the load tool's own](quiet-network.md#the-load-tools-own-segments) |
+| The same by the map, with `trust_clock` | 2.0 † | Missed | The same two, of 5.7 |
+| At most two messages more without `trust_clock` | 2.3 segments more † | Met in messages: a question and its answer | |
+| By the map, no node has over 1.5 times the mean load | 1.33 †, on ten nodes | Met there | |
+| A frozen node costs no more calls | 199 to 201, against 200 † | Met | |
+| Nor does a killed one | 3, against 0 to 2 † | Not shown | [Too few calls are in flight](quiet-network.md#figures) to tell |
+
 ## Keys and writes
 
 These are of `f8f066bc`, on 32 quiet cores without LTO. Under load means 10,000 calls a second on five nodes.
