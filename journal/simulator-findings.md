@@ -119,3 +119,11 @@ An independent review of the first four changes found that three checks ask less
   where a replica can be reached.
 - The schedules' audit deploys again before it asks for progress, which would hide a timer that only a deploy re-arms.
 - A leader's table of requests is checked for leaks in one seed of ten, because it takes 10 s to drain.
+
+## Fresh seeds for 0.4.0
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `ced1df6c` | 5,000 random ones, from 1,000,000 and from 1,100,000 | None |
+| `ced1df6c` | 30 or 60 of each of 80 scenarios, from 5,000 | [A refused wake](bugs/move-skips-a-renewal.md), and one of the simulator's reading of disks |
+| `9024362d` | Random, 2,000,000 to 2,048,000 | Three of [a loop of messages](bugs/disowning-feeds-itself.md), one of the check of firings, and [a node that was ready too soon](bugs/old-disk-is-ready-without-code.md) |
