@@ -58,15 +58,15 @@ That is `6a443b32` against `dae2c48c`, on two cores. Six sparse runs each averag
 
 ## Real guests
 
-These are of builds up to `6a443b32`, before a large node had its further call threads and its keeper.
+The first five rows are of `560b4dff` on one core. All other figures are of builds up to `6a443b32`, before a large node had its further call threads and its keeper.
 
 | Target | Figure | Result | Cause |
 |---|---|---|---|
-| The API: a cold call in 6 ms, four times as fast as workerd | 2.6 to 4.8 ms on one core, against 22 to 29 * | Met there. On 28 cores it took 10 to 11 ms. | Perhaps each host's [first spare files](wake-memory.md). Not traced. |
-| 2.2 ms of CPU when warm | 1.1 to 1.7 * | Met | |
-| Python: a cold call in 5 ms | 10 to 12.5 * | Missed | [Its whole image is expanded](paged-images.md) |
-| 1.4 ms of CPU when warm | 0.9 to 1.5 on one core *, and 1.5 to 1.7 on 28 | Met in two runs of six | Half is [CPython's own work](paged-images.md#on-a-machine-of-its-own) |
-| A second call within 0.5 ms of a warm one | The API +1.3 to 2.9, Python +6 to 8, Rust +0.2 to 0.5 * | Missed but for Rust | After other wakes it is [a wake again](paged-images.md#what-we-built) |
+| The API: a cold call in 6 ms, four times as fast as workerd | 3.0 to 3.6 ms on one core, against 24 to 25 | Met there. On 28 cores it took 10 to 11 ms. | Perhaps each host's [first spare files](wake-memory.md). Not traced. |
+| 2.2 ms of CPU when warm | 1.5 to 1.7 | Met | |
+| Python: a cold call in 5 ms | 10.1 to 11.5 | Missed | [Its whole image is expanded](paged-images.md) |
+| 1.4 ms of CPU when warm | 1.3 on one core, and 1.5 to 1.7 on 28 | Met on one core | Half is [CPython's own work](paged-images.md#on-a-machine-of-its-own) |
+| A second call within 0.5 ms of a warm one | The API +1.2 to 1.7, Python +6.9 to 8.3, Rust +0.2 to 0.3 | Missed but for Rust | After other wakes it is [a wake again](paged-images.md#what-we-built) |
 | Rust: a third of a wake's CPU | 48% * | Missed | [Fresh pages](cold-functions.md#ordinary-rust-apps) |
 | Half its time | 46%, with pairs from 30% to 67% * | Met by the median | |
 | Guests of 8 to 40 MB: a p99 under 25 ms | At worst 11 ms for 8 MB, 22 for 20 and 42 for 40, in three calls each | Missed at 40 MB | [Data is loaded whole](cold-functions.md#large-components) |
@@ -74,6 +74,8 @@ These are of builds up to `6a443b32`, before a large node had its further call t
 | A p99 of 5 ms for warm calls beside them | 72 to 86 ms | Missed | The same |
 | No more disk for a dormant service | 566 MiB for 100,000 in one run, against 554 to 560 | Missed by 2% | Not traced |
 | 256 bytes of memory for one, at 100,000 | 177 to 211 | Met | |
+
+The axum app's warm call took 0.26 ms, where an earlier build took 0.12 on another machine. workerd's went from 0.23 to 0.39, so we cannot tell the build from the machine.
 
 [The mix of languages](../docs/performance.md#a-mix-of-languages) had no target. On 28 cores it makes 3,100 to 3,400 calls a second, or 1,000 wakes with none refused.
 
