@@ -29,6 +29,10 @@ Each record has all 25 kinds of fault, two at a time while the cluster grows and
 | `ced1df6c`, beside a second cluster and builds | 27,345 | About half | 745 | 6,542 | 0 | 59, by up to 1.3 s |
 | `3441fed1`, with large bodies too | 58,533 | About 70% | 1,220 | 22,100 | 0 | 0 |
 
+Two more records of `fcd1dd70`, with 76,607 and 66,957 calls, had nothing lost or wrong. Each had one late answer, by 0.24 and 0.10 s, whose cause we did not prove.
+In the first, ten guests also began at a thaw, 3 to 8 s after their client's deadline. We infer that the client had held their heads behind large HTTP/2 bodies, so that they had not arrived.
+In a test aimed at that, none of 456 requests that had arrived ran, and 104 of 120 that were held back did. For the second record the rig measured this, and the checker excused only such calls. Nobody has reviewed that change.
+
 At first the checker found no late answer in either. But of 26 faults that we planted in a record, it missed one: the late answer. It excused all time in which the client
 had stalled, which was 95% or more of each run. Now it excuses 100 ms and the stalls at a call's two ends, and finds that fault. It still does not prove the promised 50 ms.
 
@@ -94,7 +98,7 @@ On `3441fed1`, the 154 scripts ran six at a time:
 | Scripts | Result |
 |---|---|
 | 146 | Right. For one of them the rig failed to set its network up, so it was run again. |
-| 4 | Show known limits: three of [components from componentize-js](../docs/javascript.md#components-from-componentize-js), and `lease_lost` for a key [after a recovery](../docs/backup.md#what-may-be-lost). The manual does not name one of the three, that copying a request can fail. |
+| 4 | Show known limits: three of [components from componentize-js](../docs/javascript.md#components-from-componentize-js), and `lease_lost` for a key [after a recovery](../docs/backup.md#what-may-be-lost). |
 | 4 | Cannot set their case up any more, so they prove nothing |
 
 ## Changed tests
@@ -108,6 +112,8 @@ We read every hunk that changes or removes a test's line from `192a59ab` to `344
 | A repeated erasure | It succeeds in place of `conflict`. The next owner's service must still stay. |
 | The checker of secrets, and the bound on kept code | Both make room for static files, and are as before for guests. |
 | The log line of work that a switch cuts | A switch in which that work was stopped for another cause is now tried again, and no longer fails the test. |
+
+We also read `2b601e88`. It loosens the check of firings by the time for which a holder's clock stood still, which the promises allow.
 
 ## Not tested
 
