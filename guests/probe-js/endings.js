@@ -2,22 +2,28 @@
 
 const encoder = new TextEncoder();
 const STOPPED = "Warning: JS event loop terminated without completing the request.";
+/** The second half is then asked for only once the first is written. Otherwise a stall can put the timer before that write. */
+const NO_READ_AHEAD = { highWaterMark: 0 };
 
 /** @typedef {ReadableStreamDefaultController} Controller */
 
 /**
  * A body whose second half is up to `rest`.
  * @param {(controller: Controller) => void | Promise<void>} rest
+ * @param {QueuingStrategy} [strategy]
  * @returns {ReadableStream}
  */
-function halves(rest) {
-  return new ReadableStream({
-    start: (controller) => controller.enqueue(encoder.encode("the first half")),
-    pull: async (controller) => {
-      await sleep();
-      await rest(controller);
+function halves(rest, strategy) {
+  return new ReadableStream(
+    {
+      start: (controller) => controller.enqueue(encoder.encode("the first half")),
+      pull: async (controller) => {
+        await sleep();
+        await rest(controller);
+      },
     },
-  });
+    strategy,
+  );
 }
 
 /**
@@ -52,7 +58,7 @@ export const endings = {
       halves((controller) => {
         console.error(STOPPED);
         controller.close();
-      }),
+      }, NO_READ_AHEAD),
     ),
   "prints-the-warning-midway": () =>
     new Response(
