@@ -127,3 +127,11 @@ An independent review of the first four changes found that three checks ask less
 | `ced1df6c` | 5,000 random ones, from 1,000,000 and from 1,100,000 | None |
 | `ced1df6c` | 30 or 60 of each of 80 scenarios, from 5,000 | [A refused wake](bugs/move-skips-a-renewal.md), and one of the simulator's reading of disks |
 | `9024362d` | Random, 2,000,000 to 2,048,000 | Three of [a loop of messages](bugs/disowning-feeds-itself.md), one of the check of firings, and [a node that was ready too soon](bugs/old-disk-is-ready-without-code.md) |
+| `fcd1dd70` | Random, 3,000,000 to 3,068,000 | The four below, which are all open |
+
+| Seed | What it shows |
+|---|---|
+| 3006183 | The checker gave up its search for an order of one key's accesses, so the seed proves nothing. |
+| 3032987 | On five nodes, a deploy still got `outcome_unavailable` 30 s after the faults had healed, and queues kept expiring. We did not trace it. |
+| 3034626 | On one node, the duplicate of a keyed call was handed to a frozen cell host, and then answered by a replay. At the thaw 2.2 s later its guest ran for 1 ms, until it was cancelled. The seed also pauses the node's clock. We did not find out whether the node or the check is wrong. |
+| 3065785 | A node that had been alone got an old disk back, and started while both others were frozen. Its log diverged. That looks like the case which [the assumptions](../docs/promises.md#assumptions) exclude, and which the faults should not make. |
