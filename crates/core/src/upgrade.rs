@@ -80,6 +80,14 @@ impl Upgrade {
     }
 }
 
+impl Io {
+    /// Nothing may be stored that a program of this format could not read, or would apply in another way.
+    /// It only rises, and members hear of that at different moments.
+    pub(crate) fn store_format(&self) -> u32 {
+        self.config.store_format.max(self.upgrade.status.order.store_format)
+    }
+}
+
 type Roll<'a> = [(&'a Name, &'a ProgramStatus)];
 
 /// The order that takes `step`. A silent member that is not active follows when it comes back.
@@ -98,7 +106,8 @@ pub(crate) fn order_for(step: Step, io: &Io) -> Result<Order, Problem> {
             }
         }
     }
-    next_order(step, &io.upgrade.status, &roll, io.config.planted)
+    let order = next_order(step, &io.upgrade.status, &roll, io.config.planted)?;
+    Ok(Order { store_format: order.store_format.max(io.store_format()), ..order })
 }
 
 fn next_order(

@@ -205,6 +205,7 @@ impl World {
             incarnation: boot,
             engine,
             program: self.choose_program(node),
+            store_format: self.machines[node].programs.known_format(),
             map: self.machines[node].charter.clone(),
             bounds,
             planted: self.plan.planted,

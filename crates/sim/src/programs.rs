@@ -5,15 +5,20 @@ use std::time::Duration;
 use torpor_core::event::Event;
 use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEffect, UpgradeEvent};
 use torpor_core::wire::Lane;
-use torpor_model::upgrade::{Check, Order, Program, Slot};
+use torpor_model::upgrade::{Check, Order, Program, Slot, Version};
+use torpor_state::format::FORMAT;
 use torpor_state::map::NodeId;
 
 use crate::dice::{ms, secs};
 use crate::trace::trace;
 use crate::world::World;
 
-#[derive(Default)]
+/// What each machine has installed.
+pub const FIRST: Program = Program { release: Version([0; 3]), protocol: 0, store_format: FORMAT };
+
 pub struct Programs {
+    /// The format in the cluster's charter.
+    pub founding_format: u32,
     pub installed: Program,
     pub next: Option<Program>,
     pub running: Program,
@@ -33,7 +38,25 @@ enum Phase {
     Resuming,
 }
 
+impl Default for Programs {
+    fn default() -> Programs {
+        Programs {
+            founding_format: FORMAT,
+            installed: FIRST,
+            next: None,
+            running: FIRST,
+            order: Order::default(),
+            store_format: 0,
+            phase: Phase::default(),
+        }
+    }
+}
+
 impl Programs {
+    pub fn known_format(&self) -> u32 {
+        self.founding_format.max(self.order.store_format)
+    }
+
     fn replacement(&self, of: Program) -> Option<Result<Program, Program>> {
         let wanted = self.order.replacement(of)?;
         Some(if self.next == Some(wanted) || self.installed == wanted {

@@ -15,6 +15,7 @@ pub mod disk;
 mod domains;
 mod expiry;
 mod files;
+pub mod format;
 mod home;
 mod key_value;
 mod ledger;

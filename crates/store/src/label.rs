@@ -13,11 +13,6 @@ use crate::codec::{decode, seal, unseal};
 use crate::disk::{File, Part, failed};
 use crate::open::{OpenError, Options};
 
-/// Covers the label, the volume, and the rows and log entries of `torpor_state`. Formats 2 to 4 have
-/// the same layout, and fewer kinds of rows and entries.
-pub const FORMAT: u32 = 5;
-/// An earlier store gets this format when it is opened, and any later one only by [`crate::Store::convert`].
-pub(crate) const UNCONFIRMED_FORMAT: u32 = 5;
 /// From this format on, each commit raises the witness in memory.
 pub(crate) const REMEMBERING_FORMAT: u32 = 3;
 /// From this format on, each root is on both of its pages.

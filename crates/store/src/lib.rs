@@ -45,7 +45,6 @@ mod wanted;
 mod witness;
 
 pub use self::disk::{Blocks, Disk, File, Part};
-pub use self::label::FORMAT;
 pub use self::memory::forget_witnesses;
 pub use self::open::{Condition, OpenError, Opened, Options};
 pub use self::real::RealDisk;

@@ -12,12 +12,13 @@ use std::sync::Arc;
 use torpor_model::Digest;
 use torpor_state::DiskError;
 use torpor_state::disk::{Recovered, Trust, Wanted, Write};
+use torpor_state::format::{FORMAT, UNCONFIRMED_FORMAT};
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::Planted;
 
 use crate::database::Database;
 use crate::disk::{Disk, File, Part, damaged, failed};
-use crate::label::{FORMAT, Label, REMEMBERING_FORMAT, UNCONFIRMED_FORMAT};
+use crate::label::{Label, REMEMBERING_FORMAT};
 use crate::state::Step;
 use crate::store::Store;
 use crate::volume::Source;

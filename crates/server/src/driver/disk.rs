@@ -93,8 +93,12 @@ pub(crate) fn found_store(
 
 fn options(charter: &Charter, node: NodeId) -> Options {
     let cluster = Digest::of(charter.cluster_id.as_str().as_bytes());
-    let format_max = crate::upgrade::this_program().store_format;
-    Options { format_max, ..Options::new(cluster, node, u64::from_le_bytes(token::random())) }
+    let (format, format_max) = (charter.store_format, crate::upgrade::this_program().store_format);
+    Options {
+        format,
+        format_max,
+        ..Options::new(cluster, node, u64::from_le_bytes(token::random()))
+    }
 }
 
 pub(crate) fn check_store(

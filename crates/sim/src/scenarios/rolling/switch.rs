@@ -29,7 +29,7 @@ pub fn script(world: &mut World) -> Script {
     installed.for_each(|node| world.machines[node].programs.next = Some(NEXT));
     is_refused(world, Slot::Next, "n2 failed its check")?;
     world.machines[LAST].programs.next = Some(NEXT);
-    for (slot, program) in [(Slot::Next, NEXT), (Slot::Installed, Program::default())] {
+    for (slot, program) in [(Slot::Next, NEXT), (Slot::Installed, crate::programs::FIRST)] {
         switch(world, slot)?.map_err(|problem| failure("Scenario", problem))?;
         all_run(world, program)?;
     }
