@@ -3,6 +3,8 @@
 //! `scripts/record-release` made each archive: three killed nodes, and what they had answered. Never
 //! record one again with a later build.
 
+mod of_0_4;
+
 use std::fs;
 use std::net::TcpListener;
 
@@ -297,11 +299,11 @@ fn assert_recovered_data(cluster: &Cluster) {
     }
 }
 
-/// `up` would wait for the member that was removed.
-fn start_recovered(cluster: &mut Cluster) {
+/// `up` would wait for the members that are gone.
+fn start_recovered(cluster: &mut Cluster, members: usize) {
     cluster.file.token = fs::read_to_string(cluster.path(".torpor/operator.token")).unwrap();
     cluster.file.token.truncate(cluster.file.token.trim_end().len());
-    for name in &NODES[..2] {
+    for name in &NODES[..members] {
         members::start_by_file(cluster, &format!(".torpor/{name}.toml"));
     }
     cluster.nodes().for_each(|node| cluster.wait_ready(node));
@@ -312,7 +314,7 @@ fn start_recovered(cluster: &mut Cluster) {
 #[test]
 fn a_recovered_cluster_of_store_4_opens_whole_and_takes_a_member() {
     let mut cluster = unpack(RECOVERED);
-    start_recovered(&mut cluster);
+    start_recovered(&mut cluster, 2);
     assert_recovered_data(&cluster);
     let server = format!("https://{}", cluster.file.nodes[0].control);
     in_context(&cluster, "operator", &server, &["cluster", "status"]).ok();
@@ -344,17 +346,17 @@ fn a_backup_of_store_3_is_restored() {
     assert_only_the_purge_erased(&cluster);
 }
 
-/// These have the backups 1, 2, 3, and 3 after a recovery.
+/// These have the backups 1, 2, 3, 3 after a recovery, and 4.
 #[test]
 fn a_released_folder_takes_further_backups_and_loses_its_own_only_to_keep() {
-    for release in ["0.3.0", STORE_3, STORE_4, RECOVERED] {
+    for release in ["0.3.0", STORE_3, STORE_4, RECOVERED, "0.4.0"] {
         let mut cluster = unpack(release);
         let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
         let check = ["cluster", "restore", "saved", "--check", "--json", "--number"];
         let check = |cluster: &Cluster, number| cluster.cli(&[&check[..], &[number]].concat());
         let released = check(&cluster, "1").json();
         if release == RECOVERED {
-            start_recovered(&mut cluster)
+            start_recovered(&mut cluster, 2)
         } else {
             cluster.up(&[])
         }

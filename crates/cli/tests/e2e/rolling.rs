@@ -1,6 +1,6 @@
 //! Stopping a node costs no call, and neither does giving every node another engine.
 
-mod switch;
+pub mod switch;
 
 use std::fs;
 use std::io::{Read, Write};
