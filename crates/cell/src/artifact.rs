@@ -16,7 +16,7 @@ pub const HEADER_BYTES: usize = 76;
 
 const MAGIC: [u8; 8] = *b"torpor\0a";
 /// Raise it when code that an earlier build stored would no longer link, or must not run.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// Why some bytes are not the native code that was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -6,6 +6,8 @@
 //!
 //! An instruction that is out of bounds still traps, though perhaps after some steps. A trap ends the
 //! instance, so nobody sees what they wrote.
+//!
+//! The same pass puts an empty loop, and so a check, after [some calls](crate::returns).
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use wasmparser::{CodeSectionReader, Operator, Parser, Validator, WasmFeatures};
 
 use crate::append::with_functions;
 use crate::peel::rebuild;
+use crate::returns::Returns;
 use crate::sections::{Section, component, module, sections};
 
 /// Even into pages that were never touched, this takes less than the shortest slice.
@@ -73,7 +76,10 @@ fn rewrite_module(binary: &[u8], features: WasmFeatures) -> Option<Vec<u8>> {
 /// Returns the section's bodies, and the functions that they now call beyond the module's own.
 fn replace_by_calls(code: Section<'_>, functions: u32) -> Option<(Vec<u8>, Loops<'_>)> {
     let (mut bodies, mut loops) = (Vec::new(), Loops::new());
-    for body in CodeSectionReader::new(code.reader()).ok()? {
+    let own = CodeSectionReader::new(code.reader()).ok()?;
+    let imports = (functions - own.count()) as usize;
+    let returns = Returns::of(code, imports)?;
+    for (caller, body) in (imports..).zip(own) {
         let body = body.ok()?;
         let mut operators = body.get_operators_reader().ok()?;
         let (mut new, mut kept_from, mut length_is_small) = (Vec::new(), body.range().start, false);
@@ -91,6 +97,10 @@ fn replace_by_calls(code: Section<'_>, functions: u32) -> Option<(Vec<u8>, Loops
                 new.extend(&code.content[kept_from..start]);
                 InstructionSink::new(&mut new).call(function);
                 kept_from = end;
+            } else if returns.needs_check(caller, &operator) {
+                new.extend(&code.content[kept_from..operators.original_position()]);
+                InstructionSink::new(&mut new).loop_(BlockType::Empty).end();
+                kept_from = operators.original_position();
             }
             length_is_small = matches!(operator, Operator::I32Const { value: 0..=STEP_BYTES });
         }

@@ -24,6 +24,7 @@ mod image;
 pub mod lazy;
 pub mod peel;
 mod recipe;
+mod returns;
 pub mod rewire;
 mod rewrite;
 mod scan;

@@ -13,7 +13,7 @@ use wasmtime::component::Component;
 use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
 use wasmtime_environ::Module;
-use wasmtime_environ::component::{GlobalInitializer, InstantiateModule};
+use wasmtime_environ::component::{CoreDef, GlobalInitializer, InstantiateModule};
 use wasmtime_environ::wasmparser::{BinaryReader, Parser};
 
 use super::tables;
@@ -28,6 +28,8 @@ use crate::guest::{Handler, Linker};
 const MAGIC: &[u8] = b"\0asm";
 const PREAMBLE_BYTES: usize = 8;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+/// A host registers them all in one step of a wake.
+const FUNCTION_TYPES_MAX: u64 = 4096;
 
 pub(crate) struct Built {
     pub component: Component,
@@ -118,6 +120,7 @@ fn sections_are_whole(bytes: &[u8]) -> bool {
 struct Needs {
     component_instances: u64,
     core_instances: u64,
+    function_types: u64,
     memories: u64,
     memory_bytes: u64,
     tables: u64,
@@ -130,19 +133,26 @@ impl Needs {
         translate(engine, bytes, Needs::add_up)?
     }
 
-    fn add_up(Translated { translation, modules, .. }: Translated) -> Result<Needs> {
+    fn add_up(Translated { translation, modules, types }: Translated) -> Result<Needs> {
         let mut needs = Needs::default();
-        let mut owners = BTreeSet::new();
+        // One that only passes calls on, to the host or through an adapter, can block as well.
+        let mut owners =
+            BTreeSet::from_iter(translation.component.options.values().map(|it| it.instance));
         for initializer in &translation.component.initializers {
             if let GlobalInitializer::InstantiateModule(module, owner) = initializer {
-                let InstantiateModule::Static(index, _) = module else {
+                let InstantiateModule::Static(index, imports) = module else {
                     bail!("the component imports a core module, which Torpor does not provide");
                 };
                 needs.add(&modules[*index].module);
                 owners.extend(*owner);
+                owners.extend(imports.iter().filter_map(|import| match import {
+                    CoreDef::InstanceFlags(instance) => Some(*instance),
+                    _ => None,
+                }));
             }
         }
-        Ok(Needs { component_instances: owners.len() as u64, ..needs })
+        let function_types = types.module_types_builder().wasm_types().count() as u64;
+        Ok(Needs { component_instances: owners.len() as u64, function_types, ..needs })
     }
 
     fn add(&mut self, module: &Module) {
@@ -166,6 +176,7 @@ impl Needs {
             ("elements in one table", self.table_elements, TABLE_ELEMENTS_MAX as u64),
             ("core instances", self.core_instances, CORE_INSTANCES_PER_CELL.into()),
             ("composed components", self.component_instances, COMPONENT_INSTANCES_PER_CELL.into()),
+            ("different function types", self.function_types, FUNCTION_TYPES_MAX),
         ];
         for (what, needed, room) in rooms {
             ensure!(needed <= room, "it has {needed} {what}, and the limit is {room}");
@@ -185,6 +196,7 @@ mod tests {
     use crate::engine::native_config;
 
     const MEMORY_BYTES: i32 = 8 * STEP_BYTES;
+    const WORK: &str = "(global.set $work (i32.add (global.get $work) (i32.const 1)))";
     const INSTRUCTIONS: [&str; 3] = ["memory.fill", "memory.copy", "memory.init 0"];
 
     /// Its memory and its segment have the same size, and bytes that differ from step to step.
@@ -230,6 +242,41 @@ mod tests {
                 *store.data()
             };
             assert!(checks(7) >= checks(2) + 5, "{instruction}");
+        }
+    }
+
+    #[test]
+    fn a_turn_can_end_after_each_return_that_a_guest_can_repeat() {
+        let engine = Engine::new(&native_config()).unwrap();
+        let deeper = "(i32.sub (local.get 0) (i32.const 1))";
+        for call in [
+            format!("(call $run {deeper})"),
+            format!("(call $other {deeper})"),
+            format!("(call $tail {deeper})"),
+            format!("(call_indirect (param i32) {deeper} (i32.const 0))"),
+            format!("{WORK} (call $host)").repeat(100),
+        ] {
+            let text = format!(
+                r#"(module (import "" "" (func $host)) (import "" "" (global $work (mut i32)))
+                     (table funcref (elem $run))
+                     (func $other (param i32) (call $run (local.get 0)))
+                     (func $tail (param i32) (return_call $run (local.get 0)))
+                     (func $run (export "run") (param i32) (if (local.get 0) (then {call} {WORK}))))"#
+            );
+            let module = wasmtime::Module::new(&engine, wat::parse_str(text).unwrap()).unwrap();
+            let mut store = Store::new(&engine, 0);
+            let ty = wasmtime::GlobalType::new(wasmtime::ValType::I32, wasmtime::Mutability::Var);
+            let work = wasmtime::Global::new(&mut store, ty, 0.into()).unwrap();
+            store.epoch_deadline_callback(move |mut store| {
+                *store.data_mut() = work.get(&mut store).unwrap_i32().max(*store.data());
+                work.set(&mut store, 0.into()).map(|()| UpdateDeadline::Continue(0))
+            });
+            let imports = [wasmtime::Func::wrap(&mut store, || ()).into(), work.into()];
+            let instance = Instance::new(&mut store, &module, &imports).unwrap();
+            let run = instance.get_typed_func::<i32, ()>(&mut store, "run").unwrap();
+            run.call(&mut store, 100).unwrap();
+            let most_in_one_turn = work.get(&mut store).unwrap_i32().max(*store.data());
+            assert_eq!(most_in_one_turn, 1, "{call:.40}");
         }
     }
 

@@ -1,5 +1,7 @@
 //! Takes a guest's response piece by piece, and holds it to its limits and to its own headers.
 
+mod gave_error;
+
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,6 +19,7 @@ use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
 
+pub(super) use self::gave_error::{GaveError, error_code};
 use super::Stream;
 use super::exchange::Outflow;
 use super::host_link::HostLink;
@@ -193,19 +196,6 @@ impl Collecting {
         };
         Ok(collector.link.answer.give(response)?)
     }
-}
-
-/// What the guest put into its `error-code` is for its log alone.
-#[derive(Debug, thiserror::Error)]
-#[error("the guest gave an error in place of a response: {name}")]
-pub(super) struct GaveError {
-    name: String,
-    pub whole: String,
-}
-
-pub(super) fn error_code(code: impl std::fmt::Debug) -> wasmtime::Error {
-    let whole = format!("{code:?}");
-    GaveError { name: whole.chars().take_while(|it| *it != '(').collect(), whole }.into()
 }
 
 fn wrong_length(declared: u64) -> Problem {

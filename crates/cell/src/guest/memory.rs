@@ -44,6 +44,8 @@ const UNBUDGETED_STREAM_BYTES: usize = 64 << 10;
 const CELL_BYTES: u64 = 768 << 10;
 /// One function of the host may always copy this much out of a guest.
 pub(super) const COPY_BYTES_MIN: usize = 4 << 20;
+/// It works through its arguments in a step that nothing interrupts. None has use for more than a body.
+const COPY_BYTES_MAX: usize = BODY_BYTES_MAX + (1 << 20);
 
 /// A host's memory, as all its calls share it.
 #[derive(Clone)]
@@ -324,14 +326,14 @@ impl Holding {
     }
 
     /// What one function of the host may copy out of the guest, which it does before any check. Any
-    /// value that the guest can hold fits, if the host has room for it or can let the guest wait for
+    /// body that the guest can hold fits, if the host has room for it or can let the guest wait for
     /// that. Lists of the same bytes do not.
     pub fn copy_bytes_max(&self) -> usize {
         match self.memory_bytes.load(Relaxed) as usize {
             ..=COPY_BYTES_MIN => COPY_BYTES_MIN,
             bytes => {
                 let free_bytes = self.budget.shared().memory.free_bytes() as usize;
-                bytes.min(free_bytes.saturating_add(BODY_BYTES_MAX))
+                bytes.min(free_bytes.saturating_add(BODY_BYTES_MAX)).min(COPY_BYTES_MAX)
             }
         }
     }

@@ -161,3 +161,16 @@ async fn a_storm_leaves_hot_and_running_code_alone_and_the_cache_keeps_its_bound
     node.hosts.cancel(HOST, running);
     assert_eq!(node.finished().await.ending, Ending::Cancelled);
 }
+
+#[tokio::test]
+async fn function_types_count_against_the_cache() {
+    let components = [0..4000, 4000..8000].map(with_function_types);
+    let bytes = compiled(&components[0]).await.artifact.len() as u64;
+    let both = components.each_ref().map(Vec::as_slice);
+    let mut node = Node::start_with(&both, |config| config.cache_bytes_max = 4 * bytes).await;
+    let mut wakes = 0;
+    for component in [both, both].concat() {
+        wakes += usize::from(node.finish(get(component, "/")).await.wake.is_some());
+    }
+    assert!(wakes > 2, "both stayed loaded");
+}

@@ -45,6 +45,16 @@ pub fn component_with(items: &str) -> Vec<u8> {
     .unwrap()
 }
 
+/// Each number stands for another type.
+pub fn with_function_types(numbers: std::ops::Range<usize>) -> Vec<u8> {
+    let types = String::from_iter(numbers.map(|number| {
+        let digits =
+            (0..10).map(|place| ["i32 ", "i64 ", "f32 ", "f64 "][number >> (2 * place) & 3]);
+        format!("(type (func (param {})))", String::from_iter(digits))
+    }));
+    component_with(&format!("(core module $m {types}) (core instance (instantiate $m))"))
+}
+
 pub fn compiler_config() -> CompilerConfig {
     CompilerConfig::new(ChildCommand::new(CHILD, ["compiler"]), 1)
 }

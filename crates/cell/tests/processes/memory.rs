@@ -164,3 +164,36 @@ async fn calls_that_wait_count_only_with_what_they_have_touched() {
         assert_eq!(text(node.call(get(PROBE, "/counter")).await), "1");
     }
 }
+
+#[tokio::test]
+async fn no_function_of_the_host_works_through_much_more_than_a_body() {
+    for (mebibytes, cause) in [(16, "without finishing"), (18, "too much data")] {
+        let component = wat::parse_str(format!(
+            r#"(component
+  (import "wasi:http/types@0.2.0" (instance $http
+    (export "incoming-request" (type (sub resource))) (export "response-outparam" (type (sub resource)))
+    (export "fields" (type $fields (sub resource)))
+    (export "[constructor]fields" (func (result (own $fields))))
+    (export "[method]fields.has" (func (param "self" (borrow $fields)) (param "name" string) (result bool)))))
+  (alias export $http "incoming-request" (type $request))
+  (alias export $http "response-outparam" (type $out))
+  (core module $heap (memory (export "memory") 1000))
+  (core instance $heap (instantiate $heap))
+  (core func $new (canon lower (func $http "[constructor]fields")))
+  (core func $has (canon lower (func $http "[method]fields.has") (memory (core memory $heap "memory"))))
+  (core module $main
+    (import "" "new" (func $new (result i32))) (import "" "has" (func $has (param i32 i32 i32) (result i32)))
+    (func (export "handle") (param i32 i32) (drop (call $has (call $new) (i32.const 0) (i32.const {})))))
+  (core instance $main
+    (instantiate $main (with "" (instance (export "new" (func $new)) (export "has" (func $has))))))
+  (func $handle (param "request" (own $request)) (param "response-out" (own $out))
+    (canon lift (core func $main "handle")))
+  (instance $export (export "handle" (func $handle)))
+  (export "wasi:http/incoming-handler@0.2.0" (instance $export)))"#,
+            mebibytes * MIB
+        ))
+        .unwrap();
+        let mut node = Node::start(&[&component]).await;
+        assert_failed(node.call(get(&component, "/")).await, Code::GuestTrapped, cause);
+    }
+}

@@ -149,8 +149,9 @@ impl Loader {
         let (profile, pages) = (placing.profile, self.pages.clone());
         let engine = self.engines[profile as usize].clone();
         // SAFETY: those were all the hot pieces.
-        let code = self.step(is_large, move || unsafe { placing.finish(&engine, &pages) }).await?;
-        let bytes = pieces.plain_bytes as u64;
+        let finish = move || with_heap_bytes(|| unsafe { placing.finish(&engine, &pages) });
+        let (code, heap_bytes) = self.step(is_large, finish).await?;
+        let bytes = pieces.plain_bytes as u64 + heap_bytes;
         let missing = Partial::new(name, pieces, code.clone(), self.disk.clone());
         Ok(Native { code, profile, bytes, missing: Some(Arc::new(missing)) })
     }
@@ -239,6 +240,14 @@ fn whole(engines: &[Engine], stock: &CodePages, run: &Run, is_kept: bool) -> Res
         Profile::Copied | Profile::Plain | Profile::Unchecked => 0,
     };
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
-    let code = unsafe { stock.deserialize(&engines[profile as usize], pages) }?;
-    Ok(Native { code, profile, bytes: run.plain_bytes() as u64 + copy_bytes, missing: None })
+    let load = || Ok(unsafe { stock.deserialize(&engines[profile as usize], pages) }?);
+    let (code, heap_bytes) = with_heap_bytes(load)?;
+    let bytes = run.plain_bytes() as u64 + copy_bytes + heap_bytes;
+    Ok(Native { code, profile, bytes, missing: None })
+}
+
+/// What Wasmtime keeps beside some code, such as its types, can be many times as large.
+fn with_heap_bytes(load: impl FnOnce() -> Result<Executable>) -> Result<(Executable, u64)> {
+    let (code, bytes) = crate::heap::weigh(load);
+    Ok((code?, bytes.max(0) as u64))
 }

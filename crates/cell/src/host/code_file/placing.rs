@@ -51,6 +51,11 @@ impl Placing {
             let profile = Profile::of_code(&start[HEADER_BYTES..]);
             let profile = profile.context("it is for an unknown engine")?;
             let Range { start, end } = pieces.cold_extent();
+            // A tick bars such code's pages, and could do so while a function is written to them.
+            anyhow::ensure!(
+                start == end || profile != Profile::Unchecked,
+                "an engine's code has cold functions"
+            );
             let gapped = text::pages_of(
                 start.saturating_sub(HEADER_BYTES)..end.saturating_sub(HEADER_BYTES),
             );
