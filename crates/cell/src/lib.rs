@@ -6,7 +6,7 @@
 
 #![allow(
     unsafe_code,
-    reason = "for CPU features, shared memory, loading native code, trimming the heap, TCP_INFO and inherited descriptors"
+    reason = "for CPU features, shared memory, loading native code, trimming the heap, TCP_INFO, signals and inherited descriptors"
 )]
 
 mod appender;
@@ -26,6 +26,7 @@ mod host;
 pub mod parts;
 pub mod sandbox;
 mod slices;
+pub mod stop_signals;
 mod tcp;
 mod text;
 mod thread_cache;

@@ -3,11 +3,10 @@
 //! Calls, heartbeats, the other peer traffic and the control API each have their own runtime, so
 //! that no amount of one keeps another from a thread.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures_util::FutureExt;
 use tokio::runtime::{Builder, Runtime};
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, Heap, Hosts, HostsConfig};
 use torpor_core::config::Config;
@@ -40,25 +39,27 @@ use crate::setup::credentials::Credentials;
 use crate::setup::notices::NoticeBoard;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
-use crate::stop::{self, Serving, Signals};
-use crate::upgrade::{Follower, Places, Sockets};
+use crate::stop::{self, Killable, Serving, Signals};
+use crate::upgrade::{Follower, Found, Places, Sockets};
 use crate::workers::Workers;
 
 /// Runs a node until SIGTERM or SIGINT, or until another program takes over. Call it inside [`crate::logged`]. It
 /// starts the current executable as `internal cell-host` and `internal compiler`.
 pub fn run(file: &Path) -> anyhow::Result<()> {
     let inherited = Sockets::inherited().context("cannot take over the last program's sockets")?;
+    let killable = (!inherited.are_any()).then(Killable::new).transpose()?;
     let places = Places::of(file);
     places.iter().try_for_each(Places::give_way)?;
     let (config, places) = (NodeConfig::load(file)?, places?);
-    match start(config, (&places, inherited))? {
+    match start(config, (&places, inherited, killable))? {
         Some((program, sockets)) => sockets.hand_over(&places, &program),
         None => Ok(()),
     }
 }
 
 /// The program that is to take over, and what it gets.
-type Successor = Option<(PathBuf, Sockets)>;
+type Successor = Option<(Found, Sockets)>;
+type Inheritance<'a> = (&'a Places, Sockets, Option<Killable>);
 
 pub(crate) fn check_machine(config: &NodeConfig) -> anyhow::Result<()> {
     anyhow::ensure!(
@@ -69,7 +70,7 @@ pub(crate) fn check_machine(config: &NodeConfig) -> anyhow::Result<()> {
     config.cpu_baseline.unwrap_or_default().choose().context("cpu_baseline")
 }
 
-fn start(config: NodeConfig, inheritance: (&Places, Sockets)) -> anyhow::Result<Successor> {
+fn start(config: NodeConfig, inheritance: Inheritance) -> anyhow::Result<Successor> {
     torpor_cell::ask_for_slices(torpor_cell::Role::Front);
     log::name_node(config.name.as_str());
     check_machine(&config)?;
@@ -124,7 +125,7 @@ fn serve(
     sizing: Sizing,
     opened: Opened,
     files: Arc<CodeFiles>,
-    (places, mut inherited): (&Places, Sockets),
+    (places, mut inherited, killable): Inheritance,
 ) -> anyhow::Result<Successor> {
     let (workers, call_threads) = Workers::start(sizing.call_threads, sizing.main_call_threads)?;
     let accepting = runtime("accept", 1)?;
@@ -137,6 +138,7 @@ fn serve(
     let peer_listener = inside(&peers, || listen("peer_listen", &config.peer_listen))?;
     let control_listener = inside(&control, || listen("control_listen", &config.control_listen))?;
     let mut signals = inside(&control, Signals::listen)?;
+    drop(killable);
 
     let secret_key = secret_key::load(&config.credentials)?;
     let order = places.kept_order();
@@ -284,7 +286,7 @@ fn serve(
             }
             program = follower.until_switch() => {
                 follower.pause(listeners, timeouts, &mut sockets).await;
-                signals.next().now_or_never().is_none().then_some((program, sockets))
+                Some((program, sockets))
             }
         }
     });

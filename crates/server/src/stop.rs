@@ -4,12 +4,13 @@
 //! listener closes last, so that the node can be watched for as long as it works.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe::Receiver;
 use tokio::task::JoinHandle;
+use torpor_cell::stop_signals;
 use torpor_core::event::{Event, Stop};
 use torpor_model::Span;
 
@@ -22,30 +23,37 @@ const NOTICE_DEFAULT: Duration = Duration::from_secs(5);
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) struct Signals {
-    terminate: Signal,
-    interrupt: Signal,
-}
+/// Every thread of a node [holds the signals back](stop_signals), so none is lost between two programs.
+pub(crate) struct Signals(Receiver);
 
 impl Signals {
     pub fn listen() -> io::Result<Signals> {
-        let (terminate, interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        Ok(Signals { terminate, interrupt })
+        Receiver::from_owned_fd_unchecked(stop_signals::reader()?).map(Signals)
     }
 
     pub async fn next(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
+        self.0.read_exact(&mut [0; stop_signals::RECORD_BYTES]).await.expect("records come whole");
     }
+}
 
-    /// For when all runtimes have ended. A signal is noticed only while one waits.
-    pub fn has_any_come(mut self) -> io::Result<bool> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(1)).await });
-        Ok(self.next().now_or_never().is_some())
+/// While it lives, a signal kills the process. That suits a start at which no client waits.
+pub(crate) struct Killable(mpsc::SyncSender<()>, Option<std::thread::JoinHandle<()>>);
+
+impl Killable {
+    pub fn new() -> io::Result<Killable> {
+        let (end, ended) = mpsc::sync_channel(1);
+        let thread = std::thread::Builder::new().name("killable".into()).spawn(move || {
+            stop_signals::hold_back(false);
+            let _either_way = ended.recv();
+        })?;
+        Ok(Killable(end, Some(thread)))
+    }
+}
+
+impl Drop for Killable {
+    fn drop(&mut self) {
+        let _it_waits = self.0.send(());
+        self.1.take().map(std::thread::JoinHandle::join);
     }
 }
 

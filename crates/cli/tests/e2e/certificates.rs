@@ -66,14 +66,15 @@ fn connect(address: &str, host: &str, root: &CertificateDer<'static>) -> anyhow:
 }
 
 /// The certificate under which a call has succeeded.
-fn call(address: &str, host: &str, root: &CertificateDer<'static>) -> Option<Vec<u8>> {
+pub fn call(address: &str, host: &str, root: &CertificateDer<'static>) -> Option<Vec<u8>> {
     let (mut stream, mut status) = (connect(address, host, root).ok()?, [0; 12]);
     write!(stream, "GET / HTTP/1.1\r\nHost: {host}\r\n\r\n").ok()?;
     stream.read_exact(&mut status).ok()?;
     (&status == b"HTTP/1.1 200").then(|| stream.conn.peer_certificates().unwrap()[0].to_vec())
 }
 
-/// The body of `PUT /v1/cluster/acme`, for a directory that can make one account and nothing else.
+/// The body of `PUT /v1/cluster/acme`, for a directory that makes accounts and orders. It asks to wait
+/// for each order for longer than a clock can count.
 pub fn mock_directory() -> serde_json::Value {
     let (own, listener) = (Made::new("127.0.0.1"), TcpListener::bind("127.0.0.1:0").unwrap());
     let url = format!("https://{}/", listener.local_addr().unwrap());
@@ -83,11 +84,15 @@ pub fn mock_directory() -> serde_json::Value {
     let key = own.key.serialize_der().try_into().unwrap();
     let config =
         Arc::new(config.with_single_cert(vec![own.certificate.der().clone()], key).unwrap());
-    let body = serde_json::json!({ "newNonce": url, "newAccount": url, "newOrder": url });
-    let head = format!("HTTP/1.1 200 OK\r\nReplay-Nonce: n\r\nLocation: {url}\r\nContent-Length");
+    let body = serde_json::json!({ "newNonce": url, "newAccount": url, "newOrder": url,
+        "status": "pending", "authorizations": [], "finalize": url });
+    let head = format!(
+        "HTTP/1.1 200 OK\r\nReplay-Nonce: n\r\nLocation: {url}\r\nRetry-After: {}\r\nContent-Length",
+        u64::MAX
+    );
     let answer = format!("{head}: {}\r\n\r\n{body}", body.to_string().len());
     std::thread::spawn(move || {
-        for socket in listener.incoming().take(3) {
+        for socket in listener.incoming() {
             let server = rustls::ServerConnection::new(config.clone()).unwrap();
             let mut stream = BufReader::new(rustls::StreamOwned::new(server, socket.unwrap()));
             stream.read_line(&mut String::new()).unwrap();
@@ -220,4 +225,18 @@ fn a_certificate_is_restored_only_with_the_key_that_sealed_it() {
     crate::backup::restore(&cluster, &["--key", "old", "--nodes", "1"]).ok();
     cluster.up(&[]);
     assert!(made.is_shown(&cluster, 0, DOMAIN));
+}
+
+#[test]
+fn an_authority_that_asks_for_an_endless_wait_fails_only_its_order() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    let acme = cluster.control(0, "/v1/cluster/acme").post(mock_directory().to_string());
+    assert!(acme.method("PUT").send().status < 300);
+    cluster.cli(&["domain", "add", "hello", DOMAIN]).ok();
+    wait_until("the order to fail", || {
+        let shown = cluster.control(0, &format!("/v1/certificates/{DOMAIN}")).send();
+        shown.json(200).to_string().contains("timed out")
+    });
+    cluster.assert_hello(0..1, 1, "hi");
 }

@@ -59,7 +59,7 @@ pub(crate) fn admit(tenant: &Name, hash: Hash, io: &mut Io) -> Result<(), Proble
         }
         return Ok(());
     };
-    let paid_at = rate.paid_at.max(io.now) + SECOND / share.try_into().unwrap_or(u32::MAX);
+    let paid_at = rate.paid_at.max(io.now) + SECOND / share.clamp(1, u32::MAX.into()) as u32;
     let fits = paid_at <= io.now + SECOND;
     rate.paid_at = if fits { paid_at } else { rate.paid_at };
     if per_second > UNASKED_CALLS.min(share) {

@@ -63,9 +63,20 @@ impl HttpClient for Https {
     ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, instant_acme::Error>> + Send>> {
         let response = self.0.request(request);
         Box::pin(async {
-            let response = response.await.map_err(|it| instant_acme::Error::Other(it.into()))?;
+            let mut response =
+                response.await.map_err(|it| instant_acme::Error::Other(it.into()))?;
+            cap_retry_after(response.headers_mut());
             Ok(response.map(|body| Limited::new(body, CERTIFICATE_BYTES_MAX)).into())
         })
+    }
+}
+
+/// The library adds these seconds to the time, and panics if that overflows.
+fn cap_retry_after(headers: &mut http::HeaderMap) {
+    if let Some(value) = headers.get_mut(http::header::RETRY_AFTER)
+        && let Some(seconds) = value.to_str().ok().and_then(|it| it.trim().parse::<u64>().ok())
+    {
+        *value = seconds.min(u32::MAX.into()).into();
     }
 }
 

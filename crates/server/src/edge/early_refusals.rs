@@ -166,7 +166,9 @@ impl EarlyRefusals {
         match frame.kind() {
             DATA => self.window.hyper_wrote(frame.length()),
             HEADERS => self.has_settled = self.unacknowledged_settings == 0,
-            SETTINGS if frame.has(ACK) => self.unacknowledged_settings -= 1,
+            SETTINGS if frame.has(ACK) => {
+                self.unacknowledged_settings = self.unacknowledged_settings.saturating_sub(1);
+            }
             GOAWAY => self.is_over = true,
             _ => {}
         }

@@ -53,7 +53,7 @@ impl SendWindow {
     }
 
     pub fn hyper_wrote(&mut self, bytes: usize) {
-        self.lent -= bytes;
+        self.lent = self.lent.saturating_sub(bytes);
         self.has_downloads |= bytes >= FRAME_BYTES_MAX;
     }
 

@@ -61,6 +61,8 @@ pub fn logged(node: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
         "json" => Format::Json,
         other => bail!("{FORMAT_VARIABLE} is {other:?}, but must be text or json"),
     };
+    // Before the first thread starts.
+    torpor_cell::stop_signals::hold_back(true);
     let (log, orders) = Log::new(format, level);
     let log = LOG.get_or_init(|| log);
     std::thread::Builder::new().name("log".into()).spawn(move || log.write(&orders))?;

@@ -1,6 +1,5 @@
 //! Carrying out the cluster's orders: keeping each, converting the store, preparing, and pausing for a switch.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::time::{Instant, sleep_until, timeout};
@@ -10,7 +9,7 @@ use torpor_model::upgrade::{Check, Order};
 use torpor_store::Store;
 
 use super::ahead;
-use super::{Places, Sockets, this_program};
+use super::{Found, Places, Sockets, this_program};
 use crate::driver::Inputs;
 use crate::durable::remove_folder;
 use crate::edge::Timeouts;
@@ -28,7 +27,7 @@ pub(crate) struct Follower {
 
 impl Follower {
     /// Returns the program that is to take over now.
-    pub async fn until_switch(&self) -> PathBuf {
+    pub async fn until_switch(&self) -> Found {
         let mut orders = self.links.orders.latest.subscribe();
         loop {
             let order = *orders.borrow_and_update();
@@ -39,7 +38,7 @@ impl Follower {
         }
     }
 
-    async fn follow(&self, order: Order) -> Option<PathBuf> {
+    async fn follow(&self, order: Order) -> Option<Found> {
         let heard = Instant::now();
         self.tell(UpgradeEvent::Ordered(order)).await;
         // The operator may have named the next program since the start.

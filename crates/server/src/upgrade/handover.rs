@@ -8,7 +8,7 @@ use std::io::{self, Seek, Write};
 use std::net::ToSocketAddrs;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
@@ -22,15 +22,16 @@ use tokio::net::TcpListener;
 use torpor_cell::descriptors::inherit;
 use torpor_core::upgrade::PassedLogs;
 
-use super::Places;
+use super::{Found, Places};
 use crate::edge::{ConnectionTable, History, Leaving, Lobby, Passed, Timeouts};
-use crate::stop::Signals;
 use crate::{log, net};
 
 /// The path of the program that the supervisor started.
 const INSTALLED_VARIABLE: &str = "TORPOR_INSTALLED";
 /// The descriptor of the list.
 const SOCKETS_VARIABLE: &str = "TORPOR_SOCKETS";
+/// The first protocol whose programs take over the signals that wait.
+const READS_SIGNALS_FROM: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
 struct List {
@@ -52,8 +53,6 @@ pub(crate) struct Sockets {
     control: Vec<Passed>,
     /// Of calls and of control, once they pass their connections on.
     tables: Option<[Arc<ConnectionTable>; 2]>,
-    /// Those since the pause began. The next program would not learn of them.
-    signals: Option<Signals>,
     pub logs: Option<PassedLogs>,
 }
 
@@ -92,7 +91,7 @@ impl Sockets {
         let (room, leaving) = (tables[0].room(), Leaving { table: tables[0].clone(), timeouts });
         // Without it callers wait all the same, in the kernel.
         self.lobby = Lobby::open(&self.listeners[0], (Vec::new(), room), Some(leaving)).ok();
-        (self.tables, self.signals) = (Some(tables), Signals::listen().ok());
+        self.tables = Some(tables);
     }
 
     pub fn are_any(&self) -> bool {
@@ -118,15 +117,10 @@ impl Sockets {
         Ok(listener)
     }
 
-    /// Returns only if it fails, or if the node has been told to stop.
-    pub fn hand_over(mut self, places: &Places, program: &Path) -> anyhow::Result<()> {
-        let signals = self.signals.take();
+    /// Returns only if it fails. A signal to stop that has come is the next program's.
+    pub fn hand_over(self, places: &Places, program: &Found) -> anyhow::Result<()> {
         let list = self.leave_open().context("cannot pass the sockets on")?;
-        let mut command = announce(places, program);
-        if signals.map_or(Ok(false), Signals::has_any_come)? {
-            return Ok(());
-        }
-        Err(exec(command.env(SOCKETS_VARIABLE, list.to_string())))
+        Err(exec(announce(places, program).env(SOCKETS_VARIABLE, list.to_string())))
     }
 
     fn leave_open(self) -> io::Result<RawFd> {
@@ -161,7 +155,9 @@ fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {
 }
 
 /// Writes this program's last log line, and returns the command for the next.
-pub(super) fn announce(places: &Places, program: &Path) -> Command {
+pub(super) fn announce(places: &Places, Found(program, what): &Found) -> Command {
+    // On the way back, the program would never see a signal that is held back.
+    torpor_cell::stop_signals::hold_back(what.protocol >= READS_SIGNALS_FROM);
     tracing::info!(event = "HandingOver", program = %program.display(), "runs another program");
     log::flush();
     let mut command = Command::new(program);

@@ -14,6 +14,6 @@ mod program;
 pub(crate) use self::follow::Follower;
 pub(crate) use self::handover::Sockets;
 pub(crate) use self::orders::Orders;
-pub(crate) use self::places::Places;
+pub(crate) use self::places::{Found, Places};
 pub use self::prepare::prepare;
 pub use self::program::this_program;

@@ -29,6 +29,9 @@ pub(crate) struct Places {
     next: PathBuf,
 }
 
+/// A program's file, and what it says that it is.
+pub(crate) struct Found(pub(super) PathBuf, pub(super) Program);
+
 /// The node's file may have other keys that only the program which is to run knows.
 #[derive(Deserialize)]
 struct Keys {
@@ -67,7 +70,7 @@ impl Places {
         let Some(wanted) = wanted.filter(|_| !handover::has_taken_over()) else { return Ok(()) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(self.find(wanted)) {
-            Ok(path) => Err(handover::exec(&mut handover::announce(self, &path))),
+            Ok(found) => Err(handover::exec(&mut handover::announce(self, &found))),
             Err(_) => Ok(()),
         }
     }
@@ -78,16 +81,16 @@ impl Places {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(describe(&self.next)) {
             Ok(next) if next.store_format >= format && !handover::has_taken_over() => {
-                Err(handover::exec(&mut handover::announce(self, &self.next)))
+                Err(handover::exec(&mut handover::announce(self, &Found(self.next.clone(), next))))
             }
             _ => Ok(()),
         }
     }
 
-    pub(super) async fn find(&self, wanted: Program) -> anyhow::Result<PathBuf> {
+    pub(super) async fn find(&self, wanted: Program) -> anyhow::Result<Found> {
         for path in [&self.next, &self.installed] {
             if describe(path).await.is_ok_and(|found| found == wanted) {
-                return Ok(path.clone());
+                return Ok(Found(path.clone(), wanted));
             }
         }
         bail!("neither {} nor {} is {wanted}", self.next.display(), self.installed.display())

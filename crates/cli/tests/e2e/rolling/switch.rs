@@ -49,7 +49,7 @@ fn wait_running(cluster: &Cluster, nodes: &[usize], program: &Value) {
 }
 
 /// The command refuses while any node has yet to hear another.
-fn wait_linked(cluster: &Cluster) {
+pub fn wait_linked(cluster: &Cluster) {
     for node in cluster.nodes() {
         wait_until("all members to be heard", || {
             let status = cluster.control(node, "/v1/cluster").send().json(200);
@@ -333,4 +333,28 @@ fn code_for_another_engine_is_compiled_before_the_switch() {
         assert!(str::from_utf8(&metrics).unwrap().contains("\ntorpor_components_recompiled 0\n"));
         assert!(!cluster.data(0).join("code.next").exists());
     }
+}
+
+#[test]
+fn a_signal_as_the_next_program_starts_stops_the_node_once_waiting_calls_are_answered() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    install_next(&cluster);
+    let (pid, log) = (cluster.pid(0), cluster.path(".torpor/n1.log"));
+    let mut client = raw::connect(&cluster.file.nodes[0].calls);
+    let request = format!("GET /sleep/1 HTTP/1.1\r\nHost: {HOST}\r\n\r\n");
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    raw::send(&mut client, request.as_bytes());
+    raw::body_of_http1(&mut client);
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    let has_switched =
+        || fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it.ends_with("torpor.next"));
+    wait_until("the next program", || (0..100_000).any(|_| has_switched()));
+    process::signal(pid, Signal::STOP);
+    raw::send(&mut client, request.as_bytes());
+    process::signal(pid, Signal::TERM);
+    process::signal(pid, Signal::CONT);
+    assert!(!raw::body_of_http1(&mut client).is_empty());
+    process::wait_gone(&[pid]);
+    assert!(fs::read_to_string(log).unwrap().contains("with all its work done"));
 }
