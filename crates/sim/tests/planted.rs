@@ -34,6 +34,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::UnfencedConnection | Bug::SharedLookups => Scenario::Connections,
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt => Scenario::Stores,
+        Bug::EndlessChange => Scenario::ThawedChange,
         Bug::EarlyDomainChange | Bug::NameLeaseFromReceipt | Bug::UncheckedNameLease => {
             Scenario::Domains
         }

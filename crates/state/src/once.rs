@@ -4,7 +4,7 @@
 //! clock never gains time, so a receipt outlasts the last attempt that any leader would take.
 //!
 //! A node repeats its own command for seconds. A client's attempts go through several nodes, and one
-//! may lie in a frozen node or a proxy for hours. So those share a token that is made from the
+//! may lie in a proxy for hours. So those share a token that is made from the
 //! client's key, and its receipt stays much longer.
 //!
 //! Writes of key-value data are too many for that. Their receipts outlast a client's retries.
@@ -20,7 +20,7 @@ use super::expiry::GroupClock;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::Incarnation;
 use crate::map::Hash;
-use crate::timing::{CONTROL_TIMEOUT, LEASE};
+use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
 
 /// Longer than any such command is asked for.
 const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
@@ -29,6 +29,7 @@ const CLIENTS: Incarnation = Incarnation(0x636c_6965_6e74_7321);
 /// The same for their writes of key-value data.
 const OWNERS: Incarnation = Incarnation(0x6f77_6e65_7273_2121);
 const OWNERS_RETENTION: Duration = Duration::from_secs(5 * 60);
+const _: () = assert!(OWNERS_RETENTION.as_secs() > 10 * CHANGE_WITHIN.as_secs());
 
 impl Token {
     /// For how long a request that is repeated with its `Idempotency-Key` does nothing.

@@ -244,6 +244,8 @@ bugs! {
     UnfencedConnection,
     /// One call's lookup opens its addresses to other calls.
     SharedLookups,
+    /// A node makes a change however long ago it got the request.
+    EndlessChange,
     /// The receipt of an owner's key-value write lasts only as long as a guest's.
     ShortOwnersReceipt,
 }

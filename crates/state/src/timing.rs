@@ -11,6 +11,9 @@ pub const DRIFT_PPM_MAX: u64 = 10_000;
 /// How long a control request may take, apart from sending code.
 pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// No leader takes any step of a change that its client had finished sending this long ago.
+pub const CHANGE_WITHIN: Duration = Duration::from_secs(10);
+
 /// Two clocks differ in rate by at most one part in this many, with room to spare.
 const RATE_PARTS: u32 = 32;
 const _: () = assert!(1_000_000 / RATE_PARTS as u64 > 3 * DRIFT_PPM_MAX);

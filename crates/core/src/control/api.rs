@@ -18,7 +18,7 @@ use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::upgrade;
-use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Name, ServiceId};
+use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Instant, Name, ServiceId};
 use torpor_state::certificates::CertificateReply;
 use torpor_state::map::{ClusterMap, Hash};
 use torpor_state::{Access, TenantAction, backup};
@@ -175,7 +175,12 @@ pub enum ControlRequest {
         serial: u64,
     },
     /// A request that [changes](ControlRequest::changes) something, for as long as its token is good.
-    UnderTokenLease(Bearer, Box<ControlRequest>),
+    UnderTokenLease {
+        bearer: Bearer,
+        /// On the machine's clock. All steps of one client's request have the same.
+        expires: Instant,
+        request: Box<ControlRequest>,
+    },
 }
 
 impl ControlRequest {

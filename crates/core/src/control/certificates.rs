@@ -55,6 +55,8 @@ impl CertificateRequest {
                     CertificateChange::Edit { name, by, edit, .. } => {
                         Token::of_client(&key, &(name, by, edit))
                     }
+                    // The node has added the account's key and its address.
+                    CertificateChange::Account(Some(it)) => Token::of_client(&key, &it.authority),
                     change => Token::of_client(&key, change),
                 });
                 (change.hash(), Op::Command(Command::Certificates(change, token), Guard::None))

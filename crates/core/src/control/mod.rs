@@ -32,7 +32,7 @@ use self::outwaiting::Outwaiting;
 use self::tenants::{Ended, Ending, Reserved, Subject, Tasks};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
-pub use self::token_leases::token_leases_end_after;
+pub use self::token_leases::{token_leases_end_after, too_late};
 pub(crate) use self::translate::cluster_status;
 use self::translate::own_view;
 use self::upload::{Push, Upload};
@@ -164,10 +164,12 @@ impl Control {
                 io.rpcs.token_leases.void_operators_before(serial);
                 reply(id, Ok(ControlReply::Authorized), io);
             }
-            ControlRequest::UnderTokenLease(bearer, request) => {
+            ControlRequest::UnderTokenLease { bearer, expires, request } => {
                 assert!(request.changes(), "other requests do not end with `reply`");
-                token_leases::open(id, bearer, io);
-                self.greet(id, *request, io);
+                match token_leases::open(id, bearer, io.peers.clock.reading_at(expires), io) {
+                    Ok(()) => self.greet(id, *request, io),
+                    Err(problem) => reply(id, Err(problem), io),
+                }
             }
             ControlRequest::Tenant(request) => self.tasks.serve(id, request, io),
             ControlRequest::Calls { ref question, .. } if question.tenant().is_none() => {

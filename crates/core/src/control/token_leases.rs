@@ -4,12 +4,15 @@
 //! is sent only under a *token lease*: a lease from a check of its token, after which no leader takes it.
 //! A revocation is acknowledged only once all token leases from before it have ended. The operator's token
 //! is checked at this node, and `torpor cluster rotate` does the waiting.
+//!
+//! No token lease outlasts its change's expiry. So a node that thaws makes no change which its client has
+//! since made elsewhere, and whose receipt may have gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::tenant::TokenSummary;
-use torpor_model::{Code, Instant};
+use torpor_model::{Code, Instant, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Query, ShardResponse};
@@ -27,6 +30,11 @@ pub fn token_leases_end_after() -> Duration {
     max_elapsed(LEASE)
 }
 
+/// For a change that has expired before it was sent to any leader.
+pub fn too_late() -> Problem {
+    Code::Overloaded.because("this node came to the request too late, and has not made its change")
+}
+
 /// One for each control request that changes something, so the bound on those bounds it.
 #[derive(Default)]
 pub(crate) struct TokenLeases {
@@ -37,6 +45,7 @@ pub(crate) struct TokenLeases {
 
 struct TokenLease {
     bearer: Bearer,
+    expires: Instant,
     /// For a tenant's token.
     until: Instant,
     is_void: bool,
@@ -54,7 +63,7 @@ impl TokenLeases {
         if let Bearer::Operator { serial } = token_lease.bearer {
             (token_lease.is_void, token_lease.until) = (serial < self.operator_serial, now + LEASE);
         }
-        if token_lease.is_void { Instant(0) } else { token_lease.until }
+        if token_lease.is_void { Instant(0) } else { token_lease.until.min(token_lease.expires) }
     }
 
     pub fn void_operators_before(&mut self, serial: u64) {
@@ -62,14 +71,23 @@ impl TokenLeases {
     }
 }
 
-pub(super) fn open(id: RequestId, bearer: Bearer, io: &mut Io) {
-    if io.planted(Bug::NoTokenLease) {
-        return;
+pub(super) fn open(
+    id: RequestId,
+    bearer: Bearer,
+    expires: Instant,
+    io: &mut Io,
+) -> Result<(), Problem> {
+    let expires = if io.planted(Bug::EndlessChange) { Instant::NEVER } else { expires };
+    if io.now >= expires {
+        return Err(too_late());
     }
-    let token_lease =
-        TokenLease { bearer, until: Instant(0), is_void: false, check: None, command: None };
-    io.rpcs.token_leases.open.insert(id, token_lease);
-    renew(id, io);
+    if !io.planted(Bug::NoTokenLease) {
+        let (until, is_void, check, command) = Default::default();
+        let token_lease = TokenLease { bearer, expires, until, is_void, check, command };
+        io.rpcs.token_leases.open.insert(id, token_lease);
+        renew(id, io);
+    }
+    Ok(())
 }
 
 pub(super) fn close(id: RequestId, io: &mut Io) {

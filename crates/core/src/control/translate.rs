@@ -134,7 +134,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::Room { .. }
         | ControlRequest::Tenant(_)
         | ControlRequest::OperatorToken { .. }
-        | ControlRequest::UnderTokenLease(..)
+        | ControlRequest::UnderTokenLease { .. }
         | ControlRequest::Replicas(_)
         | ControlRequest::LookUp(_)
         | ControlRequest::Recover { .. }

@@ -42,7 +42,7 @@ use self::files::FileHost;
 use self::inputs::ControlClient;
 pub(crate) use self::inputs::{Inbox, Input, Inputs, Inspection, LaneInput, inputs};
 pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
-pub(crate) use self::seat::{ControlSeat, Seat};
+pub(crate) use self::seat::{ControlSeat, Seat, Steps};
 use self::usage::UsageWriter;
 use crate::code::{CodeService, ReadAhead};
 use crate::links::Links;

@@ -28,6 +28,26 @@ pub(crate) struct ControlSeat<'a> {
     claim: Permit,
     /// None for what the edge asks by itself.
     pub bearer: Option<Bearer>,
+    /// No leader takes a change of the bearer's from then on.
+    pub expires: Instant,
+}
+
+/// Gives a request of several steps a seat for each, all with its token and its expiry.
+pub(crate) struct Steps<'a> {
+    inputs: &'a Inputs,
+    tenant: Tenant,
+    bearer: Option<Bearer>,
+    expires: Instant,
+}
+
+impl<'a> Steps<'a> {
+    pub fn seat(&self) -> Result<ControlSeat<'a>, Problem> {
+        self.inputs.bearers_seat(self.bearer.clone(), self.tenant.clone(), self.expires)
+    }
+
+    pub async fn ask(&self, request: ControlRequest) -> ControlResult {
+        self.seat()?.ask(request, None).await
+    }
 }
 
 impl Inputs {
@@ -63,12 +83,13 @@ impl Inputs {
             inputs: self,
             claim: claim.ok_or_else(|| no_room_for("control requests"))?,
             bearer: None,
+            expires: Instant::NEVER,
         })
     }
 
     pub fn lookup_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
         let claim = self.lookup_seats.try_acquire(tenant, 1).ok_or(Overload::HostNames)?;
-        Ok(ControlSeat { inputs: self, claim, bearer: None })
+        Ok(ControlSeat { inputs: self, claim, bearer: None, expires: Instant::NEVER })
     }
 
     /// For a request of `bearer` about what `owner` has. The operator falls back on its own share.
@@ -76,25 +97,34 @@ impl Inputs {
         &self,
         bearer: Option<Bearer>,
         owner: Tenant,
+        expires: Instant,
     ) -> Result<ControlSeat<'_>, Problem> {
         let seat = match self.control_seat(owner) {
             Err(_) if matches!(bearer, Some(Bearer::Operator { .. })) => self.control_seat(None),
             seat => seat,
         };
-        Ok(ControlSeat { bearer, ..seat? })
+        Ok(ControlSeat { bearer, expires, ..seat? })
     }
 }
 
-impl ControlSeat<'_> {
+impl<'a> ControlSeat<'a> {
+    pub fn steps(&self) -> Steps<'a> {
+        let ControlSeat { inputs, expires, .. } = *self;
+        Steps { inputs, tenant: self.tenant(), bearer: self.bearer.clone(), expires }
+    }
+
     pub fn tenant(&self) -> Tenant {
         self.claim.tenant().clone()
     }
 
     /// `bundle` is the code of an upload.
     pub async fn ask(self, request: ControlRequest, bundle: Option<Bundle>) -> ControlResult {
-        let (ControlSeat { inputs, claim, bearer }, (answer, reply)) = (self, oneshot::channel());
+        let (ControlSeat { inputs, claim, bearer, expires }, (answer, reply)) =
+            (self, oneshot::channel());
         let request = match bearer.filter(|_| request.changes()) {
-            Some(bearer) => ControlRequest::UnderTokenLease(bearer, request.into()),
+            Some(bearer) => {
+                ControlRequest::UnderTokenLease { bearer, expires, request: request.into() }
+            }
             None => request,
         };
         let (request, client) =
@@ -185,7 +215,7 @@ mod tests {
         let (inputs, _inbox) = inputs();
         let seat = |number| inputs.control_seat(Some(format!("t{number}").parse().unwrap())).ok();
         let taken: Vec<_> = (0..).map_while(seat).collect();
-        let rollback = |bearer| inputs.bearers_seat(bearer, "acme".parse().ok()).is_ok();
+        let rollback = |bearer| inputs.bearers_seat(bearer, "acme".parse().ok(), now()).is_ok();
         assert!(rollback(Some(Bearer::Operator { serial: 0 })) && !rollback(None));
         let operators: Vec<_> = std::iter::from_fn(|| inputs.control_seat(None).ok()).collect();
         assert!(operators.len() > 16);

@@ -9,6 +9,7 @@ use torpor_model::{
     Code, Executed, Generation, GenerationRecord, Instant, Name, Problem, ServiceId,
 };
 use torpor_state::map::NodeId;
+use torpor_state::timing::CHANGE_WITHIN;
 
 use super::SECRET_KEY;
 use super::calls::answer_of;
@@ -49,7 +50,8 @@ impl World {
         let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
         self.clients.requests.insert(id, open);
         if let Some(bearer) = bearer {
-            request = ControlRequest::UnderTokenLease(bearer, request.into());
+            let expires = self.machines[entry].clock.read(self.now) + CHANGE_WITHIN;
+            request = ControlRequest::UnderTokenLease { bearer, expires, request: request.into() };
         }
         self.tell(entry, Event::Control { id, request });
     }

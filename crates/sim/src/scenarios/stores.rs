@@ -2,7 +2,7 @@
 //! service is deleted, rolled back and purged. The checker of key-value data judges it all.
 
 use torpor_core::config::CONTROL_TIMEOUT;
-use torpor_core::control::{ControlReply, ControlRequest};
+use torpor_core::control::{Bearer, ControlReply, ControlRequest};
 use torpor_model::ServiceId;
 use torpor_model::api::Change;
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
@@ -39,10 +39,7 @@ pub fn play(world: &mut World) -> Script {
     }
     world.run_for(retry_at - world.now);
     ask(world, &first)?;
-    let read = ControlRequest::ReadKeys(access(world, &service, KeyValueOp::Get(vec![KEY.into()])));
-    if ask(world, &read)? != KeyValueReply::Values(vec![Some("second".into())]) {
-        return Err(failure("WriteRepeated", "a late retry has undone the write after it"));
-    }
+    expect_second(world, &service)?;
     let to = world.clients.acknowledged[&service];
     for change in [Change::Delete, Change::Rollback { to }, Change::Purge] {
         let request = world.keyed_change(service.clone(), change);
@@ -56,6 +53,39 @@ pub fn play(world: &mut World) -> Script {
     world.wait_until_placed()?;
     let reads = world.report.endings.get("owner's read: answered").copied().unwrap_or(0);
     measure(world, "runs with under 20 reads by the owner", (reads < 20).into(), 0)
+}
+
+/// A node freezes with writes that it has not read, or not yet sent. Their client repeats them elsewhere and then
+/// writes anew. The node thaws once their receipts have gone.
+pub fn thawed_change(world: &mut World) -> Script {
+    world.wait_until_ready()?;
+    let service = add_tenant(world, "shop", 1)?.remove(0);
+    let entry = world.any_entry().expect("all are up");
+    let (stale, span) = (write(world, &service, "first"), secs(400));
+    let send = |world: &mut World| {
+        let operator = Some(Bearer::Operator { serial: 0 });
+        world.control_as(operator, entry, stale.clone(), Box::new(|_, _| {}));
+    };
+    send(world);
+    let lead_in = world.dice.between(ms(0), ms(1));
+    world.run_for(lead_in);
+    world.strike(Fault::Freeze, entry, span);
+    world.run_for(secs(1));
+    send(world);
+    let other = world.nodes().find(|it| *it != entry);
+    for request in [stale.clone(), write(world, &service, "second")] {
+        world.ask(other, &request)?.map_err(|it| failure("NoProgress", it))?;
+    }
+    world.run_for(span + CONTROL_TIMEOUT);
+    expect_second(world, &service)
+}
+
+fn expect_second(world: &mut World, service: &ServiceId) -> Script {
+    let read = ControlRequest::ReadKeys(access(world, service, KeyValueOp::Get(vec![KEY.into()])));
+    match ask(world, &read)? == KeyValueReply::Values(vec![Some("second".into())]) {
+        true => Ok(()),
+        false => Err(failure("WriteRepeated", "a late retry has undone the write after it")),
+    }
 }
 
 fn access(world: &World, service: &ServiceId, op: KeyValueOp) -> Access {

@@ -58,13 +58,13 @@ impl ControlEdge {
     pub(super) async fn certificate(
         &self,
         (name, route): (CertificateName, CertificateRoute),
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let edit = match route {
             CertificateRoute::Get => None,
-            CertificateRoute::Put => Some(self.read_certificate(&name, &seat, body).await?),
+            CertificateRoute::Put => Some(self.read_certificate(&name, &mut seat, body).await?),
             CertificateRoute::Delete => Some(Edit::Delete),
             CertificateRoute::Renew => Some(Edit::Renew),
         };
@@ -90,7 +90,7 @@ impl ControlEdge {
     async fn read_certificate(
         &self,
         name: &CertificateName,
-        seat: &ControlSeat<'_>,
+        seat: &mut ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Edit, Problem> {
         let pem = self.read(seat, body, CERTIFICATE_BYTES_MAX, JSON_TIME_MAX).await?;
@@ -105,16 +105,16 @@ impl ControlEdge {
     pub(super) async fn acme(
         &self,
         route: AcmeRoute,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let stored = async || account(self.inputs.control_seat(None)?).await;
-        let account = match route {
+        let mut account = match route {
             AcmeRoute::Get => stored().await?,
             AcmeRoute::Delete => None,
             AcmeRoute::Put => {
-                let body = self.read(&seat, body, CERTIFICATE_BYTES_MAX, JSON_TIME_MAX).await?;
+                let body = self.read(&mut seat, body, CERTIFICATE_BYTES_MAX, JSON_TIME_MAX).await?;
                 let key = self.sealing_key().map_err(invalid)?;
                 let made = acme::register(parse::object(&body)?, stored().await?, key);
                 let made = tokio::time::timeout(REGISTER_TIME_MAX, made).await;
@@ -125,6 +125,8 @@ impl ControlEdge {
         if route != AcmeRoute::Get {
             let change = CertificateChange::Account(account.clone()).into();
             ask(seat, CertificateRequest::Change(change, headers::key(&head.headers)?)).await?;
+            // A repeat has stored nothing.
+            account = stored().await.unwrap_or(account);
         }
         let (directory, account) = account.map(|it| (it.authority.directory, it.url)).unzip();
         Ok(render::json(StatusCode::OK, &AcmeStatus { directory, account }))

@@ -14,10 +14,10 @@ impl ControlEdge {
 
     pub(super) async fn update_credentials(
         &self,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let signed = parse::object(&self.read_json(&seat, body).await?)?;
+        let signed = parse::object(&self.read_json(&mut seat, body).await?)?;
         let keyring = self.keyring.clone();
         self.files.run(move || keyring.update(&signed)).await?;
         self.keyring.tell(&self.inputs).await;

@@ -14,8 +14,8 @@ use super::{ControlEdge, author, parse, render, unix_ms};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, headers, invalid};
 
-/// A retirement takes a little over six seconds.
-const RETIREMENT_WAIT_MAX: Duration = Duration::from_secs(8);
+/// A change waits until it has this much left. A retirement takes a little over six seconds.
+const LAST_TRY_TIME: Duration = Duration::from_secs(2);
 const RETIREMENT_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, PartialEq, Eq)]
@@ -46,10 +46,8 @@ impl ControlEdge {
         let (key, bearer) = (headers::key(&head.headers)?, seat.bearer.clone());
         let token = author(&seat);
         let author = || Author { token, unix_ms: unix_ms() };
-        let ask = async |request| {
-            let seat = self.inputs.bearers_seat(bearer.clone(), Some(service.tenant.clone()))?;
-            seat.ask(ControlRequest::Domain(request), None).await
-        };
+        let steps = seat.steps();
+        let ask = |request| steps.ask(ControlRequest::Domain(request));
         if let DomainRoute::Add(host) = &route {
             host.check_custom(&self.health.domain).map_err(invalid)?;
         }
@@ -97,13 +95,12 @@ impl ControlEdge {
         let ControlRequest::Change { service, .. } = &request else {
             return seat.ask(request, None).await;
         };
-        let (bearer, payer, began) =
-            (seat.bearer.clone(), seat.tenant(), std::time::Instant::now());
+        let (steps, last_try) = (seat.steps(), seat.expires - LAST_TRY_TIME);
         let mut reply = seat.ask(request.clone(), None).await;
         while reply.as_ref().is_err_and(|it| *it == Retirement::refusal(service))
-            && began.elapsed() < RETIREMENT_WAIT_MAX
+            && torpor_cell::now() < last_try
         {
-            let seat = self.inputs.bearers_seat(bearer.clone(), payer.clone())?;
+            let seat = steps.seat()?;
             tokio::time::sleep(RETIREMENT_PAUSE).await;
             reply = seat.ask(request.clone(), None).await;
         }

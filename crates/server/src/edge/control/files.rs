@@ -27,12 +27,12 @@ impl ControlEdge {
         &self,
         service: ServiceId,
         (kind, digest): (FileUpload, Digest),
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let bytes_max = if kind == FileUpload::Part { PART_BYTES_MAX } else { LISTING_BYTES_MAX };
         let (upload, component) =
-            (self.read(&seat, body, bytes_max, COMPONENT_TIME_MAX).await?, kind.name(digest));
+            (self.read(&mut seat, body, bytes_max, COMPONENT_TIME_MAX).await?, kind.name(digest));
         let seat = self.ask_for_room(seat, &service, component, upload.len()).await?;
         let (bundle, facts, role) =
             self.code.seal_files(seat.tenant(), (kind, digest), upload).await?;

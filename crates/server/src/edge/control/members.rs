@@ -53,7 +53,7 @@ impl ControlEdge {
     pub(super) async fn change_member(
         &self,
         route: MemberRoute,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let change = match route {
@@ -61,7 +61,7 @@ impl ControlEdge {
             MemberRoute::Remove(name) => MemberChange::Remove { name },
             MemberRoute::Join(name) => {
                 let JoinBody { cluster, zone, peer } =
-                    parse::object(&self.read_json(&seat, body).await?)?;
+                    parse::object(&self.read_json(&mut seat, body).await?)?;
                 check_member(&name, &zone, &peer).map_err(invalid)?;
                 if cluster != self.keyring.cluster {
                     return Err(

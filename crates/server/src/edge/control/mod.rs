@@ -8,6 +8,7 @@ mod console;
 mod credentials;
 mod domains;
 mod download;
+mod expiry;
 mod files;
 mod logs;
 mod map;
@@ -45,6 +46,7 @@ use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
+use torpor_state::timing::CHANGE_WITHIN;
 
 pub(crate) use self::logs::LOG_LINES_MAX;
 use self::recovery::RecoveryRoute;
@@ -119,8 +121,9 @@ impl ControlEdge {
         if !matches!(route, Ok(Route::Health | Route::Ready)) {
             self.require_privacy(slot)?;
         }
+        let expires = body.arrival.earliest + CHANGE_WITHIN;
         if !head.method.is_safe() {
-            terms::refuse_late(body)?;
+            expiry::check(expires)?;
         }
         let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
@@ -146,8 +149,11 @@ impl ControlEdge {
             Route::Metrics => Ok(self.metrics(head).await),
             route => {
                 slot.serve(route.owner())?;
-                let seat =
-                    self.inputs.bearers_seat(Some(bearer.clone()), route.owner().cloned())?;
+                let seat = self.inputs.bearers_seat(
+                    Some(bearer.clone()),
+                    route.owner().cloned(),
+                    expires,
+                )?;
                 let takes_turns = head.method.is_safe() && route.reads_records();
                 let shard = route.home().map(|hash| self.watched.links.map().shard_of(hash));
                 let (tenant, ask) = (seat.tenant(), self.ask(route, seat, head, body));
@@ -170,14 +176,15 @@ impl ControlEdge {
     async fn ask(
         &self,
         route: Route,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         route.refuse_unread(head)?;
         if !head.method.is_safe() && !route.reads_body() {
             let permit = self.uploads.open(seat.tenant());
-            parse::nothing(&body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, permit).await?)?;
+            let reading = body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, permit);
+            parse::nothing(&expiry::await_client(&mut seat.expires, reading).await?)?;
         }
         let service = route.service().cloned();
         let request = match route {
@@ -195,7 +202,7 @@ impl ControlEdge {
                 return self.upload_files(service, it, seat, body).await;
             }
             Route::Prune(service) => {
-                let PruneBody { keep } = parse::settings(&self.read_json(&seat, body).await?)?;
+                let PruneBody { keep } = parse::settings(&self.read_json(&mut seat, body).await?)?;
                 let keep = keep.unwrap_or(PRUNE_KEEP_DEFAULT).get();
                 let key = headers::key(&head.headers)?;
                 let (author, unix_ms) = (author(&seat), unix_ms());
@@ -209,7 +216,7 @@ impl ControlEdge {
             }
             Route::SetSecret(service, name) => {
                 let secret =
-                    self.set_secret(&service, name, &self.read_json(&seat, body).await?)?;
+                    self.set_secret(&service, name, &self.read_json(&mut seat, body).await?)?;
                 change(head, &seat, service, secret)?
             }
             Route::DeleteSecret(service, name) => {
@@ -265,7 +272,7 @@ impl ControlEdge {
                 ControlRequest::Schedules { service }
             }
             Route::Change(service) => {
-                let body = self.read_json(&seat, body).await?;
+                let body = self.read_json(&mut seat, body).await?;
                 let asked = parse::change(&body, |name, value| self.seal(&service, name, value))?;
                 parse::check_host(&service, &asked)?;
                 self.check_schedules(&service, &asked, &seat).await?;
@@ -298,7 +305,11 @@ impl ControlEdge {
         Ok(())
     }
 
-    async fn read_json(&self, seat: &ControlSeat<'_>, body: &mut Body) -> Result<Bytes, Problem> {
+    async fn read_json(
+        &self,
+        seat: &mut ControlSeat<'_>,
+        body: &mut Body,
+    ) -> Result<Bytes, Problem> {
         let length = body.declared_length().filter(|it| *it <= CHANGE_BYTES_MAX as u64);
         if let Some((tenant, bytes)) = seat.tenant().zip(length) {
             CHANGES.admit(&tenant, bytes).await?;
@@ -308,40 +319,43 @@ impl ControlEdge {
 
     async fn read(
         &self,
-        seat: &ControlSeat<'_>,
+        seat: &mut ControlSeat<'_>,
         body: &mut Body,
         bytes_max: usize,
         time_max: Duration,
     ) -> Result<Bytes, Problem> {
         seat.tenant().iter().for_each(|tenant| body.count_for(tenant));
-        let bytes = body.read(bytes_max, time_max, self.uploads.open(seat.tenant())).await?;
+        let reading = body.read(bytes_max, time_max, self.uploads.open(seat.tenant()));
+        let bytes = expiry::await_client(&mut seat.expires, reading).await?;
         self.confirm(seat.bearer.as_ref().expect("only a token gets a body read")).await?;
         Ok(bytes)
     }
 
-    /// Returns a seat for the upload itself.
-    async fn ask_for_room(
+    /// Returns a seat for the upload itself. That has no expiry, as it stores the same bytes however late it is.
+    async fn ask_for_room<'a>(
         &self,
-        seat: ControlSeat<'_>,
+        seat: ControlSeat<'a>,
         service: &ServiceId,
         component: Digest,
         bytes: usize,
-    ) -> Result<ControlSeat<'_>, Problem> {
+    ) -> Result<ControlSeat<'a>, Problem> {
         let (service, size_bytes) = (service.clone(), bytes as u64);
-        let (tenant, bearer) = (seat.tenant(), seat.bearer.clone());
+        let steps = seat.steps();
         seat.ask(ControlRequest::Room { service, component, size_bytes }, None).await?;
-        self.inputs.bearers_seat(bearer, tenant)
+        let mut seat = steps.seat()?;
+        seat.expires = torpor_model::Instant::NEVER;
+        Ok(seat)
     }
 
     async fn upload(
         &self,
         service: ServiceId,
         digest: Digest,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.permit_max() >> 20 << 20);
-        let component = self.read(&seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
+        let component = self.read(&mut seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
         let seat = self.ask_for_room(seat, &service, digest, component.len()).await?;
         let warnings = self.code.warnings(component.clone()).await;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;

@@ -27,10 +27,10 @@ impl ControlEdge {
     pub(super) async fn recovery(
         &self,
         route: RecoveryRoute,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let body = self.read_json(&seat, body).await?;
+        let body = self.read_json(&mut seat, body).await?;
         let malformed = |error| {
             invalid(format!(
                 "use the `torpor` that the cluster runs, as this body is not from it: {error}"

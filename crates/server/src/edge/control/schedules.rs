@@ -22,8 +22,7 @@ impl ControlEdge {
         if check_new(&revision.schedules, None).is_ok() {
             return Ok(());
         }
-        let seat = self.inputs.bearers_seat(seat.bearer.clone(), seat.tenant())?;
-        match seat.ask(ControlRequest::Service { service: service.clone() }, None).await {
+        match seat.steps().ask(ControlRequest::Service { service: service.clone() }).await {
             Ok(ControlReply::Generation(it)) => check_new(&revision.schedules, it.release.as_ref()),
             Ok(reply) => unreachable!("{reply:?} for a service"),
             Err(it) if it.code == Code::ServiceNotFound => check_new(&revision.schedules, None),

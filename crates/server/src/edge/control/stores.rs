@@ -5,7 +5,7 @@ use http::StatusCode;
 use http::request::Parts;
 use serde::Deserialize;
 use serde_json::json;
-use torpor_core::control::{Bearer, ControlReply, ControlRequest};
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::Page;
 use torpor_model::key_value::{
     Entry, KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
@@ -14,7 +14,7 @@ use torpor_model::{Code, Generation, Problem, ServiceId};
 use torpor_state::Access;
 
 use super::{ControlEdge, JSON_TIME_MAX, parse, render};
-use crate::driver::{ControlSeat, Inputs};
+use crate::driver::{ControlSeat, Steps};
 use crate::edge::{Answer, Body, answer_of, headers};
 
 /// JSON can take six bytes for one.
@@ -54,8 +54,7 @@ impl StoreRoute {
 
 /// One that the service's present generation is granted.
 struct Store<'a> {
-    inputs: &'a Inputs,
-    bearer: Option<Bearer>,
+    steps: Steps<'a>,
     service: ServiceId,
     generation: Generation,
     name: String,
@@ -65,7 +64,7 @@ impl ControlEdge {
     pub(super) async fn store(
         &self,
         (service, name, route): (ServiceId, String, StoreRoute),
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
@@ -73,11 +72,11 @@ impl ControlEdge {
             if route == StoreRoute::SetEntries { ENTRIES_BYTES_MAX } else { OPERATION_BYTES_MAX };
         let body = match route {
             StoreRoute::SetEntries | StoreRoute::Put(_) => {
-                self.read(&seat, body, bytes_max, JSON_TIME_MAX).await?
+                self.read(&mut seat, body, bytes_max, JSON_TIME_MAX).await?
             }
             _ => Bytes::new(),
         };
-        let store = Store::open(&self.inputs, seat, service, name).await?;
+        let store = Store::open(seat, service, name).await?;
         let page = || parse::page(head, |cursor| Some(cursor.to_owned()));
         let op = match route {
             StoreRoute::Keys => {
@@ -107,12 +106,11 @@ impl ControlEdge {
 
 impl<'a> Store<'a> {
     async fn open(
-        inputs: &'a Inputs,
-        seat: ControlSeat<'_>,
+        seat: ControlSeat<'a>,
         service: ServiceId,
         name: String,
     ) -> Result<Store<'a>, Problem> {
-        let bearer = seat.bearer.clone();
+        let steps = seat.steps();
         let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
         let ControlReply::Generation(record) = reply else {
             unreachable!("{reply:?} for a service")
@@ -122,7 +120,7 @@ impl<'a> Store<'a> {
             let detail = format!("that store is not among the key_value_stores of {service}");
             return Err(Code::NotFound.because(detail));
         }
-        Ok(Store { inputs, bearer, service, generation: record.generation, name })
+        Ok(Store { steps, service, generation: record.generation, name })
     }
 
     async fn keys(
@@ -165,7 +163,7 @@ impl<'a> Store<'a> {
     }
 
     async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {
-        match self.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
+        match self.steps.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
             ControlReply::KeyValue(reply) => Ok(reply),
             reply => unreachable!("{reply:?} for a read"),
         }
@@ -173,23 +171,22 @@ impl<'a> Store<'a> {
 
     async fn write(&self, op: KeyValueOp, head: &Parts) -> Result<(), Problem> {
         let (access, key) = (self.access(op)?, headers::key(&head.headers)?);
-        let reply =
-            self.ask(ControlRequest::KeyValueQuota { tenant: self.service.tenant.clone() }).await?;
+        let reply = self
+            .steps
+            .ask(ControlRequest::KeyValueQuota { tenant: self.service.tenant.clone() })
+            .await?;
         let ControlReply::KeyValueQuota { bytes } = reply else {
             unreachable!("{reply:?} for a quota")
         };
-        self.ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key }).await.map(drop)
+        self.steps
+            .ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key })
+            .await
+            .map(drop)
     }
 
     fn access(&self, op: KeyValueOp) -> Result<Access, Problem> {
         let call = KeyValueCall { store: self.name.clone(), op };
         call.validate()?;
         Ok(Access { service: self.service.clone(), generation: self.generation, call })
-    }
-
-    async fn ask(&self, request: ControlRequest) -> Result<ControlReply, Problem> {
-        let seat =
-            self.inputs.bearers_seat(self.bearer.clone(), Some(self.service.tenant.clone()))?;
-        seat.ask(request, None).await
     }
 }

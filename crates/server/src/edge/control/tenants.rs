@@ -119,11 +119,11 @@ impl ControlEdge {
     async fn put_tenant(
         &self,
         tenant: Name,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let quotas = parse::settings(&self.read_json(&seat, body).await?)?;
+        let quotas = parse::settings(&self.read_json(&mut seat, body).await?)?;
         tenant::validate(&quotas).map_err(invalid)?;
         let stored = json!({ "tenant": tenant });
         let put = act(head, tenant, TenantAction::Put { quotas, unix_ms: unix_ms() })?;
@@ -133,11 +133,11 @@ impl ControlEdge {
     async fn add_token(
         &self,
         tenant: Name,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let asked: TokenBody = parse::settings(&self.read_json(&seat, body).await?)?;
+        let asked: TokenBody = parse::settings(&self.read_json(&mut seat, body).await?)?;
         asked.validate().map_err(invalid)?;
         let token = token::for_tenant(&tenant, asked.secret);
         let digest = token::digest(&token);

@@ -10,13 +10,11 @@
 //! | Changes of members | Finds that a membership never goes back |
 //! | `trust-disks`, a recovery, new credentials | Names the boots, the plan or the credentials that it was for |
 //!
-//! A receipt lasts a day, and a node can be frozen for longer. So a request that lay unread is refused.
-
-use std::time::Duration;
+//! A node can be frozen for longer than a receipt lasts, so each request also has an [expiry](super::expiry).
 
 use http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE};
 use http::request::Parts;
-use torpor_model::{Code, Problem};
+use torpor_model::Problem;
 
 use super::certificates::{AcmeRoute, CertificateRoute};
 use super::domains::DomainRoute;
@@ -24,17 +22,7 @@ use super::members::MemberRoute;
 use super::route::Route;
 use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
-use crate::edge::{Body, invalid};
-
-const UNREAD_MAX: Duration = Duration::from_secs(10);
-
-/// For a request that changes something, as soon as its head is read.
-pub(super) fn refuse_late(body: &Body) -> Result<(), Problem> {
-    match torpor_cell::now() - body.arrival.earliest > UNREAD_MAX {
-        true => Err(Code::Overloaded.because("this node may have read the request too late")),
-        false => Ok(()),
-    }
-}
+use crate::edge::invalid;
 
 impl Route {
     /// Each of these refuses the parameters that it does not know.

@@ -11,15 +11,14 @@ use crate::edge::{Answer, Body};
 impl ControlEdge {
     pub(super) async fn upgrade(
         &self,
-        seat: ControlSeat<'_>,
+        mut seat: ControlSeat<'_>,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let step = parse::object(&self.read_json(&seat, body).await?)?;
-        let bearer = seat.bearer.clone();
+        let step = parse::object(&self.read_json(&mut seat, body).await?)?;
+        let steps = seat.steps();
         let draft = seat.ask(ControlRequest::DraftOrder(step), None).await?;
         let ControlReply::Order(order) = draft else { unreachable!("it asked for that") };
-        let seat = self.inputs.bearers_seat(bearer, None)?;
-        seat.ask(ControlRequest::GiveOrder(order), None).await?;
+        steps.ask(ControlRequest::GiveOrder(order)).await?;
         Ok(render::json(StatusCode::OK, &order))
     }
 }
