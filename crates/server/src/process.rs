@@ -257,7 +257,8 @@ fn serve(
         log_lines: Budget::new(LOG_LINES_MAX),
         watched,
     };
-    let control_workers = Workers::of([control.handle().clone()]);
+    let (control_workers, control_thread) =
+        Workers::start_for_control(sizing.control_connections.connections)?;
     if has_taken_over {
         control.block_on(follower.resume());
     }
@@ -290,7 +291,7 @@ fn serve(
             }
         }
     });
-    drop((accepting, call_threads, control, peers, heartbeats));
+    drop((accepting, call_threads, control_thread, control, peers, heartbeats));
     let logs = core.stop();
     // In a switch, clients wait for the next program.
     if successor.is_none() {

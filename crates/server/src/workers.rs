@@ -104,25 +104,50 @@ pub(crate) struct Placement {
     _counted: [Arc<()>; 2],
 }
 
+impl Threads {
+    /// Requests are dated rightly only where tasks run in the order in which they woke. A runtime with a pool of
+    /// threads does not keep that order, even if it has only one.
+    fn add(
+        &mut self,
+        name: &str,
+        runtime: &mut Builder,
+        prepare: impl FnOnce() + Send + 'static,
+    ) -> io::Result<Handle> {
+        let (runtime, (stop, stopped)) = (runtime.enable_all().build()?, oneshot::channel());
+        let handle = runtime.handle().clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            prepare();
+            torpor_cell::Heap::enable_thread_cache();
+            let _dropped = runtime.block_on(stopped);
+        })?;
+        self.0.push((stop, thread));
+        Ok(handle)
+    }
+}
+
 impl Workers {
     pub fn start(count: usize, main: usize) -> io::Result<(Workers, Threads)> {
         let (mut runtimes, mut threads) = (Vec::new(), Threads(Vec::new()));
         for index in 0..count {
-            let runtime = Builder::new_current_thread()
-                .enable_all()
-                .on_thread_park(pause_if_refusing)
-                .build()?;
-            let (stop, stopped) = oneshot::channel();
-            runtimes.push(runtime.handle().clone());
-            let thread = std::thread::Builder::new().name("calls".into()).spawn(move || {
-                INDEX.set(Some(index));
-                MAIN_INDEX.set(index % main);
-                torpor_cell::Heap::enable_thread_cache();
-                let _dropped = runtime.block_on(stopped);
-            })?;
-            threads.0.push((stop, thread));
+            let mut runtime = Builder::new_current_thread();
+            runtimes.push(threads.add(
+                "calls",
+                runtime.on_thread_park(pause_if_refusing),
+                move || {
+                    INDEX.set(Some(index));
+                    MAIN_INDEX.set(index % main);
+                },
+            )?);
         }
         Ok((Workers { main, ..Workers::of(runtimes) }, threads))
+    }
+
+    /// One thread for the control listener. Each poll of the kernel can report all its `connections`.
+    pub fn start_for_control(connections: usize) -> io::Result<(Workers, Threads)> {
+        let (mut runtime, mut threads) = (Builder::new_current_thread(), Threads(Vec::new()));
+        let runtime =
+            threads.add("control-edge", runtime.max_io_events_per_tick(connections), || {})?;
+        Ok((Workers::of([runtime]), threads))
     }
 
     pub fn of(runtimes: impl IntoIterator<Item = Handle>) -> Workers {

@@ -140,3 +140,40 @@ fn an_order_that_lay_in_a_frozen_node_is_refused() {
     assert!(raw::body_of_http1(&mut node).contains("too late"));
     assert_eq!(cluster.cli(&["tenant", "show", "--json"]).json()["quotas"]["services"], 100);
 }
+
+#[test]
+fn a_freeze_before_the_head_or_the_body_ends_the_changes_on_all_open_connections() {
+    let cluster = Cluster::start(1);
+    let (address, token) = (&cluster.file.nodes[0].control, &cluster.file.token);
+    // Each begins with a read, whose answer shows that the node has got as far as `sent`.
+    let open = |number: usize| {
+        let mut client = raw::connect(address);
+        let mut sent = format!(
+            "PUT /v1/tenants/t{number} HTTP/1.1\r\nhost: n\r\nauthorization: Bearer {token}\r\n\
+             content-length: 2\r\n\r\n{{}}"
+        );
+        let rest = sent.split_off(if number < 4 { sent.len() - 2 } else { 0 });
+        raw::send(
+            &mut client,
+            format!("GET /healthz HTTP/1.1\r\nhost: n\r\n\r\n{sent}").as_bytes(),
+        );
+        raw::body_of_http1(&mut client);
+        (client, rest)
+    };
+    let mut clients: Vec<_> = (0..200).map(open).collect();
+    process::signal(cluster.pid(0), Signal::STOP);
+    wait_until("the node to freeze", || process::is_stopped(cluster.pid(0)));
+    clients.iter_mut().for_each(|(client, rest)| raw::send(client, rest.as_bytes()));
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    process::signal(cluster.pid(0), Signal::CONT);
+    for (number, (client, _)) in clients.iter_mut().enumerate() {
+        let answer = raw::body_of_http1(client);
+        assert!(answer.contains("too late"), "connection {number} got {answer}");
+    }
+    assert_eq!(cluster.control(0, "/v1/tenants").send().json(200)["items"], json!([]));
+
+    let (mut slow, body) = open(0);
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    raw::send(&mut slow, body.as_bytes());
+    assert!(raw::body_of_http1(&mut slow).contains("t0"), "a client's own time does not count");
+}
