@@ -23,7 +23,7 @@ use torpor_cell::{
 use torpor_model::activation::{Activation, ActivationId, ActivationLease, Ending, HostId};
 use torpor_model::call::Request;
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Digest, Generation, Instant, Limits, ServiceId};
+use torpor_model::{Digest, Generation, Instant, Limits, MachineTime, ServiceId};
 use torpor_packs::{Options, Packs};
 
 use self::support::{child, copy, store};
@@ -154,10 +154,10 @@ impl Node {
             lease: ActivationLease {
                 id,
                 generation,
-                granted: never,
-                turn_by,
-                start_by,
-                deadline,
+                granted: MachineTime(never),
+                turn_by: MachineTime(turn_by),
+                start_by: MachineTime(start_by),
+                deadline: MachineTime(deadline),
                 may_be_extended,
             },
             service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },

@@ -19,7 +19,7 @@ use torpor_model::activation::{
 };
 use torpor_model::call::Request;
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Digest, Generation, Instant, Limits, ServiceId};
+use torpor_model::{Digest, Generation, Instant, Limits, MachineTime, ServiceId};
 
 use self::support::{child, copy, store};
 
@@ -64,10 +64,10 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         lease: ActivationLease {
             id,
             generation: Generation(1),
-            granted: never,
-            turn_by: never,
-            start_by: never,
-            deadline: never,
+            granted: MachineTime(never),
+            turn_by: MachineTime(never),
+            start_by: MachineTime(never),
+            deadline: MachineTime(never),
             may_be_extended: false,
         },
         service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },

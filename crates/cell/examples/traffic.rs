@@ -19,7 +19,7 @@ use rand::{RngExt, SeedableRng};
 use torpor_cell::{CELLS_MAX, HostEvent, Hosts, HostsConfig, now};
 use torpor_model::activation::{Activation, ActivationId, ActivationLease, Ending, Finished};
 use torpor_model::call::Request;
-use torpor_model::{Code, Digest, Generation, Instant, Limits, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, Limits, MachineTime, ServiceId};
 
 use self::support::{child, copy, store};
 
@@ -151,10 +151,10 @@ impl Stream {
             lease: ActivationLease {
                 id,
                 generation,
-                granted: now(),
-                turn_by,
-                start_by: deadline,
-                deadline,
+                granted: MachineTime(now()),
+                turn_by: MachineTime(turn_by),
+                start_by: MachineTime(deadline),
+                deadline: MachineTime(deadline),
                 may_be_extended: false,
             },
             service: ServiceId { tenant, service },

@@ -1,7 +1,8 @@
 //! All that passes between a node and its driver, which is the server or the simulator.
 //!
 //! A driver may be slow to carry out any effect, and may die before it does. Safety never depends
-//! on how soon an effect happens or an event arrives.
+//! on how soon an effect happens or an event arrives. Each time in an event or an effect is a [`MachineTime`],
+//! except inside an envelope.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
 use torpor_model::logs::CallOutput;
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
-use torpor_model::{Code, Digest, Generation, Instant, Name, Outcome, Problem, ServiceId};
+use torpor_model::{
+    Code, Digest, Generation, Instant, MachineTime, Name, Outcome, Problem, ServiceId,
+};
 use torpor_state::disk::{Read, ReadId, ReadResult, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::room::DiskSpace;
@@ -47,7 +50,7 @@ pub enum Event {
     Call {
         id: RequestId,
         call: Call,
-        arrived: Instant,
+        arrived: MachineTime,
     },
     /// The client of a call is gone.
     HungUp {
@@ -226,7 +229,7 @@ pub enum Effect {
         id: HostCallId,
         tenant: Name,
         outbound: Box<Egress>,
-        valid_until: Instant,
+        valid_until: MachineTime,
     },
     AbortOutbound(HostCallId),
 
@@ -258,7 +261,7 @@ pub enum Effect {
 #[derive(Debug)]
 pub struct FencedReply {
     pub(crate) reply: Reply,
-    pub(crate) valid_until: Instant,
+    pub(crate) valid_until: MachineTime,
     /// The guest was told that its client has a success, and may go on acting. So the client must
     /// get this reply or none, and never a failure in its place.
     pub is_confirmed: bool,
@@ -301,11 +304,11 @@ impl FencedReply {
 
     /// The first fence, if this is the head of a stream.
     pub fn stream_fence(&self) -> Option<Instant> {
-        self.reply.ledger_status.is_head().then_some(self.valid_until)
+        self.reply.ledger_status.is_head().then_some(self.valid_until.0)
     }
 
     /// The last check. Read the clock and call this directly before writing to the client.
-    pub fn release(self, now: Instant) -> Reply {
+    pub fn release(self, now: MachineTime) -> Reply {
         self.reply.fenced(self.valid_until, now)
     }
 }

@@ -9,7 +9,7 @@ use torpor_model::activation::ActivationId;
 use torpor_model::call::Call;
 use torpor_model::host_call::{HostCallId, HostResult};
 use torpor_model::logs::CallOutput;
-use torpor_model::{Digest, Instant, ServiceId};
+use torpor_model::{Digest, Instant, MachineTime, ServiceId};
 use torpor_state::disk::{Read, ReadId};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
 use torpor_state::planted::Bug;
@@ -237,6 +237,10 @@ impl Io {
 
     pub fn signal(&mut self, signal: Signal) {
         self.signals.push_back(signal);
+    }
+
+    pub fn on_machine(&self, time: Instant) -> MachineTime {
+        self.peers.clock.on_machine(time)
     }
 
     /// Whether the clock has missed no pause before `time`. Until that is known, `waiter` is tried again.

@@ -29,7 +29,7 @@ struct Body {
 }
 
 pub async fn serve(order: &FileOrder, host: &mut impl Host) -> Ending {
-    let mut site = Site { order, host, waits_until: order.refuse_by };
+    let mut site = Site { order, host, waits_until: order.refuse_by.0 };
     site.respond().await.map_or_else(Ending::Failed, Ending::Answered)
 }
 

@@ -9,7 +9,7 @@ use torpor_model::activation::{ActivationId, Ending};
 use torpor_model::call::{Request, Response};
 use torpor_model::files::{FileOrder, Files, part_name};
 use torpor_model::stream::{Duplex, Frame, Streams, Writer};
-use torpor_model::{Code, Digest, Generation, Instant, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, MachineTime, ServiceId};
 
 use super::*;
 
@@ -85,7 +85,7 @@ impl Site {
             prefix_bytes: "/site".len(),
             other_prefixes: Vec::new(),
             files: settings.into(),
-            refuse_by: Instant::NEVER,
+            refuse_by: MachineTime::NEVER,
             response_bytes_max: 1 << 20,
             request: Request { streams: Streams::Response, ..Request::default() },
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Request, Response};
-use crate::{Digest, Generation, Instant, Limits, Problem, ServiceId};
+use crate::{Digest, Generation, Instant, Limits, MachineTime, Problem, ServiceId};
 
 /// A cell host's place in its node's fixed set. A replacement takes the same place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,12 +28,12 @@ pub struct ActivationLease {
     pub id: ActivationId,
     pub generation: Generation,
     /// When its node gave the order. A host that reads it much later was stalled.
-    pub granted: Instant,
+    pub granted: MachineTime,
     /// The call is refused unless its host gives it a first turn, to load or to run, before this. A stall puts that off.
-    pub turn_by: Instant,
+    pub turn_by: MachineTime,
     /// The guest may not start at or after this: its route may be stale, or its caller gone.
-    pub start_by: Instant,
-    pub deadline: Instant,
+    pub start_by: MachineTime,
+    pub deadline: MachineTime,
     /// Its caller may yet give it more time. Its node then keeps the deadline, and its host only the
     /// service's `timeout`.
     pub may_be_extended: bool,
@@ -42,7 +42,7 @@ pub struct ActivationLease {
 impl ActivationLease {
     /// When its host stops a guest that has not responded, and that began at `start`.
     pub fn host_deadline(&self, start: Instant, limits: &Limits) -> Instant {
-        if self.may_be_extended { start + limits.timeout.0 } else { self.deadline }
+        if self.may_be_extended { start + limits.timeout.0 } else { self.deadline.0 }
     }
 }
 

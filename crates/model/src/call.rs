@@ -14,7 +14,7 @@ pub use crate::headers::{Headers, HeadersBuilder};
 use crate::overload::Overload;
 use crate::stream::Streams;
 use crate::{
-    CallKey, Code, Digest, Executed, Generation, Instant, Outcome, OutcomeKind, Problem, ServiceId,
+    CallKey, Code, Digest, Executed, Generation, Outcome, OutcomeKind, Problem, ServiceId,
 };
 
 /// For a call whose key is undecided. It has a bound, because a key whose record has expired runs again.
@@ -225,7 +225,7 @@ impl Reply {
 
     /// What may be shown at `now` of a result whose lease was good until `valid_until`. A head is no
     /// result: its [reader](crate::stream::Reader) waits for a later fence.
-    pub fn fenced(self, valid_until: Instant, now: Instant) -> Reply {
+    pub fn fenced<Time: Ord>(self, valid_until: Time, now: Time) -> Reply {
         if now < valid_until || self.ledger_status.is_head() {
             return self;
         }

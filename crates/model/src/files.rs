@@ -13,7 +13,7 @@ use crate::activation::ActivationId;
 use crate::call::Request;
 use crate::removed_headers::crosses;
 use crate::text::{Invalid, quote};
-use crate::{Digest, Generation, Instant, Route, ServiceId};
+use crate::{Digest, Generation, MachineTime, Route, ServiceId};
 
 pub const PATH_BYTES_MAX: usize = 1024;
 const HEADERS_MAX: usize = 32;
@@ -70,7 +70,7 @@ pub struct FileOrder {
     pub other_prefixes: Vec<String>,
     pub files: Arc<Files>,
     /// A call that still waits for its first bytes by then is refused.
-    pub refuse_by: Instant,
+    pub refuse_by: MachineTime,
     pub response_bytes_max: usize,
     /// It has no body.
     pub request: Request,

@@ -16,7 +16,7 @@ use crate::activation::ActivationId;
 use crate::call::{Reply, Request, Response};
 use crate::key_value::{KeyValueCall, KeyValueReply};
 use crate::logs::Output;
-use crate::{Instant, Name, Problem};
+use crate::{MachineTime, Name, Problem};
 
 /// The host calls that one activation may have unanswered. Further ones wait in its host.
 pub const HOST_CALLS_AT_ONCE_MAX: usize = 16;
@@ -85,7 +85,7 @@ pub enum HostReply {
     /// The guest's host makes the last check, with [`Reply::fenced`].
     Service {
         reply: Reply,
-        valid_until: Instant,
+        valid_until: MachineTime,
     },
     KeyValue(KeyValueReply),
     /// A server's answer that is no success, and came before the request was all sent. The rest never is.

@@ -17,6 +17,17 @@ impl Instant {
     pub const NEVER: Instant = Instant(u64::MAX);
 }
 
+/// A time that passes between a node's core and its driver or its cell hosts.
+///
+/// Those read the machine's clock. The core's own runs ahead of that by the pauses that it has leapt over,
+/// so the core must convert each time that it gives or takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MachineTime(pub Instant);
+
+impl MachineTime {
+    pub const NEVER: MachineTime = MachineTime(Instant::NEVER);
+}
+
 fn nanos(duration: Duration) -> u64 {
     duration.as_nanos().try_into().unwrap_or(u64::MAX)
 }

@@ -141,14 +141,14 @@ impl Scheduler {
         lease: &ActivationLease,
         cold: bool,
     ) {
-        self.look(lease.granted, now);
+        self.look(lease.granted.0, now);
         let tenant = self.tenants.join(&service.tenant);
         let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
-        queue_timeout.set_busy(now.min(lease.granted), true);
-        let due = queue_timeout.ends(now, now, lease.turn_by);
-        let (used, deadline) = (Duration::ZERO, lease.deadline);
-        let (worked_before, granted) = (self.worked, lease.granted);
+        queue_timeout.set_busy(now.min(lease.granted.0), true);
+        let due = queue_timeout.ends(now, now, lease.turn_by.0);
+        let (used, deadline) = (Duration::ZERO, lease.deadline.0);
+        let (worked_before, granted) = (self.worked, lease.granted.0);
         let (lane, ahead) = Default::default();
         self.cold_calls += u32::from(cold);
         let call = Call {

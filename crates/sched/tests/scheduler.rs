@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, ActivationLease};
-use torpor_model::{Generation, Instant, ServiceId};
+use torpor_model::{Generation, Instant, MachineTime, ServiceId};
 use torpor_sched::{Decision, Scheduler};
 
 const SLICE: Duration = ms(1);
@@ -63,10 +63,10 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
             let lease = ActivationLease {
                 id,
                 generation: Generation(1),
-                granted: call.arrives,
-                turn_by,
-                start_by: deadline,
-                deadline,
+                granted: MachineTime(call.arrives),
+                turn_by: MachineTime(turn_by),
+                start_by: MachineTime(deadline),
+                deadline: MachineTime(deadline),
                 may_be_extended: false,
             };
             let (tenant, service) = call.service.split_once('/').unwrap();
@@ -203,10 +203,10 @@ fn arrive_alone(scheduler: &mut Scheduler, id: u64, cold: bool) {
     let lease = ActivationLease {
         id,
         generation,
-        granted: Instant(0),
-        turn_by: never,
-        start_by: never,
-        deadline: never,
+        granted: MachineTime(Instant(0)),
+        turn_by: MachineTime(never),
+        start_by: MachineTime(never),
+        deadline: MachineTime(never),
         may_be_extended: false,
     };
     scheduler.arrive(Instant(0), &ServiceId { tenant, service }, &lease, cold);
@@ -254,10 +254,10 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
         let lease = ActivationLease {
             id,
             generation,
-            granted: now,
-            turn_by: never,
-            start_by: never,
-            deadline: never,
+            granted: MachineTime(now),
+            turn_by: MachineTime(never),
+            start_by: MachineTime(never),
+            deadline: MachineTime(never),
             may_be_extended: false,
         };
         scheduler.arrive(now, &flood, &lease, false);
@@ -291,10 +291,10 @@ fn stall_at(
         let lease = ActivationLease {
             id,
             generation: Generation(1),
-            granted: sent,
-            turn_by: sent + TURN_WAIT,
-            start_by: sent + DEADLINE,
-            deadline: sent + DEADLINE,
+            granted: MachineTime(sent),
+            turn_by: MachineTime(sent + TURN_WAIT),
+            start_by: MachineTime(sent + DEADLINE),
+            deadline: MachineTime(sent + DEADLINE),
             may_be_extended: false,
         };
         scheduler.arrive(if reads_first { sent } else { resumed }, &service, &lease, false);
@@ -355,10 +355,10 @@ fn a_starved_host_refuses_no_call_for_which_it_has_not_had_the_time() {
             let lease = ActivationLease {
                 id,
                 generation,
-                granted: now,
-                turn_by,
-                start_by: deadline,
-                deadline,
+                granted: MachineTime(now),
+                turn_by: MachineTime(turn_by),
+                start_by: MachineTime(deadline),
+                deadline: MachineTime(deadline),
                 may_be_extended: false,
             };
             scheduler.arrive(now, &service, &lease, false);

@@ -293,7 +293,7 @@ fn subtract<K: Eq + Hash>(held: &mut HashMap<K, usize>, owner: &K, bytes: usize)
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::Instant;
+    use torpor_model::MachineTime;
     use torpor_model::call::{LedgerStatus, Reply, Timing};
     use torpor_model::host_call::HostFailure;
 
@@ -341,7 +341,7 @@ mod tests {
             ledger_status,
             timing,
         };
-        Ok(HostReply::Service { reply, valid_until: Instant::NEVER })
+        Ok(HostReply::Service { reply, valid_until: MachineTime::NEVER })
     }
 
     /// As from many calls that started together, and whose clients are slow.

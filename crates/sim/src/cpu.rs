@@ -170,7 +170,7 @@ impl World {
             self.reach(Rare::CodeUnusable);
             return Err(Ending::CodeUnusable);
         }
-        if self.clock(node) >= lease.start_by {
+        if self.clock(node) >= lease.start_by.0 {
             self.reach(Rare::StartedTooLate);
             return Err(Ending::TooLate);
         }

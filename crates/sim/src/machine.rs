@@ -10,7 +10,7 @@ use torpor_core::config::Config;
 use torpor_core::event::Event;
 use torpor_core::recovery::Notices;
 use torpor_model::api::NodeStatus;
-use torpor_model::{Digest, Instant};
+use torpor_model::{Digest, Instant, MachineTime};
 use torpor_state::Incarnation;
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_store::{Condition, OpenError, Opened, Options, Store};
@@ -351,7 +351,7 @@ impl World {
         if self.dice.percent(70) {
             for input in &mut process.inbox {
                 if let Input::Event(Event::Call { arrived, .. }, _) = input {
-                    *arrived = now;
+                    *arrived = MachineTime(now);
                 }
             }
         }

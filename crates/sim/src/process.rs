@@ -266,7 +266,7 @@ impl World {
             Effect::KillHost(host) => self.kill_attached_host(node, host),
             Effect::Answer { host, id, result, .. } => self.answer_guest(node, host, id, result),
             Effect::SendOutbound { id, outbound, valid_until, .. } => {
-                self.send_outbound(node, id, *outbound, valid_until);
+                self.send_outbound(node, id, *outbound, valid_until.0);
             }
             Effect::AbortOutbound(id) => {
                 self.set_connecting(node, id, false);

@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 use rustix::time::ClockId;
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::call::Request;
-use torpor_model::{Digest, Generation, Instant, Limits, ServiceId, Size};
+use torpor_model::{Digest, Generation, Instant, Limits, MachineTime, ServiceId, Size};
 use wasmtime::{Store, UpdateDeadline, ensure};
 
 use crate::artifact::HEADER_BYTES;
@@ -91,10 +91,10 @@ fn activation([method, target, kind, body]: [&'static str; 4], memory: u64) -> O
         lease: ActivationLease {
             id: ActivationId(0),
             generation: Generation(1),
-            granted: never,
-            turn_by: never,
-            start_by: never,
-            deadline: never,
+            granted: MachineTime(never),
+            turn_by: MachineTime(never),
+            start_by: MachineTime(never),
+            deadline: MachineTime(never),
             may_be_extended: false,
         },
         service: ServiceId { tenant: Clone::clone(&name), service: name },

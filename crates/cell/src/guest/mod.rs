@@ -131,7 +131,7 @@ async fn run_instance(
     let now = machine.now();
     let mut cell = Cell::new(store, &*machine, now);
     let store = cell.store();
-    if now >= lease.start_by {
+    if now >= lease.start_by.0 {
         return Ending::TooLate;
     }
     let guest = async {

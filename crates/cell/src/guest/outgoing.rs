@@ -20,7 +20,7 @@ use torpor_model::host_call::{
 };
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::stream::Streams;
-use torpor_model::{Code, Executed, Instant, Name, Outcome};
+use torpor_model::{Code, Executed, Instant, MachineTime, Name, Outcome};
 use wasmtime::StoreContextMut;
 use wasmtime::component::{Accessor, HasData, Linker, Resource, ResourceType};
 use wasmtime_wasi::TrappableError;
@@ -169,7 +169,7 @@ async fn ask(
         // It counts as a host call, since each 0.2 answer leaves the count of memory a little short.
         (Some(_), Err(problem)) if link.skip_call() => {
             let (reply, valid_until) = (Reply::unrecorded(problem, keyed), Instant::NEVER);
-            Ok(HostReply::Service { reply, valid_until })
+            Ok(HostReply::Service { reply, valid_until: MachineTime(valid_until) })
         }
         (Some(_), Err(problem)) => return Err(ErrorCode::InternalError(Some(problem.to_string()))),
         (Some(service), Ok(timeout)) => {
@@ -200,7 +200,7 @@ async fn ask(
         {
             let complete = |body| HostReply::Service {
                 reply: reply.completed(body),
-                valid_until: Instant::NEVER,
+                valid_until: MachineTime::NEVER,
             };
             stream.collect(length).await.map(complete).map_err(HostFailure::from)
         }
@@ -212,7 +212,7 @@ async fn ask(
         Ok(HostReply::Service { reply, valid_until })
             if reply.ledger_status == LedgerStatus::Streaming =>
         {
-            (stream, Some(*valid_until))
+            (stream, Some(valid_until.0))
         }
         _ => (None, None),
     };
@@ -244,7 +244,7 @@ fn render(
             Ok(reply::pass_on(response, method))
         }
         Ok(HostReply::Service { reply, valid_until }) => {
-            Ok(reply::render(reply.fenced(valid_until, link.now()), method))
+            Ok(reply::render(reply.fenced(valid_until, MachineTime(link.now())), method))
         }
         Ok(HostReply::Head(response)) => Ok(reply::pass_on_head(response, method)),
         Ok(_) => unreachable!("a reply has the variant of its call"),

@@ -16,7 +16,7 @@ use torpor_fair::Table;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
 use torpor_model::call::Response;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, Name};
+use torpor_model::{Instant, MachineTime, Name};
 use torpor_sched::{Decision, Scheduler};
 
 use super::bell::Bell;
@@ -206,7 +206,7 @@ impl Calls {
         if let Some((mut activation, arrived, handler)) = self.waiting.swap_remove(&id) {
             // Its load may have to wait too.
             activation.lease.turn_by =
-                activation.lease.turn_by.max(self.scheduler.respite(start, id));
+                activation.lease.turn_by.max(MachineTime(self.scheduler.respite(start, id)));
             let handler = handler.or_else(|| self.host.code.loaded(activation.component));
             let (woken, is_cancelled) = (self.woken.clone(), AtomicBool::new(false));
             let signals = Arc::new(Signals { id, woken, is_cancelled });
@@ -326,13 +326,13 @@ async fn wake(host: &Host, activation: &Activation, signals: &Signals) -> Result
         tokio::select! {
             biased;
             permit = host.code.permit(&service.tenant, *component) => permit,
-            () = async { host.machine.sleep_until(lease.turn_by).await } => None,
+            () = async { host.machine.sleep_until(lease.turn_by.0).await } => None,
         }
     });
     let permit = signals.unless_cancelled(permit).await.ok_or(Ending::Cancelled)?;
     let too_much = || Ending::Failed(Overload::HostLoads.into());
     let permit = permit.ok_or_else(too_much)?;
-    if now() >= lease.start_by {
+    if now() >= lease.start_by.0 {
         return Err(Ending::TooLate);
     }
     // A load is never abandoned, or calls with short deadlines could keep large code cold for ever.

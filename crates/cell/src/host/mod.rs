@@ -160,7 +160,7 @@ impl Message for Order {
 impl From<Order> for Record {
     fn from(order: Order) -> Record {
         Record::of(&mut match order {
-            Order::Run(it) if now() >= it.lease.turn_by => Order::Refuse(it.lease.id),
+            Order::Run(it) if now() >= it.lease.turn_by.0 => Order::Refuse(it.lease.id),
             order => order,
         })
     }

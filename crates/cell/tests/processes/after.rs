@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_cell::{DeterministicRunner, HostEvent, now};
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::host_call::FromGuest;
-use torpor_model::{Size, Span};
+use torpor_model::{MachineTime, Size, Span};
 
 use crate::differential::kept_whole;
 use crate::direct::TOUR;
@@ -91,7 +91,7 @@ async fn the_response_leaves_while_the_guest_waits_or_computes() {
 async fn the_work_outlasts_the_calls_deadline() {
     let outlast = async |(mut node, guest): (Node, &[u8])| {
         let mut call = get(guest, "/then/sleep/2500");
-        call.lease.deadline = now() + Duration::from_secs(2);
+        call.lease.deadline = MachineTime(now() + Duration::from_secs(2));
         let story = Story::whole(&mut node, call).await;
         assert!(story.responded && story.log == "done", "{story:?}");
     };

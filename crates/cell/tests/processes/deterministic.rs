@@ -15,7 +15,7 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn call(component: &[u8], target: &str) -> Activation {
     let mut call = get(component, target);
-    (call.lease.start_by, call.lease.deadline) = (START + MILLISECOND, START + HOUR);
+    (call.lease.start_by.0, call.lease.deadline.0) = (START + MILLISECOND, START + HOUR);
     (call.limits.cpu, call.limits.memory) = (Span(50 * MILLISECOND), Size(8 << 20));
     call
 }

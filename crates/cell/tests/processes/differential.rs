@@ -15,7 +15,7 @@ use torpor_model::host_call::{
 };
 use torpor_model::key_value::{KeyValueCall, KeyValueOp as Op, KeyValueReply as Reply};
 use torpor_model::logs::Stream;
-use torpor_model::{Code, Digest};
+use torpor_model::{Code, Digest, MachineTime};
 use wasmtime_environ::wasmparser::{Parser, Payload};
 
 use crate::direct::runs_directly;
@@ -33,7 +33,7 @@ pub fn kept_whole(component: &[u8]) -> Vec<u8> {
 
 fn call(component: Digest, seed: u64) -> Activation {
     let mut call = Activation { component, ..get(&[], &format!("/{seed}")) };
-    call.lease.deadline = now() + PATIENCE / 2;
+    call.lease.deadline = MachineTime(now() + PATIENCE / 2);
     call.variables.insert("name".into(), "é".into());
     call.response_bytes_max = 100_000;
     call.request.method = ["POST", "HEAD", "PURGE"][seed as usize % 3].into();

@@ -8,7 +8,7 @@ use torpor_cell::{Compiler, DeterministicRunner, HostEvent, artifact, now};
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::call::Response;
 use torpor_model::host_call::{FromGuest, HostCall, HostReply};
-use torpor_model::{Code, Span};
+use torpor_model::{Code, MachineTime, Span};
 use wasmtime::{Engine, Precompiled};
 
 use crate::fixture::*;
@@ -102,7 +102,7 @@ async fn what_the_abi_forbids_is_a_trap() {
         result-outside result-misaligned wait-for-other no-case exit exit-with-code";
     let call = |what| {
         let mut call = get(TOUR, &format!("/misuse/{what}"));
-        call.lease.deadline = now() + PATIENCE;
+        call.lease.deadline = MachineTime(now() + PATIENCE);
         call
     };
     for (direct, whole) in both_ways(TOUR, misuses.split(' ').map(call).collect()).await {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torpor_cell::now;
 use torpor_model::activation::{Activation, Ending};
-use torpor_model::{Code, Span};
+use torpor_model::{Code, MachineTime, Span};
 
 use crate::direct::{both_ways, log_of};
 use crate::fixture::*;
@@ -53,7 +53,7 @@ async fn the_trailers_come_without_a_read_of_the_bodys_end() {
     let bodies: [&[u8]; 3] = [b"", b"small", &[7; 300_000]];
     let calls = bodies.map(|body| {
         let mut call = post(&format!("/read-exactly/{}", body.len()), body);
-        call.lease.deadline = now() + PATIENCE / 2;
+        call.lease.deadline = MachineTime(now() + PATIENCE / 2);
         call
     });
     for (ending, body) in alike(calls).await.into_iter().zip(bodies) {
@@ -136,7 +136,7 @@ async fn a_guest_that_never_completes_its_body_fails() {
     assert_failed(node.call(get(TOUR, "/trap-mid-body")).await, Code::GuestTrapped, "unreachable");
     for target in ["/write-too-soon", "/never-end"] {
         let mut call = get(TOUR, target);
-        call.lease.deadline = now() + Duration::from_millis(200);
+        call.lease.deadline = MachineTime(now() + Duration::from_millis(200));
         assert_failed(node.call(call).await, Code::DeadlineExceeded, "");
     }
     let mut call = get(TOUR, "/yield");

@@ -19,7 +19,7 @@ use torpor_model::activation::{
 use torpor_model::call::{Request, Response};
 use torpor_model::host_call::{FromGuest, HostFailure};
 use torpor_model::limits::BODY_BYTES_MAX;
-use torpor_model::{Code, Digest, Generation, Limits, ServiceId, Span};
+use torpor_model::{Code, Digest, Generation, Limits, MachineTime, ServiceId, Span};
 use torpor_packs::{Codec, Draft, Options, Packs, Reader, Wait};
 
 pub const CHILD: &str = env!("CARGO_BIN_EXE_cell-test-child");
@@ -78,10 +78,10 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         lease: ActivationLease {
             id: ActivationId(IDS.fetch_add(1, Ordering::Relaxed)),
             generation: Generation(1),
-            granted: now(),
-            turn_by: far,
-            start_by: far,
-            deadline: far,
+            granted: MachineTime(now()),
+            turn_by: MachineTime(far),
+            start_by: MachineTime(far),
+            deadline: MachineTime(far),
             may_be_extended: false,
         },
         service: ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() },

@@ -96,7 +96,7 @@ async fn the_deadline_stops_a_guest_that_runs_or_waits() {
         for target in ["/spin", "/sleep/4000000000"] {
             let mut call = get(probe, target);
             let deadline = now() + Duration::from_millis(50);
-            call.lease.deadline = deadline;
+            call.lease.deadline.0 = deadline;
             assert_failed(node.call(call).await, Code::DeadlineExceeded, "deadline");
             assert!(now() >= deadline);
         }
@@ -109,7 +109,7 @@ async fn a_deadline_that_may_be_extended_is_left_to_the_node() {
     for probe in [PROBE, PROBE_P3] {
         let overdue = |target| {
             let mut call = get(probe, target);
-            (call.lease.deadline, call.lease.may_be_extended) = (now(), true);
+            (call.lease.deadline.0, call.lease.may_be_extended) = (now(), true);
             call
         };
         assert_eq!(text(node.call(overdue("/sleep/50")).await), "slept");
@@ -143,7 +143,7 @@ async fn a_guest_does_not_start_after_start_by() {
     let mut node = one_cell(&[&traps_at_start]).await;
     for _cold_then_warm in 0..2 {
         let mut call = get(&traps_at_start, "/");
-        call.lease.start_by = now();
+        call.lease.start_by.0 = now();
         assert_eq!(node.call(call).await, Ending::TooLate);
     }
 }

@@ -23,7 +23,7 @@ async fn a_host_that_gets_no_more_calls_returns_what_large_bodies_took() {
     text(node.call(get(PROBE, "/counter")).await);
     let before = status_kib(node.pid, "RssAnon:");
     let mut call = get(PROBE, "/echo");
-    (call.request.body, call.lease.start_by) =
+    (call.request.body, call.lease.start_by.0) =
         (vec![1; (BODY_KIB << 10) as usize].into(), Instant(0));
     assert_eq!(node.call(call).await, Ending::TooLate);
     assert!(status_kib(node.pid, "VmHWM:") > before + BODY_KIB);

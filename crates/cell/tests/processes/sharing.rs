@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use torpor_cell::{HostEvent, now};
 use torpor_model::activation::{Activation, Ending};
-use torpor_model::{Code, Instant, Size};
+use torpor_model::{Code, Instant, MachineTime, Size};
 
 use crate::direct::TOUR;
 use crate::fixture::*;
@@ -43,10 +43,10 @@ async fn a_service_full_of_spinners_refuses_more_and_loads_nothing_for_them() {
     text(node.call(other_service).await);
 
     let mut refused = get(HELLO_P3, "/");
-    refused.lease.turn_by = now() + Duration::from_millis(100);
+    refused.lease.turn_by = MachineTime(now() + Duration::from_millis(100));
     let (turn_by, id) = (refused.lease.turn_by, node.run(refused));
     let finished = node.finished().await;
-    assert!(finished.id == id && now() >= turn_by);
+    assert!(finished.id == id && now() >= turn_by.0);
     assert!(finished.run.is_zero() && finished.wake.is_none());
     assert_failed(finished.ending, Code::Overloaded, "CPU");
 }
@@ -159,7 +159,7 @@ async fn calls_pass_another_tenants_large_bodies_on_the_way_to_their_host() {
     medium.request.body = vec![b'x'; 100_000].into();
     let calls = [large_echo("big"), large_echo("big"), medium, get(PROBE, "/counter")];
     let ids = calls.map(|mut call| {
-        call.lease.start_by = Instant(0);
+        call.lease.start_by = MachineTime(Instant(0));
         node.run(call)
     });
     signal(node.pid, Signal::CONT);
@@ -171,7 +171,7 @@ async fn calls_pass_another_tenants_large_bodies_on_the_way_to_their_host() {
 async fn a_body_whose_wait_ended_behind_its_tenants_others_is_refused_unsent() {
     let mut node = Node::start(&[PROBE]).await;
     let (first, mut second) = (node.run(large_echo("big")), large_echo("big"));
-    second.lease.turn_by = now();
+    second.lease.turn_by = MachineTime(now());
     let second = node.run(second);
     for _ in 0..2 {
         let finished = node.finished().await;

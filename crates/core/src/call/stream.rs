@@ -15,7 +15,7 @@ pub use self::message::StreamMessage;
 
 use torpor_model::call::Reply;
 use torpor_model::stream::{Frame, WINDOW_BYTES_MAX};
-use torpor_model::{Instant, Outcome};
+use torpor_model::{MachineTime, Outcome};
 
 /// Numbers the frames for the call's other node, and orders those from it.
 #[derive(Default)]
@@ -71,7 +71,7 @@ impl Credits {
 }
 
 /// What a reader that has a head gets in place of the call's reply.
-pub(super) fn last_frame(reply: Reply, valid_until: Instant) -> Frame {
+pub(super) fn last_frame(reply: Reply, valid_until: MachineTime) -> Frame {
     match reply.outcome {
         Outcome::Success(_) => Frame::Success(valid_until),
         Outcome::Problem(problem) => Frame::Reset(problem),

@@ -18,7 +18,7 @@ use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::upgrade;
-use torpor_model::{CallKey, Digest, Generation, GenerationRecord, Instant, Name, ServiceId};
+use torpor_model::{CallKey, Digest, Generation, GenerationRecord, MachineTime, Name, ServiceId};
 use torpor_state::certificates::CertificateReply;
 use torpor_state::map::{ClusterMap, Hash};
 use torpor_state::{Access, TenantAction, backup};
@@ -177,8 +177,8 @@ pub enum ControlRequest {
     /// A request that [changes](ControlRequest::changes) something, for as long as its token is good.
     UnderTokenLease {
         bearer: Bearer,
-        /// On the machine's clock. All steps of one client's request have the same.
-        expires: Instant,
+        /// All steps of one client's request have the same.
+        expires: MachineTime,
         request: Box<ControlRequest>,
     },
 }

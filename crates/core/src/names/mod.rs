@@ -208,7 +208,7 @@ impl Names {
 }
 
 fn reply(id: RequestId, found: Result<NameLease, Problem>, io: &mut Io) {
-    let on_machine = |it: NameLease| NameLease { until: io.peers.clock.on_machine(it.until), ..it };
+    let on_machine = |it: NameLease| NameLease { until: io.on_machine(it.until).0, ..it };
     let reply = found.map(on_machine).map(ControlReply::Name);
     io.effects.push(Effect::ControlReply { id, reply });
 }

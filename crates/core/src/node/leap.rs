@@ -6,21 +6,18 @@
 
 use std::time::Duration;
 
-use torpor_model::Instant;
-use torpor_model::host_call::HostReply;
+use torpor_model::{Instant, MachineTime};
 use torpor_state::planted::Bug;
 
 use super::Node;
 use crate::call::retry_result;
-use crate::event::Effect;
 use crate::io::Waiter;
-use crate::membership::peers::Clock;
 use crate::telemetry::note::Note;
 
 impl Node {
     /// What the node's clock reads when its machine's reads `time`.
     pub fn clock(&self, time: Instant) -> Instant {
-        self.io.peers.clock.reading_at(time)
+        self.io.peers.clock.reading_at(MachineTime(time))
     }
 
     pub(super) fn leap(&mut self, by: Duration) {
@@ -58,24 +55,5 @@ impl Node {
                 Waiter::Stream(id) => self.cells.give_fence(id, &self.leases, io),
             }
         }
-    }
-}
-
-pub(super) fn put_on_machine_clock(effect: &mut Effect, clock: &Clock) {
-    let convert = |time: &mut Instant| *time = clock.on_machine(*time);
-    match effect {
-        Effect::Reply { reply, .. } => convert(&mut reply.valid_until),
-        Effect::Run { activation, .. } => {
-            let lease = &mut activation.lease;
-            [&mut lease.granted, &mut lease.turn_by, &mut lease.start_by, &mut lease.deadline]
-                .into_iter()
-                .for_each(convert);
-        }
-        Effect::Answer { result: Ok(HostReply::Service { valid_until, .. }), .. }
-        | Effect::SendOutbound { valid_until, .. } => convert(valid_until),
-        Effect::Frame(_, frame) | Effect::GuestFrame { frame, .. } => {
-            frame.instant_mut().into_iter().for_each(convert)
-        }
-        _ => {}
     }
 }

@@ -280,8 +280,6 @@ impl Node {
         if has_polled {
             self.start_writes();
         }
-        let clock = &self.io.peers.clock;
-        self.io.effects.iter_mut().for_each(|effect| leap::put_on_machine_clock(effect, clock));
         match effects.is_empty() {
             true => std::mem::swap(effects, &mut self.io.effects),
             false => effects.append(&mut self.io.effects),
@@ -293,7 +291,7 @@ impl Node {
 
     /// A hint for the next events. A cell host `rests` if it sleeps, and has ample room.
     pub fn note_rests(&mut self, now: Instant, rests: impl Fn(HostId) -> bool) {
-        self.cells.note_rests(rests, self.io.peers.clock.reading_at(now));
+        self.cells.note_rests(rests, self.clock(now));
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -315,7 +313,7 @@ impl Node {
             self.io.peers.clock.next_due(),
         ];
         let soonest = self.next_tick.min(self.groups.next_due());
-        self.io.peers.clock.on_machine(calls.into_iter().chain(others).fold(soonest, Instant::min))
+        self.io.on_machine(calls.into_iter().chain(others).fold(soonest, Instant::min)).0
     }
 
     /// Returns whether a new map has closed some, which must be polled again.

@@ -254,7 +254,8 @@ impl Firings {
     pub fn replied(&mut self, id: RequestId, reply: FencedReply, io: &mut Io) {
         self.window.remove(id);
         let mut claimed = self.calling.remove(&id).expect("it is calling");
-        let reply = claimed.success.take().map_or_else(|| reply.release(io.now), |it| *it);
+        let reply =
+            claimed.success.take().map_or_else(|| reply.release(io.on_machine(io.now)), |it| *it);
         self.conclude(claimed, reply, io);
     }
 

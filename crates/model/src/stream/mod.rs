@@ -20,7 +20,7 @@ pub use self::writer::Writer;
 use crate::activation::ActivationId;
 use crate::call::Headers;
 use crate::host_call::HostCallId;
-use crate::{Instant, Problem};
+use crate::{MachineTime, Problem};
 
 /// So much of a body needs no room in a budget, because every open call is allowed for it.
 pub const FREE_BYTES: usize = 2 << 10;
@@ -68,9 +68,9 @@ pub enum Frame {
     // From the nodes, to the reader of a guest's response.
     /// The holder's route lease has had no gap since the call began, and lasts until then.
     /// To the reader of an outbound request: its guest may act until then.
-    Fence(Instant),
+    Fence(MachineTime),
     /// The call has succeeded, if this is read before then.
-    Success(Instant),
+    Success(MachineTime),
 }
 
 impl Frame {
@@ -86,10 +86,6 @@ impl Frame {
 
     pub fn data_mut(&mut self) -> Option<&mut Bytes> {
         if let Frame::Data(bytes) = self { Some(bytes) } else { None }
-    }
-
-    pub fn instant_mut(&mut self) -> Option<&mut Instant> {
-        if let Frame::Fence(until) | Frame::Success(until) = self { Some(until) } else { None }
     }
 }
 

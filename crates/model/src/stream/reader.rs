@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::{FRAME_BYTES, FREE_BYTES, Frame, WINDOW_BYTES_MAX};
 use crate::call::Headers;
-use crate::{Code, Instant, Problem};
+use crate::{Code, Instant, MachineTime, Problem};
 
 /// For a body that trickles, and for one that has filled its head's part.
 const FIRST_WINDOW_BYTES: usize = 16 << 10;
@@ -78,7 +78,7 @@ impl Reader {
     pub(super) fn receive(&mut self, frame: Frame) {
         let cost = frame.cost();
         match frame {
-            Frame::Fence(until) if !matches!(self.outcome, Some(Err(_))) => {
+            Frame::Fence(MachineTime(until)) if !matches!(self.outcome, Some(Err(_))) => {
                 self.fence = self.fence.map(|it| it.max(until));
                 self.asked_for_fence = Said::No;
             }
@@ -91,7 +91,9 @@ impl Reader {
                 self.outcome = is_request.then_some(Ok(Instant::NEVER));
             }
             Frame::Reset(problem) => self.fail(problem),
-            Frame::Success(until) if self.taken == Said::Yes => self.outcome = Some(Ok(until)),
+            Frame::Success(MachineTime(until)) if self.taken == Said::Yes => {
+                self.outcome = Some(Ok(until))
+            }
             Frame::Success(_) => self.fail(wrong_length()),
             Frame::Credit(_) | Frame::AskFence | Frame::Taken | Frame::Fence(_) => {}
         }

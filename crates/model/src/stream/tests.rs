@@ -2,6 +2,7 @@ use std::task::Poll;
 
 use super::*;
 use crate::Code;
+use crate::Instant;
 
 const FENCE: Instant = Instant(100);
 const EARLY: Instant = Instant(99);
@@ -52,7 +53,7 @@ fn a_body_passes_whole_through_any_window_and_ends_only_with_its_success() {
     for room in [0, 5000, usize::MAX] {
         let mut pair = Pair { room, ..Pair::new(&body, None) };
         assert!(pair.run(EARLY).is_pending() && pair.got == body && pair.guest.writer.is_taken());
-        pair.client.receive(Frame::Success(FENCE));
+        pair.client.receive(Frame::Success(MachineTime(FENCE)));
         assert_eq!(pair.run(EARLY), Poll::Ready(Ok(Piece::End([("grpc-status", "0")].into()))));
     }
 }
@@ -62,15 +63,18 @@ fn nothing_is_read_after_the_fence_until_there_is_a_later_one() {
     let mut pair = Pair::new(b"abc", None);
     assert!(pair.run(FENCE).is_pending() && pair.run(FENCE).is_pending());
     assert_eq!((pair.got.len(), pair.asked), (0, 1));
-    pair.client.receive(Frame::Fence(Instant(101)));
+    pair.client.receive(Frame::Fence(MachineTime(Instant(101))));
     assert!(pair.run(FENCE).is_pending() && pair.got == b"abc");
 }
 
 #[test]
 fn the_last_byte_of_a_declared_length_needs_a_success_in_time() {
     let lost = Frame::Reset(Code::LeaseLost.because(""));
-    for (last, got) in [(Frame::Success(FENCE), "abc"), (Frame::Success(EARLY), "ab"), (lost, "ab")]
-    {
+    for (last, got) in [
+        (Frame::Success(MachineTime(FENCE)), "abc"),
+        (Frame::Success(MachineTime(EARLY)), "ab"),
+        (lost, "ab"),
+    ] {
         let mut pair = Pair::new(b"abc", Some(3));
         assert!(pair.run(EARLY).is_pending());
         pair.client.receive(last);
@@ -105,7 +109,7 @@ fn each_piece_of_an_outbound_request_and_its_end_wait_for_a_fence() {
     for (now, piece) in [(10, Piece::Data("one".into())), (20, Piece::End(Headers::default()))] {
         assert!(reader.read(Instant(now), |_| true).is_pending());
         assert_eq!(std::iter::from_fn(|| reader.transmit()).last(), Some(Frame::AskFence));
-        reader.receive(Frame::Fence(Instant(now + 10)));
+        reader.receive(Frame::Fence(MachineTime(Instant(now + 10))));
         assert_eq!(reader.read(Instant(now), |_| true), Poll::Ready(Ok(piece)));
     }
 }

@@ -18,7 +18,7 @@ use torpor_core::gate::Door;
 use torpor_fair::Budget;
 use torpor_model::call::Call;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, Name, Problem, ServiceId};
+use torpor_model::{Instant, MachineTime, Name, Problem, ServiceId};
 
 use super::Input;
 use super::executor::Executor;
@@ -175,7 +175,7 @@ impl CallThread {
                 clients.remove(&id);
             } else if let Some(client) = clients.get_mut(&id) {
                 let (call, arrived) = client.unposted.take().expect("a call is queued once");
-                batch.push(Input::Call { id, call, arrived });
+                batch.push(Input::Call { id, call, arrived: MachineTime(arrived) });
             }
         })
     }

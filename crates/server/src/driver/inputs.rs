@@ -18,7 +18,7 @@ use torpor_core::wire::Lane;
 use torpor_fair::{Budget, Permit};
 use torpor_model::api::{ClusterStatus, NodeStatus};
 use torpor_model::call::Call;
-use torpor_model::{Instant, Problem};
+use torpor_model::{MachineTime, Problem};
 
 use super::call_thread::{CallThread, control_id};
 use super::executor::Executor;
@@ -50,7 +50,7 @@ pub(crate) enum Input {
     Event { event: Box<Event>, _claim: Option<Permit> },
     Host(HostEvent),
     Frame(torpor_core::event::Port, torpor_model::stream::Frame),
-    Call { id: RequestId, call: Box<Call>, arrived: Instant },
+    Call { id: RequestId, call: Box<Call>, arrived: MachineTime },
     HungUp { id: RequestId },
     Control { id: RequestId, request: Box<ControlRequest>, client: Box<ControlClient> },
     AlarmRang,

@@ -9,7 +9,7 @@ use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::{Permit, Tenant};
 use torpor_model::call::Call;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, Problem, ServiceId};
+use torpor_model::{Instant, MachineTime, Problem, ServiceId};
 
 use super::call_thread::{CallThread, behind};
 use super::inputs::{ControlClient, ControlResult, Input, Inputs};
@@ -122,9 +122,11 @@ impl<'a> ControlSeat<'a> {
         let (ControlSeat { inputs, claim, bearer, expires }, (answer, reply)) =
             (self, oneshot::channel());
         let request = match bearer.filter(|_| request.changes()) {
-            Some(bearer) => {
-                ControlRequest::UnderTokenLease { bearer, expires, request: request.into() }
-            }
+            Some(bearer) => ControlRequest::UnderTokenLease {
+                bearer,
+                expires: MachineTime(expires),
+                request: request.into(),
+            },
             None => request,
         };
         let (request, client) =

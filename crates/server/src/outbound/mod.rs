@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
 use torpor_model::host_call::{Egress, HostCallId};
-use torpor_model::{Instant, Name};
+use torpor_model::{MachineTime, Name};
 use torpor_state::map::ClusterMap;
 
 use self::client::Client;
@@ -99,8 +99,8 @@ impl Outbound {
         self.shared.client.dialer.listeners.follow(&map.members);
     }
 
-    pub fn send(&self, id: HostCallId, tenant: Name, outbound: Egress, valid_until: Instant) {
-        let shared = self.shared.clone();
+    pub fn send(&self, id: HostCallId, tenant: Name, outbound: Egress, fence: MachineTime) {
+        let (shared, valid_until) = (self.shared.clone(), fence.0);
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {

@@ -9,7 +9,7 @@ use torpor_core::telemetry::calls::Begun;
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallIds, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
-use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
+use torpor_model::{CallKey, Code, Instant, MachineTime, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
 
 use crate::clock::longest;
@@ -92,7 +92,7 @@ impl World {
         self.clients.calls.get_mut(&id).expect("it is open").begun =
             Some(Begun::of(&call, Origin::Client, arrived));
         if !is_awake || self.clients.doors.admits(entry, id, &call, arrived) {
-            self.tell(entry, Event::Call { id, call, arrived });
+            self.tell(entry, Event::Call { id, call, arrived: MachineTime(arrived) });
         } else {
             self.reach(Rare::RefusedAtDoor);
             let refusal = Reply::unrecorded(Overload::CoreQueue.into(), call.key.is_some());
@@ -191,7 +191,7 @@ impl World {
                 now,
             );
             let confirmed = fenced.is_confirmed.then_some(entry);
-            self.take_reply(id, fenced.release(now), confirmed);
+            self.take_reply(id, fenced.release(MachineTime(now)), confirmed);
         } else if !self.clients.hung_up.remove(&id) {
             self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
         }

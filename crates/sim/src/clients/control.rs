@@ -6,7 +6,7 @@ use torpor_core::event::{Event, RequestId};
 use torpor_model::api::{Change, Page, ServiceSummary};
 use torpor_model::secret::SealedSecrets;
 use torpor_model::{
-    Code, Executed, Generation, GenerationRecord, Instant, Name, Problem, ServiceId,
+    Code, Executed, Generation, GenerationRecord, Instant, MachineTime, Name, Problem, ServiceId,
 };
 use torpor_state::map::NodeId;
 use torpor_state::timing::CHANGE_WITHIN;
@@ -50,7 +50,7 @@ impl World {
         let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
         self.clients.requests.insert(id, open);
         if let Some(bearer) = bearer {
-            let expires = self.machines[entry].clock.read(self.now) + CHANGE_WITHIN;
+            let expires = MachineTime(self.clock(entry) + CHANGE_WITHIN);
             request = ControlRequest::UnderTokenLease { bearer, expires, request: request.into() };
         }
         self.tell(entry, Event::Control { id, request });

@@ -155,7 +155,7 @@ impl World {
             let id = HostCallId { activation: activation.lease.id, number: 0 };
             let own_limit = self.clock(node) + activation.limits.timeout.0;
             let limit =
-                if goes_on(&activation.request) { own_limit } else { activation.lease.deadline };
+                if goes_on(&activation.request) { own_limit } else { activation.lease.deadline.0 };
             let (deadline, actor) = (self.machines[node].clock.when(limit), actor.clone());
             let (service, ends) = (
                 activation.service.clone(),

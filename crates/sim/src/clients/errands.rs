@@ -17,7 +17,7 @@ use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, Outbound, ServiceCall,
 };
 use torpor_model::limits::CALL_DEPTH_MAX;
-use torpor_model::{Instant, Name, Revision, ServiceId};
+use torpor_model::{MachineTime, Name, Revision, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::CallDraft;
@@ -132,7 +132,7 @@ impl World {
         let sound = caller.map_or(name.is_none() && depth == 0, |caller| {
             name == Some(caller.service.as_str().as_bytes())
                 && (depth == caller.depth + 1 && depth <= CALL_DEPTH_MAX)
-                && lease.deadline - self.clock(node) <= caller.time_left
+                && lease.deadline.0 - self.clock(node) <= caller.time_left
         });
         if !sound {
             self.fail("WrongCaller", format!("{caller:?} led to {request:?} under {lease:?}"));
@@ -154,7 +154,7 @@ impl World {
             guests::goes_on(request) || above.is_some_and(|it| it.outlives_deadline);
         let time_left = match outlives_deadline {
             true => activation.limits.timeout.0,
-            false => lease.deadline - self.clock(node),
+            false => lease.deadline.0 - self.clock(node),
         };
         let name: Name = callee.parse().expect("it is a service's name");
         let id = ServiceId { tenant: service.tenant.clone(), service: name.clone() };
@@ -187,8 +187,12 @@ impl World {
             _ if !self.clients.calls.contains_key(&id) => {}
             Some(Ok(HostReply::Service { reply, valid_until })) => {
                 self.count_ending(format!("guest's call: {}", reply.kind().as_str()));
-                let confirmed = (valid_until == Instant::NEVER).then_some(node);
-                self.take_reply(id, reply.fenced(valid_until, self.clock(node)), confirmed);
+                let confirmed = (valid_until == MachineTime::NEVER).then_some(node);
+                self.take_reply(
+                    id,
+                    reply.fenced(valid_until, MachineTime(self.clock(node))),
+                    confirmed,
+                );
             }
             _ => self.end_call(id, Ending::HungUp),
         }

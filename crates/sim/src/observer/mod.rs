@@ -23,7 +23,7 @@ use torpor_core::wire::{
     SubleaseMessage,
 };
 use torpor_model::activation::Activation;
-use torpor_model::{Digest, Instant, Name, ServiceId};
+use torpor_model::{Digest, Instant, MachineTime, Name, ServiceId};
 use torpor_state::disk::{LogEntry, Write};
 use torpor_state::map::{GroupId, Hash, NodeId};
 
@@ -243,7 +243,7 @@ impl World {
     }
 
     fn observe_order(&mut self, node: NodeId, activation: &Activation) {
-        if activation.lease.deadline > self.clock(node) + self.setup.workload.timeout {
+        if activation.lease.deadline > MachineTime(self.clock(node) + self.setup.workload.timeout) {
             self.fail("TimeoutIgnored", format_args!("n{} ran {activation:?}", node.0));
         }
     }

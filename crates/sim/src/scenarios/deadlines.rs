@@ -166,7 +166,14 @@ mod tests {
         let answer = world.wait_on(RECOVERY, |world, then| {
             let (id, mut call) = world.open_call(*entry, draft, then);
             call.uncertainty = uncertainty;
-            world.tell(*entry, Event::Call { id, call, arrived: world.clock(*entry) - age });
+            world.tell(
+                *entry,
+                Event::Call {
+                    id,
+                    call,
+                    arrived: torpor_model::MachineTime(world.clock(*entry) - age),
+                },
+            );
         });
         answer.unwrap().unwrap()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_model::call::{Call, CallIds, Reply};
 use torpor_model::stream::{Duplex, Frame, Piece, Reader, Streams};
-use torpor_model::{Instant, Outcome, Problem, ServiceId};
+use torpor_model::{Instant, MachineTime, Outcome, Problem, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::{Behaviour, StreamEnding, content, request};
@@ -70,7 +70,10 @@ impl World {
         self.streaming
             .clients
             .insert(number, Client { entry, draft, duplex, has_head: false, is_resting: false });
-        self.tell(entry, Event::Call { id: RequestId(number), call, arrived: self.clock(entry) });
+        self.tell(
+            entry,
+            Event::Call { id: RequestId(number), call, arrived: MachineTime(self.clock(entry)) },
+        );
         number
     }
 
@@ -84,7 +87,7 @@ impl World {
         if std::mem::replace(&mut client.has_head, true) {
             return self.fail("AnsweredTwice", format_args!("stream {call} got a second reply"));
         }
-        match begin(&mut client.duplex.reader, reply.release(Instant(0)), fence) {
+        match begin(&mut client.duplex.reader, reply.release(MachineTime(Instant(0))), fence) {
             Ok(()) => self.read_stream(call),
             Err(problem) => self.end_stream(call, StreamEnding::Broken(problem.code)),
         }

@@ -65,7 +65,7 @@ impl World {
         if !self.load(node, host, activation.component) {
             return self.end_streaming_guest(cell, Ending::CodeUnusable);
         }
-        if self.clock(node) >= activation.lease.start_by {
+        if self.clock(node) >= activation.lease.start_by.0 {
             return self.end_streaming_guest(cell, Ending::TooLate);
         }
         self.observe_stream_start(call, node, &activation.service);
@@ -165,7 +165,7 @@ impl World {
             };
             let begun = match result {
                 Ok(HostReply::Service { reply, valid_until }) => {
-                    clients::begin(&mut duplex.reader, reply, valid_until)
+                    clients::begin(&mut duplex.reader, reply, valid_until.0)
                 }
                 other => Err(Code::Forbidden.because(format!("{other:?}"))),
             };

@@ -15,7 +15,9 @@
 use std::time::Duration;
 
 use torpor_model::call::{Call, CallUid, LedgerStatus, Reply};
-use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem, ServiceId};
+use torpor_model::{
+    Code, Executed, Instant, MachineTime, Name, Outcome, OutcomeKind, Problem, ServiceId,
+};
 use torpor_state::map::{Hash, NodeId, home};
 
 use crate::call::holder::lease::FIRST_CALL_LEASE;
@@ -307,13 +309,13 @@ impl Client {
             // No second clock has borne out a refusal's route.
             (reply.generation, reply.side) = (None, None);
         }
-        let redirects = self.redirects;
+        let (valid_until, redirects) = (io.on_machine(valid_until), self.redirects);
         self.give(FencedReply { reply, valid_until, is_confirmed: false, redirects }, io);
     }
 
     /// The entry's own check was the last, because the guest goes on in the belief that it passed.
     pub fn reply_confirmed(self, reply: Reply, io: &mut Io) {
-        let (valid_until, redirects) = (Instant::NEVER, self.redirects);
+        let (valid_until, redirects) = (MachineTime::NEVER, self.redirects);
         self.give(FencedReply { reply, valid_until, is_confirmed: true, redirects }, io);
     }
 

@@ -3,7 +3,7 @@
 
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::stream::Frame;
-use torpor_model::{Code, Instant};
+use torpor_model::{Code, Instant, MachineTime};
 use torpor_state::map::{Hash, NodeId};
 use torpor_state::planted::Bug;
 
@@ -42,7 +42,7 @@ impl Entry {
         let is_hasty = io.planted(Bug::EndIsSuccess) && frame == Frame::Taken;
         let message = StreamMessage::ToHolder(dispatched.stream().number(&frame), frame);
         message.send(dispatched.holder, id, Hash::of_tenant(&dispatched.service.tenant), io);
-        is_hasty.then_some(Frame::Success(Instant::NEVER))
+        is_hasty.then_some(Frame::Success(MachineTime::NEVER))
     }
 
     /// Whoever has the request's body takes this refusal as the sign to collect it, and to call again.

@@ -19,7 +19,7 @@ use torpor_model::host_call::{
     HostResult, OPEN_HOST_CALLS_MAX,
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
-use torpor_model::{Code, Instant, Name, Problem};
+use torpor_model::{Code, Instant, MachineTime, Name, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Access, Point, ShardResponse, Written};
@@ -306,7 +306,7 @@ impl HostCalls {
         self.nested.remove(request);
         let problem = Code::LeaseLost
             .because("no shard said in time whether the callee ran before a recovery");
-        let (reply, valid_until) = (Reply::unrecorded(problem, false), Instant::NEVER);
+        let (reply, valid_until) = (Reply::unrecorded(problem, false), MachineTime::NEVER);
         io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
     }
 
@@ -526,7 +526,8 @@ impl Pending {
                 let valid_until = fence.min(io.now + CHECK_LASTS.max(2 * (io.now - *requested)));
                 let is_unfenced =
                     matches!(**outbound, Egress::Socket(_)) && io.planted(Bug::UnfencedConnection);
-                let valid_until = if is_unfenced { Instant::NEVER } else { valid_until };
+                let valid_until =
+                    if is_unfenced { MachineTime::NEVER } else { io.on_machine(valid_until) };
                 let (tenant, outbound) = (self.tenant.clone(), outbound.clone());
                 io.effects.push(Effect::SendOutbound { id, tenant, outbound, valid_until });
             }

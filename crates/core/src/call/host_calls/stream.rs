@@ -3,7 +3,7 @@
 
 use torpor_model::host_call::{HostCallId, HostFailure, HostReply, HostResult, NetworkFailure};
 use torpor_model::stream::Frame;
-use torpor_model::{Code, Instant};
+use torpor_model::{Code, Instant, MachineTime};
 use torpor_state::planted::Bug;
 
 use super::{HostCalls, Pending, Work};
@@ -63,12 +63,12 @@ pub(super) fn fence_body(id: HostCallId, fence: Instant, io: &mut Io) {
         false => fence.min(io.now + CHECK_LASTS),
         true => Instant::NEVER,
     };
-    io.effects.push(Effect::Frame(Port::Server(id), Frame::Fence(until)));
+    io.effects.push(Effect::Frame(Port::Server(id), Frame::Fence(io.on_machine(until))));
 }
 
 pub(super) fn abort(id: HostCallId, io: &mut Io) {
     if io.planted(Bug::CutUploadEnds) {
-        let frames = [Frame::End(Default::default()), Frame::Fence(Instant::NEVER)];
+        let frames = [Frame::End(Default::default()), Frame::Fence(MachineTime::NEVER)];
         return io.effects.extend(frames.map(|frame| Effect::Frame(Port::Server(id), frame)));
     }
     io.effects.push(Effect::AbortOutbound(id));
@@ -86,7 +86,7 @@ pub(super) fn last_frame(result: HostResult) -> Frame {
         Ok(HostReply::Service { reply, valid_until }) => {
             return stream::last_frame(reply, valid_until);
         }
-        Ok(_) => return Frame::Success(Instant::NEVER),
+        Ok(_) => return Frame::Success(MachineTime::NEVER),
         Err(HostFailure::Problem(problem)) => problem,
         Err(HostFailure::Network(NetworkFailure::ResponseTimeout, _)) => {
             Code::DeadlineExceeded.because("the server sent no more in time")

@@ -26,6 +26,8 @@ pub enum StreamMessage {
     },
     /// The request's body was to follow, but its revision takes only whole ones. Nothing has run.
     WantWhole,
+    /// Becomes a [`Frame::Fence`] at the entry.
+    Fence(Instant),
 }
 
 impl StreamMessage {

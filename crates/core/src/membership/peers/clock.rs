@@ -18,7 +18,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use torpor_model::Instant;
+use torpor_model::{Instant, MachineTime};
 use torpor_state::map::NodeId;
 use torpor_state::planted::{Bug, Planted};
 
@@ -118,12 +118,12 @@ impl Clock {
     }
 
     /// What this clock reads when the machine's reads `time`.
-    pub fn reading_at(&self, time: Instant) -> Instant {
-        time + self.leapt
+    pub fn reading_at(&self, time: MachineTime) -> Instant {
+        time.0 + self.leapt
     }
 
-    pub fn on_machine(&self, reading: Instant) -> Instant {
-        if reading == Instant::NEVER { reading } else { reading - self.leapt }
+    pub fn on_machine(&self, reading: Instant) -> MachineTime {
+        MachineTime(if reading == Instant::NEVER { reading } else { reading - self.leapt })
     }
 
     /// Whether it has missed no pause before `time`. If that is not known yet, a peer is asked.

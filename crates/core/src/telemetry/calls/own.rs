@@ -35,7 +35,7 @@ impl OwnCalls {
 
     pub fn replied(&mut self, id: RequestId, fenced: &FencedReply, io: &mut Io) {
         let Some(mut open) = self.0.swap_remove(&id) else { return };
-        let mut reply = fenced.reply.clone().fenced(fenced.valid_until, io.now);
+        let mut reply = fenced.reply.clone().fenced(fenced.valid_until, io.on_machine(io.now));
         if reply.ledger_status.is_head() {
             open.head = Some(Box::new(reply.completed(Ok(Default::default()))));
             self.0.insert(id, open);
@@ -57,5 +57,5 @@ impl OwnCalls {
 
 /// Records are on the machine's clock, as a driver's are.
 fn now(io: &Io) -> Instant {
-    io.peers.clock.on_machine(io.now)
+    io.on_machine(io.now).0
 }

@@ -10,7 +10,7 @@ use torpor_fair::Permit;
 use torpor_model::call::Call;
 use torpor_model::limits::BODY_BYTES_MAX;
 use torpor_model::stream::{Streams, WHOLE_BYTES_MAX};
-use torpor_model::{Limits, Name, Problem};
+use torpor_model::{Limits, MachineTime, Name, Problem};
 
 use super::CallEdge;
 use super::addressing::request;
@@ -107,7 +107,8 @@ impl CallEdge {
         let open = || self.inputs.open_end(Port::Client(id));
         let stream = fenced.stream_fence().map(|fence| (id, end.unwrap_or_else(open), fence));
         place.wanted(tenant, fenced.body_bytes()).into_iter().for_each(|it| slot.table.reclaim(it));
-        let (redirects, reply) = (fenced.redirects, keep(fenced.release(now()), place));
+        let (redirects, reply) =
+            (fenced.redirects, keep(fenced.release(MachineTime(now())), place));
         Ended { reply, redirects, stream }
     }
 

@@ -8,7 +8,7 @@ use torpor_check::history::Answer;
 use torpor_core::control::{ControlReply, ControlRequest, DomainRequest};
 use torpor_core::event::Event;
 use torpor_model::domain::Host;
-use torpor_model::{Code, Instant, ServiceId};
+use torpor_model::{Code, Instant, MachineTime, ServiceId};
 use torpor_state::map::{Hash, NodeId};
 
 use crate::audit::RECOVERY;
@@ -125,7 +125,7 @@ impl Domain {
         };
         let (id, mut call) = world.open_call(entry, draft, Box::new(then));
         call.request.authority = self.host.as_str().into();
-        world.tell(entry, Event::Call { id, call, arrived: world.clock(entry) });
+        world.tell(entry, Event::Call { id, call, arrived: MachineTime(world.clock(entry)) });
     }
 
     /// Through any nodes, and now and then with a guess among `services`.

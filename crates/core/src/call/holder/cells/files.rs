@@ -80,7 +80,7 @@ impl Cells {
             prefix_bytes: prefix.trim_end_matches('/').len(),
             other_prefixes: others.cloned().collect(),
             files: files.clone(),
-            refuse_by: accepted.deadline.refuse_by(),
+            refuse_by: io.on_machine(accepted.deadline.refuse_by()),
             response_bytes_max: pinned.response_bytes_max(),
             request: Request { body: Default::default(), ..accepted.call.request.clone() },
         })));

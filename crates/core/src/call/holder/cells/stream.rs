@@ -170,7 +170,7 @@ impl Cells {
             Fence::Until(until) => {
                 stream.fence = until;
                 let until = io.peers.translate_proven(id.entry, until, io.now);
-                admitted.tell_entry(Frame::Fence(until), io);
+                admitted.pinned.accepted.tell_stream(StreamMessage::Fence(until), io);
             }
             Fence::Unchecked => {}
             Fence::Lapsed => self.stop(id, LAPSED, io),

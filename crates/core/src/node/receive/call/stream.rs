@@ -69,6 +69,10 @@ impl Node {
             StreamMessage::Head { reply, fence } => {
                 self.entry.pass_head(from, id, (*reply, fence), io)
             }
+            StreamMessage::Fence(until) => {
+                let frame = Frame::Fence(io.on_machine(until));
+                self.receive_stream(call, StreamMessage::ToEntry(0, frame));
+            }
             StreamMessage::WantWhole => self.entry.want_whole(id, io),
         }
     }
