@@ -20,8 +20,8 @@ use super::tables;
 use super::translated::{Translated, translate};
 use crate::detail::plain;
 use crate::engine::{
-    COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, TABLE_ELEMENTS_MAX,
-    TABLES_PER_CELL,
+    COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, Profile,
+    TABLE_ELEMENTS_MAX, TABLES_PER_CELL,
 };
 use crate::guest::{Handler, Linker};
 
@@ -42,6 +42,11 @@ pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
     let build = || {
         ensure!(sections_are_whole(bytes), "the file is truncated: it ends inside a section");
         let needs = Needs::of(linker.engine(), bytes)?;
+        let needs = match Profile::for_component(bytes) {
+            // Wasmtime's pool cannot count a call's stacks as it runs.
+            Profile::Mapped => Needs { component_instances: needs.blocking_instances, ..needs },
+            _ => needs,
+        };
         needs.check_fit().context("the component does not fit a cell")?;
         let component =
             compile(linker.engine(), bytes).context("the component cannot be compiled")?;
@@ -119,6 +124,8 @@ fn sections_are_whole(bytes: &[u8]) -> bool {
 #[derive(Default)]
 struct Needs {
     component_instances: u64,
+    /// With those that hold no code, and only pass calls on to the host or through an adapter.
+    blocking_instances: u64,
     core_instances: u64,
     function_types: u64,
     memories: u64,
@@ -135,8 +142,8 @@ impl Needs {
 
     fn add_up(Translated { translation, modules, types }: Translated) -> Result<Needs> {
         let mut needs = Needs::default();
-        // One that only passes calls on, to the host or through an adapter, can block as well.
-        let mut owners =
+        let mut owners = BTreeSet::new();
+        let mut callers =
             BTreeSet::from_iter(translation.component.options.values().map(|it| it.instance));
         for initializer in &translation.component.initializers {
             if let GlobalInitializer::InstantiateModule(module, owner) = initializer {
@@ -145,14 +152,20 @@ impl Needs {
                 };
                 needs.add(&modules[*index].module);
                 owners.extend(*owner);
-                owners.extend(imports.iter().filter_map(|import| match import {
+                callers.extend(imports.iter().filter_map(|import| match import {
                     CoreDef::InstanceFlags(instance) => Some(*instance),
                     _ => None,
                 }));
             }
         }
         let function_types = types.module_types_builder().wasm_types().count() as u64;
-        Ok(Needs { component_instances: owners.len() as u64, function_types, ..needs })
+        let blocking_instances = owners.union(&callers).count() as u64;
+        Ok(Needs {
+            component_instances: owners.len() as u64,
+            blocking_instances,
+            function_types,
+            ..needs
+        })
     }
 
     fn add(&mut self, module: &Module) {
@@ -263,7 +276,9 @@ mod tests {
                      (func $tail (param i32) (return_call $run (local.get 0)))
                      (func $run (export "run") (param i32) (if (local.get 0) (then {call} {WORK}))))"#
             );
-            let module = wasmtime::Module::new(&engine, wat::parse_str(text).unwrap()).unwrap();
+            let binary = wat::parse_str(text).unwrap();
+            let checked = bulk::in_steps(&binary, engine.get_wasm_features());
+            let module = wasmtime::Module::from_binary(&engine, &checked).unwrap();
             let mut store = Store::new(&engine, 0);
             let ty = wasmtime::GlobalType::new(wasmtime::ValType::I32, wasmtime::Mutability::Var);
             let work = wasmtime::Global::new(&mut store, ty, 0.into()).unwrap();

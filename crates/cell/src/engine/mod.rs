@@ -25,6 +25,7 @@ pub(crate) use self::image_file::ImageFile;
 pub(crate) use self::mapping::{Mapping, READ_WRITE};
 pub(crate) use self::memories::Memories;
 pub(crate) use self::profile::Profile;
+pub(crate) use self::stacks::StackCount;
 use self::stacks::Stacks;
 pub(crate) use self::start::{Start, is_starting, starting};
 
@@ -49,7 +50,7 @@ pub(crate) const MEMORIES_PER_CELL: u32 = 4;
 pub(crate) const TABLES_PER_CELL: u32 = 16;
 pub(crate) const TABLE_ELEMENTS_MAX: usize = 128 * KIB;
 pub(crate) const CORE_INSTANCES_PER_CELL: u32 = 128;
-/// Component instances that hold core code or pass calls on. Each can be blocked on a stack of its own.
+/// Component instances that hold core code. Each can be blocked on a stack of its own.
 pub(crate) const COMPONENT_INSTANCES_PER_CELL: u32 = 4;
 /// The spares are for Wasmtime's own work, such as instantiating and lowering values.
 const STACKS_PER_CELL: u32 = COMPONENT_INSTANCES_PER_CELL + 2;

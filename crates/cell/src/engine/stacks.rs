@@ -1,6 +1,7 @@
 //! Stacks for engines that have no pool. As in Wasmtime's pool, they are reused as they are: a
 //! guest cannot read the machine's stack.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -8,7 +9,7 @@ use rustix::param::page_size;
 use wasmtime::{Result, StackCreator, StackMemory, ensure};
 
 use super::mapping::{Mapping, READ_WRITE};
-use super::{Footprint, IDLE_CELLS_MAX};
+use super::{Footprint, IDLE_CELLS_MAX, STACKS_PER_CELL};
 
 #[derive(Clone)]
 pub(crate) struct Stacks(Arc<Mutex<Shelf>>);
@@ -24,6 +25,30 @@ struct Shelf {
 struct Stack {
     mapping: Option<Mapping>,
     stacks: Stacks,
+    _count: Option<StackCount>,
+}
+
+/// Keeps one call to its cell's stacks. Each of those holds a clone.
+#[derive(Clone, Default)]
+pub(crate) struct StackCount(Arc<()>);
+
+thread_local! {
+    /// Of the call whose turn it is. Wasmtime asks for a stack with no word of the call.
+    static COUNT: RefCell<Option<StackCount>> = const { RefCell::new(None) };
+}
+
+impl StackCount {
+    pub fn during<T>(&self, turn: impl FnOnce() -> T) -> T {
+        COUNT.set(Some(self.clone()));
+        let result = turn();
+        COUNT.set(None);
+        result
+    }
+
+    /// In a turn, beside the call's own handle and the thread's.
+    fn stacks(&self) -> usize {
+        Arc::strong_count(&self.0) - 2
+    }
 }
 
 impl Stacks {
@@ -39,6 +64,11 @@ impl Stacks {
 // SAFETY: each stack is lent to one fiber at a time, and is aligned and guarded.
 unsafe impl StackCreator for Stacks {
     fn new_stack(&self, bytes: usize, zeroed: bool) -> Result<Box<dyn StackMemory>> {
+        let _count = COUNT.with_borrow(Clone::clone);
+        ensure!(
+            _count.as_ref().is_none_or(|it| it.stacks() <= STACKS_PER_CELL as usize),
+            "more than {STACKS_PER_CELL} of the guest's composed components wait at once"
+        );
         let (bytes, mut shelf) = (page_size() + bytes, self.shelf());
         let mapping = match shelf.idle.pop() {
             Some(mapping) => mapping,
@@ -52,7 +82,7 @@ unsafe impl StackCreator for Stacks {
         };
         assert!(mapping.bytes() == bytes && !zeroed);
         Footprint::note_stack(mapping.at(0), bytes);
-        Ok(Box::new(Stack { mapping: Some(mapping), stacks: self.clone() }))
+        Ok(Box::new(Stack { mapping: Some(mapping), stacks: self.clone(), _count }))
     }
 }
 

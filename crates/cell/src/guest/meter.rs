@@ -12,7 +12,7 @@ use torpor_model::{Code, Problem, Span};
 
 use super::memory::Rest;
 use super::{HostLink, Machine, fault};
-use crate::engine::Footprint;
+use crate::engine::{Footprint, StackCount};
 
 pub(super) async fn run<T>(
     machine: &dyn Machine,
@@ -25,6 +25,7 @@ pub(super) async fn run<T>(
     let mut guest = pin!(tokio::task::unconstrained(guest));
     let (holding, mut used) = (&link.holding, Duration::ZERO);
     let (mut footprint, mut rest) = (Footprint::default(), None::<Rest>);
+    let stacks = StackCount::default();
     let metered = poll_fn(|context| {
         if let Some(resting) = &mut rest {
             ready!(resting.poll_end(context))?;
@@ -34,7 +35,7 @@ pub(super) async fn run<T>(
             ready!(holding.poll_turn(context))?;
         }
         let mut progress = Poll::Pending;
-        let mut step = || match guest.as_mut().poll(context) {
+        let mut step = || match stacks.during(|| guest.as_mut().poll(context)) {
             Poll::Pending if let Err(problem) = holding.check() => Poll::Ready(Err(problem)),
             progress => progress.map(Ok),
         };

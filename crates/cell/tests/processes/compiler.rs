@@ -54,7 +54,8 @@ async fn each_refusal_names_its_cause() {
                (component $c (import "now" (func $now (result u64)))
                  (core func $lowered (canon lower (func $now)))
                  (func (export "now") (result u64) (canon lift (core func $lowered))))
-               (core module $m (import "" "" (func (result i64)))) {instances}"#
+               (core module $m (import "" "" (func (result i64))) (data "{}")) {instances}"#,
+            "x".repeat(600 << 10)
         ))
     };
     let cases = [

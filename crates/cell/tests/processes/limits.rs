@@ -229,3 +229,36 @@ async fn fill_every_cell(items: &str) {
         assert_eq!(node.finished().await.ending, Ending::Cancelled);
     }
 }
+
+#[tokio::test]
+async fn a_call_gets_no_more_stacks_than_its_cell_has() {
+    let each = |text: &str| String::from_iter((0..20).map(|it| text.replace('#', &it.to_string())));
+    let nap = r#"async (param "how-long" u64)"#;
+    let component = wat::parse_str(format!(
+        r#"(component
+  (import "wasi:clocks/monotonic-clock@0.3.0" (instance $clock (export "wait-for" (func {nap}))))
+  (import "wasi:http/types@0.2.0" (instance $http
+    (export "incoming-request" (type (sub resource))) (export "response-outparam" (type (sub resource)))))
+  (component $relay (import "nap" (func $nap {nap})) (core func $blocks (canon lower (func $nap)))
+    (func (export "nap") {nap} (canon lift (core func $blocks))))
+  {}
+  (component $main
+    (import "request" (type $request (sub resource))) (import "out" (type $out (sub resource))) {}
+    (core module $code {} (func (export "handle") (param i32 i32) {}))
+    (core instance $code (instantiate $code (with "" (instance {}))))
+    (func (export "handle") (param "request" (own $request)) (param "response-out" (own $out))
+      (canon lift (core func $code "handle"))))
+  (instance $main (instantiate $main
+    (with "request" (type $http "incoming-request")) (with "out" (type $http "response-outparam")) {}))
+  (export "wasi:http/incoming-handler@0.2.0" (instance $main)))"#,
+        each(r#"(instance $r# (instantiate $relay (with "nap" (func $clock "wait-for"))))"#),
+        each(&format!(r#"(import "n#x" (func $n# {nap})) (core func $n# (canon lower (func $n#) async))"#)),
+        each(r#"(import "" "n#x" (func $n# (param i64) (result i32)))"#),
+        each("(drop (call $n# (i64.const 900000000000)))"),
+        each(r#"(export "n#x" (func $n#))"#),
+        each(r#"(with "n#x" (func $r# "nap"))"#),
+    ))
+    .unwrap();
+    let mut node = Node::start(&[&component]).await;
+    assert_failed(node.call(get(&component, "/")).await, Code::GuestTrapped, "wait at once");
+}
