@@ -346,10 +346,10 @@ fn a_backup_of_store_3_is_restored() {
     assert_only_the_purge_erased(&cluster);
 }
 
-/// These have the backups 1, 2, 3, 3 after a recovery, and 4.
+/// These have the backups 1, 2, 3, and 3 after a recovery.
 #[test]
 fn a_released_folder_takes_further_backups_and_loses_its_own_only_to_keep() {
-    for release in ["0.3.0", STORE_3, STORE_4, RECOVERED, "0.4.0"] {
+    for release in ["0.3.0", STORE_3, STORE_4, RECOVERED] {
         let mut cluster = unpack(release);
         let manifest = fs::read(cluster.path("saved/backup.json")).unwrap();
         let check = ["cluster", "restore", "saved", "--check", "--json", "--number"];

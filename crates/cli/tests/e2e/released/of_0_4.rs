@@ -83,6 +83,10 @@ fn its_cluster_opens_whole_and_takes_changes() {
     let cluster = opens_whole_and_takes_changes(RELEASE, assert_whole);
     assert_only_the_purge_erased(&cluster);
     assert_tenants_go_on(&cluster);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    for number in ["1", "2", "3"] {
+        cluster.cli(&["cluster", "restore", "saved", "--check", "--number", number]).ok();
+    }
 }
 
 #[test]
