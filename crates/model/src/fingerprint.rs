@@ -1,6 +1,6 @@
 //! What the ledger keeps of a key's first request, so that only that request gets its outcome.
 //!
-//! The same request has the same method, target and body, and the same credentials. Of those only a
+//! The same request has the same custom domain, method, target and body, and the same credentials. Of those only a
 //! keyed hash is kept, so that a disk or a backup is of no help in guessing a password.
 //!
 //! A fingerprint names the headers that it took for credentials. So a duplicate is judged as the
@@ -13,6 +13,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::call::{Call, Headers, Request, header};
+use crate::domain::Host;
 use crate::removed_headers::{FORWARDED_FOR, FORWARDED_PROTO, reaches_guest, replacement};
 use crate::revision_format::next;
 use crate::secret::SecretKey;
@@ -21,6 +22,9 @@ use crate::{CallKey, Code, Digest, Outcome, Problem, ServiceId};
 /// In a stored list of names, it stands for every header but those that differ between attempts.
 /// Stored hashes depend on the three lists below, so a change to them needs another marker.
 const NEARLY_ALL: &str = "*";
+/// In that list it comes before the request's custom domain, or stands alone for a service's own addresses.
+/// Records of 0.4.0 and earlier lack it, and match any.
+const SITE: char = '@';
 /// What clients, proxies and tracers set anew for each attempt. None of it says who is asking.
 const PER_ATTEMPT: [&str; 36] = [
     "accept",
@@ -102,6 +106,7 @@ pub struct KeyedRequest {
     pub service: ServiceId,
     pub key: CallKey,
     request: Digest,
+    site: String,
     headers: Headers,
 }
 
@@ -130,16 +135,24 @@ impl Call {
 }
 
 impl KeyedRequest {
-    /// Takes out of the `request` what [`Call::hash_ahead`] has put there.
-    pub fn new(service: ServiceId, key: CallKey, request: &mut Request) -> KeyedRequest {
+    /// Takes out of the `request` what [`Call::hash_ahead`] has put there. `domain` is the cluster's own.
+    pub fn new(
+        service: ServiceId,
+        key: CallKey,
+        request: &mut Request,
+        domain: &str,
+    ) -> KeyedRequest {
         let ahead = request.header(DIGEST_HEADER).and_then(|it| it.try_into().ok());
         let digest = ahead.map_or_else(|| digest_of(request), Digest);
         request.headers.retain(|name| name != DIGEST_HEADER);
-        KeyedRequest { service, key, request: digest, headers: request.headers.clone() }
+        let custom = Host::custom(&request.authority, domain);
+        let site = format!("{SITE}{}", custom.as_ref().map_or("", Host::as_str));
+        KeyedRequest { service, key, request: digest, site, headers: request.headers.clone() }
     }
 
     pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
-        let headers = self.credential_names(named);
+        let mut headers = self.credential_names(named);
+        headers.push(self.site.clone());
         let hash = self.hash(Some(&headers), secret.unwrap_or(&NO_KEY));
         let credentials = Some(Credentials { headers: Some(headers), hash });
         Fingerprint { request: self.request, credentials }
@@ -171,6 +184,12 @@ impl KeyedRequest {
             (Some(credentials), _) if !is_same(credentials) => {
                 "this key already ran under other credentials, as which most headers count by \
                  default: if that call was yours, a new key would run it a second time"
+            }
+            (Some(Credentials { headers: Some(names), .. }), _)
+                if names.iter().any(|it| it.starts_with(SITE) && *it != self.site) =>
+            {
+                "this key already ran at another domain: \
+                 if that call was yours, a new key would run it a second time"
             }
             _ if first.request != self.request => {
                 "this key was used with another method, path, query or body"
@@ -295,7 +314,7 @@ mod tests {
         let service = ServiceId::from_host("s.t.d", "d").unwrap();
         let mut request =
             Request { method, scheme, authority, target, headers, body, ..Request::default() };
-        KeyedRequest::new(service, "k".parse().unwrap(), &mut request)
+        KeyedRequest::new(service, "k".parse().unwrap(), &mut request, "localhost")
     }
 
     fn is_same(first: &str, second: &str) -> bool {
@@ -320,7 +339,7 @@ mod tests {
         hashed.hash_ahead();
         assert_ne!(plain.request.headers, hashed.request.headers);
         let [plain, hashed] = [plain, hashed].map(|Call { service, key, mut request, .. }| {
-            let keyed = KeyedRequest::new(service, key.unwrap(), &mut request);
+            let keyed = KeyedRequest::new(service, key.unwrap(), &mut request, "localhost");
             (keyed.fingerprint(None, Some(&KEY)), request.headers)
         });
         assert_eq!(plain, hashed);

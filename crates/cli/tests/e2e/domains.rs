@@ -157,3 +157,19 @@ fn only_a_tenants_own_record_proves_that_it_owns_a_name() {
     visit(&cluster, 0, "shop.example").problem(404, "service_not_found");
     assert!(deeds("next").is_empty());
 }
+
+#[test]
+fn a_keys_outcome_is_replayed_only_at_the_site_where_it_ran() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("hello", HELLO, "credential_headers = []");
+    add_all(&cluster, &[("hello", "one.example"), ("hello", "two.example")]);
+    let at = |host, key| Ask::new(&cluster.file.nodes[0].calls, host, "/").key(key).send();
+    for (first, same) in [
+        ("one.example", "ONE.example.:80"),
+        ("hello.default.localhost", "hello--default.localhost"),
+    ] {
+        assert!(!at(first, first).replayed() && at(same, first).replayed());
+        assert!(at("two.example", first).problem(422, "key_reused").contains("another domain"));
+    }
+    at("hello.default.localhost", "one.example").problem(422, "key_reused");
+}

@@ -152,7 +152,12 @@ impl Keyed {
             (&accepted.call.service, accepted.call.key.as_ref().expect("it is keyed"));
         Some(KeyedCall {
             id: accepted.id,
-            request: KeyedRequest::new(service.clone(), key.clone(), &mut accepted.call.request),
+            request: KeyedRequest::new(
+                service.clone(),
+                key.clone(),
+                &mut accepted.call.request,
+                &io.config.domain,
+            ),
             token: Token { incarnation: io.config.incarnation, number: io.number() },
             ledger: Hash::of_call(service, key),
             deadline: accepted.deadline,
