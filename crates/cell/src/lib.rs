@@ -40,7 +40,7 @@ pub use combining_lock::CombiningLock;
 pub use compiler::{Allowance, Compiled, Compiler, CompilerConfig, Source, compiler_main};
 pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};
-pub use guest::{check_warnings_show, upload_warnings};
+pub use guest::{Mask, check_warnings_show, upload_warnings};
 pub use heap::Heap;
 pub use host::{
     BEAT_INTERVAL, HostChannels, HostEvent, Hosts, HostsConfig, Link, Missed, cell_host_main,

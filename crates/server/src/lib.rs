@@ -17,6 +17,7 @@ mod names;
 mod net;
 mod otlp;
 mod outbound;
+mod path_masks;
 mod pool;
 mod process;
 mod proofs;

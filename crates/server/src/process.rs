@@ -28,7 +28,7 @@ use crate::links::{self, Links};
 use crate::log;
 use crate::metrics::Metrics;
 use crate::names::Names;
-use crate::otlp::Exporter;
+use crate::otlp::{Exporter, Paths};
 use crate::outbound::Outbound;
 use crate::pool::Pool;
 use crate::proofs::Proofs;
@@ -190,7 +190,8 @@ fn serve(
         store: disk.store.clone(),
         files: Pool::start("upgrade-files", 1)?,
     };
-    let recorder = start_recorder(&config, sizing, inputs.clone())?;
+    let paths = Paths::new(inputs.clone(), secret_key.clone(), control.handle().clone());
+    let recorder = start_recorder(&config, sizing, inputs.clone(), paths)?;
     let outputs = Outputs {
         recorder: recorder.clone(),
         links: links.clone(),
@@ -213,6 +214,7 @@ fn serve(
     control.spawn(orderer.clone().run());
     let call_edge = CallEdge {
         names: names.clone(),
+        known: Default::default(),
         cluster: keyring.cluster.clone(),
         recorder: recorder.clone(),
         domain: config.domain.clone(),
@@ -291,12 +293,12 @@ fn serve(
             }
         }
     });
-    drop((accepting, call_threads, control_thread, control, peers, heartbeats));
-    let logs = core.stop();
     // In a switch, clients wait for the next program.
     if successor.is_none() {
         recorder.finish_export();
     }
+    drop((accepting, call_threads, control_thread, control, peers, heartbeats));
+    let logs = core.stop();
     Ok(successor.map(|(program, mut sockets)| {
         sockets.logs = logs;
         (program, sockets)
@@ -330,9 +332,14 @@ fn core_config(
 }
 
 /// Export takes half of the memory for records.
-fn start_recorder(config: &NodeConfig, sizing: Sizing, inputs: Inputs) -> anyhow::Result<Recorder> {
+fn start_recorder(
+    config: &NodeConfig,
+    sizing: Sizing,
+    inputs: Inputs,
+    paths: Paths,
+) -> anyhow::Result<Recorder> {
     let bytes = sizing.memory.records / if config.otlp.is_some() { 2 } else { 1 };
-    let exporter = config.otlp.as_ref().map(|it| Exporter::start(it, &config.name, bytes));
+    let exporter = config.otlp.as_ref().map(|it| Exporter::start(it, &config.name, bytes, paths));
     Ok(Recorder::start(sizing.call_threads, bytes, exporter.transpose()?, inputs)?)
 }
 

@@ -12,7 +12,7 @@ const START_BYTES_MIN: usize = 4;
 const CUT: &str = "\"...";
 
 /// In the order of their texts, so that one search finds all that begin at a place.
-pub(super) struct Mask(Vec<Part>);
+pub struct Mask(Vec<Part>);
 
 struct Part {
     text: Vec<u8>,

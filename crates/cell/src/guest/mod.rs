@@ -49,6 +49,7 @@ pub(crate) use self::image::link_globals;
 pub use self::javascript::{check_warnings_show, upload_warnings};
 pub(crate) use self::key_value::has_older_batch;
 pub(crate) use self::linker::{Handler, Linker};
+pub use self::mask::Mask;
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, Holding};
 use self::sockets::Connections;

@@ -244,3 +244,64 @@ fn idle_connections_make_room_on_both_listeners() {
             .map(|(address, count, bytes)| flood(address, count, bytes));
     assert_unharmed(&cluster);
 }
+
+#[test]
+fn invented_tenants_that_withhold_their_bodies_hold_nothing() {
+    let cluster = small_node();
+    let count = 2 * level(&cluster, "open_calls", "bound") as u32;
+    let head = |index: u32| {
+        let host = format!("probe.invented{index}.localhost");
+        let more = [("content-length", "9000"), ("torpor-timeout-ms", "900000")];
+        raw::head(2 * (index % 100) + 1, &host, "/echo", &more, 0)
+    };
+    let mut sockets = Vec::new();
+    for first in (0..count).step_by(100) {
+        let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+        let heads = Vec::from_iter((first..first + 100).flat_map(head));
+        raw::send(&mut socket, &[raw::opening(), heads].concat());
+        sockets.push(socket);
+    }
+    for socket in &mut sockets {
+        socket.set_read_timeout(Some(PATIENCE / 2)).unwrap();
+        assert_eq!(raw::bodies_of_http2(socket, 100).len(), 100);
+    }
+    assert_eq!(level(&cluster, "open_calls", "depth"), 0.0);
+
+    // A real tenant's first call may take its time.
+    let mut slow = raw::connect(&cluster.file.nodes[0].calls);
+    let head = format!("POST /echo HTTP/1.1\r\nHost: {FLOODED}\r\nContent-Length: 4\r\n\r\n");
+    raw::send(&mut slow, head.as_bytes());
+    std::thread::sleep(Duration::from_millis(300));
+    slow.set_nonblocking(true).unwrap();
+    assert_eq!(slow.peek(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
+    let cluster = small_node();
+    cluster.manifest("flow", "guests/flow.wasm", "streaming = true\nlimits.timeout = '15m'");
+    cluster.cli(&["deploy", "--tenant", "flood"]).ok();
+    let bytes = |measure| level(&cluster, "call_connection_bytes", measure) as usize;
+    // Each is admitted while it holds little. It then holds five times as much.
+    let begin = |_| {
+        let head = "POST /echo HTTP/1.1\r\nHost: flow.flood.localhost\r\nContent-Length: 999999999";
+        wait_for("a stream to begin", || {
+            let (mut socket, mut status) = (raw::connect(&cluster.file.nodes[0].calls), [0; 12]);
+            raw::send(&mut socket, format!("{head}\r\n\r\nx").as_bytes());
+            std::io::Read::read_exact(&mut socket, &mut status).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            (&status == b"HTTP/1.1 200").then_some(socket)
+        })
+    };
+    let mut sockets = Vec::from_iter((0..bytes("bound") / (100 << 10)).map(begin));
+    let mut moved = Instant::now();
+    while moved.elapsed() < STALL {
+        if sockets.iter_mut().filter_map(|it| it.write(&[b'x'; 1 << 16]).ok()).count() > 0 {
+            moved = Instant::now();
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    cluster.call(0, "probe", "/counter").send().text();
+    // Not only once they have all run into some limit.
+    assert!(cluster.busy_cells(0) > 0);
+}

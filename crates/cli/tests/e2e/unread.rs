@@ -281,3 +281,35 @@ fn many_small_frames_during_a_stall_end_no_connection() {
     let acknowledgment = raw::bodies_of_http2(&mut control, 1).concat();
     assert!(acknowledgment.contains(r#""generation":2"#), "{acknowledgment}");
 }
+
+#[test]
+fn uploads_that_lay_unread_on_one_http2_connection_do_not_wait_for_each_other() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "");
+    cluster.call(0, "probe", "/counter").send().text();
+    // Each frame counts as more than its bytes, so this needs no larger window than a connection begins with.
+    let upload = |stream| {
+        let data = raw::frame(raw::DATA, 0, stream, &[b'x'; 50]).repeat(300);
+        let head = raw::head(
+            stream,
+            "probe.default.localhost",
+            "/counter",
+            &[("content-length", "20000")],
+            0,
+        );
+        [head, data, raw::frame(raw::DATA, raw::END_STREAM, stream, &[b'x'; 5000])].concat()
+    };
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    raw::send(
+        &mut socket,
+        &[raw::opening(), raw::head(1, "localhost", "/", &[], raw::END_STREAM)].concat(),
+    );
+    raw::bodies_of_http2(&mut socket, 1);
+    process::signal(cluster.pid(0), Signal::STOP);
+    wait_until("the node to stop", || process::is_stopped(cluster.pid(0)));
+    raw::send(&mut socket, &[3, 5, 7].map(upload).concat());
+    sleep(Duration::from_millis(300));
+    process::signal(cluster.pid(0), Signal::CONT);
+    let bodies = raw::bodies_of_http2(&mut socket, 3);
+    assert!(!bodies.concat().contains("behind with the connection"), "{bodies:?}");
+}

@@ -72,6 +72,11 @@ impl Inputs {
         refusal.inspect(|_| workers::note_refusal(now))
     }
 
+    pub fn has_few_seats(&self) -> bool {
+        let seats = &self.call_thread().seats;
+        seats.used() > seats.bound() / 2
+    }
+
     fn call_thread(&self) -> &CallThread {
         &self.executor.call_threads[workers::main_index()]
     }
@@ -222,30 +227,6 @@ mod tests {
         let operators: Vec<_> = std::iter::from_fn(|| inputs.control_seat(None).ok()).collect();
         assert!(operators.len() > 16);
         assert!(taken.len() + operators.len() <= inputs.controls.max_capacity());
-    }
-
-    #[test]
-    fn invented_tenants_leave_seats_and_room_for_bodies_to_others() {
-        let room = Room::new(64 << 20, 1024);
-        let (inputs, _inbox) = crate::driver::inputs(&Bounds::new(1, 1), 1, &room, 1 << 20);
-        let seat = |tenant: &str| {
-            let service = ServiceId::from_host(&format!("a.{tenant}.c"), "c").unwrap();
-            let (key, timeout, uncertainty, request) = Default::default();
-            inputs
-                .seat(
-                    &Call { ids: Default::default(), service, key, timeout, uncertainty, request },
-                    now(),
-                )
-                .ok()
-        };
-        let body = |tenant: &str| room.bodies.try_acquire(tenant.parse().ok(), 1 << 20);
-        assert!(seat("acme").is_some() && body("acme").is_some());
-        let names = || (0..).map(|number| format!("invented{number}"));
-        let _seats: Vec<_> = names().map_while(|name| seat(&name)).collect();
-        let _bodies: Vec<_> = names().map_while(|name| body(&name)).collect();
-        let (has_seat, has_room) = (seat("acme").is_some(), body("acme").is_some());
-        torpor_check::expect_failure("each name has a share of the seats", || assert!(has_seat));
-        torpor_check::expect_failure("each name has a share of the room", || assert!(has_room));
     }
 
     #[test]

@@ -319,9 +319,9 @@ impl Activity {
         self.task.iter().for_each(|(waker, _)| waker.wake_by_ref());
     }
 
-    /// None if it must stay. Only a backlog justifies closing one whose calls are running.
+    /// None if it must stay. One whose calls are running may go only for what its client makes it hold.
     pub fn candidate(&self, now: Instant) -> Option<Candidate> {
-        if self.is_working() && self.backlog_since.is_none() {
+        if self.is_working() && self.backlog_since.is_none() && self.output == Output::Flushed {
             return None;
         }
         let since = |then| self.waited(then, now);

@@ -15,7 +15,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use tokio::task::JoinHandle;
 use torpor_cell::now;
-use torpor_fair::Permit;
+use torpor_fair::{Budget, Permit, Tenant};
 use torpor_model::call::Headers;
 use torpor_model::overload::Overload;
 use torpor_model::stream::WHOLE_BYTES_MAX;
@@ -26,7 +26,7 @@ use super::arrival::ArrivalTime;
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
-use super::upload::{Unread, Upload};
+use super::upload::{Unread, Upload, claim_buffered};
 use crate::budget::{no_room_for, tie};
 use crate::driver::poll_gather;
 use crate::responses::UNCOUNTED_BYTES_MAX;
@@ -93,13 +93,35 @@ impl Body {
 
     /// Over HTTP/2, waits until hyper has had all that came with a request that lay unread. If its
     /// client has given it up, the reset is there, and this future is dropped.
-    pub(super) async fn await_reset(&self, version: Version, by: Instant) -> Result<(), Problem> {
+    pub(super) async fn await_reset(
+        &mut self,
+        version: Version,
+        by: Instant,
+        budget: &Budget,
+    ) -> Result<(), Problem> {
         let Some(read) = self.arrival.read_late.filter(|_| version == Version::HTTP_2) else {
             return Ok(());
         };
+        let _unread = self.set_aside(version, self.exchange.tenant.clone(), budget)?;
         let passed = poll_fn(|context| self.exchange.activity().poll_passed(read, context));
         let waited = Box::pin(tokio::time::timeout((by - now()).min(RESET_WAIT_MAX), passed)).await;
         waited.map_err(|_| Overload::Unread.into())
+    }
+
+    /// For a wait in which nobody reads it. What hyper buffers meanwhile counts as the tenant's, so that
+    /// its HTTP/2 connection is read on.
+    pub(super) fn set_aside(
+        &mut self,
+        version: Version,
+        tenant: Tenant,
+        budget: &Budget,
+    ) -> Result<Option<Permit>, Problem> {
+        if self.read || version != Version::HTTP_2 {
+            return Ok(None);
+        }
+        let permit = claim_buffered(self.declared_length(), tenant, budget)?;
+        self.exchange.enter(Stage::Running);
+        Ok(Some(permit))
     }
 
     /// Its body and its answer take that tenant's memory.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hyper::body::{Body, Incoming};
 use tokio::sync::watch;
-use torpor_fair::Budget;
+use torpor_fair::{Budget, Permit, Tenant};
 use torpor_model::stream::Writer;
 use torpor_model::{Name, Problem};
 
@@ -109,9 +109,17 @@ impl Upload {
         if let Ok(credit) = tokio::time::timeout(STALLED_AFTER, &mut credit).await {
             return Ok(credit);
         }
-        let bytes = bytes_left.unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
-        let permit = self.budget.try_acquire(Some(self.tenant.clone()), bytes as usize);
-        let _buffered = permit.ok_or_else(|| no_room_for("bodies"))?;
+        let _buffered = claim_buffered(bytes_left, Some(self.tenant.clone()), &self.budget)?;
         Ok(credit.await)
     }
+}
+
+/// Memory for what hyper can buffer of an HTTP/2 body.
+pub(super) fn claim_buffered(
+    bytes_left: Option<u64>,
+    tenant: Tenant,
+    budget: &Budget,
+) -> Result<Permit, Problem> {
+    let bytes = bytes_left.unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
+    budget.try_acquire(tenant, bytes as usize).ok_or_else(|| no_room_for("bodies"))
 }

@@ -92,7 +92,7 @@ impl Signal for (ServiceId, Record) {
     }
 
     fn service_exists(&self) -> bool {
-        self.1.has_generation()
+        self.1.generation().is_some()
     }
 
     fn heap_bytes(&self) -> usize {

@@ -3,6 +3,7 @@
 //! Nobody waits for it. What finds no room in its tenant's share, or is not taken in time, is dropped and counted.
 
 mod encode;
+mod paths;
 mod receiver;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use torpor_model::logs::CallOutput;
 use torpor_model::{Instant, Name, ServiceId};
 
 use self::encode::Signal;
+pub(crate) use self::paths::Paths;
 pub use self::receiver::OtlpConfig;
 use self::receiver::Receiver;
 use crate::log::Throttle;
@@ -64,7 +66,12 @@ struct Counts {
 
 impl Exporter {
     /// Its thread lasts as long as the process, which thus never waits for a receiver's name to resolve.
-    pub fn start(config: &OtlpConfig, node: &Name, bytes: usize) -> anyhow::Result<Exporter> {
+    pub fn start(
+        config: &OtlpConfig,
+        node: &Name,
+        bytes: usize,
+        mut paths: Paths,
+    ) -> anyhow::Result<Exporter> {
         let (receiver, node) = (Receiver::new(config)?, node.clone());
         let ((spans, span_items), (logs, log_items)) = (Queue::new(), Queue::new());
         let counts = (spans.counts.clone(), logs.counts.clone());
@@ -72,8 +79,14 @@ impl Exporter {
         std::thread::Builder::new().name("otlp".into()).spawn(move || {
             Heap::enable_thread_cache();
             runtime.block_on(futures_util::future::join(
-                export(span_items, &counts.0, &receiver, &node),
-                export(log_items, &counts.1, &receiver, &node),
+                export(
+                    span_items,
+                    async |items| paths.hide(items).await,
+                    &counts.0,
+                    &receiver,
+                    &node,
+                ),
+                export(log_items, async |_| (), &counts.1, &receiver, &node),
             ));
         })?;
         Ok(Exporter {
@@ -135,7 +148,8 @@ impl<T: Signal> Queue<T> {
 
     fn offer(&self, item: T, room: &Budget) {
         let bytes = size_of::<Queued<T>>() + item.heap_bytes();
-        match room.try_acquire(Some(item.service().tenant.clone()), bytes) {
+        let tenant = item.service_exists().then(|| item.service().tenant.clone());
+        match room.try_acquire(tenant, bytes) {
             Some(permit) => _ = self.sender.send(Queued { item, since: now(), permit }),
             None => _ = self.counts.lost.fetch_add(item.count(), Relaxed),
         }
@@ -145,6 +159,7 @@ impl<T: Signal> Queue<T> {
 /// Has one request under way at a time, and the oldest items go first.
 async fn export<T: Signal>(
     mut queue: UnboundedReceiver<Queued<T>>,
+    mut prepare: impl AsyncFnMut(&mut [Queued<T>]),
     counts: &Counts,
     receiver: &Receiver,
     node: &Name,
@@ -161,6 +176,7 @@ async fn export<T: Signal>(
             bytes += next.permit.units();
             items.push(next);
         }
+        prepare(&mut items).await;
         is_behind = !queue.is_empty();
         deliver(items, counts, receiver, node).await;
     }

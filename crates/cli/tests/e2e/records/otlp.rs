@@ -8,7 +8,7 @@ use std::process::Command;
 
 use super::{CAPABLE, digest, id, record};
 use crate::harness::process::{self, Owned, Signal};
-use crate::harness::{Ask, Cluster, Haproxy, Origin, PROBE, wait_for, wait_until};
+use crate::harness::{Ask, Cluster, Haproxy, Origin, PROBE, raw, wait_for, wait_until};
 
 const TRACE: &str = "0af7651916cd43dd8448eb211c80319c";
 const CLIENTS_SPAN: &str = "b7ad6b7169203331";
@@ -212,4 +212,49 @@ fn a_receiver_behind_tls_gets_the_headers_only_once_it_is_trusted() {
         receiver.requests().into_iter().find(|it| it.starts_with("POST /otlp/v1/logs "))
     });
     assert!(request.contains("x-key: private\r\n") && request.contains("hello"), "{request}");
+}
+
+#[test]
+fn no_record_or_span_shows_a_secret_in_its_path() {
+    let (mut cluster, receiver) = (Cluster::start(1), Origin::start("http"));
+    cluster.deploy_hello("hi");
+    crate::secrets::set_secret(&cluster, &["hello", "HOOK"], "hush hush").ok();
+    crate::secrets::set_secret(&cluster, &["hello", "HOOK"], "hush-again").ok();
+    export_to(&mut cluster, &format!("endpoint = '{}'", receiver.url));
+    let cut = format!("/{}/hush-again", "x".repeat(190));
+    for path in ["/former/hush%20hush", &cut, "/present/hush-again"] {
+        cluster.call(0, "hello", path).send().text();
+    }
+    let invalid = cluster.call(0, "hello", "/unrun/hush-again").header("torpor-timeout-ms", "no");
+    let last = invalid.send();
+    let shown = cluster.control(0, "S/hello/requests").send().json(200).to_string();
+    let exported = wait_for("the spans", || {
+        Some(receiver.requests().concat())
+            .filter(|it| it.contains(id(&last)) && it.contains("/present/"))
+    });
+    for text in [&shown, &exported] {
+        assert!(text.contains("/former/[secret]") && !text.contains("hush"), "{text}");
+    }
+    assert!(shown.contains("/unrun/[secret]"));
+}
+
+#[test]
+fn invented_tenants_have_one_share_of_the_room_for_spans() {
+    let (mut cluster, silent) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    cluster.configure(0, "memory", "512MiB");
+    export_to(&mut cluster, &format!("endpoint = 'http://{}'", silent.local_addr().unwrap()));
+    let queue = |what| crate::overload::level(&cluster, "otlp_quick_span_bytes", what);
+    let (mut socket, mut streams) = (raw::connect(&cluster.file.nodes[0].calls), (1..).step_by(2));
+    raw::send(&mut socket, &raw::opening());
+    raw::send(&mut socket, &raw::frame(8, 0, 0, &(1_u32 << 30).to_be_bytes()));
+    let mut flood = || {
+        let head = |it| raw::head(it, &format!("a.t{it}.localhost"), "/", &[], raw::END_STREAM);
+        raw::send(&mut socket, &Vec::from_iter(streams.by_ref().take(100).flat_map(head)));
+        raw::bodies_of_http2(&mut socket, 100);
+        // A read has the node collect its records at once.
+        cluster.control(0, "/v1/tenants/default/activity").send();
+        queue("depth") / queue("bound")
+    };
+    wait_until("the queue to fill", || flood() > 0.85);
+    (0..20).for_each(|_| assert!(flood() < 0.9));
 }

@@ -20,5 +20,5 @@ pub use self::gather::GatherMessage;
 pub(crate) use self::gather::Gathering;
 pub use self::history::{Clock, History};
 pub(crate) use self::own::OwnCalls;
-pub use self::record::{Begun, Record};
+pub use self::record::{Begun, Record, TEXT_BYTES_MAX};
 pub use self::report::{Answer, Inquiry, Question, Report, Survey, Surveyed};

@@ -15,7 +15,7 @@ use super::Clock;
 
 const METHOD_BYTES_MAX: usize = 16;
 /// Of a path, and of a problem's detail.
-const TEXT_BYTES_MAX: usize = 200;
+pub const TEXT_BYTES_MAX: usize = 200;
 /// Calls that neither failed nor were turned down are in a class for each of these, and one beyond.
 const SPEEDS_US: [u64; 6] = [4_000, 16_000, 64_000, 250_000, 1_000_000, 4_000_000];
 pub(super) const CLASSES: usize = SPEEDS_US.len() + 3;
@@ -30,7 +30,7 @@ pub struct Begun {
     pub trace: Option<TraceParent>,
     origin: Origin,
     method: SmolStr,
-    path: SmolStr,
+    pub path: SmolStr,
 }
 
 #[derive(Clone, Debug)]
@@ -167,8 +167,8 @@ impl Record {
         is_failed(self.kind.status) || self.total_us >= SPEEDS_US[3]
     }
 
-    pub fn has_generation(&self) -> bool {
-        self.kind.generation.is_some()
+    pub fn generation(&self) -> Option<Generation> {
+        self.kind.generation
     }
 
     pub fn text_bytes(&self) -> usize {

@@ -50,9 +50,16 @@ impl CallEdge {
         let _place = slot.table.catching_up.place(&call, body.arrival.earliest).await;
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.arrival.earliest, now());
+        let answer_by = torpor_core::refuse_by(&call, arrived);
+        let is_known = self.known.contains(tenant);
+        // A connection counts for its latest tenant, also with the calls that others have running on it.
+        let may_move_others = || head.version == Version::HTTP_2 && slot.table.is_busy();
+        if !is_known && (self.is_crowded() || may_move_others()) {
+            let _unread = body.set_aside(head.version, None, &self.room.bodies)?;
+            Box::pin(self.prove(&call.service, head, answer_by)).await?;
+        }
         slot.serve(Some(tenant))?;
         let reclaim = |wanted| slot.table.reclaim(wanted);
-        let answer_by = torpor_core::refuse_by(&call, arrived);
         let seated = self.room.admit(&call, reclaim).and_then(|()| self.inputs.seat(&call, read));
         if seated.is_err()
             && let Some(delay) =
@@ -77,16 +84,23 @@ impl CallEdge {
         let may_stream = call.key.is_none() && head.version >= Version::HTTP_11 && dated.is_ok();
         let leaves_ahead = may_stream && !body.travels_whole().await;
         if leaves_ahead {
-            body.await_reset(head.version, answer_by).await?;
+            body.await_reset(head.version, answer_by, &self.room.bodies).await?;
             let ahead = self.call_ahead(&seat, call.clone(), (head, &slot.client), body);
             if let Some(replied) = Box::pin(ahead).await? {
                 return Ok(self.end(call.service.tenant, replied, slot));
             }
         }
-        let bytes = body.read_with(BODY_BYTES_MAX, time_max, claim).await?;
+        let may_be_invented = !is_known && !leaves_ahead && !body.is_read();
+        let bytes = tokio::select! {
+            biased;
+            bytes = body.read_with(BODY_BYTES_MAX, time_max, claim) => bytes?,
+            problem = async { Box::pin(self.doubt(&call.service)).await }, if may_be_invented => {
+                return Err(problem);
+            }
+        };
         // Not before the body is read, or its connection would have to close.
         dated?;
-        body.await_reset(head.version, answer_by).await?;
+        body.await_reset(head.version, answer_by, &self.room.bodies).await?;
         if !bytes.is_empty() {
             // The memory budget may have filled while the body came.
             self.room.admit(&call, reclaim)?;

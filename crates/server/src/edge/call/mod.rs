@@ -3,6 +3,7 @@
 mod addressing;
 mod admission;
 mod domains;
+mod known;
 mod lobby;
 mod peeking;
 mod response;
@@ -39,6 +40,7 @@ pub(crate) struct CallEdge {
     pub cluster: Name,
     pub domain: String,
     pub names: Names,
+    pub known: known::KnownTenants,
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,
@@ -75,6 +77,9 @@ impl Edge for CallEdge {
         {
             let service = underway.opened().0.clone().expect("it was called");
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
+        }
+        if let Some((service, _)) = underway.opened().0.as_ref().zip(reply.generation) {
+            self.known.insert(&service.tenant);
         }
         reply.call.get_or_insert(ids.own);
         let (opened, ended) = (underway.end(), now());

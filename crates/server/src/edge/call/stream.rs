@@ -13,7 +13,7 @@ use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_fair::{Limit, Permit};
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::stream::{Piece, Reader, Streams};
-use torpor_model::{Instant, Problem, ServiceId};
+use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use super::addressing::request;
 use super::underway::Opened;
@@ -103,7 +103,9 @@ impl CallEdge {
         let failed = async {
             line.end.0.greet();
             line.end.0.outcome().await;
-            line.failure().flatten().expect("nothing succeeds unread")
+            // Only a cell host that is at fault ends a response that nobody has read.
+            let unread = || Code::GuestTrapped.because("the response ended before its body");
+            line.failure().flatten().unwrap_or_else(unread)
         };
         let lodging = tokio::select! {
             biased;

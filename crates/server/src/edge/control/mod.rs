@@ -237,7 +237,7 @@ impl ControlEdge {
                 calls(Question::Activity(tenant, parse::window(head)?), &seat)
             }
             Route::Stats(service) => calls(requests::stats(service, head)?, &seat),
-            Route::Requests(service) => calls(requests::records(service, head)?, &seat),
+            Route::Requests(service) => return self.requests(service, seat, head).await,
             Route::Credentials => return Ok(self.holder()),
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Recovery(route) => return self.recovery(route, seat, body).await,

@@ -1,16 +1,19 @@
-//! The queries of `GET S/requests` and `GET S/stats`.
+//! `GET S/requests` and `GET S/stats`.
 
 use std::time::Duration;
 
 use http::request::Parts;
-use torpor_core::telemetry::calls::Question;
+use torpor_core::control::ControlReply;
+use torpor_core::telemetry::calls::{Answer as Gathered, Question};
 use torpor_model::activity::KEPT_SECONDS;
 use torpor_model::call::requests::{RecordFilter, Selection};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Generation, Problem, ServiceId};
 
-use super::unix_ms;
-use crate::edge::{headers, invalid};
+use super::{ControlEdge, calls, render, unix_ms};
+use crate::driver::ControlSeat;
+use crate::edge::{Answer, headers, invalid};
+use crate::path_masks::{PathMask, UNKNOWN};
 
 const STATS_AGE_DEFAULT: Duration = Duration::from_secs(300);
 const AGE_MAX: Duration = Duration::from_secs(KEPT_SECONDS);
@@ -27,7 +30,31 @@ pub(super) fn stats(service: ServiceId, head: &Parts) -> Result<Question, Proble
     Ok(Question::Stats(service, selection))
 }
 
-pub(super) fn records(service: ServiceId, head: &Parts) -> Result<Question, Problem> {
+impl ControlEdge {
+    pub(super) async fn requests(
+        &self,
+        service: ServiceId,
+        seat: ControlSeat<'_>,
+        head: &Parts,
+    ) -> Result<Answer, Problem> {
+        let request = calls(records(service.clone(), head)?, &seat);
+        let mut reply = seat.ask(request, None).await?;
+        if let ControlReply::Calls(answer) = &mut reply
+            && let Gathered::Requests(found) = &mut **answer
+            && !found.items.is_empty()
+        {
+            let mask =
+                PathMask::read(&service, PAGE_ITEMS_MAX, &self.inputs, self.secret_key.as_ref())
+                    .await;
+            for record in &mut found.items {
+                record.path = mask.as_ref().map_or(UNKNOWN.into(), |it| it.hide(&record.path));
+            }
+        }
+        Ok(render::reply(reply, Some(&service), &head.method))
+    }
+}
+
+fn records(service: ServiceId, head: &Parts) -> Result<Question, Problem> {
     let mut selection = Selection { age: AGE_MAX, ..Selection::default() };
     let mut filter = RecordFilter { limit: RECORDS_DEFAULT, ..RecordFilter::default() };
     for (name, value) in parameters(head) {

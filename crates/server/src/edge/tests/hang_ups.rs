@@ -28,7 +28,10 @@ impl Drop for Running<'_> {
 
 impl Edge for Counting {
     async fn answer(&self, head: &Parts, body: &mut Body, _: &ConnectionSlot) -> Answer {
-        if let Err(problem) = body.await_reset(head.version, now() + WAIT_MAX).await {
+        if let Err(problem) = body
+            .await_reset(head.version, now() + WAIT_MAX, &torpor_fair::Budget::new(1 << 30))
+            .await
+        {
             return self.refuse(head, problem);
         }
         tokio::task::yield_now().await;
