@@ -8,8 +8,7 @@
 
 **What we did not do.** Pooling unknown names at all times would make many small real tenants share one part, and each flooder keep its own.
 
-**Left.** A real tenant is in the pool until one of its calls has got through. Invented names still get a share each of a node's seats and of its room for bodies.
-The edge takes both before it has a route, so it could only pool the names that have had no result here. Those include every dormant service's tenant, whom one flooder would then shut out.
+**Left.** A real tenant is in the pool until one of its calls has got through. The edge has [its own fix](invented-names-at-the-edge.md).
 The fix was not run on 12 nodes.
 
-**Tests.** `a_flood_of_invented_names_counts_as_one_tenant`. `invented_tenants_leave_seats_and_room_for_bodies_to_others` is an expected failure.
+**Tests.** `a_flood_of_invented_names_counts_as_one_tenant`.

@@ -1,0 +1,17 @@
+# A secret in a call's path was shown and exported
+
+**Found by** an independent tester of tenants and domains.
+
+**How it showed.** A webhook at `/hook/VALUE` had that value in `torpor requests` and in its span.
+
+**Cause.** The entry records the path, and only the cell host had a mask.
+
+**Fix.** Both places where a record leaves the cluster read the service's history, and hide its present and former secrets, also where they are percent-encoded or cut (`server/src/path_masks.rs`). A path that cannot be checked is not shown.
+
+**Not taken.** The holder could return a masked path with its reply. That misses refusals, replays and calls whose clients left, and adds work to each call.
+
+**Left.** A secret is no longer hidden once all its generations are pruned, nor in spans after eight more generations.
+
+**Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
+
+**Test.** `no_record_or_span_shows_a_secret_in_its_path`.
