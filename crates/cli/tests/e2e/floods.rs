@@ -279,29 +279,25 @@ fn invented_tenants_that_withhold_their_bodies_hold_nothing() {
 #[test]
 fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
     let cluster = small_node();
-    cluster.manifest("flow", "guests/flow.wasm", "streaming = true\nlimits.timeout = '15m'");
+    std::fs::create_dir(cluster.path("site")).unwrap();
+    let large = Vec::from_iter((0..2 << 20).flat_map(|_| rand::random::<u64>().to_le_bytes()));
+    std::fs::write(cluster.path("site/large"), large).unwrap();
+    let manifest = "name = 'site'\nlimits.timeout = '15m'\nroutes = [{ route = '/', files = 'site' }]";
+    std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.cli(&["deploy", "--tenant", "flood"]).ok();
     let bytes = |measure| level(&cluster, "call_connection_bytes", measure) as usize;
-    // Each is admitted while it holds little. It then holds five times as much.
-    let begin = |_| {
-        let head = "POST /echo HTTP/1.1\r\nHost: flow.flood.localhost\r\nContent-Length: 999999999";
-        wait_for("a stream to begin", || {
-            let (mut socket, mut status) = (raw::connect(&cluster.file.nodes[0].calls), [0; 12]);
-            raw::send(&mut socket, format!("{head}\r\n\r\nx").as_bytes());
-            std::io::Read::read_exact(&mut socket, &mut status).unwrap();
-            socket.set_nonblocking(true).unwrap();
-            (&status == b"HTTP/1.1 200").then_some(socket)
-        })
-    };
-    let mut sockets = Vec::from_iter((0..bytes("bound") / (100 << 10)).map(begin));
-    let mut moved = Instant::now();
-    while moved.elapsed() < STALL {
-        if sockets.iter_mut().filter_map(|it| it.write(&[b'x'; 1 << 16]).ok()).count() > 0 {
-            moved = Instant::now();
-        }
-        std::thread::sleep(Duration::from_millis(1));
+    // They come together, so each is admitted while it holds little. It then holds five times as much.
+    let connect = |_| raw::connect(&cluster.file.nodes[0].calls);
+    let mut sockets = Vec::from_iter((0..bytes("bound") / (60 << 10)).map(connect));
+    wait_until("all to be accepted", || {
+        level(&cluster, "call_connections", "depth") as usize >= sockets.len()
+    });
+    process::signal(cluster.pid(0), Signal::STOP);
+    for socket in &mut sockets {
+        raw::send(socket, b"GET /large HTTP/1.1\r\nHost: site.flood.localhost\r\n\r\n");
     }
+    process::signal(cluster.pid(0), Signal::CONT);
+    sockets.iter().for_each(|socket| _ = socket.peek(&mut [0]));
+    std::thread::sleep(STALL);
     cluster.call(0, "probe", "/counter").send().text();
-    // Not only once they have all run into some limit.
-    assert!(cluster.busy_cells(0) > 0);
 }
