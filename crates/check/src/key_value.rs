@@ -16,7 +16,7 @@ use crate::service::Service;
 use crate::verdict::{At, Findings, Rule};
 
 /// The search is exponential at worst. Beyond this, a key is reported as unjudged.
-const STATES_MAX: usize = 500_000;
+const STATES_MAX: usize = 20_000_000;
 
 type Value = Option<String>;
 

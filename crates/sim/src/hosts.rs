@@ -117,10 +117,10 @@ impl World {
     pub fn freeze_host(&mut self, node: NodeId, id: HostId, span: Duration) {
         let thaw_at = self.now + span;
         let host = self.host(node, id);
-        if !host.is_alive() || host.frozen.is_some() {
+        if !host.is_alive() || host.frozen.as_ref().is_some_and(|frozen| frozen.0 >= thaw_at) {
             return;
         }
-        host.frozen = Some((thaw_at, Vec::new()));
+        host.frozen.get_or_insert((thaw_at, Vec::new())).0 = thaw_at;
         trace!(self, "n{} has {id:?} frozen for {span:?}", node.0);
         self.after_in(node, span, move |world| {
             if world.host(node, id).frozen.as_ref().is_some_and(|frozen| frozen.0 == thaw_at) {

@@ -282,7 +282,8 @@ fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
     std::fs::create_dir(cluster.path("site")).unwrap();
     let large = Vec::from_iter((0..2 << 20).flat_map(|_| rand::random::<u64>().to_le_bytes()));
     std::fs::write(cluster.path("site/large"), large).unwrap();
-    let manifest = "name = 'site'\nlimits.timeout = '15m'\nroutes = [{ route = '/', files = 'site' }]";
+    let manifest =
+        "name = 'site'\nlimits.timeout = '15m'\nroutes = [{ route = '/', files = 'site' }]";
     std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.cli(&["deploy", "--tenant", "flood"]).ok();
     let bytes = |measure| level(&cluster, "call_connection_bytes", measure) as usize;
