@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::call::{Request, header};
+use crate::call::{Call, Request, header};
 use crate::files::Files;
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
 use crate::removed_headers::{reaches_guest, replacement};
 use crate::secret::SealedSecrets;
+use crate::stream::Streams;
 use crate::text::{Invalid, quote};
 use crate::{Digest, Limits, Name, Schedule};
 
@@ -46,7 +47,10 @@ impl GenerationRecord {
     /// Of its revisions. None once the service is deleted.
     pub fn longest_timeout(&self) -> Option<std::time::Duration> {
         let release = self.release.as_ref()?;
-        [0, Release::STABLE_LOT].map(|lot| release.revision(lot).limits.timeout.0).into_iter().max()
+        Release::LOT_OF_EACH_SIDE
+            .map(|lot| release.revision(lot).limits.timeout.0)
+            .into_iter()
+            .max()
     }
 }
 
@@ -78,6 +82,8 @@ pub struct Canary {
 impl Release {
     /// The lot that no canary takes.
     pub const STABLE_LOT: u64 = 99;
+    /// One for the canary, if there is any, and one for the stable revision.
+    const LOT_OF_EACH_SIDE: [u64; 2] = [0, Release::STABLE_LOT];
 
     /// The revision for a call that drew `lot`, a uniformly random number.
     pub fn revision(&self, lot: u64) -> &Revision {
@@ -100,9 +106,27 @@ impl Release {
         self.canary.as_ref().map_or(&self.stable, |canary| &canary.revision)
     }
 
+    /// The lot of a call whose side is not left to chance.
+    pub fn settled_lot(&self, call: &Call) -> Option<u64> {
+        self.sticky_lot(&call.request).or_else(|| self.declined_lot(call))
+    }
+
+    /// Of the only side that can have declined the call as a stream. A second draw would give the other
+    /// side more than its share. Both decline a call with a key.
+    fn declined_lot(&self, Call { request, key, .. }: &Call) -> Option<u64> {
+        if request.streams != Streams::Declined || key.is_some() {
+            return None;
+        }
+        let [canary, stable] = Release::LOT_OF_EACH_SIDE.map(|lot| {
+            let revision = self.revision(lot);
+            (!revision.streams_on(revision.route(&request.target))).then_some(lot)
+        });
+        canary.xor(stable)
+    }
+
     /// The lot of a request that bears the canary's sticky header. It stays the same through
     /// rollouts, and differs between canaries, so that the same users do not always go first.
-    pub fn sticky_lot(&self, request: &Request) -> Option<u64> {
+    fn sticky_lot(&self, request: &Request) -> Option<u64> {
         let canary = &self.canary.as_ref()?.revision;
         let name = canary.sticky_header.as_ref()?;
         // Earlier versions accepted the name of a header that the node replaces.
@@ -150,6 +174,11 @@ pub struct Capabilities {
 }
 
 impl Revision {
+    /// Whether the bodies of a call on this route of its own may stream.
+    pub fn streams_on(&self, route: Option<&Route>) -> bool {
+        self.streaming || route.is_some_and(|it| it.files.is_some())
+    }
+
     /// One component for every path, with the default limits and nothing granted.
     pub fn of(component: Digest) -> Self {
         Revision {

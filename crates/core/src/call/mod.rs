@@ -152,8 +152,8 @@ pub(crate) struct PinnedCall {
     accepted: AcceptedCall,
     lease: LeaseRun,
     record: Arc<GenerationRecord>,
-    /// Chooses among the generation's weighted revisions.
-    draw: u64,
+    /// Chooses the revision, which alone gives the call its code, settings and side.
+    lot: u64,
     component: Digest,
     /// Lowered once nobody waits for the call.
     start_by: Instant,
@@ -171,7 +171,7 @@ pub(crate) struct PinnedCall {
 
 impl PinnedCall {
     fn revision(&self) -> &Revision {
-        self.record.release.as_ref().expect("a call has a release").revision(self.draw)
+        self.record.release.as_ref().expect("a call has a release").revision(self.lot)
     }
 
     fn is_keyed(&self) -> bool {

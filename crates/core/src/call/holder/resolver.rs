@@ -271,24 +271,19 @@ fn pin(
         return unrouted(accepted, problem, io);
     };
     let (schedules, request) = (&release.stable.schedules, &accepted.call.request);
-    let draw = match request.schedule() {
-        None => release.sticky_lot(request).unwrap_or_else(|| io.draw()),
+    let lot = match request.schedule() {
+        None => release.settled_lot(&accepted.call).unwrap_or_else(|| io.draw()),
         Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
             Release::STABLE_LOT
         }
         // The route lease thus ends a schedule at the acknowledgment, even if a tick was claimed.
         Some(_) => return accepted.reject(Code::NotFound.because("the schedule is gone"), io),
     };
-    let mut revision = release.revision(draw);
-    // A second draw would give a streaming canary more than its share.
-    if request.streams == Streams::Declined && revision.streaming {
-        revision = release.revisions().find(|it| !it.streaming).unwrap_or(revision);
-    }
+    let revision = release.revision(lot);
     let route = revision.route(&request.target);
-    let has_files = route.is_some_and(|it| it.files.is_some());
     let allowed = match accepted.call.key {
         Some(_) => Streams::Neither,
-        None if revision.streaming || has_files => Streams::Both,
+        None if revision.streams_on(route) => Streams::Both,
         None => Streams::Announced,
     };
     let streams = &mut accepted.call.request.streams;
@@ -337,7 +332,7 @@ fn pin(
         accepted,
         lease,
         record,
-        draw,
+        lot,
         component,
         start_by,
         stops_at,

@@ -44,13 +44,9 @@ impl FileCalls {
 impl PinnedCall {
     /// If its route has files: its prefix and its settings.
     pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
-        // A call that was declined as a stream may have left the revision that it drew.
-        let others = self.record.release.iter().flat_map(|release| release.revisions());
-        let revisions = std::iter::once(self.revision()).chain(others);
-        let mut routes = revisions
-            .filter(|it| it.routes.iter().any(|route| route.files.is_some()))
-            .filter_map(|it| it.route(&self.accepted.call.request.target));
-        let route = routes.find(|route| route.component == self.component)?;
+        let revision = Some(self.revision())
+            .filter(|it| it.routes.iter().any(|route| route.files.is_some()))?;
+        let route = revision.route(&self.accepted.call.request.target)?;
         Some((&route.prefix, route.files.as_ref()?))
     }
 }
