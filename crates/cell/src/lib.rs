@@ -46,5 +46,5 @@ pub use host::{
     BEAT_INTERVAL, HostChannels, HostEvent, Hosts, HostsConfig, Link, Missed, cell_host_main,
 };
 pub use slices::{Role, ask_for_slices};
-pub use tcp::TcpSilence;
+pub use tcp::{TcpSilence, unacknowledged_bytes};
 pub use wire::{EVENT_FDS_MAX, EventFdListener};

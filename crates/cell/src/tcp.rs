@@ -1,5 +1,6 @@
-//! What the kernel remembers of a connection's past. It is here because asking takes `unsafe`.
+//! What the kernel knows of a connection. It is here because asking takes `unsafe`.
 
+use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
@@ -26,5 +27,15 @@ impl TcpSilence {
             incoming: Duration::from_millis(info.tcpi_last_data_recv.into()),
             outgoing: Duration::from_millis(info.tcpi_last_data_sent.into()),
         }
+    }
+}
+
+/// Of all that was written to the socket, whether it has been sent or not.
+pub fn unacknowledged_bytes(socket: BorrowedFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one integer.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+        0 => Ok(bytes as usize),
+        _ => Err(io::Error::last_os_error()),
     }
 }

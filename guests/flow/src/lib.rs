@@ -8,6 +8,10 @@
 //! | `/declared/N` | Declares N bytes, sends them, and traps a moment later |
 //! | `/count` | Reads the request, and prints and answers `N bytes`, with `, cut` if it was broken |
 //! | `/relay/HOST/PATH` | Passes the request's body on to there, and the answer back |
+//! | `/post/HOST/N/PATH` | Posts N bytes to there, drops the answer unread, and answers with its status |
+//! | `/post-late/HOST/N/PATH` | The same, but writes only after it has dropped the answer |
+//! | `/glance/HOST/PATH` | As `/count` for the answer from there, with a long pause after each empty read. Only in 0.2. |
+//! | `/accept/N/MS` | Answers with N bytes, pauses, and only then reads the request and prints as `/count` does |
 //! | `/wait/MS` | Answers after that time |
 //! | Any other | Echoes the body as it comes, as a gRPC service does, and then its trailers |
 
@@ -24,8 +28,28 @@ type Headers = Vec<(String, Vec<u8>)>;
 enum Behaviour {
     Write(Script),
     Count,
-    Relay { authority: String, target: String },
-    Wait { span_ns: u64 },
+    Relay {
+        authority: String,
+        target: String,
+    },
+    Post {
+        authority: String,
+        target: String,
+        bytes: usize,
+        is_late: bool,
+    },
+    #[cfg(not(feature = "p3"))]
+    Glance {
+        authority: String,
+        target: String,
+    },
+    Accept {
+        answer: Script,
+        pause_ns: u64,
+    },
+    Wait {
+        span_ns: u64,
+    },
     Echo,
 }
 
@@ -45,31 +69,53 @@ fn behaviour(target: &str) -> Behaviour {
     let mut parts = target[1..].splitn(3, '/').chain(std::iter::repeat(""));
     let [name, first, rest] = [(); 3].map(|()| parts.next().unwrap());
     let count: usize = first.parse().unwrap_or(0);
+    let pause_ns = rest.parse().unwrap_or(0) * NANOSECONDS_PER_MS;
     let events = |trailers| Script {
         headers: headers(&[("content-type", "text/event-stream"), ("trailer", "x-events")]),
         chunks: Box::new((0..count).map(|it| format!("data: {it}\n\n").into())),
-        pause_ns: rest.parse().unwrap_or(0) * NANOSECONDS_PER_MS,
+        pause_ns,
         trailers,
     };
-    let chunk = move |at: usize| vec![b'x'; CHUNK_BYTES.min(count - at)];
-    let chunks = Box::new((0..count).step_by(CHUNK_BYTES).map(chunk));
+    let chunks = Box::new(filling(count));
     Behaviour::Write(match name {
         "events" => events(Some(headers(&[("x-events", first)]))),
         "broken" => events(None),
-        "bytes" => Script { headers: Vec::new(), chunks, pause_ns: 0, trailers: Some(Vec::new()) },
+        "bytes" => plain(chunks),
         "declared" => {
             let headers = headers(&[("content-length", first)]);
             Script { headers, chunks, pause_ns: 200 * NANOSECONDS_PER_MS, trailers: None }
         }
         "count" => return Behaviour::Count,
         "relay" => return Behaviour::Relay { authority: first.into(), target: format!("/{rest}") },
+        "post" | "post-late" => {
+            let (bytes, path) = rest.split_once('/').unwrap_or((rest, ""));
+            let (bytes, is_late) = (bytes.parse().unwrap(), name == "post-late");
+            return Behaviour::Post {
+                authority: first.into(),
+                target: format!("/{path}"),
+                bytes,
+                is_late,
+            };
+        }
+        #[cfg(not(feature = "p3"))]
+        "glance" => {
+            return Behaviour::Glance { authority: first.into(), target: format!("/{rest}") };
+        }
+        "accept" => return Behaviour::Accept { answer: plain(chunks), pause_ns },
         "wait" => return Behaviour::Wait { span_ns: count as u64 * NANOSECONDS_PER_MS },
         _ => return Behaviour::Echo,
     })
 }
 
+fn filling(bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+    (0..bytes).step_by(CHUNK_BYTES).map(move |at| vec![b'x'; CHUNK_BYTES.min(bytes - at)])
+}
+
 fn say(text: String) -> Script {
-    let chunks = Box::new(std::iter::once(text.into()));
+    plain(Box::new(std::iter::once(text.into())))
+}
+
+fn plain(chunks: Box<dyn Iterator<Item = Vec<u8>>>) -> Script {
     Script { headers: Vec::new(), chunks, pause_ns: 0, trailers: Some(Vec::new()) }
 }
 

@@ -3,8 +3,8 @@
 use wasip2::clocks::monotonic_clock::subscribe_duration;
 use wasip2::http::outgoing_handler;
 use wasip2::http::types::{
-    Fields, IncomingBody, IncomingRequest, Method, OutgoingBody, OutgoingRequest, OutgoingResponse,
-    ResponseOutparam, Scheme,
+    ErrorCode, Fields, FutureIncomingResponse, IncomingBody, IncomingRequest, IncomingResponse,
+    Method, OutgoingBody, OutgoingRequest, OutgoingResponse, ResponseOutparam, Scheme,
 };
 use wasip2::io::streams::{OutputStream, StreamError};
 
@@ -18,11 +18,16 @@ impl wasip2::exports::http::incoming_handler::Guest for Flow {
         let body = request.consume().unwrap();
         match crate::behaviour(&request.path_with_query().unwrap()) {
             Behaviour::Write(script) => play(script, out),
-            Behaviour::Count => {
-                let mut bytes = 0;
-                let is_whole = read(body, |chunk| bytes += chunk.len()).is_some();
-                play(crate::counted(bytes, is_whole), out);
+            Behaviour::Count => play(count(body), out),
+            Behaviour::Accept { answer, pause_ns } => {
+                play(answer, out);
+                subscribe_duration(pause_ns).block();
+                count(body);
             }
+            Behaviour::Post { authority, target, bytes, is_late } => {
+                play(crate::say(post(&authority, &target, bytes, is_late)), out)
+            }
+            Behaviour::Glance { authority, target } => play(glance(&authority, &target), out),
             Behaviour::Relay { authority, target } => relay(body, &authority, &target, out),
             Behaviour::Wait { span_ns } => {
                 subscribe_duration(span_ns).block();
@@ -56,17 +61,57 @@ fn play(script: Script, out: ResponseOutparam) {
     finish(body, script.trailers.unwrap_or_else(|| std::process::abort()));
 }
 
-fn relay(body: IncomingBody, authority: &str, target: &str, out: ResponseOutparam) {
+fn count(body: IncomingBody) -> Script {
+    let mut bytes = 0;
+    let is_whole = read(body, |chunk| bytes += chunk.len()).is_some();
+    crate::counted(bytes, is_whole)
+}
+
+fn begin_request(authority: &str, target: &str) -> (OutgoingBody, FutureIncomingResponse) {
     let request = OutgoingRequest::new(Fields::from_list(&crate::relay_headers()).unwrap());
     request.set_method(&Method::Post).unwrap();
     request.set_scheme(Some(&Scheme::Http)).unwrap();
     request.set_authority(Some(authority)).unwrap();
     request.set_path_with_query(Some(target)).unwrap();
-    let upload = request.body().unwrap();
-    let response = outgoing_handler::handle(request, None).unwrap();
-    copy(body, upload, |it| it);
+    (request.body().unwrap(), outgoing_handler::handle(request, None).unwrap())
+}
+
+fn await_answer(response: FutureIncomingResponse) -> Result<IncomingResponse, ErrorCode> {
     response.subscribe().block();
-    match response.get().unwrap().unwrap() {
+    response.get().unwrap().unwrap()
+}
+
+fn post(authority: &str, target: &str, bytes: usize, is_late: bool) -> String {
+    let (upload, response) = begin_request(authority, target);
+    let status = || format!("{:?}", await_answer(response).map(|it| it.status()));
+    let send = || {
+        let stream = upload.write().unwrap();
+        crate::filling(bytes).for_each(move |chunk| write(&stream, &chunk));
+        finish(upload, Vec::new());
+    };
+    if is_late { (status(), send()).0 } else { (send(), status()).1 }
+}
+
+fn glance(authority: &str, target: &str) -> Script {
+    /// Longer than a lease.
+    const PAUSE_NS: u64 = 2200 * crate::NANOSECONDS_PER_MS;
+    let (upload, response) = begin_request(authority, target);
+    finish(upload, Vec::new());
+    let body = await_answer(response).unwrap().consume().unwrap();
+    let (stream, mut bytes) = (body.stream().unwrap(), 0);
+    loop {
+        match stream.read(CHUNK_BYTES as u64) {
+            Ok(chunk) if chunk.is_empty() => subscribe_duration(PAUSE_NS).block(),
+            Ok(chunk) => bytes += chunk.len(),
+            Err(end) => return crate::counted(bytes, matches!(end, StreamError::Closed)),
+        }
+    }
+}
+
+fn relay(body: IncomingBody, authority: &str, target: &str, out: ResponseOutparam) {
+    let (upload, response) = begin_request(authority, target);
+    copy(body, upload, |it| it);
+    match await_answer(response) {
         Ok(it) => {
             copy(it.consume().unwrap(), respond(it.status(), it.headers().entries(), out), |it| it)
         }

@@ -16,21 +16,19 @@ impl wasip3::exports::http::handler::Guest for Flow {
         let (mut body, trailers) = Request::consume_body(request, accepted());
         Ok(match behaviour {
             Behaviour::Write(script) => play(script),
-            Behaviour::Count => {
-                let mut bytes = 0;
-                while let Some(chunk) = read(&mut body).await {
-                    bytes += chunk.len();
-                }
-                play(crate::counted(bytes, trailers.await.is_ok()))
+            Behaviour::Count => play(count(body, trailers).await),
+            Behaviour::Accept { answer, pause_ns } => {
+                wasip3::spawn_local(async move {
+                    wait_for(pause_ns).await;
+                    count(body, trailers).await;
+                });
+                play(answer)
             }
             Behaviour::Relay { authority, target } => {
-                let headers = Fields::from_list(&crate::relay_headers()).unwrap();
-                let (request, _sent) = Request::new(headers, Some(body), trailers, None);
-                request.set_method(&Method::Post).unwrap();
-                request.set_scheme(Some(&Scheme::Http)).unwrap();
-                request.set_authority(Some(&authority)).unwrap();
-                request.set_path_with_query(Some(&target)).unwrap();
-                wasip3::http::client::send(request).await?
+                send(&authority, &target, (body, trailers)).await?
+            }
+            Behaviour::Post { authority, target, bytes, is_late } => {
+                play(crate::say(post(&authority, &target, bytes, is_late).await))
             }
             Behaviour::Wait { span_ns } => {
                 wait_for(span_ns).await;
@@ -45,6 +43,48 @@ impl wasip3::exports::http::handler::Guest for Flow {
             }),
         })
     }
+}
+
+type Trailers = FutureReader<Result<Option<Fields>, ErrorCode>>;
+
+async fn count(mut body: StreamReader<u8>, trailers: Trailers) -> Script {
+    let mut bytes = 0;
+    while let Some(chunk) = read(&mut body).await {
+        bytes += chunk.len();
+    }
+    crate::counted(bytes, trailers.await.is_ok())
+}
+
+async fn send(
+    authority: &str,
+    target: &str,
+    (body, trailers): (StreamReader<u8>, Trailers),
+) -> Result<Response, ErrorCode> {
+    let headers = Fields::from_list(&crate::relay_headers()).unwrap();
+    let (request, _sent) = Request::new(headers, Some(body), trailers, None);
+    request.set_method(&Method::Post).unwrap();
+    request.set_scheme(Some(&Scheme::Http)).unwrap();
+    request.set_authority(Some(authority)).unwrap();
+    request.set_path_with_query(Some(target)).unwrap();
+    wasip3::http::client::send(request).await
+}
+
+async fn post(authority: &str, target: &str, bytes: usize, is_late: bool) -> String {
+    let (mut writer, body) = wit_stream::new();
+    let mut writing = Some(async move {
+        for chunk in crate::filling(bytes) {
+            writer.write_all(chunk).await;
+        }
+    });
+    if let Some(writing) = writing.take_if(|_| !is_late) {
+        wasip3::spawn_local(writing);
+    }
+    let answer = send(authority, target, (body, wit_future::new(|| Ok(None)).1)).await;
+    let status = format!("{:?}", answer.map(|it| it.get_status_code()));
+    if let Some(writing) = writing {
+        writing.await;
+    }
+    status
 }
 
 fn play(Script { headers, chunks, pause_ns, trailers }: Script) -> Response {

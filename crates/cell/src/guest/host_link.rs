@@ -25,7 +25,7 @@ use super::console::Console;
 use super::exchange::Answer;
 use super::mask::Mask;
 use super::memory::Holding;
-use super::sockets::Connections;
+use super::sending::Sending;
 use crate::heap;
 use crate::host::HostCallRouter;
 
@@ -53,7 +53,7 @@ pub(super) struct HostLink {
     pub answered: Notify,
     /// Made by the first host call, so that other calls do not pay for it.
     at_once: OnceLock<Arc<Semaphore>>,
-    pub connections: Connections,
+    pub sending: Sending,
     console: Mutex<Console>,
 }
 
@@ -82,7 +82,7 @@ impl HostLink {
             requests_unanswered: AtomicI32::new(0),
             answered: Notify::new(),
             at_once: OnceLock::new(),
-            connections: Connections::default(),
+            sending: Sending::default(),
             console: Mutex::default(),
         }))
     }
@@ -242,10 +242,15 @@ pub(super) struct OpenHostLink(pub Arc<HostLink>);
 impl Drop for OpenHostLink {
     fn drop(&mut self) {
         let link = &self.0;
+        if link.answer.awaits_reader() {
+            link.remark(
+                "stopped after its response: the call ended before its reader had all of that",
+            );
+        }
         link.console().close(|| link.mask());
         link.send_lines();
         link.hung_up.store(true, Ordering::Relaxed);
-        link.connections.hang_up();
+        link.sending.hang_up();
         if let (Some(at_once), Some(router)) = (link.at_once.get(), link.machine.router()) {
             at_once.close();
             router.hang_up(link.activation);

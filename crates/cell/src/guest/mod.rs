@@ -20,6 +20,7 @@ mod memory;
 mod meter;
 mod outgoing;
 pub(crate) mod preemption;
+mod sending;
 mod sequel;
 mod sockets;
 mod state;
@@ -52,7 +53,7 @@ pub(crate) use self::linker::{Handler, Linker};
 pub use self::mask::Mask;
 use self::memory::Limiter;
 pub(crate) use self::memory::{Budget, Holding};
-use self::sockets::Connections;
+use self::sending::Sending;
 pub(crate) use self::state::State;
 pub(crate) use self::stream::Stream;
 use crate::detail::plain;
@@ -143,8 +144,8 @@ async fn run_instance(
         {
             return Err(failure(error, store.data()));
         }
-        if !link.0.connections.is_empty() {
-            Box::pin(Connections::linger(&link.0)).await;
+        if !link.0.sending.is_empty() {
+            Box::pin(Sending::linger(&link.0)).await;
         }
         Ok(())
     };

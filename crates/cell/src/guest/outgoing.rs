@@ -37,6 +37,7 @@ use wasmtime_wasi_http::{
 use super::exchange::{Backlog, whole};
 use super::host_link::HostLink;
 use super::memory::Counted;
+use super::sending::{self, Sending};
 use super::state::Body;
 use super::upload::{self, Departure, Upload};
 use super::{State, Stream};
@@ -77,30 +78,19 @@ impl WasiHttpHooks for Outgoing {
         let (holding, is_p3) = (link.holding.clone(), early.is_some());
         let attempt = Counted::new(holding, async move {
             let (head, frames) = request.into_parts();
-            let (mut pump, options) = (None, options.unwrap_or_default());
             let body = async {
-                if !link.is_streaming {
-                    return Upload::collect(frames).await;
+                match link.is_streaming {
+                    true => Ok(upload::pumped(&link, frames)),
+                    false => Upload::collect(frames).await,
                 }
-                let stream = Stream::new(&link);
-                let pumping =
-                    Counted::new(link.holding.clone(), upload::pump(frames, stream.clone()));
-                pump = Some(wasmtime_wasi::runtime::spawn(pumping));
-                Ok(Upload::Flowing(stream))
             };
-            let (answer, is_early) = send(&link, head, body, options).await;
+            let (answer, is_early) = send(&link, head, body, options.unwrap_or_default()).await;
             if let Some(early) = early.filter(|_| is_early) {
                 let _nobody_asks = early.send(());
             }
             let (answer, stream) = answer?;
-            let rest = async move {
-                if let Some(pump) = pump {
-                    pump.await;
-                }
-                Ok(())
-            };
             let body = |bytes| stream.map_or_else(|| whole(bytes), Stream::into_body);
-            Ok((answer.map(body), Box::new(rest) as Attempt<()>))
+            Ok((answer.map(body), Box::new(async { Ok(()) }) as Attempt<()>))
         });
         // Wasmtime gives only a 0.2 request a task. One of 0.3 would stand still while its guest
         // computes or blocks, with a permit that it does not use or a result whose fence passes.
@@ -135,17 +125,24 @@ pub(super) async fn send<E: From<ErrorCode>>(
     let sending = async {
         check(link, &head)?;
         let body = body.await?;
-        let stream = body.stream();
+        let mut closing = Closing(body.stream());
         let answer = ask(link, (head, body), options, &mut is_early).await;
-        if let Some(stream) = stream.filter(|_| !matches!(answer, Ok((_, Some(_))))) {
-            stream.close();
-            return Ok(answer.map_err(|error| stream.failure().unwrap_or(error))?);
-        }
-        Ok(answer?)
+        closing.0.take_if(|_| matches!(answer, Ok((_, Some(_)))));
+        Ok(answer
+            .map_err(|error| closing.0.as_ref().and_then(|it| it.failure()).unwrap_or(error))?)
     };
     let answer = sending.await;
     link.count_unanswered(-1);
     (answer, is_early)
+}
+
+/// Tells the writer of an upload that its request is answered whole, has failed, or was dropped.
+struct Closing(Option<Arc<Stream>>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|stream| stream.close());
+    }
 }
 
 async fn ask(
@@ -162,7 +159,8 @@ async fn ask(
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
-    let head = Some(head).filter(|_| request.streams == Streams::Both);
+    let body_follows = request.streams == Streams::Both;
+    let head = body_follows.then_some(head);
     let queue_timeout = options.connect_timeout.or(options.first_byte_timeout);
     let ask = |call| link.call_within(call, queue_timeout, stream.as_ref());
     let result = match (host.strip_suffix(SERVICE_DOMAIN), timeout) {
@@ -219,7 +217,14 @@ async fn ask(
     let mut answer = render(link, result, &host, &method)?;
     if let Some(stream) = stream {
         match stream.begin_answer(&mut answer, fence).await {
-            Ok(()) => return Ok((answer, Some(stream))),
+            Ok(()) => {
+                if body_follows && answer.status().is_success() {
+                    let (own_link, upload) = (link.clone(), stream.clone());
+                    let rest = async move { sending::deliver(&own_link, &upload, host).await };
+                    Sending::spawn(link, &stream, rest);
+                }
+                return Ok((answer, Some(stream)));
+            }
             Err(problem) => answer = reply::render(Reply::unrecorded(problem, false), &method),
         }
     }

@@ -51,6 +51,10 @@ struct State {
     /// It is a TCP connection's, whose directions end apart.
     is_connection: bool,
     has_stopped_reading: bool,
+    /// A task moves the guest's writes here, so they may come after the guest has returned.
+    is_pumped: bool,
+    /// The guest has returned, or has closed the connection.
+    is_left: bool,
 }
 
 /// A guest that runs directly is none of these. It is woken for all that happens.
@@ -81,8 +85,9 @@ impl Stream {
         self.with(|it| {
             it.is_closed |=
                 it.is_connection && matches!(frame, Frame::Reset(_) | Frame::Success(_));
-            it.duplex.receive(frame)
+            it.duplex.receive_for_guest(frame, self.link.now())
         });
+        self.read_on();
         self.stir();
         self.wake();
     }
@@ -105,9 +110,13 @@ impl Stream {
 
     /// Waits until `check` finds something in the body that is written.
     pub(super) async fn until<T>(&self, mut check: impl FnMut(&mut Writer) -> Option<T>) -> T {
+        self.until_state(|it| check(&mut it.duplex.writer)).await
+    }
+
+    async fn until_state<T>(&self, mut check: impl FnMut(&mut State) -> Option<T>) -> T {
         std::future::poll_fn(|context| {
             self.watch(Waiter::Owner, context.waker());
-            self.writer(&mut check).map_or(Poll::Pending, Poll::Ready)
+            self.with(&mut check).map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }
@@ -170,7 +179,9 @@ impl Stream {
 
     pub(super) fn end(&self, ending: Ending) {
         self.with(|it| {
-            it.failure = ending.clone().err();
+            if !it.duplex.writer.has_ended() {
+                it.failure = ending.clone().err();
+            }
             let broken = |_| Code::InvalidRequest.because("the guest broke off its body");
             it.duplex.writer.end(ending.map_err(broken));
         });
@@ -222,6 +233,7 @@ impl Stream {
             self.watch(Waiter::Owner, context.waker());
             self.reader(|reader, now, reserve| {
                 reader.open(now, reserve);
+                reader.admit(now);
                 reader.check_fence(now)
             })
         })
@@ -233,7 +245,13 @@ impl Stream {
         self.with(|it| it.has_head = true);
         let mut body = self.reader(|it, _, _| it.begin_collecting(length));
         self.link.holding.count(length as i64);
-        self.link.holding.check()?;
+        if let Err(no_room) = self.link.holding.check() {
+            drop(body);
+            // The callee succeeds, and may go on, only once its answer is taken.
+            self.stop_reading();
+            let outcome = self.until_state(|it| Some(it.duplex.reader.outcome()?.err().cloned()));
+            return outcome.await.map_or(Err(no_room), |failure| Ok(Err(failure)));
+        }
         let collected = std::future::poll_fn(|context| {
             self.watch(Waiter::Owner, context.waker());
             self.reader(|it, now, _| it.collect(&mut body, now))
@@ -241,11 +259,33 @@ impl Stream {
         Ok(collected.await.map(|()| body.into()))
     }
 
+    /// From now on an answer is discarded as it comes, so that its writer goes on reading.
+    pub(super) fn stop_reading(&self) {
+        self.with(|it| it.has_stopped_reading = true);
+        self.read_on();
+    }
+
+    /// Does what needs no read by the guest.
+    fn read_on(&self) {
+        let (is_answer, is_unwanted) =
+            self.with(|it| (it.has_head || it.is_connection, it.has_stopped_reading));
+        self.reader(|reader, now, _| {
+            if is_answer && is_unwanted {
+                // Such pieces are freed at once, so their window needs no memory.
+                while let Poll::Ready(Ok(Piece::Data(_))) = reader.read(now, |_| true) {}
+            } else if !is_answer && reader.is_exhausted() {
+                reader.confirm_end();
+            }
+        })
+    }
+
     pub(super) fn read(&self) -> Poll<Result<Piece, ErrorCode>> {
         if self.with(|it| it.has_stopped_reading) {
             return Poll::Ready(Ok(Piece::End(Headers::default())));
         }
-        Poll::Ready(match ready!(self.reader(|reader, now, reserve| reader.read(now, reserve))) {
+        let piece = ready!(self.reader(|reader, now, reserve| reader.read(now, reserve)));
+        self.read_on();
+        Poll::Ready(match piece {
             Ok(Piece::Data(bytes)) => Ok(Piece::Data(Lent::bytes(bytes, &self.link.holding))),
             Ok(end) => Ok(end),
             Err(problem) => Err(self.with(|it| match (it.has_head, { problem }.code) {
@@ -276,7 +316,11 @@ impl Stream {
 
     /// For a whole component.
     pub(super) fn into_body(self: Arc<Self>) -> Body {
-        Incoming(Some(self)).boxed_unsync()
+        Incoming(Some(Inflow(self))).boxed_unsync()
+    }
+
+    pub(super) fn into_inflow(self: Arc<Self>) -> Arc<Inflow> {
+        Arc::new(Inflow(self))
     }
 }
 
@@ -292,23 +336,41 @@ impl Stream {
     pub(super) fn open_window(&self) {
         self.reader(|reader, now, reserve| reader.open(now, reserve));
     }
+}
 
-    pub(super) fn stop_reading(&self) {
-        self.with(|it| it.has_stopped_reading = true);
+/// The end of a connection or an upload.
+impl Stream {
+    pub(super) fn set_pumped(&self) {
+        self.with(|it| it.is_pumped = true);
     }
 
-    /// Ends what the guest writes. False if nothing would be lost by calling the connection off.
-    pub(super) fn end_connection(&self) -> bool {
-        self.end(Ok(Headers::default()));
-        self.writer(|it| it.is_heard() || it.unsent_bytes() > 0)
+    /// The guest will neither read nor write again. That ends a connection well, and breaks an unfinished
+    /// upload. False if there is nothing to wait for.
+    pub(super) fn leave(&self) -> bool {
+        self.stop_reading();
+        let (is_connection, is_pumped, has_more) = self.with(|it| {
+            it.is_left = true;
+            let is_connected = it.duplex.writer.is_heard() || it.written_bytes > 0;
+            (it.is_connection, it.is_pumped, it.has_head || (it.is_connection && is_connected))
+        });
+        match (is_connection, is_pumped) {
+            (true, _) => self.end(Ok(Headers::default())),
+            (_, true) => self.wake(),
+            _ => self.end(Err(ErrorCode::HttpProtocolError)),
+        }
+        has_more
     }
 
-    /// Waits until the node has written all up to the end, or never will.
-    pub(super) async fn delivered(&self) {
-        std::future::poll_fn(|context| {
-            self.watch(Waiter::Owner, context.waker());
-            let is_over = self.with(|it| it.is_closed || it.duplex.writer.is_taken());
-            if is_over { Poll::Ready(()) } else { Poll::Pending }
+    pub(super) fn is_left(&self) -> bool {
+        self.with(|it| it.is_left)
+    }
+
+    /// Waits until the reader has all up to the end, or never will. False if that loses what the guest
+    /// meant to send.
+    pub(super) async fn delivered(&self) -> bool {
+        self.until_state(|it| {
+            let is_settled = it.duplex.writer.is_taken() || it.failure.is_some();
+            (is_settled || !it.is_under_way()).then_some(is_settled || it.written_bytes == 0)
         })
         .await
     }
@@ -367,8 +429,25 @@ impl Drop for Lent {
     }
 }
 
+/// What a guest reads through. Dropping it leaves the other direction as it is.
+pub(super) struct Inflow(Arc<Stream>);
+
+impl std::ops::Deref for Inflow {
+    type Target = Stream;
+
+    fn deref(&self) -> &Stream {
+        &self.0
+    }
+}
+
+impl Drop for Inflow {
+    fn drop(&mut self) {
+        self.stop_reading();
+    }
+}
+
 /// None once it has ended.
-struct Incoming(Option<Arc<Stream>>);
+struct Incoming(Option<Inflow>);
 
 impl http_body::Body for Incoming {
     type Data = Bytes;

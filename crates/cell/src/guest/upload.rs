@@ -3,11 +3,14 @@
 //! A guest that streams has its request leave once the body is complete, or fills its stream, or is left
 //! unfinished for a moment. So a small body still travels whole, and with its length.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_http::headers;
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
@@ -16,6 +19,7 @@ use wasmtime_wasi_http::Error;
 use wasmtime_wasi_http::p2::bindings::http::types::ErrorCode;
 
 use super::host_link::HostLink;
+use super::sending::Sending;
 use super::state::Body;
 use super::stream::{Ending, Stream};
 
@@ -127,14 +131,32 @@ pub(super) fn end(stream: &Stream, ending: Ending) {
     );
 }
 
-/// Moves what a whole component writes into its stream.
-pub(super) async fn pump(mut frames: Body, stream: Arc<Stream>) {
+/// A stream that gets what a whole component writes. Its task is the call's, so it outlasts the answer.
+pub(super) fn pumped(link: &Arc<HostLink>, frames: Body) -> Upload {
+    let stream = Stream::new(link);
+    stream.set_pumped();
+    // Tokio's budget would make a finished body look unfinished.
+    Sending::spawn(link, &stream, tokio::task::unconstrained(pump(frames, stream.clone())));
+    Upload::Flowing(stream)
+}
+
+async fn pump(mut frames: Body, stream: Arc<Stream>) {
     let mut trailers = Default::default();
     let ending = loop {
-        if std::future::poll_fn(|context| stream.poll_room(context)).await.is_none() {
-            return;
-        }
-        let frame = match frames.frame().await {
+        let next = std::future::poll_fn(|context| {
+            if ready!(stream.poll_room(context)).is_none() {
+                return Poll::Ready(None);
+            }
+            match Pin::new(&mut frames).poll_frame(context) {
+                Poll::Pending if stream.is_left() => {
+                    Poll::Ready(Some(Err(Error::HttpProtocolError)))
+                }
+                frame => frame,
+            }
+            .map(Some)
+        });
+        let Some(frame) = next.await else { return };
+        let frame = match frame {
             None => break Ok(trailers),
             Some(Err(Error::HttpRequestBodySize(bytes))) => {
                 break Err(ErrorCode::HttpRequestBodySize(bytes));

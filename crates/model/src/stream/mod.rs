@@ -12,6 +12,8 @@ mod reader;
 mod tests;
 mod writer;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +22,7 @@ pub use self::writer::Writer;
 use crate::activation::ActivationId;
 use crate::call::Headers;
 use crate::host_call::HostCallId;
-use crate::{MachineTime, Problem};
+use crate::{Instant, MachineTime, Problem};
 
 /// So much of a body needs no room in a budget, because every open call is allowed for it.
 pub const FREE_BYTES: usize = 2 << 10;
@@ -30,6 +32,8 @@ pub const WHOLE_BYTES_MAX: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 1 << 20;
 /// The most data in one frame, which is how long another tenant's frame can wait behind it.
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
+/// How long a reader is given to take a guest's last bytes. It leaves time to renew any lease.
+pub const LINGER_MAX: Duration = Duration::from_secs(5);
 /// What a frame takes of its credit beside its data, so that tiny frames cannot pile up.
 const FRAME_BYTES: usize = 256;
 
@@ -42,7 +46,7 @@ pub enum Streams {
     /// Both are whole. But a response of more than one piece is only announced, and stays with its guest
     /// until its reader has room to collect it.
     Announced,
-    /// The same, for a call that left ahead of its body before, and drew a revision that does not stream.
+    /// The same, for a call that left ahead of its body before, and was told to come whole.
     Declined,
     Response,
     /// The request's body is empty, and follows in frames.
@@ -62,7 +66,7 @@ pub enum Frame {
     Credit(u32),
     /// The last fence has passed, and the reader has something to pass on.
     AskFence,
-    /// The reader of a guest's response has come to its end, or that of a connection has written all of it.
+    /// The reader has come to the end of what a guest wrote. If that was for a server, the server has it all.
     Taken,
 
     // From the nodes, to the reader of a guest's response.
@@ -122,6 +126,12 @@ impl Duplex {
             Frame::Taken => self.writer.is_taken = true,
             other => self.reader.receive(other),
         }
+    }
+
+    /// The same at a guest's end. A guest reads when it likes, so the fences are checked as the frames come.
+    pub fn receive_for_guest(&mut self, frame: Frame, now: Instant) {
+        self.receive(frame);
+        self.reader.admit(now);
     }
 
     /// The next frame for the other end.

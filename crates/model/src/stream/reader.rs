@@ -31,6 +31,8 @@ pub enum Piece {
 pub struct Reader {
     /// Each with the credit that it took.
     pieces: VecDeque<(Bytes, usize)>,
+    /// So many of the first have passed a fence already.
+    admitted: usize,
     window: Window,
     /// None for a body that no lease limits.
     fence: Option<Instant>,
@@ -148,6 +150,25 @@ impl Reader {
         Poll::Pending
     }
 
+    /// Checks all that has come, which may then be read at any time.
+    pub fn admit(&mut self, now: Instant) {
+        self.check_success(now);
+        if let Some(Ok(until)) = &mut self.outcome {
+            *until = Instant::NEVER;
+        } else if self.admitted < self.pieces.len() && self.check_fence(now) == Poll::Ready(Ok(()))
+        {
+            self.admitted = self.pieces.len();
+        }
+    }
+
+    fn check_success(&mut self, now: Instant) {
+        if matches!(self.outcome, Some(Ok(until)) if now >= until) {
+            self.fail(
+                Code::LeaseLost.because("the result came after its holder's lease had ended"),
+            );
+        }
+    }
+
     /// Read the clock and call this directly before passing the piece on. If it is pending, call it again
     /// after the next frame. `reserve` is as for [`Reader::open`].
     pub fn read(
@@ -156,13 +177,8 @@ impl Reader {
         mut reserve: impl FnMut(usize) -> bool,
     ) -> Poll<Result<Piece, Problem>> {
         self.open(now, &mut reserve);
+        self.check_success(now);
         let has_succeeded = matches!(self.outcome, Some(Ok(_)));
-        if matches!(self.outcome, Some(Ok(until)) if now >= until) {
-            self.fail(
-                Code::LeaseLost.because("the result came after its holder's lease had ended"),
-            );
-            return self.read(now, reserve);
-        }
         if self.is_outbound && has_succeeded {
             ready!(self.check_fence(now))?;
         }
@@ -173,8 +189,10 @@ impl Reader {
         }
         match has_succeeded {
             true => self.outcome = Some(Ok(Instant::NEVER)),
+            false if self.admitted > 0 => {}
             false => ready!(self.check_fence(now))?,
         }
+        self.admitted = self.admitted.saturating_sub(1);
         let (mut bytes, cost) = self.pieces.pop_front().expect("just seen");
         if kept_bytes > 0 {
             self.pieces.push_back((bytes.split_off(bytes.len() - kept_bytes), 0));
@@ -212,6 +230,11 @@ impl Reader {
             }
             (_, None) => Poll::Pending,
         }
+    }
+
+    /// Whether the body has ended well, and nothing of it is unread.
+    pub fn is_exhausted(&self) -> bool {
+        self.pieces.is_empty() && self.outcome() == Some(Ok(()))
     }
 
     /// Sends [`Frame::Taken`], once.

@@ -113,3 +113,18 @@ fn each_piece_of_an_outbound_request_and_its_end_wait_for_a_fence() {
         assert_eq!(reader.read(Instant(now), |_| true), Poll::Ready(Ok(piece)));
     }
 }
+
+#[test]
+fn a_guest_may_read_late_what_has_come_in_time_and_nothing_else() {
+    let (data, end) = (Frame::Data("a".into()), Frame::End(Headers::default()));
+    for (arrival, is_whole) in [(EARLY, true), (FENCE, false)] {
+        let mut caller = Duplex::default();
+        caller.reader.begin(Bytes::new(), None, Some(FENCE));
+        caller.receive_for_guest(data.clone(), arrival);
+        assert_eq!(caller.reader.read(FENCE, |_| true).is_ready(), is_whole);
+        caller.receive_for_guest(end.clone(), EARLY);
+        while caller.reader.read(FENCE, |_| true).is_ready() || caller.transmit().is_some() {}
+        caller.receive_for_guest(Frame::Success(MachineTime(FENCE)), arrival);
+        assert_eq!(caller.reader.read(FENCE, |_| true).map(|it| it.is_ok()), Poll::Ready(is_whole));
+    }
+}

@@ -3,14 +3,13 @@
 //! A request is sent at most once, and redirects are the guest's to follow. The core ends every wait here at
 //! the guest's deadline, by aborting the request.
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderValue, Method};
-use http_body_util::{BodyExt, Either, Full};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
@@ -21,13 +20,14 @@ use torpor_model::grants::{Host, Origin};
 use torpor_model::host_call::socket::SocketCall;
 use torpor_model::host_call::{HostCallId, HostFailure, HostReply, NetworkFailure, Outbound};
 use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
-use torpor_model::stream::{Streams, WHOLE_BYTES_MAX};
+use torpor_model::stream::{Reader, Streams, WHOLE_BYTES_MAX};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
 use super::socket;
-use super::stream::{Download, Upload};
+use super::stream::{Download, Upload, both_ways};
+use super::transport::{GentleClose, Transport};
 use crate::budget::{no_room_for, tie};
 use crate::driver::Inputs;
 
@@ -63,7 +63,7 @@ impl Client {
         call: SocketCall,
         valid_until: Instant,
     ) -> Failed<Option<HostReply>> {
-        let _request = self.admit(&tenant)?;
+        let permit = self.admit(&tenant)?;
         if now() >= valid_until {
             return Ok(None);
         }
@@ -74,17 +74,18 @@ impl Client {
             }
             SocketCall::Connect(to) => {
                 let host = Host::Address(to.ip());
-                let (socket, _) = self.dialer.connect(&tenant, &host, to.port()).await?;
-                let relayed = socket::relay(socket, guest, (&tenant, &self.bytes), valid_until);
+                let (transport, _) = self.dialer.connect(&tenant, &host, to.port()).await?;
+                let connection = (transport, permit.clone());
+                let relayed = socket::relay(connection, guest, (&tenant, &self.bytes), valid_until);
                 relayed.await.map_err(|error| NetworkFailure::RequestCut.because(&error))?;
                 HostReply::Closed
             }
         }))
     }
 
-    fn admit(&self, tenant: &Name) -> Result<Permit, Problem> {
+    fn admit(&self, tenant: &Name) -> Result<Arc<Permit>, Problem> {
         let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
-        claim.ok_or_else(|| no_room_for("outbound requests"))
+        claim.map(Arc::new).ok_or_else(|| no_room_for("outbound requests"))
     }
 
     /// None if the connection was ready only after `valid_until`. It is then kept for the next try.
@@ -96,7 +97,7 @@ impl Client {
         outbound: Outbound,
         valid_until: Instant,
     ) -> Failed<Option<HostReply>> {
-        let _request = self.admit(&tenant)?;
+        let permit = self.admit(&tenant)?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
         let place = (tenant.clone(), origin.ok_or_else(malformed)?);
@@ -111,21 +112,16 @@ impl Client {
         }
         // The claim ends once the body is written, which leaves its memory to the answer.
         let end = (streams >= Streams::Response).then(|| inputs.open_end(Port::Server(id)));
-        let (is_complete, mut has_all) = watch::channel(streams != Streams::Both);
-        let mut request = head.map(|()| match end.as_ref().filter(|_| streams == Streams::Both) {
-            None => Either::Left(Full::new(tie(body, sent))),
+        let upload = end.as_ref().filter(|_| streams == Streams::Both).map(|end| &end.0);
+        let mut request = head.map(|()| match upload {
+            None => Upload::whole(tie(body, sent)),
             Some(end) => {
-                end.0.reader(|it| it.begin_outbound(body, declared, valid_until));
-                Either::Right(Upload {
-                    end: end.0.clone(),
-                    permit: sent,
-                    missing_bytes: declared,
-                    is_complete,
-                })
+                end.reader(|it| it.begin_outbound(body, declared, valid_until));
+                Upload::streamed(end.clone(), sent, declared)
             }
         });
 
-        let (mut connection, head, whole_at, first_byte_by) = loop {
+        let (mut connection, transport, head, whole_at, first_byte_by) = loop {
             let connecting = self.connection(&place);
             let connected_by = after(outbound.connect_timeout);
             let mut connection =
@@ -134,13 +130,15 @@ impl Client {
                 self.keep(place, connection);
                 return Ok(None);
             }
-            let whole_at = *connection.written.borrow() + bytes as u64;
+            let transport = connection.socket.upgrade().map(Transport);
+            let whole_at = *connection.written.requests.borrow() + 1;
+            request.body_mut().has_ended = Some(connection.written.has_ended.clone());
             let first_byte_by = after(outbound.first_byte_timeout);
             let head = connection.sender.try_send_request(request);
             let head = by(first_byte_by, NetworkFailure::ResponseTimeout, head).await;
-            let is_whole = *connection.written.borrow() >= whole_at && *has_all.borrow();
+            let is_whole = *connection.written.requests.borrow() == whole_at;
             let failure = match head {
-                Ok(Ok(head)) => break (connection, head, whole_at, first_byte_by),
+                Ok(Ok(head)) => break (connection, transport, head, whole_at, first_byte_by),
                 // Hyper gives a request back only if it has written none of it.
                 Ok(Err(mut error)) => match error.take_message() {
                     Some(unsent) if connection.has_answered => {
@@ -165,40 +163,58 @@ impl Client {
         let (is_success, pause_max) = (head.status().is_success(), outbound.between_bytes_timeout);
         let is_small =
             head.body().size_hint().exact().is_some_and(|it| it <= WHOLE_BYTES_MAX as u64);
-        let streamed = end.as_ref().filter(|_| !is_small).map(|end| &*end.0);
-        let response = async {
-            let (head, body) = split(head)?;
-            let Some(end) = streamed else {
-                return collect(
-                    head,
-                    body,
-                    self.bytes.open(Some(tenant.clone())),
+        let (written, mut close) = (connection.written.requests.clone(), None);
+        // A server may accept a request by its head, and read the body afterwards. Any other answer ends the upload.
+        let rest = async {
+            if !is_success {
+                return Ok(());
+            }
+            let delivered = async {
+                connection.written.requests.wait_for(|it| *it == whole_at).await.ok()?;
+                let transport = transport?;
+                transport.delivered(false).await.ok().and(Some(transport))
+            };
+            // A stream goes at its guest's pace.
+            let limit = first_byte_by.filter(|_| upload.is_none());
+            let delivered = by(limit, NetworkFailure::RequestTimeout, delivered).await?;
+            let transport = delivered.ok_or(NetworkFailure::RequestCut)?;
+            if let Some(end) = upload {
+                close = Some(GentleClose::new(transport, permit.clone()));
+                end.reader(Reader::confirm_end);
+            }
+            Failed::Ok(())
+        };
+        let cut = |failure| match *written.borrow() == whole_at {
+            true => failure,
+            false => HostFailure::from(NetworkFailure::RequestCut),
+        };
+        let (head, body) = split(head).map_err(cut)?;
+        let response = match end.as_ref().filter(|_| !is_small).map(|end| &*end.0) {
+            None => {
+                let claim = self.bytes.open(Some(tenant));
+                let response = collect(head, body, claim, first_byte_by, pause_max).await;
+                let response = response.map_err(cut)?;
+                rest.await?;
+                response
+            }
+            Some(end) => {
+                inputs.post(Event::Outbound { id, result: Ok(HostReply::Head(head.clone())) });
+                let download = Download {
+                    end,
+                    tenant: &tenant,
+                    budget: &self.bytes,
                     first_byte_by,
                     pause_max,
-                )
-                .await;
-            };
-            inputs.post(Event::Outbound { id, result: Ok(HostReply::Head(head.clone())) });
-            let download =
-                Download { end, tenant: &tenant, budget: &self.bytes, first_byte_by, pause_max };
-            Ok(Response { headers: download.run(body).await?, ..head })
+                };
+                both_ways(end, rest, download.run(body), false).await?;
+                head
+            }
         };
-        let response = response.await;
-        // A server may accept a request by its head, and read the body afterwards.
-        if is_success && response.is_ok() {
-            has_all.wait_for(|it| *it).await.or(Err(NetworkFailure::RequestCut))?;
-            let written = connection.written.wait_for(|written| *written >= whole_at);
-            let written = by(first_byte_by, NetworkFailure::RequestTimeout, written).await?;
-            written.or(Err(NetworkFailure::RequestCut))?;
-        }
-        if let (Some(end), Ok(Response { headers: trailers, .. })) = (streamed, &response) {
-            end.finish(Ok(trailers.clone()));
-        }
-        if *connection.written.borrow() < whole_at || !*has_all.borrow() {
-            let response = response.or(Err(NetworkFailure::RequestCut))?;
+        // The answer is over, so the server has no more to say.
+        close.into_iter().for_each(GentleClose::forgo);
+        if *written.borrow() < whole_at {
             return Ok(Some(HostReply::Early(response)));
         }
-        let response = response?;
         self.keep(place, connection);
         Ok(Some(HostReply::Outbound(response)))
     }

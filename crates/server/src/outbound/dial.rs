@@ -2,20 +2,17 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use http_body_util::{Either, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsConnector;
 use torpor_cell::now;
@@ -30,7 +27,9 @@ use torpor_model::{Instant, Name};
 
 use super::idle::IDLE_TIME_MAX;
 use super::listeners::Listeners;
-use super::written::Counting;
+use super::stream::Upload;
+use super::transport::Transport;
+use super::written::{Counting, Written};
 use super::{OutboundConfig, addresses};
 use crate::pool::Pool;
 
@@ -42,14 +41,15 @@ const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Dropping it closes the socket, whatever the server is doing.
 pub(super) struct Connection {
-    pub sender: http1::SendRequest<Either<Full<Bytes>, super::stream::Upload>>,
+    pub sender: http1::SendRequest<Upload>,
     /// How long connecting took.
     pub round_trip: Duration,
     /// When it is no longer to be taken from the idle ones.
     pub expiry: Instant,
     pub has_answered: bool,
-    /// The bytes that it has sent in all.
-    pub written: watch::Receiver<u64>,
+    pub written: Written,
+    /// Hyper closes it, also while it is idle.
+    pub socket: Weak<TcpStream>,
     task: AbortHandle,
 }
 
@@ -84,9 +84,9 @@ impl Dialer {
     }
 
     pub async fn dial(&self, tenant: &Name, origin: &Origin) -> Result<Connection, HostFailure> {
-        let (socket, round_trip) = self.connect(tenant, &origin.host, origin.port).await?;
+        let (transport, round_trip) = self.connect(tenant, &origin.host, origin.port).await?;
         if origin.scheme == Scheme::Http {
-            return speak_http(socket, round_trip).await;
+            return speak_http(transport.clone(), transport, round_trip).await;
         }
         let name = match origin.host.clone() {
             Host::Name(name) => {
@@ -94,7 +94,8 @@ impl Dialer {
             }
             Host::Address(address) => address.into(),
         };
-        speak_http(self.tls.connect(name, socket).await.map_err(tls_failure)?, round_trip).await
+        let stream = self.tls.connect(name, transport.clone()).await.map_err(tls_failure)?;
+        speak_http(stream, transport, round_trip).await
     }
 
     /// With how long connecting took.
@@ -103,7 +104,7 @@ impl Dialer {
         tenant: &Name,
         host: &Host,
         port: u16,
-    ) -> Result<(TcpStream, Duration), HostFailure> {
+    ) -> Result<(Transport, Duration), HostFailure> {
         let mut targets = Vec::new();
         for address in self.open_addresses(tenant, host).await? {
             let target = SocketAddr::new(address, port);
@@ -117,7 +118,7 @@ impl Dialer {
         let start = now();
         let socket = first_to_answer(targets).await;
         let socket = socket.map_err(|error| NetworkFailure::ConnectionRefused.because(&error))?;
-        Ok((socket, now() - start))
+        Ok((Transport(socket.into()), now() - start))
     }
 
     pub async fn open_addresses(
@@ -173,6 +174,7 @@ async fn first_to_answer(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream
 
 async fn speak_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    transport: Transport,
     round_trip: Duration,
 ) -> Result<Connection, HostFailure> {
     let mut builder = http1::Builder::new();
@@ -189,6 +191,7 @@ async fn speak_http(
         expiry: now() + IDLE_TIME_MAX,
         has_answered: false,
         written,
+        socket: Arc::downgrade(&transport.0),
         task,
     })
 }

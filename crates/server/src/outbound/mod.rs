@@ -9,6 +9,7 @@ mod idle;
 mod listeners;
 mod socket;
 mod stream;
+mod transport;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

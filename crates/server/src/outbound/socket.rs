@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::net::Shutdown;
-use std::pin::pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -15,44 +15,40 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
-use torpor_fair::{Budget, Limit};
+use torpor_fair::{Budget, Limit, Permit};
+use torpor_model::call::Headers;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::stream::{PIECE_BYTES_MAX, Piece, Reader, Writer};
 use torpor_model::{Instant, Name, Problem};
 
+use super::stream::both_ways;
+use super::transport::{GentleClose, Transport, unless_blocked};
 use crate::driver::{End, Inputs};
 
 /// Tells the guest that it is connected, and returns once both directions have ended.
 pub(super) async fn relay(
-    socket: TcpStream,
+    (transport, permit): (Transport, Arc<Permit>),
     (id, inputs): (HostCallId, &Inputs),
     (tenant, budget): (&Name, &Budget),
     fence: Instant,
 ) -> io::Result<()> {
-    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    SockRef::from(&*transport.0).set_linger(Some(Duration::ZERO))?;
     let end = inputs.open_end(Port::Server(id));
     end.0.reader(|it| it.begin_outbound(Bytes::new(), None, fence));
     inputs.post(Event::Outbound { id, result: Ok(HostReply::Connected) });
-    let relay = Relay { socket, end: &end.0, tenant, budget };
-    let (mut upload, mut download) = (pin!(relay.upload()), pin!(relay.download()));
-    let uploaded = tokio::select! {
-        biased;
-        uploaded = &mut upload => uploaded,
-        downloaded = &mut download => {
-            downloaded?;
-            return upload.await;
-        }
+    let (relay, mut _close) = (Relay { socket: &transport.0, end: &end.0, tenant, budget }, None);
+    let upload = async {
+        relay.upload().await?;
+        transport.delivered(true).await?;
+        _close = Some(GentleClose::new(transport.clone(), permit));
+        end.0.reader(Reader::confirm_end);
+        Ok(())
     };
-    // A server often says why it hangs up. But a guest that only writes must hear of the failure too.
-    tokio::select! {
-        biased;
-        downloaded = download => uploaded.and(downloaded),
-        _ = end.0.writer_is(|it| !it.has_credit()), if uploaded.is_err() => uploaded,
-    }
+    both_ways(&end.0, upload, relay.download(), true).await
 }
 
 struct Relay<'a> {
-    socket: TcpStream,
+    socket: &'a TcpStream,
     end: &'a End,
     tenant: &'a Name,
     budget: &'a Budget,
@@ -70,30 +66,26 @@ impl Relay<'_> {
                 bytes.advance(unless_blocked(self.socket.try_write(&bytes))?.unwrap_or(0));
             }
         }
-        let socket = SockRef::from(&self.socket);
+        let socket = SockRef::from(self.socket);
         socket.set_linger(None)?;
-        socket.shutdown(Shutdown::Write)?;
-        self.end.reader(Reader::confirm_end);
-        Ok(())
+        socket.shutdown(Shutdown::Write)
     }
 
     /// Reads from the server only while the guest has given credit.
-    async fn download(&self) -> io::Result<()> {
+    async fn download(&self) -> io::Result<Headers> {
         loop {
             self.end.writer_is(Writer::has_credit).await;
             self.socket.readable().await?;
             let mut bytes = Vec::with_capacity(PIECE_BYTES_MAX);
             match unless_blocked(self.socket.try_read_buf(&mut bytes))? {
                 None => {}
-                Some(0) => break,
+                Some(0) => return Ok(Headers::default()),
                 Some(_) => {
                     bytes.shrink_to_fit();
                     self.end.write(bytes.into(), self.tenant, self.budget).await;
                 }
             }
         }
-        self.end.finish(Ok(Default::default()));
-        Ok(())
     }
 
     fn poll_reader<T>(
@@ -103,12 +95,5 @@ impl Relay<'_> {
     ) -> Poll<io::Result<T>> {
         let result = ready!(self.end.poll_reader(context, work));
         Poll::Ready(result.and_then(Result::ok).ok_or(io::ErrorKind::ConnectionAborted.into()))
-    }
-}
-
-fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -1,14 +1,15 @@
-//! The bodies of an outbound request whose guest streams.
+//! The bodies of an outbound request, and how the two directions of a request or a connection end.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
-use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_fair::{Budget, Limit, Permit};
@@ -23,12 +24,27 @@ use crate::driver::{End, poll_gather};
 
 /// An error here makes hyper close the connection, so a server never takes a cut upload for a whole one.
 pub(super) struct Upload {
-    pub end: Arc<End>,
-    pub permit: Permit,
-    /// Of a declared length. Hyper asks for nothing after that.
-    pub missing_bytes: Option<u64>,
-    /// Set once hyper has all of it.
-    pub is_complete: watch::Sender<bool>,
+    /// None once hyper has all of it.
+    rest: Option<Rest>,
+    /// The [flag](super::written::Written::has_ended) of the connection that takes it.
+    pub has_ended: Option<Arc<AtomicBool>>,
+}
+
+enum Rest {
+    Whole(Bytes),
+    /// With what is missing of a declared length. Hyper asks for nothing after that.
+    Stream(Arc<End>, Permit, Option<u64>),
+}
+
+impl Upload {
+    pub fn whole(body: Bytes) -> Upload {
+        Upload { rest: (!body.is_empty()).then_some(Rest::Whole(body)), has_ended: None }
+    }
+
+    pub fn streamed(end: Arc<End>, permit: Permit, declared: Option<u64>) -> Upload {
+        let rest = (declared != Some(0)).then_some(Rest::Stream(end, permit, declared));
+        Upload { rest, has_ended: None }
+    }
 }
 
 impl Body for Upload {
@@ -36,22 +52,69 @@ impl Body for Upload {
     type Error = &'static str;
 
     fn poll_frame(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let Upload { end, permit, missing_bytes, is_complete } = self.get_mut();
-        let reserve = |bytes| permit.try_grow_to(bytes, Limit::Share);
-        let read = ready!(end.poll_reader(context, |it| it.read(now(), reserve)));
-        let bytes = match read.and_then(Result::ok).ok_or("the guest's body is cut short")? {
-            Piece::Data(bytes) => bytes,
-            Piece::End(_) if is_complete.send_replace(true) => return Poll::Ready(None),
-            Piece::End(trailers) => {
-                return Poll::Ready(reply::trailers(&trailers).map(|it| Ok(Frame::trailers(it))));
+        let (frame, is_last) = match &mut self.rest {
+            None => (None, true),
+            Some(Rest::Whole(bytes)) => (Some(Frame::data(std::mem::take(bytes))), true),
+            Some(Rest::Stream(end, permit, missing_bytes)) => {
+                let reserve = |bytes| permit.try_grow_to(bytes, Limit::Share);
+                let read = ready!(end.poll_reader(context, |it| it.read(now(), reserve)));
+                match read.and_then(Result::ok).ok_or("the guest's body is cut short")? {
+                    Piece::Data(bytes) => {
+                        *missing_bytes = missing_bytes.map(|it| it - bytes.len() as u64);
+                        (Some(Frame::data(bytes)), *missing_bytes == Some(0))
+                    }
+                    Piece::End(trailers) => (reply::trailers(&trailers).map(Frame::trailers), true),
+                }
             }
         };
-        *missing_bytes = missing_bytes.map(|it| it - bytes.len() as u64);
-        is_complete.send_replace(*missing_bytes == Some(0));
-        Poll::Ready(Some(Ok(Frame::data(bytes))))
+        self.rest.take_if(|_| is_last);
+        Poll::Ready(frame.map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_none()
+    }
+}
+
+/// Hyper drops a body as it buffers the end of its request, also an empty one that it never polls.
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let (None, Some(has_ended)) = (&self.rest, &self.has_ended) {
+            has_ended.store(true, Relaxed);
+        }
+    }
+}
+
+/// Runs both directions, and gives the guest the end of the download unless the upload has failed before.
+///
+/// Linux reports a reset once. If a write has taken that report, the read finds what looks like a clean end.
+pub(super) async fn both_ways<E>(
+    end: &End,
+    upload: impl Future<Output = Result<(), E>>,
+    download: impl Future<Output = Result<Headers, E>>,
+    ends_apart: bool,
+) -> Result<(), E> {
+    let (mut upload, mut download) = (pin!(upload), pin!(download));
+    let uploaded = tokio::select! {
+        biased;
+        uploaded = &mut upload => uploaded,
+        trailers = &mut download => {
+            let trailers = trailers?;
+            if ends_apart {
+                end.finish(Ok(trailers));
+                return upload.await;
+            }
+            return upload.await.map(|()| end.finish(Ok(trailers)));
+        }
+    };
+    // A server often says why it hangs up. But a guest that only writes must hear of the failure too.
+    tokio::select! {
+        biased;
+        trailers = download => uploaded.and(trailers).map(|it| end.finish(Ok(it))),
+        _ = end.writer_is(|it| !it.has_credit()), if uploaded.is_err() => uploaded,
     }
 }
 

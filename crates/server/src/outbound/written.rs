@@ -1,24 +1,34 @@
-//! Counts the bytes that have left a connection for the kernel, which hyper does not tell.
+//! Counts the requests that have wholly left a connection for the kernel, which hyper does not tell.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 
-/// Bytes count once they are flushed, as TLS buffers them until then.
+/// A request counts at the first flush after its end, as hyper and TLS buffer it until then.
 pub(super) struct Counting<S> {
     stream: S,
-    written: u64,
-    flushed: watch::Sender<u64>,
+    has_ended: Arc<AtomicBool>,
+    requests: watch::Sender<u64>,
+}
+
+pub(super) struct Written {
+    /// A request's body sets this once hyper has all of it.
+    pub has_ended: Arc<AtomicBool>,
+    /// It is closed with the stream.
+    pub requests: watch::Receiver<u64>,
 }
 
 impl<S> Counting<S> {
-    /// The receiver is closed with the stream.
-    pub fn new(stream: S) -> (Counting<S>, watch::Receiver<u64>) {
-        let (flushed, receiver) = watch::channel(0);
-        (Counting { stream, written: 0, flushed }, receiver)
+    pub fn new(stream: S) -> (Counting<S>, Written) {
+        let ((requests, receiver), has_ended) = (watch::channel(0), Arc::<AtomicBool>::default());
+        let written = Written { has_ended: has_ended.clone(), requests: receiver };
+        (Counting { stream, has_ended, requests }, written)
     }
 }
 
@@ -46,9 +56,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let bytes = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.written += bytes as u64;
-        Poll::Ready(Ok(bytes))
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -57,11 +65,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-        self.flushed.send_replace(self.written);
+        if self.has_ended.swap(false, Relaxed) {
+            self.requests.send_modify(|count| *count += 1);
+        }
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    /// A server that has closed would acknowledge no farewell, and the request would look undelivered.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

@@ -14,7 +14,7 @@ use wasmtime::Result;
 use super::types::ErrorCode;
 use crate::guest::collector::Collecting;
 pub(super) use crate::guest::stream::Ending;
-use crate::guest::stream::Stream;
+use crate::guest::stream::{Inflow, Stream};
 use crate::guest::upload::{self, Pieces, Upload};
 
 /// What is unread of a body that comes to the guest.
@@ -22,12 +22,12 @@ use crate::guest::upload::{self, Pieces, Upload};
 pub(in crate::guest) struct Source {
     pub bytes: Bytes,
     /// Brings the rest, if it is not whole.
-    pub stream: Option<Arc<Stream>>,
+    pub stream: Option<Arc<Inflow>>,
 }
 
 impl From<Arc<Stream>> for Source {
     fn from(stream: Arc<Stream>) -> Source {
-        Source { bytes: Bytes::new(), stream: Some(stream) }
+        Source { bytes: Bytes::new(), stream: Some(stream.into_inflow()) }
     }
 }
 

@@ -169,7 +169,7 @@ impl Wasi {
     /// Guests' executors wait for no time at all to let their requests make progress. Says whether the
     /// import must wait for that, which it need not if there are none.
     fn gives_way(&mut self) -> bool {
-        let is_busy = || self.link.has_unanswered() || !self.link.connections.is_empty();
+        let is_busy = || self.link.has_unanswered() || !self.link.sending.is_empty();
         let gives_way = !self.has_waited && is_busy();
         if gives_way {
             self.set_alarm(Instant(0));

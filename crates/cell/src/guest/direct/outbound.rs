@@ -48,7 +48,7 @@ impl Head {
             target: Some(request.target),
             headers: fields::visible(request.headers),
         };
-        (head, Source { bytes: request.body, stream })
+        (head, Source { bytes: request.body, stream: stream.map(Stream::into_inflow) })
     }
 
     fn parts(self) -> Result<http::request::Parts, ErrorCode> {
@@ -148,7 +148,7 @@ impl Attempt {
             let reply = answer.map(|(answer, stream)| Reply {
                 status: answer.status().as_u16(),
                 headers: fields::visible(headers::flatten(answer.headers())),
-                body: Source { bytes: answer.into_body(), stream },
+                body: Source { bytes: answer.into_body(), stream: stream.map(Stream::into_inflow) },
             });
             let _guest_moved_on = tell.send(Outcome { reply, is_early });
             link.answered.notify_one();

@@ -30,6 +30,8 @@ struct Slot {
     was_preempted: bool,
     slices_held: u8,
     unsent: Option<Response>,
+    /// The guest goes on after a complete response, of which its reader has yet to take some.
+    awaits_reader: bool,
     /// Why a 0.2 guest that runs directly will give none, until its turn ends.
     failure: Option<wasmtime::Error>,
 }
@@ -112,7 +114,17 @@ impl Answer {
         slot.take()
     }
 
+    pub fn set_awaits_reader(&self, awaits_reader: bool) {
+        self.slot().awaits_reader = awaits_reader;
+    }
+
+    pub fn awaits_reader(&self) -> bool {
+        self.slot().awaits_reader
+    }
+
+    /// For a guest that has ended.
     pub fn take(&self) -> Option<Response> {
+        self.set_awaits_reader(false);
         self.slot().take()
     }
 

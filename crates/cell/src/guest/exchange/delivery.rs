@@ -51,9 +51,8 @@ impl<R: Fn(Response, bool)> Delivery<R> {
             (self.respond)(head, true);
         }
         self.release_head();
-        match self.outflow.as_ref().is_none_or(|it| it.is_delivered(context.waker())) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        }
+        let is_delivered = self.outflow.as_ref().is_none_or(|it| it.is_delivered(context.waker()));
+        self.link.answer.set_awaits_reader(!is_delivered);
+        if is_delivered { Poll::Ready(()) } else { Poll::Pending }
     }
 }

@@ -4,7 +4,6 @@
 //! `direct/sockets.rs` only pass values. The host holds no socket, and nothing listens or uses UDP.
 
 pub(super) mod component;
-mod connections;
 mod lookup;
 mod tcp;
 
@@ -21,7 +20,6 @@ pub(super) use wasmtime_wasi::p2::bindings::sockets::network::{
 };
 pub(super) use wasmtime_wasi::p2::bindings::sockets::tcp::ShutdownType;
 
-pub(super) use self::connections::Connections;
 pub(super) use self::lookup::Lookup;
 pub(super) use self::tcp::{Setting, Socket};
 use super::Stream;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use tokio::task::AbortHandle;
+use torpor_model::host_call::socket::SocketCall;
 
-use super::{
-    Awaited, Connections, ErrorCode, Failable, IpAddressFamily, IpSocketAddress, ShutdownType,
-};
+use super::{Awaited, ErrorCode, Failable, IpAddressFamily, IpSocketAddress, ShutdownType, ask};
 use crate::guest::Stream;
 use crate::guest::host_link::HostLink;
+use crate::guest::sending::{self, Sending};
 
 const SECOND_NS: u64 = 1_000_000_000;
 /// Linux's, in the order of [`Setting`].
@@ -56,7 +56,7 @@ impl Socket {
         if !is_plain || to.is_ipv4() != is_ipv4 || to.port() == 0 {
             return Err(ErrorCode::InvalidArgument);
         }
-        let (connected, attempt) = Connections::open(&self.link, to);
+        let (connected, attempt) = connect(&self.link, to);
         self.state = State::Connecting(to, connected, attempt);
         Ok(())
     }
@@ -107,7 +107,7 @@ impl Socket {
             stream.stop_reading();
         }
         if directions != ShutdownType::Receive {
-            stream.end_connection();
+            stream.end(Ok(Default::default()));
         }
         Ok(())
     }
@@ -128,7 +128,7 @@ impl Socket {
     pub fn close(self) {
         match self.state {
             State::Connecting(.., attempt) => attempt.abort(),
-            State::Connected(_, stream) => _ = stream.end_connection(),
+            State::Connected(_, stream) => _ = stream.leave(),
             State::Unbound | State::Closed => {}
         }
     }
@@ -139,4 +139,22 @@ impl Socket {
             _ => ErrorCode::InvalidState,
         }
     }
+}
+
+/// With a handle that calls the attempt off.
+fn connect(link: &Arc<HostLink>, to: SocketAddr) -> (Awaited<Arc<Stream>>, AbortHandle) {
+    let ((connected, settle), stream) = (Awaited::new(), Stream::for_connection(link));
+    let work = {
+        let (link, stream) = (link.clone(), stream.clone());
+        async move {
+            let reply = ask(&link, (SocketCall::Connect(to), to), Some(&stream)).await;
+            let is_connected = reply.is_ok();
+            settle(&link, reply.map(|_| stream.clone()));
+            if is_connected {
+                stream.open_window();
+                sending::deliver(&link, &stream, to).await;
+            }
+        }
+    };
+    (connected, Sending::spawn(link, &stream, work))
 }

@@ -47,6 +47,32 @@ fn the_client_does_not_wait_for_the_work_and_the_log_says_what_stopped_it() {
 }
 
 #[test]
+fn work_goes_on_after_an_answer_that_its_caller_has_no_room_for() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("callee", "guests/flow.wasm", "");
+    let settings = "limits.memory = '4MiB'\ncapabilities.allowed_services = ['callee']";
+    cluster.deploy("caller", "guests/capable.wasm", settings);
+    let ask = cluster
+        .call(0, "caller", "/")
+        .post("fetch http://callee.torpor.internal/accept/8000000/300\nabc");
+    wait_until("a callee that is not refused", || {
+        ask.send().text().contains("HttpResponseBodySize")
+    });
+    wait_logged(&cluster, "callee", "3 bytes");
+}
+
+#[test]
+fn the_log_tells_of_work_that_ends_because_nobody_takes_its_response() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("callee", "guests/flow.wasm", "streaming = true");
+    let settings = "streaming = true\ncapabilities.allowed_services = ['callee']";
+    cluster.deploy("caller", "guests/flow.wasm", settings);
+    let ask = cluster.call(0, "caller", "/post/callee.torpor.internal/0/accept/100000/20000");
+    wait_until("a callee that is not refused", || ask.send().body == "Ok(200)");
+    wait_logged(&cluster, "callee", "stopped after its response");
+}
+
+#[test]
 #[ignore = "needs the components that `guests/build.sh large` builds"]
 fn javascript_delivers_what_it_waits_until() {
     let (cluster, origin) = serving(1, &[("stock", PLAIN_JS), ("own", PLAIN_SCRIPT)]);

@@ -298,6 +298,43 @@ fn a_reset_reaches_a_guest_that_reads_or_writes_and_a_trap_causes_one() {
 }
 
 #[test]
+fn a_server_that_replies_to_each_piece_gets_all_after_the_guest_has_returned() {
+    let (cluster, server) = (granted(1), Server::new());
+    for (way, end) in WAYS.into_iter().flat_map(|it| [(it, ""), (it, "close")]) {
+        let (mut socket, call) = server.meet(&cluster, way, &format!("fill 3; {end}"));
+        assert_eq!(text(call), "");
+        for _ in 0..48 {
+            socket.write_all(&[0; 256 << 10]).unwrap();
+            socket.read_exact(&mut [0; 4 << 10]).unwrap();
+        }
+        assert_eq!(io::read_to_string(socket).unwrap(), "");
+    }
+}
+
+#[test]
+fn a_reset_in_mid_write_is_an_error_to_a_guest_that_reads_and_is_logged_for_one_that_has_returned()
+{
+    let (cluster, server) = (granted(1), Server::new());
+    // Small segments keep the node's send buffer small too, so that it is still writing.
+    socket2::SockRef::from(&server.listener).set_tcp_mss(536).unwrap();
+    socket2::SockRef::from(&server.listener).set_recv_buffer_size(4 << 10).unwrap();
+    for way in WAYS {
+        let (socket, call) = server.meet(&cluster, way, "fill 1");
+        assert_eq!(text(call), "");
+        drop(socket);
+        await_line(&cluster, way, "last bytes may be lost");
+
+        let script = format!("fill 4; shutdown; connect 127.0.0.1:{}; close; count", server.port);
+        let (socket, call) = server.meet(&cluster, way, &script);
+        wait_for("the guest's last write", || server.listener.accept().ok());
+        socket.peek(&mut [0]).unwrap();
+        drop(socket);
+        let answer = text(call);
+        assert!(answer.starts_with("error: "), "{answer}");
+    }
+}
+
+#[test]
 fn a_key_connects_once_and_a_node_that_dies_resets_its_connection() {
     let (cluster, server) = (granted(3), Server::new());
     let script = format!("connect 127.0.0.1:{}\ntick 10", server.port);

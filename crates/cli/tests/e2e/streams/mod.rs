@@ -1,5 +1,7 @@
 //! Services that stream: in WASI 0.2 and 0.3, run directly and as whole components, over HTTP/1.1 and HTTP/2.
 
+mod canaries;
+mod early_answers;
 mod hops;
 mod relays;
 
@@ -88,18 +90,6 @@ fn the_command_prints_a_stream_as_it_comes_and_exits_0_only_at_a_clean_end() {
     });
     cluster.kill(0);
     assert_eq!(wait_for("its end", || running.as_mut()?.ended()).code(), Some(5));
-}
-
-#[test]
-fn a_streaming_canary_gets_only_its_share_of_uploads() {
-    let cluster = Cluster::start(1);
-    cluster.deploy("flow", FLOW, "");
-    cluster.manifest("flow", FLOW, STREAMING);
-    cluster.change(&["deploy", "--canary", "50"]);
-    let echo = cluster.call(0, "flow", "/echo").post("x".repeat(20_000));
-    let streamed = (0..800).filter(|_| echo.send().outcome() == "streaming").count();
-    // Seven standard deviations. Two draws would give 600.
-    assert!((300..500).contains(&streamed), "{streamed}");
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn an_upload_reaches_a_callee_whether_that_streams_or_not() {
 }
 
 /// A node whose guests may reach a server that the test plays itself, and the path that relays to that.
-fn with_server() -> (Cluster, TcpListener, String) {
+pub fn with_server() -> (Cluster, TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let address = listener.local_addr().unwrap();
@@ -66,13 +66,13 @@ fn with_server() -> (Cluster, TcpListener, String) {
     (cluster, listener, format!("/relay/{address}/"))
 }
 
-fn accept(listener: &TcpListener) -> Option<TcpStream> {
+pub fn accept(listener: &TcpListener) -> Option<TcpStream> {
     let socket = listener.accept().ok()?.0;
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     Some(socket)
 }
 
-fn read_through(socket: &mut TcpStream, text: &str) {
+pub fn read_through(socket: &mut TcpStream, text: &str) {
     let (mut read, mut byte) = (Vec::new(), [0]);
     while !read.ends_with(text.as_bytes()) {
         socket.read_exact(&mut byte).unwrap();
@@ -210,4 +210,16 @@ fn a_callee_never_takes_a_cut_upload_for_a_whole_one() {
     upload(&cluster, "p2", "/count", b"all");
     wait_until("its line", || has_logged(&cluster, "p2", "3 bytes\n"));
     assert!(!has_logged(&cluster, "p2", "5 bytes\n"));
+}
+
+#[test]
+fn a_caller_that_seldom_looks_gets_its_callees_stream_and_its_success() {
+    let cluster = serving(CALLEES);
+    let calls = ["p2", "p2-whole"].map(|guest| {
+        let ask = cluster.call(0, guest, "/glance/p3.torpor.internal/events/2/300");
+        // The code is loaded, so the callee is not refused.
+        cluster.call(0, "p3", "/bytes/1").send();
+        std::thread::spawn(move || ask.send().body)
+    });
+    assert_eq!(calls.map(|it| it.join().unwrap()), ["18 bytes"; 2]);
 }

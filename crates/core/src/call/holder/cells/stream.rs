@@ -105,7 +105,7 @@ impl Cells {
         let (host, id) = self.activations.get(&activation).map(|it| (it.0, it.1))?;
         let stream = self.jobs.get_mut(id)?.stream(io)?;
         let is_in_turn = match frame {
-            Frame::Credit(_) => true,
+            Frame::Credit(_) | Frame::Taken => true,
             Frame::Data(_) | Frame::End(_) => stream.response == Progress::Open,
             _ => false,
         };

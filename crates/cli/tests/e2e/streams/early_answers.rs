@@ -1,0 +1,91 @@
+//! An upload goes on after a 2xx, whatever its guest does with that answer.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use super::relays::{accept, read_through, with_server};
+use super::{GUESTS, has_logged};
+use crate::harness::{Answer, Ask, raw, wait_for, wait_until};
+
+const WHOLE: &[u8] = b"HTTP/1.1 202 Accepted\r\nkeep-alive: timeout=0\r\ncontent-length: 0\r\n\r\n";
+const ENDLESS: &[u8] = b"HTTP/1.1 202 Accepted\r\n\r\n";
+/// More than the kernel buffers.
+const BYTES: usize = 6 << 20;
+
+/// Makes the call, gives its guest's request `answer` at the head, and leaves the rest to `serve`.
+fn answer_early(
+    (ask, listener): (Ask, &TcpListener),
+    answer: &[u8],
+    serve: impl FnOnce(TcpStream),
+) -> Answer {
+    let call = std::thread::spawn(move || ask.send());
+    let mut server = wait_for("the guest", || accept(listener));
+    read_through(&mut server, "\r\n\r\n");
+    raw::send(&mut server, answer);
+    serve(server);
+    call.join().unwrap()
+}
+
+/// Reads the whole upload more slowly than it is written, with a `reply` to each piece.
+fn take_all(mut server: TcpStream, reply: &[u8]) {
+    let (mut chunks, mut piece) = (Vec::new(), [0; 32 << 10]);
+    while !chunks.ends_with(b"\r\n0\r\n\r\n") {
+        server.write_all(reply).unwrap();
+        let length = server.read(&mut piece).unwrap();
+        assert!(length > 0, "it is cut after {} bytes", chunks.len());
+        chunks.extend_from_slice(&piece[..length]);
+        std::thread::sleep(Duration::from_micros(200));
+    }
+    assert_eq!(chunks.iter().filter(|it| **it == b'x').count(), BYTES);
+}
+
+fn path(behaviour: &str, listener: &TcpListener, bytes: usize) -> String {
+    format!("/{behaviour}/{}/{bytes}", listener.local_addr().unwrap())
+}
+
+#[test]
+fn a_whole_answer_waits_for_the_last_chunk() {
+    let (cluster, listener, _) = with_server();
+    for guest in GUESTS.repeat(8) {
+        let ask = cluster.call(0, guest, &path("post", &listener, BYTES));
+        let answer = answer_early((ask, &listener), WHOLE, |it| take_all(it, b""));
+        assert_eq!(answer.body, "Ok(202)");
+    }
+}
+
+#[test]
+fn an_upload_outlasts_its_dropped_answer_and_its_guest_though_the_server_talks_on() {
+    let (cluster, listener, _) = with_server();
+    for (guest, behaviour) in GUESTS.into_iter().flat_map(|it| [(it, "post"), (it, "post-late")]) {
+        println!("{guest} {behaviour}");
+        let ask = cluster.call(0, guest, &path(behaviour, &listener, BYTES));
+        let answer = answer_early((ask, &listener), ENDLESS, |it| take_all(it, &[0; 64 << 10]));
+        assert_eq!(answer.body, "Ok(202)");
+        cluster.wait_busy(0, 0);
+        assert!(!has_logged(&cluster, guest, "may be lost"));
+    }
+}
+
+#[test]
+fn the_log_tells_of_an_upload_that_is_cut_after_its_guest_has_returned() {
+    let (cluster, listener, _) = with_server();
+    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4 << 10).unwrap();
+    for guest in GUESTS {
+        let (ask, mut server) = (cluster.call(0, guest, &path("post", &listener, 100_000)), None);
+        assert_eq!(answer_early((ask, &listener), ENDLESS, |it| server = Some(it)).body, "Ok(202)");
+        drop(server);
+        wait_until("its line", || has_logged(&cluster, guest, "last bytes may be lost"));
+    }
+}
+
+#[test]
+fn a_callee_gets_the_whole_upload_of_a_caller_that_has_dropped_its_answer() {
+    let (cluster, ..) = with_server();
+    for (guest, bytes) in GUESTS.into_iter().zip(BYTES..) {
+        let ask = cluster.call(0, guest, &format!("/post-late/p2.torpor.internal/{bytes}"));
+        wait_until("a callee that is not refused", || ask.send().body != "Ok(503)");
+        cluster.wait_busy(0, 0);
+        assert!(!has_logged(&cluster, guest, "may be lost"), "{guest}");
+    }
+}

@@ -1,0 +1,132 @@
+//! A TCP connection to a guest's server, under HTTP or by itself.
+//!
+//! The kernel takes megabytes that the server has yet to get, and drops them at a reset. So bytes count as
+//! delivered only once they are acknowledged.
+
+use std::io::{self, IoSlice};
+use std::net::Shutdown;
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use torpor_fair::Permit;
+use torpor_model::stream::LINGER_MAX;
+
+/// The kernel wakes nobody at an acknowledgment, so it is asked after pauses that double.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(32);
+
+/// The socket is closed with the last clone.
+#[derive(Clone)]
+pub(super) struct Transport(pub Arc<TcpStream>);
+
+impl Transport {
+    /// Waits until the server's machine has all that was written. Fails if it never will.
+    pub async fn delivered(&self, is_shut_down: bool) -> io::Result<()> {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            // Linux reports a reset only once, and this leaves that report to the reader.
+            let peer = self.0.peer_addr();
+            // A FIN counts as one byte, and a server that has closed need not acknowledge it.
+            if torpor_cell::unacknowledged_bytes(self.0.as_fd())? <= usize::from(is_shut_down) {
+                return Ok(());
+            }
+            peer.or(Err(io::ErrorKind::ConnectionReset))?;
+            tokio::time::sleep(pause).await;
+            pause = PAUSE_MAX.min(2 * pause);
+        }
+    }
+}
+
+/// Dropping it ends the connection, and discards what the server still says until that closes too.
+///
+/// A closed socket would answer with a reset, and a server that replies as it reads would give up the rest.
+pub(super) struct GentleClose(Option<(Transport, Arc<Permit>)>);
+
+impl GentleClose {
+    /// The socket counts toward its tenant's share by `permit`.
+    pub fn new(transport: Transport, permit: Arc<Permit>) -> GentleClose {
+        GentleClose(Some((transport, permit)))
+    }
+
+    pub fn forgo(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for GentleClose {
+    fn drop(&mut self) {
+        let Some((mut transport, permit)) = self.0.take() else { return };
+        let is_open = SockRef::from(&*transport.0).shutdown(Shutdown::Write).is_ok();
+        if let (true, Ok(runtime)) = (is_open, Handle::try_current()) {
+            runtime.spawn(async move {
+                let (_until_closed, mut nowhere) = (permit, tokio::io::sink());
+                let discarding = tokio::io::copy(&mut transport, &mut nowhere);
+                _ = tokio::time::timeout(LINGER_MAX, discarding).await;
+            });
+        }
+    }
+}
+
+pub(super) fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl AsyncRead for Transport {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.0.poll_read_ready(context))?;
+            if unless_blocked(self.0.try_read_buf(buffer))?.is_some() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Transport {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.0.poll_write_ready(context))?;
+            if let Some(bytes) = unless_blocked(self.0.try_write_vectored(slices))? {
+                return Poll::Ready(Ok(bytes));
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&*self.0).shutdown(Shutdown::Write))
+    }
+}
