@@ -12,7 +12,12 @@ use crate::verdict::{At, Findings, Rule};
 
 pub fn check(service: &Service, catalog: &Catalog, findings: &mut Findings) {
     for seen in service.answers() {
-        let ran = matches!(seen.answer.outcome, OutcomeKind::Success | OutcomeKind::Failure);
+        let ran = match seen.answer.outcome {
+            OutcomeKind::Success | OutcomeKind::Failure => true,
+            // A key keeps its refusal, by the terms of that generation.
+            OutcomeKind::Refusal => seen.key.is_some(),
+            OutcomeKind::Undecided => false,
+        };
         if seen.answer.code == Some(Code::ServiceNotFound) {
             judge(seen.call, (seen.start, seen.end), None, catalog, findings);
         } else if let Some(generation) = seen.answer.generation.filter(|_| ran) {

@@ -4,6 +4,7 @@
 //! on how soon an effect happens or an event arrives. Each time in an event or an effect is a [`MachineTime`],
 //! except inside an envelope.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -232,6 +233,10 @@ pub enum Effect {
         valid_until: MachineTime,
     },
     AbortOutbound(HostCallId),
+
+    /// The machine may have been paused with its clock within this span. All copies of name leases end with it,
+    /// and the history of calls must hear of it.
+    ClockDoubted(RangeInclusive<MachineTime>),
 
     /// The map that is now in force. It comes at the start too, and before any envelope that needs it.
     Map(Arc<ClusterMap>),

@@ -1,13 +1,15 @@
 //! The edge's copies of the core's name leases, so that a busy name costs no turn of the core.
+//!
+//! A copy is only a hint, as the machine's clock may have stood still. What [`Names::ask`] returns has had a second
+//! clock, and so have the copies that are at hand after that.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use torpor_cell::now;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::names::{NAME_LEASE, NameLeases};
 use torpor_fair::Tenant;
-use torpor_model::Problem;
 use torpor_model::domain::Host;
+use torpor_model::{Code, MachineTime, Problem};
 use torpor_state::NameRow;
 
 use crate::driver::Inputs;
@@ -15,12 +17,24 @@ use crate::driver::Inputs;
 #[derive(Clone)]
 pub(crate) struct Names {
     inputs: Arc<Inputs>,
-    leases: Arc<Mutex<NameLeases>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct NameCopies(Arc<Mutex<NameLeases>>);
+
+impl NameCopies {
+    pub fn lock(&self) -> MutexGuard<'_, NameLeases> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+fn now() -> MachineTime {
+    MachineTime(torpor_cell::now())
 }
 
 impl Names {
     pub fn new(inputs: Inputs) -> Names {
-        Names { inputs: inputs.into(), leases: Arc::default() }
+        Names { inputs: inputs.into() }
     }
 
     /// The name's row, if its lease has not ended. One that soon will is renewed meanwhile.
@@ -35,11 +49,13 @@ impl Names {
         Some(row)
     }
 
+    /// Asks the core, unless a flood of lookups leaves no room for that and a copy is at hand.
     pub async fn look_up(&self, host: &Host) -> Result<NameRow, Problem> {
-        match self.at_hand(host) {
-            Some(row) => Ok(row),
-            None => self.ask(host, None).await,
-        }
+        let copy = self.at_hand(host);
+        let owner = copy.as_ref().and_then(|row| Some(row.service.as_ref()?.tenant.clone()));
+        let copy_for =
+            |problem: Problem| copy.filter(|_| problem.code == Code::Overloaded).ok_or(problem);
+        self.ask(host, owner).await.or_else(copy_for)
     }
 
     /// All names whose tenants are not known share the `payer` that is none.
@@ -59,6 +75,6 @@ impl Names {
     }
 
     fn leases(&self) -> MutexGuard<'_, NameLeases> {
-        self.leases.lock().expect("a panic ends the process")
+        self.inputs.name_copies.lock()
     }
 }

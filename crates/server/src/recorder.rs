@@ -3,6 +3,7 @@
 //! Each call thread adds to its own batch, whose lock is contended only when that is collected: at the end of
 //! a slot, when it is due, and before each read. So a reader sees every call that has been answered.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +13,7 @@ use torpor_core::event::Event;
 use torpor_core::telemetry::calls::{Batch, Clock, History, Record, Survey};
 use torpor_model::activity::SLOT_SECONDS;
 use torpor_model::logs::CallOutput;
-use torpor_model::{Generation, Name, ServiceId};
+use torpor_model::{Generation, MachineTime, Name, ServiceId};
 
 use crate::driver::Inputs;
 use crate::otlp::Exporter;
@@ -35,6 +36,7 @@ pub(crate) enum Task {
     Collect,
     Survey(Box<Survey>),
     Forget(Name, Generation),
+    Doubt(RangeInclusive<MachineTime>),
 }
 
 impl OpenBatch {
@@ -120,6 +122,7 @@ fn keep(
                 inputs.complete_blocking(Event::Surveyed(history.survey(&survey, clock())))
             }
             Ok(Task::Forget(tenant, up_to)) => history.forget(&tenant, up_to),
+            Ok(Task::Doubt(span)) => history.doubt(span),
             Ok(Task::Collect) | Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }

@@ -236,6 +236,9 @@ impl World {
                 | Scenario::HiddenPause
                 | Scenario::StaleReplay
                 | Scenario::RacingKeys
+                | Scenario::QuietPairs
+                | Scenario::RevokedToken
+                | Scenario::Streams
         ) || self.setup.faults.contains(&Fault::HiddenPause);
         !may_pause && self.plan.seed % TRUSTING_SEEDS == TRUSTING_SEEDS - 1
     }
@@ -363,6 +366,10 @@ impl World {
     /// Freezes the whole machine with its clock, as a hypervisor can. Returns false if it is not running,
     /// or if another's clock has just stood still: Torpor assumes that two do not stop together.
     pub fn pause(&mut self, node: NodeId, span: Duration) -> bool {
+        assert!(
+            !self.trusts_clocks(),
+            "`trusts_clocks` must list each scenario that pauses a clock"
+        );
         let is_recent = |other: NodeId| {
             let last = self.machines[other].pauses.last();
             other != node && last.is_some_and(|pause| self.now < pause.end + PAUSES_APART)

@@ -279,6 +279,7 @@ impl World {
             Effect::ForgetCalls { tenant, up_to } => {
                 self.process(node).calls.forget(&tenant, up_to)
             }
+            Effect::ClockDoubted(span) => self.process(node).calls.doubt(span),
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

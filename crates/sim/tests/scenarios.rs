@@ -65,6 +65,19 @@ fn no_single_wrong_clock_spoils_a_restore_or_a_recovery() {
 }
 
 #[test]
+fn seeds_that_once_failed_hold() {
+    for (scenario, seed) in [
+        (Scenario::HiddenPause, 3587011),
+        (Scenario::HiddenPause, 3587368),
+        (Scenario::HiddenPause, 3587425),
+        (Scenario::QuietPairs, 827792867),
+    ] {
+        let report = run(&Plan { scenario, seed, ..Plan::default() }, None).unwrap();
+        assert!(report.held(), "{report}");
+    }
+}
+
+#[test]
 fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
     let summary = sweep_of(Plan { scenario: Scenario::OutrunSnapshot, ..Plan::default() }, 200, 0);
     assert!(summary.held(), "{summary}");

@@ -39,7 +39,7 @@ impl Made {
     }
 
     /// From two files, as an editor on Windows would save them.
-    fn put(&self, cluster: &Cluster, name: &str, token: &str) -> crate::harness::Ran {
+    pub fn put(&self, cluster: &Cluster, name: &str, token: &str) -> crate::harness::Ran {
         for (file, pem) in [("c.pem", self.certificate.pem()), ("k.pem", self.key.serialize_pem())]
         {
             let text = format!("\u{feff}{}", pem.trim_end().replace('\n', "\r\n"));
@@ -49,7 +49,7 @@ impl Made {
         run(command.env("TORPOR_TOKEN", token))
     }
 
-    fn is_shown(&self, cluster: &Cluster, node: usize, host: &str) -> bool {
+    pub fn is_shown(&self, cluster: &Cluster, node: usize, host: &str) -> bool {
         connect(&cluster.file.nodes[node].calls, host, self.certificate.der()).is_ok()
     }
 }

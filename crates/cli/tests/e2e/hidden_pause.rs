@@ -5,8 +5,9 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::certificates::Made;
 use crate::harness::process::{self, Signal};
-use crate::harness::{Cluster, Link, Network, OPEN_LOOPBACK, Origin, repo, run, wait_until};
+use crate::harness::{Ask, Cluster, Link, Network, OPEN_LOOPBACK, Origin, repo, run, wait_until};
 use crate::key_value::{CAPABLE, guest};
 
 const PAUSED: usize = 2;
@@ -35,6 +36,26 @@ fn give_slipping_clock(cluster: &mut Cluster) -> File {
     lead
 }
 
+fn stop(cluster: &Cluster) -> Instant {
+    let pid = cluster.pid(PAUSED);
+    process::signal(pid, Signal::STOP);
+    wait_until("the node to stop", || process::is_stopped(pid));
+    Instant::now()
+}
+
+fn go_on(cluster: &Cluster, lead: &File, stopped_at: Instant) {
+    let hidden = stopped_at.elapsed().saturating_sub(VISIBLE);
+    lead.set_len((LEAD - hidden).as_millis() as u64).unwrap();
+    process::signal(cluster.pid(PAUSED), Signal::CONT);
+}
+
+fn await_leap(cluster: &Cluster) {
+    let log = cluster.path(&format!("restarted-{PAUSED}.log"));
+    wait_until("the node to learn of its pause", || {
+        fs::read_to_string(&log).unwrap().contains("ClockLeapt")
+    });
+}
+
 #[test]
 fn a_node_whose_clock_stood_still_shows_no_old_route_and_sends_no_request() {
     let (origin, mut cluster) = (Origin::start("http"), Cluster::start_with(3, &OPEN_LOOPBACK));
@@ -48,10 +69,7 @@ fn a_node_whose_clock_stood_still_shows_no_old_route_and_sends_no_request() {
     cluster.call(PAUSED, "later", "/").send().problem(404, "service_not_found");
     cluster.assert_hello(PAUSED..3, 1, "old");
 
-    let pid = cluster.pid(PAUSED);
-    process::signal(pid, Signal::STOP);
-    wait_until("the node to stop", || process::is_stopped(pid));
-    let stopped_at = Instant::now();
+    let stopped_at = stop(&cluster);
     // Otherwise what waits in its sockets would tell it at once.
     network.set(&[PAUSED], Link::Cut);
     cluster.deploy_hello("new");
@@ -64,9 +82,7 @@ fn a_node_whose_clock_stood_still_shows_no_old_route_and_sends_no_request() {
         cluster.call(PAUSED, "fetcher", "/").post(fetch),
     ];
     let calls = calls.map(|call| thread::spawn(move || call.once().unwrap()));
-    let hidden = stopped_at.elapsed().saturating_sub(VISIBLE);
-    lead.set_len((LEAD - hidden).as_millis() as u64).unwrap();
-    process::signal(pid, Signal::CONT);
+    go_on(&cluster, &lead, stopped_at);
     for call in calls {
         let answer = call.join().unwrap();
         let shows_nothing = answer.header("torpor-generation").is_none();
@@ -75,9 +91,45 @@ fn a_node_whose_clock_stood_still_shows_no_old_route_and_sends_no_request() {
     assert_eq!(origin.requests().len(), requests, "a grant that was taken back was used");
 
     network.set(&[], Link::WHOLE);
-    let log = cluster.path(&format!("restarted-{PAUSED}.log"));
-    wait_until("the node to learn of its pause", || {
-        fs::read_to_string(&log).unwrap().contains("ClockLeapt")
-    });
+    await_leap(&cluster);
     cluster.assert_hello(PAUSED..3, 2, "new");
+}
+
+#[test]
+fn a_node_whose_clock_stood_still_gives_a_domains_former_service_nothing() {
+    const DOMAIN: &str = "shop.example.test";
+    let mut cluster = Cluster::start(3);
+    let network = Network::between(&mut cluster);
+    let (lead, certificate) = (give_slipping_clock(&mut cluster), Made::new(DOMAIN));
+    let visit = |path| Ask::new(&cluster.file.nodes[PAUSED].calls, DOMAIN, path);
+    cluster.deploy_hello("hi");
+    cluster.cli(&["domain", "add", "hello", DOMAIN]).ok();
+    certificate.put(&cluster, DOMAIN, &cluster.file.token).ok();
+    wait_until("the certificate", || certificate.is_shown(&cluster, PAUSED, DOMAIN));
+    assert_eq!(visit("/").send().status, 200);
+
+    let stopped_at = stop(&cluster);
+    network.set(&[PAUSED], Link::Cut);
+    cluster
+        .control(0, &format!("S/hello/domains/{DOMAIN}"))
+        .method("DELETE")
+        .key("k")
+        .send()
+        .json(200);
+    go_on(&cluster, &lead, stopped_at);
+    let assert_is_gone = || {
+        assert_eq!(visit("/private").once().unwrap().outcome(), "refusal");
+        assert!(!certificate.is_shown(&cluster, PAUSED, DOMAIN));
+    };
+    assert_is_gone();
+    network.set(&[], Link::WHOLE);
+    await_leap(&cluster);
+    assert_is_gone();
+
+    cluster.call(PAUSED, "hello", "/last").send();
+    wait_until("the node's records", || {
+        let records = cluster.control(PAUSED, "S/hello/requests").send().json(200).to_string();
+        assert!(!records.contains("/private"), "{records}");
+        records.contains("/last")
+    });
 }

@@ -4,7 +4,7 @@
 //! for a check of the clock, which was asked for when the call was pinned. A result that gets none, or whose
 //! route turns out to have been stale, is withheld: its client learns only that the call was lost.
 
-use torpor_model::call::{LedgerStatus, Reply};
+use torpor_model::call::{LedgerStatus, Reply, Timing};
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
 use torpor_state::Written;
 use torpor_state::planted::Bug;
@@ -42,6 +42,10 @@ pub(crate) struct LastWord {
 
 impl LastWord {
     pub fn give(mut self, deadline: Deadline, io: &mut Io) {
+        // A share of a quota lasts less long than a route lease.
+        if self.is_over_quota() {
+            self.arrival.route_ends = self.arrival.route_ends.min(Some(io.now));
+        }
         let reply = &self.fenced.reply;
         let is_success = matches!(reply.outcome, Outcome::Success(_));
         if !(is_success && is_nested(self.id.request)) {
@@ -56,7 +60,7 @@ impl LastWord {
                 io.peers.unproven_since(self.id.entry, leases_end, io.now)
             }
         };
-        let since = since.filter(|_| self.shows_route() && !io.planted(Bug::UncheckedResult));
+        let since = since.filter(|_| self.shows_route(io) && !io.planted(Bug::UncheckedResult));
         let number = io.number();
         let Some(since) = since.filter(|it| !io.is_checked(*it, Waiter::Result(number))) else {
             return self.send(io);
@@ -69,15 +73,24 @@ impl LastWord {
         io.unchecked_results.0.insert(number, due, (since, self));
     }
 
-    /// Whether another generation could have led to another reply. What a ledger holds is final, and a
-    /// call may be turned away on any route.
-    fn shows_route(&self) -> bool {
+    /// Whether an acknowledged change could have led to another reply. A key's first outcome has passed its
+    /// ledger's fence. A call may be turned away on any route, but a quota can be lifted.
+    fn shows_route(&self, io: &Io) -> bool {
         let reply = &self.fenced.reply;
         let is_turned_away = matches!(&reply.outcome, Outcome::Problem(problem)
             if problem.code.is_transient() && reply.kind() != OutcomeKind::Failure);
         self.arrival.route_ends.is_some()
-            && matches!(reply.ledger_status, LedgerStatus::Unkeyed | LedgerStatus::Undecided)
-            && !is_turned_away
+            && match reply.ledger_status {
+                LedgerStatus::Unkeyed | LedgerStatus::Undecided => {
+                    !is_turned_away || self.is_over_quota()
+                }
+                LedgerStatus::Replayed => !io.planted(Bug::UncheckedReplay),
+                LedgerStatus::Recorded | LedgerStatus::Streaming | LedgerStatus::Announced => false,
+            }
+    }
+
+    fn is_over_quota(&self) -> bool {
+        matches!(&self.fenced.reply.outcome, Outcome::Problem(it) if it.code == Code::QuotaExceeded)
     }
 
     fn withhold(&mut self, io: &mut Io) {
@@ -85,6 +98,11 @@ impl LastWord {
         io.note(Note::ResultWithheld, None);
         let FencedResult { reply, valid_until, still_running } = &mut self.fenced;
         let problem = match &reply.outcome {
+            _ if reply.ledger_status == LedgerStatus::Replayed => {
+                (reply.ledger_status, reply.call, reply.timing) =
+                    (LedgerStatus::Undecided, None, Timing::default());
+                Code::OutcomeUnavailable.because(DETAIL)
+            }
             Outcome::Problem(it) if it.executed == Executed::No => {
                 Code::RouteUnavailable.because(DETAIL)
             }
@@ -126,7 +144,7 @@ impl LastWord {
 
     fn tell(mut self, body_is_ahead: bool, io: &mut Io) {
         let is_stale = |ends| io.peers.clock.was_misled(self.arrival.received, ends);
-        if self.shows_route()
+        if self.shows_route(io)
             && self.arrival.route_ends.is_some_and(is_stale)
             && !io.planted(Bug::StaleRouteShows)
         {

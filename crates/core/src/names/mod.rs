@@ -3,9 +3,7 @@
 //! No leader remembers who has a lease. A change to a name is acknowledged a whole lease after it committed.
 //! A driver finds a call's service with `LookUp`. It may be slow, so the call is held to the lease again here.
 //!
-//! A pause that this node's clock hides stops a call at its holder only if it is longer than a route lease. So
-//! with less than that left, a name lease counts only once the clock is checked. A refusal has no holder, and
-//! always needs that check.
+//! No other node knows which lease a call came in by. So a lease counts only once the clock is checked up to its use.
 
 mod leases;
 mod retirement;
@@ -24,7 +22,7 @@ use torpor_state::{Query, ShardResponse};
 pub use self::leases::{NAME_LEASE, NameLease, NameLeases};
 use self::retirement::Retirements;
 use crate::call::{Client, ROUTE_WAIT};
-use crate::config::{LEASE, max_elapsed};
+use crate::config::LEASE;
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal, Waiter};
@@ -37,7 +35,7 @@ pub const LOOKUPS_MAX: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct Names {
-    leases: NameLeases,
+    pub leases: NameLeases,
     /// The names whose leaders are being asked, each with those who wait for that.
     asking: NameTable<Host, Vec<RequestId>>,
     rpcs: Timed<RpcId, Host>,
@@ -112,13 +110,12 @@ impl Names {
             self.ask(host, io).push(id);
             return None;
         };
-        let is_covered = lease.row.service.is_some() && lease.until - io.now > max_elapsed(LEASE);
-        let is_covered = is_covered || io.planted(Bug::UncheckedNameLease);
-        (is_covered || io.is_checked(since, Waiter::Name(id))).then_some(lease)
+        let is_checked = io.is_checked(since, Waiter::Name(id));
+        (is_checked || io.planted(Bug::UncheckedNameLease)).then_some(lease)
     }
 
     fn lease(&mut self, host: &Host, io: &mut Io) -> Option<NameLease> {
-        let (lease, is_due) = self.leases.get(host, io.now)?;
+        let (lease, is_due) = self.leases.get(host, io.on_machine(io.now))?;
         let lease = lease.clone();
         if is_due {
             self.ask(host, io);
@@ -142,7 +139,8 @@ impl Names {
         match found {
             ShardResponse::Name(row) => {
                 let asked = if io.planted(Bug::NameLeaseFromReceipt) { io.now } else { asked };
-                self.leases.put(host, NameLease { row, until: asked + NAME_LEASE }, io.now);
+                let until = io.on_machine(asked + NAME_LEASE);
+                self.leases.put(host, NameLease { row, until }, io.on_machine(io.now));
                 waiters.into_iter().for_each(|id| self.retry(id, io));
             }
             ShardResponse::Rejected(problem) => {
@@ -158,7 +156,7 @@ impl Names {
     fn end(
         &mut self,
         id: RequestId,
-        Waiting { host, since, asker }: Waiting,
+        Waiting { host, asker, .. }: Waiting,
         found: Result<NameLease, Problem>,
         io: &mut Io,
     ) {
@@ -167,10 +165,8 @@ impl Names {
                 *self.lookups.get_mut(&counts_for).expect("it was counted") -= 1;
                 reply(id, found, io);
             }
-            (Asker::Call(mut client, call), Ok(NameLease { row, until })) => match row.service {
+            (Asker::Call(client, call), Ok(NameLease { row, .. })) => match row.service {
                 Some(service) if service == call.service || io.planted(Bug::TrustEdgesName) => {
-                    client.name_lease =
-                        Some((since, until)).filter(|_| !io.planted(Bug::NamePastLeap));
                     io.signal(Signal::Enter(client, *call));
                 }
                 _ => {
@@ -196,7 +192,7 @@ impl Names {
     }
 
     pub fn tick(&mut self, io: &mut Io) {
-        self.leases.forget_old(io.now);
+        self.leases.forget_old(io.on_machine(io.now));
         self.lookups.retain(|_, held| *held > 0);
         self.retirements.tick(io);
         while let Some((rpc, host)) = self.rpcs.pop_due(io.now) {
@@ -208,7 +204,5 @@ impl Names {
 }
 
 fn reply(id: RequestId, found: Result<NameLease, Problem>, io: &mut Io) {
-    let on_machine = |it: NameLease| NameLease { until: io.on_machine(it.until).0, ..it };
-    let reply = found.map(on_machine).map(ControlReply::Name);
-    io.effects.push(Effect::ControlReply { id, reply });
+    io.effects.push(Effect::ControlReply { id, reply: found.map(ControlReply::Name) });
 }

@@ -11,6 +11,7 @@ use torpor_state::planted::Bug;
 
 use super::Node;
 use crate::call::retry_result;
+use crate::event::Effect;
 use crate::io::Waiter;
 use crate::telemetry::note::Note;
 
@@ -37,6 +38,16 @@ impl Node {
             self.control.postpone(by);
             self.names.retirements.postpone(by);
         }
+    }
+
+    /// A name lease outlasts the silence after which any peer may check the clock, and a driver has copies of it.
+    pub(super) fn drop_doubted_names(&mut self) {
+        let Some(since) = self.io.peers.clock.take_doubt() else { return };
+        let now = self.io.on_machine(self.io.now);
+        if !self.io.planted(Bug::NamePastLeap) {
+            self.names.leases.end_all(now);
+        }
+        self.io.effects.push(Effect::ClockDoubted(since..=now));
     }
 
     /// Each goes on, or waits for the next check.

@@ -151,7 +151,8 @@ impl Node {
         let (io, leases) = (&mut self.io, &self.leases);
         match event {
             Event::Call { id, call, arrived } => {
-                let arrived = io.peers.clock.reading_at(arrived);
+                let clock = &io.peers.clock;
+                let arrived = clock.reading_at(arrived) - clock.leapt_since(arrived);
                 let client = Client::new(id, &call, arrived, Instant::NEVER);
                 match Host::custom(&call.request.authority, &io.config.domain) {
                     _ if self.recovery.is_shut_out => {
@@ -363,6 +364,7 @@ impl Node {
         self.leases.sublessor.tick(io);
         self.leases.subleases.tick(io);
         self.cells.tick(io);
+        io.former_firings.unclaimed(io).into_iter().for_each(|id| self.entry.lose(id, io));
         renew_claims(io);
         self.control.tick(io);
         self.names.tick(io);

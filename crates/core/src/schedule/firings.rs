@@ -217,6 +217,11 @@ impl Firings {
         self.calling.get(&id).map_or(Instant(0), |claimed| self.claim_ends(claimed.due.place, io))
     }
 
+    /// The calls of those whose claims have ended.
+    pub(super) fn unclaimed(&self, io: &Io) -> Vec<RequestId> {
+        self.calling.keys().copied().filter(|id| self.claimed_until(*id, io) <= io.now).collect()
+    }
+
     /// Its schedule is gone, so every further attempt would be refused.
     pub(super) fn withdraw(&mut self, place: Place) {
         for id in self.waiting.keys_where(|_, claimed| claimed.due.place == place) {

@@ -15,6 +15,7 @@ use torpor_state::schedules::{ClaimId, Due, Place, ScheduleCommand};
 
 use super::firings::Firings;
 use crate::config::CONTROL_TIMEOUT;
+use crate::event::RequestId;
 use crate::io::Io;
 use crate::shard::lease::Claim;
 use crate::shard::rpc::RpcCaller;
@@ -35,6 +36,11 @@ pub(crate) struct FormerFirings {
 impl FormerFirings {
     pub fn len(&self) -> usize {
         self.firings.len() + self.recording.len()
+    }
+
+    /// The calls whose guests must be stopped, as their ticks will be recorded as lost.
+    pub fn unclaimed(&self, io: &Io) -> Vec<RequestId> {
+        self.firings.unclaimed(io)
     }
 
     pub fn next_due(&self) -> Instant {

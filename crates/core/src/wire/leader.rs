@@ -38,7 +38,7 @@ pub enum LeaderMessage {
     GiveBack {
         term: u64,
     },
-    /// A later fence for the result of a key's guest, which may still be on its way on a slower lane.
+    /// A later fence for a key's claim or result, which may still be on its way on a slower lane.
     Refence {
         token: Token,
         valid_until: Instant,

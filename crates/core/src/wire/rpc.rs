@@ -61,7 +61,7 @@ pub enum Guard {
     None,
     /// The incarnations that synced some code must still be a quorum of the replicas.
     Synced(Vec<(NodeId, Incarnation)>),
-    /// A result or a write counts only until the first lease of its activation ends.
+    /// A claim, a result or a write counts only until the first lease of its activation ends.
     Fence(Instant),
     /// The same for a result whose activation may still act. If that is late, its claim must run out
     /// before anybody says `lease_lost`.

@@ -25,6 +25,7 @@ use super::executor::Executor;
 use super::reads::Reads;
 use crate::code::Bundle;
 use crate::metrics::Level;
+use crate::names::NameCopies;
 use crate::responses::Room;
 
 /// From one source in one turn, except for completions.
@@ -80,6 +81,7 @@ pub(crate) struct Inputs {
     /// For `LookUp`s. There are more than the core lets wait, so a shard that is down cannot take all.
     pub(super) lookup_seats: Budget,
     pub reads: Reads,
+    pub name_copies: NameCopies,
     pub(super) executor: Arc<Executor>,
     pub(super) ports: super::ports::Ports,
     next_id: Arc<AtomicU64>,
@@ -130,6 +132,7 @@ pub(crate) fn inputs(
         reserved_seats: Budget::new(reserved_seats),
         lookup_seats: Budget::new(2 * LOOKUPS_MAX),
         reads: Reads::default(),
+        name_copies: NameCopies::default(),
         executor,
         ports: Default::default(),
         next_id: Arc::default(),

@@ -289,6 +289,10 @@ impl Driver {
                 self.outputs.outbound.send(id, tenant, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
+            Effect::ClockDoubted(span) => {
+                self.inputs.name_copies.lock().end_all(*span.end());
+                self.outputs.recorder.ask(Task::Doubt(span));
+            }
             Effect::Upgrade(effect) => self.outputs.links.orders.take(effect),
             Effect::Map(map) => {
                 self.outputs.outbound.follow(&map);

@@ -4,6 +4,9 @@
 //! A paused machine often hears its peers only some time after it goes on. Otherwise what waits in its
 //! sockets would tell it at once.
 
+mod ages;
+mod keys;
+
 use std::time::Duration;
 
 use torpor_core::config::LEASE;
@@ -64,6 +67,11 @@ pub fn play(world: &mut World) -> Script {
     world.deploy(&service, None)?;
     for role in [Role::Entry, Role::Holder, Role::Leader, Role::LedgerLeader] {
         at_any_moment(world, &service, role)?;
+        settle(world)?;
+    }
+    world.setup.workload.scheduled_percent = 0;
+    for scene in [keys::stale_claims, ages::fresh_calls, ages::calls_in_edge, keys::stale_replays] {
+        scene(world, &service)?;
         settle(world)?;
     }
     Ok(())

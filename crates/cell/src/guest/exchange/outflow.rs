@@ -104,6 +104,10 @@ impl Outflow {
         let head = &mut *self.head();
         let Head::Held(response, _) = head else { return None };
         let body = self.stream.writer(|it| it.take(FREE_BYTES));
+        // A redirect or an error may still end empty, whatever length it has declared.
+        if response.status >= 300 && body.is_empty() {
+            response.headers.retain(|name| name != CONTENT_LENGTH);
+        }
         let response = Response { body, ..response.clone() };
         *head = Head::Sent;
         self.stream.connect(self.activation.into());

@@ -107,8 +107,6 @@ pub(crate) struct Client {
     pub inherited: Instant,
     /// It has had the head of a stream, so the reply that it is still owed becomes a frame.
     pub has_head: bool,
-    /// For a custom domain: when its name lease was relied on, and when that ends.
-    pub name_lease: Option<(Instant, Instant)>,
 }
 
 pub(in crate::call) struct Dispatched {
@@ -308,6 +306,11 @@ impl Client {
             reply.outcome = Outcome::Problem(Problem { executed: Executed::No, ..problem });
             // No second clock has borne out a refusal's route.
             (reply.generation, reply.side) = (None, None);
+        }
+        if let (Outcome::Problem(problem), LedgerStatus::Unkeyed) =
+            (&mut reply.outcome, reply.ledger_status)
+        {
+            io.peers.clock.correct_timeout(problem, self.deadline.arrived);
         }
         let (valid_until, redirects) = (io.on_machine(valid_until), self.redirects);
         self.give(FencedReply { reply, valid_until, is_confirmed: false, redirects }, io);

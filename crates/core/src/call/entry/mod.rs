@@ -86,16 +86,7 @@ impl Unplaced {
 impl Client {
     pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
-        Client {
-            id,
-            call: call.ids.own,
-            keyed,
-            deadline,
-            redirects: 0,
-            inherited,
-            has_head: false,
-            name_lease: None,
-        }
+        Client { id, call: call.ids.own, keyed, deadline, redirects: 0, inherited, has_head: false }
     }
 
     /// A guest's call is never given more time than the guest `asked` for.
@@ -211,10 +202,7 @@ impl Entry {
         io: &mut Io,
     ) {
         let (id, deadline) = (client.id, client.deadline);
-        if client.name_lease.is_some_and(|(used, ends)| io.peers.clock.was_misled(used, ends)) {
-            let detail = "this node was paused, and the domain may have moved meanwhile";
-            return client.reject(Code::RouteUnavailable.because(detail), io);
-        }
+        call.uncertainty += io.peers.clock.doubt_of_age(deadline.arrived);
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let is_urgent = !io.peers.is_crowd()
             || self.last_timeouts.get(Hash::of_service(&call.service)).is_some();

@@ -3,6 +3,9 @@
 //! The guest starts at once, as a *tentative* run of which nothing can be observed (`holder/cells/tentative.rs`).
 //! If it ends without an effect, one commit both claims the key and records the outcome. Otherwise the key is
 //! claimed first. A claim may lose the outcome that it carries on its way, and is then like any other.
+//!
+//! A claim fixes its key's generation, retention and credentials. So its fence is the end of the route lease that
+//! those were read under, and a ledger takes none that is late.
 
 use std::time::Duration;
 
@@ -147,16 +150,21 @@ impl Keyed {
         }
         claimant.since = io.now;
         io.claims.hold(call.claim(), call.ledger, io.now + LEASE);
-        let (mut begin, mut guard) = (claimant.begin.clone(), Guard::None);
-        // No commit has shown yet that the generation is not stale, so even a failure needs the fence.
-        if let (Run::Ended(ended), Some(fence)) = (&claimant.run, call.lease_ends(leases, io.now))
+        let mut begin = claimant.begin.clone();
+        let fence = call.lease_ends(leases, io.now);
+        if let (Run::Ended(ended), Some(_)) = (&claimant.run, fence)
             && !is_bulky(&ended.reply)
             && !(call.doubts_callees(io)
                 && matches!(&ended.reply.outcome, Outcome::Problem(it) if it.executed == Executed::No))
         {
-            (begin.recorded, guard) = (Some(recorded_of(ended.reply.clone())), Guard::Fence(fence));
+            begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
+        // The fence would hide these bugs in the guards behind it.
+        let is_unfenced = begin.recorded.is_none()
+            && (io.planted(Bug::ConfirmWithoutLease) || io.planted(Bug::RefuseWhatMayCount));
+        let guard =
+            Guard::Fence(if is_unfenced { Instant::NEVER } else { fence.unwrap_or_default() });
         call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest(), io);
         call.stage = Stage::Claiming(claimant);
         self.wait(call, io);

@@ -198,6 +198,9 @@ impl Keyed {
     }
 
     fn finish(&mut self, mut call: KeyedCall, mut recorded: Recorded, guard: Guard, io: &mut Io) {
+        if let Outcome::Problem(problem) = &mut recorded.outcome {
+            io.peers.clock.correct_timeout(problem, call.deadline.arrived);
+        }
         call.may_yet_count &= !io.planted(Bug::RefuseWhatMayCount);
         if let Outcome::Problem(problem) = &recorded.outcome
             && (call.may_yet_count || call.doubts_callees(io))
@@ -304,6 +307,14 @@ impl Keyed {
             {
                 io.claims.hold(call.claim(), call.ledger, claim_ends);
                 self.finish(call, problem.into(), Guard::None, io);
+            }
+            // Its claim was slow, but its route lease has lasted.
+            (ShardResponse::Rejected(problem), Stage::Claiming(mut claimant))
+                if problem.code == Code::RouteUnavailable
+                    && call.lease_ends(leases, io.now).is_some() =>
+            {
+                claimant.is_repeat = true;
+                self.begin(call, claimant, leases, io);
             }
             // An earlier attempt may have claimed the key.
             (ShardResponse::Rejected(problem), Stage::Claiming(claimant))
@@ -416,7 +427,10 @@ impl Keyed {
                 Stage::Claiming(_) if has_time && is_stranded => {
                     self.withdraw(call, unavailable(), io)
                 }
-                Stage::Claiming(_) if has_time => self.wait(call, io),
+                Stage::Claiming(_) if has_time => {
+                    call.refence(call.rpc.expect("it is being claimed"), leases, io);
+                    self.wait(call, io);
+                }
                 Stage::Watching if has_time && is_stranded => call.give_up(unavailable(), io),
                 Stage::Watching if has_time => {
                     if call.rpc.is_none() {
@@ -480,8 +494,8 @@ impl KeyedCall {
             || self.unanswered_ticks >= UNANSWERED_TICKS_MAX
     }
 
-    /// Moves its result's fence on, as far as its route lease has lasted without a break. Returns
-    /// whether the result is still worth offering.
+    /// Moves the fence of its claim or its result on, as far as its route lease has lasted without a break. Returns
+    /// whether that is still worth offering.
     fn refence(&self, rpc: RpcId, leases: &RouteLeases, io: &mut Io) -> bool {
         let ends = self.lease_ends(leases, io.now);
         let ends = ends.or(io.planted(Bug::RefenceWithoutLease).then_some(io.now + LEASE));

@@ -18,12 +18,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use torpor_model::{Instant, MachineTime};
+use torpor_model::{Code, Instant, MachineTime, Problem};
 use torpor_state::map::NodeId;
 use torpor_state::planted::{Bug, Planted};
 
 use super::Peers;
 use super::free_checks::FreeChecks;
+use super::leaps::{Leap, Leaps};
 use crate::config::{Config, LEASE, TICK};
 use crate::wire::{ClockBound, Envelope, MembershipMessage};
 
@@ -43,6 +44,7 @@ pub(crate) struct Clock {
     planted: Planted,
     /// By how much it is ahead of the machine's.
     leapt: Duration,
+    leaps: Leaps,
     /// Where the last leap landed.
     leapt_to: Instant,
     /// The envelope behind a leap may have waited. If the leap still passed the peers' bounds, they take
@@ -50,6 +52,8 @@ pub(crate) struct Clock {
     owed: Duration,
     /// The last readings that may have been behind: from a check up to a leap, or up to a fresh start.
     doubted: Range<Instant>,
+    /// Where its last part begins, until the node has acted on that.
+    new_doubt: Option<MachineTime>,
     /// The newest stamp that any peer but a stranger has echoed. No lease was asked for later.
     watched: Instant,
     /// The same, by a peer in another zone if there is one.
@@ -142,6 +146,30 @@ impl Clock {
         self.doubted.start < time && ends <= self.doubted.end
     }
 
+    /// How far it has leapt since the machine's clock read `time`. What arrived then may be so much older than it seems.
+    pub fn leapt_since(&self, time: MachineTime) -> Duration {
+        self.leaps.since(time)
+    }
+
+    /// By how much leaps may overstate the age of what `arrived` then.
+    pub fn doubt_of_age(&self, arrived: Instant) -> Duration {
+        self.leaps.around(arrived)
+    }
+
+    /// A call whose age is in doubt is stopped at its earliest deadline. It is lost then, and not out of time.
+    pub fn correct_timeout(&self, problem: &mut Problem, arrived: Instant) {
+        if problem.code == Code::DeadlineExceeded && !self.doubt_of_age(arrived).is_zero() {
+            let lost = Code::LeaseLost
+                .because("a node was paused, and cannot tell how much time the call has left");
+            *problem = Problem { executed: problem.executed, ..lost };
+        }
+    }
+
+    /// If it has leapt or made a fresh start since the last call: from when on it may have been behind.
+    pub fn take_doubt(&mut self) -> Option<MachineTime> {
+        self.new_doubt.take()
+    }
+
     /// How far to leap for a peer's `bound`, which usually arrives `lag` behind.
     fn leap(&mut self, bound: ClockBound, lag: Duration, now: Instant) -> Duration {
         // What the last leap added on top of its bound must not hide more of the same pause.
@@ -164,6 +192,7 @@ impl Clock {
     fn doubt(&mut self, now: Instant, to: Instant) {
         let is_same_pause = now - self.doubted.end < 2 * TICK;
         self.doubted = if is_same_pause { self.doubted.start } else { self.checked }..to;
+        self.new_doubt = self.new_doubt.or(Some(self.on_machine(self.checked)));
     }
 
     pub fn next_due(&self) -> Instant {
@@ -237,8 +266,11 @@ impl Peers {
         let bound = envelope.bound.filter(|_| is_ours && !self.clock.planted.has(Bug::NoLeap))?;
         let lag = self.session(from).map_or(Duration::ZERO, |session| session.watch.lag);
         let by = Some(self.clock.leap(bound, lag, now)).filter(|by| !by.is_zero())?;
-        self.clock.leapt += by;
-        self.clock.doubt(now, now + by);
+        let clock = &mut self.clock;
+        clock.doubt(now, now + by);
+        let (at, checked) = (clock.on_machine(now), clock.doubted.start);
+        clock.leaps.add(Leap { by, at, checked, from: now });
+        clock.leapt += by;
         let sessions = self.peers.values_mut().filter_map(|peer| peer.session.as_mut());
         sessions.for_each(|session| session.skip(by));
         Some(by)

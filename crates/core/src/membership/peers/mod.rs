@@ -12,6 +12,7 @@ mod behind;
 mod clock;
 mod contact;
 mod free_checks;
+mod leaps;
 mod neighbours;
 mod pacing;
 mod questions;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_state::map::NodeId;
 use torpor_state::schedules::Place;
-use torpor_state::{Command, Token};
+use torpor_state::{Begin, Command, Finish, Token};
 
 use crate::config::{LEASE, max_elapsed};
 use crate::io::Io;
@@ -21,7 +21,7 @@ pub(super) struct Claims {
     /// Claims from earlier terms get one lease to find their new leader.
     inherited_until: Instant,
     ends: BTreeMap<Claim, Instant>,
-    /// Of the results that take long to get here.
+    /// Of the claims and results that take long to get here.
     fences: BTreeMap<Token, Instant>,
     /// The nodes with a duplicate that waits for a claim which is alive.
     watchers: BTreeMap<Token, BTreeSet<NodeId>>,
@@ -67,10 +67,13 @@ impl Claims {
         self.fences.insert(token, valid_until);
     }
 
-    /// Gives a result the latest fence that has overtaken it.
+    /// Gives a claim or a result the latest fence that has overtaken it.
     pub fn update_fence(&self, op: &mut Op) {
-        if let Op::Command(Command::Finish(finish), _) = op
-            && let Some(later) = self.fences.get(&finish.token)
+        if let Op::Command(
+            Command::Begin(Begin { token, .. }) | Command::Finish(Finish { token, .. }),
+            _,
+        ) = op
+            && let Some(later) = self.fences.get(token)
             && let Some(own) = op.fence()
         {
             *own = (*own).max(*later);

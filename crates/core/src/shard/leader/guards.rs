@@ -18,12 +18,14 @@ impl Leader {
         io: &mut Io,
     ) -> Result<(), Problem> {
         match (command, guard) {
-            // A query can see the claim on disk before the leader hears that it was applied.
             (Command::Begin(begin), guard) => {
+                let is_in_time = matches!(guard, Guard::Fence(fence) if io.now < fence);
+                if !is_in_time && !io.planted(Bug::ClaimPastFence) {
+                    let detail = "the claim reached the ledger after its route lease had ended";
+                    return Err(Code::RouteUnavailable.because(detail));
+                }
+                // A query can see the claim on disk before the leader hears that it was applied.
                 self.claims.open(Claim::Key(begin.token), io.now);
-                // Its holder then offers the outcome by itself, if its lease has lasted.
-                let is_late = matches!(guard, Guard::Fence(fence) if io.now >= fence);
-                begin.recorded.take_if(|_| is_late && !io.planted(Bug::ClaimPastFence));
             }
             (
                 Command::Finish(finish),

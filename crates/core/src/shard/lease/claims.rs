@@ -71,8 +71,8 @@ impl HeldClaims {
     }
 }
 
-/// Sends one message to each shard. It names claims that have run out here too, because a guest that
-/// does not act can still have its result recorded.
+/// Sends one message to each shard. It names claims that have run out here too, because the result of a
+/// guest that ended in time can still be recorded.
 pub(crate) fn renew_claims(io: &mut Io) {
     let mut due = BTreeMap::<GroupId, Vec<Claim>>::new();
     for (claim, (home, ends)) in &io.claims.ends {

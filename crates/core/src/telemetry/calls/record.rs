@@ -28,6 +28,8 @@ pub struct Begun {
     pub ids: CallIds,
     pub arrived: Instant,
     pub trace: Option<TraceParent>,
+    /// Its driver found its service by a copy of a name lease.
+    pub(super) is_by_domain: bool,
     origin: Origin,
     method: SmolStr,
     pub path: SmolStr,
@@ -77,6 +79,7 @@ impl Begun {
             ids,
             arrived,
             trace: traceparent.and_then(TraceParent::parse),
+            is_by_domain: false,
             origin: Origin::Client,
             method: cut(method, METHOD_BYTES_MAX).into(),
             path: target.split_once('?').map_or(target, |(path, _)| path).into(),
@@ -89,6 +92,10 @@ impl Begun {
             origin,
             ..Begun::by_client(*ids, (&request.method, &request.target), trace, arrived)
         }
+    }
+
+    pub fn by_domain(self, is_by_domain: bool) -> Begun {
+        Begun { is_by_domain, ..self }
     }
 
     pub fn answered(self, reply: &Reply, now: Instant) -> Record {

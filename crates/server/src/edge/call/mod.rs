@@ -18,6 +18,7 @@ use http::request::Parts;
 use torpor_cell::now;
 use torpor_core::telemetry::calls::Begun;
 use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::domain::Host;
 use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use self::addressing::{address, check_cluster};
@@ -57,7 +58,7 @@ impl Edge for CallEdge {
         let addressed = self.address(head, arrived).await;
         let service =
             addressed.as_ref().map_or_else(|_| self.named(head), |it| Some(it.service.clone()));
-        let underway = Underway::new(&self.recorder, (service, begin(head, arrived)));
+        let underway = Underway::new(&self.recorder, (service, self.begin(head, arrived)));
         let ids = underway.opened().1.ids;
         let (reply, timeout) = match addressed {
             Ok(call) => {
@@ -95,7 +96,7 @@ impl Edge for CallEdge {
     }
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
-        let begun = begin(head, now());
+        let begun = self.begin(head, now());
         let reply = Reply { call: Some(begun.ids.own), ..rejection(head, problem) };
         self.render(head, (self.named(head), begun), reply, now())
     }
@@ -107,6 +108,7 @@ impl Edge for CallEdge {
         let reply =
             account(Reply::unrecorded(problem, head.has_key), now - arrival.earliest, timeout);
         let begun = Begun::by_client(new_ids(), (head.method, head.target), None, arrival.earliest);
+        let begun = self.sent_to(head.authority, begun);
         let reply = Reply { call: Some(begun.ids.own), ..reply };
         self.count((Some(service), begun), &reply, now);
         Some(reply)
@@ -117,6 +119,14 @@ impl CallEdge {
     async fn address(&self, head: &Parts, arrived: Instant) -> Result<Call, Problem> {
         check_cluster(head, &self.cluster)?;
         address(head, self.service(head, arrived).await?)
+    }
+
+    fn begin(&self, head: &Parts, arrived: Instant) -> Begun {
+        self.sent_to(headers::authority(head).unwrap_or_default(), begin(head, arrived))
+    }
+
+    fn sent_to(&self, authority: &str, begun: Begun) -> Begun {
+        begun.by_domain(Host::custom(authority, &self.domain).is_some())
     }
 
     /// The service of a request that is turned away, if no look-up is needed for that.

@@ -29,7 +29,7 @@ use crate::responses::Place;
 /// The core's reply, with the call's end if its request has needed one.
 pub(super) type Replied = (RequestId, FencedReply, Place, Option<OpenEnd>);
 
-/// A call that has had its head. Dropping it hangs up, unless the call is over.
+/// A call that has had its head. Dropping it hangs up, unless the call has succeeded.
 struct Line {
     id: RequestId,
     end: OpenEnd,
@@ -191,7 +191,8 @@ impl Line {
 
 impl Drop for Line {
     fn drop(&mut self) {
-        if self.failure().is_none() {
+        // A failure may be the reader's own, of which the core knows nothing.
+        if self.failure() != Some(None) {
             drop(HangUp(&self.inputs, self.id));
         }
     }

@@ -1,8 +1,9 @@
 //! The cluster's certificates, as handshakes find them.
 //!
 //! A name's row, which is held under its lease, says which certificate it has. That is fetched and opened when a
-//! client first asks for it, and then kept while there is room. While the row cannot be read, the one that is
-//! kept is still shown: otherwise one shard's outage would stop all that lies under a wildcard.
+//! client first asks for it, and then kept while there is room. While the row cannot be read, a *spare* is still shown:
+//! otherwise one shard's outage would stop all that lies under a wildcard. The certificate of a tenant's domain is never
+//! a spare, as the domain may have another owner by then.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,11 @@ use rustls::ServerConfig;
 use tokio::time::{sleep, timeout};
 use torpor_cell::now;
 use torpor_core::control::CertificateRequest;
-use torpor_core::names::NAME_LEASE;
 use torpor_fair::{Budget, Tenant};
+use torpor_model::Digest;
 use torpor_model::certificate::CertificateName;
 use torpor_model::domain::Host;
 use torpor_model::secret::SecretKey;
-use torpor_model::{Digest, Instant};
 use torpor_state::NameRow;
 use torpor_state::certificates::{CertificateQuery, CertificateReply};
 
@@ -49,8 +49,7 @@ pub(crate) struct Stored {
 #[derive(Clone)]
 struct Opened {
     digest: Digest,
-    /// Until then it may be shown whatever the name's row says, which can be the older of the two.
-    leased_until: Instant,
+    is_spare: bool,
     /// None if this node cannot open its key.
     config: Option<Arc<ServerConfig>>,
     bytes: usize,
@@ -80,7 +79,15 @@ impl Stored {
     }
 
     /// One lookup gives up before an election can end, and a client does not repeat a failed handshake.
-    async fn await_row(&self, host: &Host) -> Option<NameRow> {
+    async fn await_row(
+        &self,
+        host: &Host,
+        patience: Duration,
+        is_checked: bool,
+    ) -> Option<NameRow> {
+        if is_checked && let Some(row) = self.names.at_hand(host) {
+            return Some(row);
+        }
         let persist = async {
             loop {
                 match self.names.look_up(host).await {
@@ -89,11 +96,15 @@ impl Stored {
                 }
             }
         };
-        timeout(PATIENCE, persist).await.ok()
+        timeout(patience, persist).await.ok()
+    }
+
+    fn spare(&self, name: &CertificateName) -> Option<Opened> {
+        self.opened.get(name).filter(|it| it.is_spare)
     }
 
     pub(super) async fn challenge(&self, host: &Host) -> Option<(Tenant, Digest)> {
-        let row = self.await_row(host).await?;
+        let row = self.await_row(host, PATIENCE, false).await?;
         Some((row.service.map(|it| it.tenant), row.certified?.challenge?))
     }
 }
@@ -105,17 +116,15 @@ impl Certificates {
         host: Host,
         mut tenant: Tenant,
     ) -> (Tenant, Option<Arc<ServerConfig>>) {
-        let Stored { names, opened, .. } = &self.stored;
         let wanted = [Some(CertificateName::exact(host.clone())), CertificateName::above(&host)];
-        let has_spare = wanted.iter().flatten().any(|name| opened.contains_key(name));
+        let kept = wanted.iter().flatten().find_map(|name| self.stored.opened.peek(name));
+        let has_spare = kept.is_some_and(|it| it.is_spare);
+        let patience = if has_spare { PATIENCE_WITH_SPARE } else { PATIENCE };
+        // The first row that the core gives has had a second clock, which then counts for the other too.
+        let mut is_checked = false;
         for name in wanted.iter().flatten() {
-            let row = match has_spare {
-                true => timeout(PATIENCE_WITH_SPARE, names.look_up(&name.host))
-                    .await
-                    .ok()
-                    .and_then(Result::ok),
-                false => self.stored.await_row(&name.host).await,
-            };
+            let row = self.stored.await_row(&name.host, patience, is_checked).await;
+            is_checked |= row.is_some();
             let found = match row {
                 Some(row) => {
                     let certified = row.certified.unwrap_or_default();
@@ -123,10 +132,11 @@ impl Certificates {
                         true => (certified.wildcard, None),
                         false => (certified.exact, row.service.map(|it| it.tenant)),
                     };
+                    let is_spare = owner.is_none();
                     tenant = tenant.or(owner);
-                    self.current(name, digest, &tenant).await
+                    self.current((name, is_spare), digest, &tenant).await
                 }
-                _ => opened.get(name),
+                _ => self.stored.spare(name),
             };
             if let Some(config) = found.and_then(|it| it.config) {
                 return (tenant, Some(config));
@@ -138,7 +148,7 @@ impl Certificates {
     /// Handshakes that want the same certificate share one fetch.
     async fn current(
         &self,
-        name: &CertificateName,
+        (name, is_spare): (&CertificateName, bool),
         digest: Option<Digest>,
         tenant: &Tenant,
     ) -> Option<Opened> {
@@ -147,22 +157,26 @@ impl Certificates {
             opened.remove(name);
             return None;
         };
-        let outdated = opened.remove_if(name, |it| it.digest != digest && it.leased_until <= now());
+        let outdated = opened.remove_if(name, |it| it.is_spare != is_spare || it.digest != digest);
         match opened.get_value_or_guard_async(name).await {
             Ok(kept) => Some(kept),
             Err(vacancy) => {
-                let found = self.fetch(name, tenant).await.or(outdated.map(|(_, it)| it))?;
+                let spare = outdated.map(|(_, it)| it).filter(|it| it.is_spare && is_spare);
+                let found = self.fetch((name, is_spare), tenant).await.or(spare)?;
                 let _ = vacancy.insert(found.clone());
                 Some(found)
             }
         }
     }
 
-    async fn fetch(&self, name: &CertificateName, tenant: &Tenant) -> Option<Opened> {
+    async fn fetch(
+        &self,
+        (name, is_spare): (&CertificateName, bool),
+        tenant: &Tenant,
+    ) -> Option<Opened> {
         let Stored { inputs, secret_key, fetches, .. } = &self.stored;
         let _turn = fetches.acquire(tenant.clone(), 1, now()).await;
         let request = CertificateRequest::Read(CertificateQuery::Certificate(name.clone()));
-        let leased_until = now() + NAME_LEASE;
         let reply = ask(inputs.lookup_seat(tenant.clone()).ok()?, request).await;
         let Ok(CertificateReply::Certificate(certificate)) = reply else { return None };
         let bytes = ENTRY_BYTES + certificate.chain.iter().map(|it| it.len()).sum::<usize>();
@@ -172,6 +186,6 @@ impl Certificates {
             |cause| tracing::warn!(event = "CertificateUnusable", %name, %cause, "cannot open it"),
         );
         let config = certified.ok().map(|it| super::showing(it, &self.member).into());
-        Some(Opened { digest, leased_until, config, bytes })
+        Some(Opened { digest, is_spare, config, bytes })
     }
 }

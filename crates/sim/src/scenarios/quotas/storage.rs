@@ -102,8 +102,10 @@ fn outcomes_that_are_too_small_to_be_reported_take_room_from_an_upload() {
     limit_storage(&mut world, &service.tenant, ITEM_BYTES);
     let upload = |world: &mut World, size_bytes| {
         let mut upload = world.draft_deploy(&service, 100).0;
-        let ControlRequest::Upload { facts, .. } = &mut upload else { unreachable!() };
-        facts.size_bytes = size_bytes;
+        let ControlRequest::Upload { facts, component, .. } = &mut upload else { unreachable!() };
+        // A draft may name a component that the service has, and that takes no room.
+        let number = world.next_id();
+        (facts.size_bytes, *component) = (size_bytes, world.components.get(number));
         let entry = world.any_entry().unwrap();
         let answer = world.wait_on(secs(10), |world, then| world.control(entry, upload, then));
         answer.unwrap().map(drop).map_err(|problem| problem.code)

@@ -75,10 +75,11 @@ impl Cells {
     pub(super) fn fail(
         &mut self,
         pinned: Box<PinnedCall>,
-        problem: Problem,
+        mut problem: Problem,
         timing: Timing,
         io: &mut Io,
     ) {
+        io.peers.clock.correct_timeout(&mut problem, pinned.accepted.deadline.arrived);
         let reply = reply(&pinned, problem.into(), timing);
         if io.now < pinned.acts_until && !io.planted(Bug::HastyVerdict) {
             io.note(Note::VerdictHeld, None);

@@ -23,6 +23,7 @@ use torpor_model::call::{CallIds, Reply, Response, Timing};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Digest, Instant, Problem};
 use torpor_state::map::{GroupId, NodeId};
+use torpor_state::planted::Bug;
 
 use self::ending::refuse;
 use self::files::FileCalls;
@@ -294,6 +295,17 @@ impl Cells {
         }
     }
 
+    /// Stops the guests whose claims have ended. One that only waits would keep its connections open.
+    fn stop_unclaimed(&mut self, io: &mut Io) {
+        let is_unclaimed = |it: &Admitted| {
+            matches!(it.pinned.accepted.lease, EffectLease::Claim { claim, is_durable: true, .. }
+                if it.activation().is_some() && io.claims.ends(claim, io.now).is_none())
+        };
+        for id in self.jobs.keys_where(|_, it| is_unclaimed(it)) {
+            self.stop(id, "the claim of the call's key has ended", io);
+        }
+    }
+
     /// The guest wants to act, and never may again.
     pub fn fence_off(&mut self, id: CallId, io: &mut Io) {
         io.note(Note::EffectFenced, None);
@@ -331,6 +343,9 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
+        if !io.planted(Bug::ActWithoutClaim) {
+            self.stop_unclaimed(io);
+        }
         let tenants = self.queue.tenants().map(|it| it.0).chain(self.files.tenants.holders());
         quota_grant::sample(tenants.map(|it| (it, self.calls_of(it))), io);
         let free_cells = self.hosts.free_cells() as u32;

@@ -12,15 +12,16 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use torpor_model::activity::{KEPT_SECONDS, SLOT_SECONDS, STEP_SECONDS_MAX};
-use torpor_model::{Generation, Instant, Name, ServiceId};
+use torpor_model::{Generation, Instant, MachineTime, Name, ServiceId};
 
 use self::series::{MINUTE, Place, Series};
 use self::sharing::fit;
 use self::tenant::{TENANT_BYTES, Tenant};
-use super::Batch;
+use super::{Batch, Record};
 use crate::timed::NameTable;
 
 /// The oldest step that can be asked for began up to this long before the last hour did.
@@ -33,6 +34,8 @@ const SETTLING: Duration = Duration::from_secs(1);
 const SPARE_PARTS: usize = 8;
 /// No tenant is cut down to less than this part.
 const LEVEL_PARTS_MAX: usize = 128;
+/// Beyond this the two oldest spans of doubt become one.
+const DOUBTS_MAX: usize = 64;
 
 pub struct History {
     started: Instant,
@@ -50,6 +53,8 @@ pub struct History {
     absent_whole_from: (u64, u64),
     /// And for every tenant, as a batch had no room.
     uncrowded_from: u64,
+    /// When the machine's clock may have been behind.
+    doubts: Vec<RangeInclusive<MachineTime>>,
 }
 
 /// One moment on both of a machine's clocks.
@@ -87,6 +92,7 @@ impl History {
             whole_from: Duration::ZERO,
             absent_whole_from: (0, 0),
             uncrowded_from: 0,
+            doubts: Vec::new(),
         }
     }
 
@@ -122,6 +128,22 @@ impl History {
         if let Some(tenant) = self.tenants.get_mut(tenant).filter(|_| up_to > Generation(0)) {
             tenant.forget(up_to);
         }
+    }
+
+    /// See [`Effect::ClockDoubted`](crate::event::Effect::ClockDoubted).
+    pub fn doubt(&mut self, span: RangeInclusive<MachineTime>) {
+        if self.doubts.len() == DOUBTS_MAX {
+            let oldest = self.doubts.remove(0);
+            self.doubts[0] = *oldest.start()..=*self.doubts[0].end();
+        }
+        self.doubts.push(span);
+    }
+
+    /// Whether the call may have been meant for another tenant, who had taken over its domain.
+    fn may_be_foreign(&self, Record { begun, kind, .. }: &Record) -> bool {
+        begun.is_by_domain
+            && kind.generation.is_none()
+            && self.doubts.iter().any(|span| span.contains(&MachineTime(begun.arrived)))
     }
 
     fn follow(&mut self, clock: Clock) {

@@ -75,6 +75,7 @@ impl History {
                 && clock.now - record.ended() <= selection.age
                 && Duration::from_micros(record.total_us) >= filter.total_min
                 && filter.id.is_none_or(|id| id == record.id)
+                && !self.may_be_foreign(record)
         }));
         chosen.sort_by_key(|record| Reverse(record.begun.arrived));
         let records = chosen.iter().take(filter.limit).map(|it| it.show(node, clock)).collect();
