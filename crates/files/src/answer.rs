@@ -162,8 +162,9 @@ fn decode(rest: &str) -> Option<(String, bool)> {
 
 fn type_of(path: &str) -> String {
     let known = mime_guess::from_path(path).first_raw().unwrap_or("application/octet-stream");
-    // RFC 9239 has retired this name, which the table still has for modules.
-    let known = if known == "application/javascript" { "text/javascript" } else { known };
+    // RFC 9239 has retired this name, which the table still has for modules. It lacks CommonJS.
+    let is_script = known == "application/javascript" || path.ends_with(".cjs");
+    let known = if is_script { "text/javascript" } else { known };
     [known, if known.starts_with("text/") { "; charset=utf-8" } else { "" }].concat()
 }
 

@@ -180,6 +180,7 @@ fn the_webs_usual_files_have_their_types() {
     for (path, expected) in [
         ("a.HTML", "text/html; charset=utf-8"),
         ("a.js", "text/javascript; charset=utf-8"),
+        ("a.cjs", "text/javascript; charset=utf-8"),
         ("a.mjs", "text/javascript; charset=utf-8"),
         ("a.json", "application/json"),
         ("a.wasm", "application/wasm"),

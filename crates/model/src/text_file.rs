@@ -21,6 +21,23 @@ pub fn decode_ascii(bytes: &[u8]) -> Result<String, Invalid> {
     Ok(String::from_utf8_lossy(bytes).replace(MARK, ""))
 }
 
+/// For PEM, whose readers pass over a block that does not begin its line, or that has a label they do not know.
+pub fn decode_pem(bytes: &[u8]) -> Result<String, Invalid> {
+    const BEGIN: &str = "-----BEGIN ";
+    let text = decode_ascii(bytes)?;
+    if !text.contains(BEGIN) {
+        return Err(Invalid(
+            "it holds no certificate in PEM, which has a line BEGIN CERTIFICATE".into(),
+        ));
+    }
+    let mut labels = text.split(BEGIN).skip(1).filter_map(|it| it.split("-----").next());
+    if labels.any(|it| it.ends_with(" CERTIFICATE") || it == "PKCS7") {
+        return Err(Invalid("it has a block that is no plain CERTIFICATE: convert that".into()));
+    }
+    let parted = text.replace(BEGIN, &format!("\n{BEGIN}"));
+    Ok(parted.lines().flat_map(|line| [line.trim(), "\n"]).collect::<String>().trim_start().into())
+}
+
 /// UTF-16 has a NUL beside each ASCII character, and may have a mark of two bytes before the first.
 fn refuse_wide(bytes: &[u8]) -> Result<(), Invalid> {
     match bytes.iter().take(4).any(|byte| *byte == 0) {

@@ -2,11 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use anyhow::Context;
 use rustls::{ClientConfig, RootCertStore};
 
+use crate::certificates::pem;
 use crate::setup::credentials::provider;
 
 /// Trusts the public roots, and those in the file of this `setting`.
@@ -14,9 +13,8 @@ pub(crate) fn client_tls(setting: &str, ca_file: Option<&Path>) -> anyhow::Resul
     let mut roots = RootCertStore::from_iter(webpki_roots::TLS_SERVER_ROOTS.iter().cloned());
     if let Some(path) = ca_file {
         let mut add = || {
-            let added = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
-            ensure!(!added.is_empty(), "it holds no PEM certificate");
-            Ok(added.into_iter().try_for_each(|it| roots.add(it))?)
+            let added = pem::certificates(&std::fs::read(path)?)?;
+            anyhow::Ok(added.into_iter().try_for_each(|it| roots.add(it))?)
         };
         add().with_context(|| format!("cannot use {setting}, {}", path.display()))?;
     }
@@ -24,4 +22,15 @@ pub(crate) fn client_tls(setting: &str, ca_file: Option<&Path>) -> anyhow::Resul
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_byte_order_mark_hides_no_root() {
+        let made = rcgen::generate_simple_self_signed(["a.test".to_owned()]).unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("\u{feff}{}", made.cert.pem())).unwrap();
+        assert!(super::client_tls("ca_file", Some(file.path())).is_ok());
+    }
 }

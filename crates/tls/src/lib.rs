@@ -98,7 +98,7 @@ impl Authority {
             return Ok(roots);
         };
         let mut read = || {
-            let text = text_file::decode_ascii(&std::fs::read(path)?)?;
+            let text = text_file::decode_pem(&std::fs::read(path)?)?;
             for root in CertificateDer::pem_slice_iter(text.as_bytes()) {
                 roots.add(root?)?;
             }

@@ -67,7 +67,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
 fn read_pem(path: &Path) -> anyhow::Result<String> {
     let read = || {
         let bytes = take_at_most(File::open(path)?, CERTIFICATE_BYTES_MAX, "a certificate")?;
-        anyhow::Ok(text_file::decode_ascii(&bytes)?)
+        anyhow::Ok(text_file::decode_pem(&bytes)?)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }

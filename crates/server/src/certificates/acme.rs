@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http_body_util::Limited;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use instant_acme::{
-    Account, AuthorizationStatus, BodyWrapper, BytesResponse, ChallengeType, HttpClient,
+    Account, AuthorizationStatus, BodyWrapper, BytesResponse, ChallengeType, Error, HttpClient,
     Identifier, Key, NewOrder, Order, OrderStatus, RetryPolicy,
 };
 use rustls::pki_types::PrivatePkcs8KeyDer;
@@ -29,6 +30,8 @@ use crate::setup::credentials::provider;
 /// What its key is sealed for. No certificate has this name.
 const ACCOUNT: &str = "ACME account";
 const POLLING: RetryPolicy = RetryPolicy::new().backoff(1.5).timeout(Duration::from_secs(90));
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(20);
 
 /// The cluster's account, as its authority has confirmed it.
 #[derive(Clone)]
@@ -60,11 +63,19 @@ impl HttpClient for Https {
     fn request(
         &self,
         request: http::Request<BodyWrapper<Bytes>>,
-    ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, instant_acme::Error>> + Send>> {
-        let response = self.0.request(request);
-        Box::pin(async {
-            let mut response =
-                response.await.map_err(|it| instant_acme::Error::Other(it.into()))?;
+    ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, Error>> + Send>> {
+        let (url, response) = (request.uri().clone(), self.0.request(request));
+        Box::pin(async move {
+            let mut response = response.await.map_err(|it| Error::Other(it.into()))?;
+            let (status, kind) = (response.status(), response.headers().get(CONTENT_TYPE));
+            // The library would only say that it is no JSON.
+            if !status.is_success()
+                && !kind.is_some_and(|it| it.to_str().is_ok_and(|it| it.contains("json")))
+            {
+                return Err(Error::Other(
+                    format!("the authority answers {status} at {url}").into(),
+                ));
+            }
             cap_retry_after(response.headers_mut());
             Ok(response.map(|body| Limited::new(body, CERTIFICATE_BYTES_MAX)).into())
         })
@@ -73,7 +84,7 @@ impl HttpClient for Https {
 
 /// The library adds these seconds to the time, and panics if that overflows.
 fn cap_retry_after(headers: &mut http::HeaderMap) {
-    if let Some(value) = headers.get_mut(http::header::RETRY_AFTER)
+    if let Some(value) = headers.get_mut(RETRY_AFTER)
         && let Some(seconds) = value.to_str().ok().and_then(|it| it.trim().parse::<u64>().ok())
     {
         *value = seconds.min(u32::MAX.into()).into();
@@ -137,9 +148,34 @@ impl Session {
         let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut request = rcgen::CertificateParams::new([host.as_str().to_owned()])?;
         request.distinguished_name = rcgen::DistinguishedName::new();
-        order.finalize_csr(request.serialize_request(&key)?.der()).await?;
-        let chain = order.poll_certificate(&POLLING).await?;
+        let chain = collect(&mut order, request.serialize_request(&key)?.der()).await?;
         Identity::parse(format!("{chain}\n{}", key.serialize_pem()).as_bytes())
+    }
+}
+
+/// An authority signs only a few certificates a week for a name. So from the moment that it may have signed
+/// this one, only its own verdict ends the attempt. The caller bounds the time.
+async fn collect(order: &mut Order, request: &[u8]) -> Result<String, Error> {
+    let mut pause = FIRST_PAUSE;
+    let mut attempt = async |is_repeat: bool| {
+        if !is_repeat || order.refresh().await?.status == OrderStatus::Ready {
+            order.finalize_csr(request).await?;
+        }
+        let chain = order.poll_certificate(&POLLING).await;
+        if order.state().status == OrderStatus::Invalid { Ok(chain) } else { chain.map(Ok) }
+    };
+    loop {
+        match attempt(pause > FIRST_PAUSE).await {
+            Ok(verdict) => return verdict,
+            Err(Error::Api(it)) if !matches!(it.status, Some(429 | 500..)) => {
+                return Err(Error::Api(it));
+            }
+            Err(error) => {
+                tracing::info!(event = "CertificateAwaited", %error, "asks the authority again")
+            }
+        }
+        tokio::time::sleep(pause).await;
+        pause = PAUSE_MAX.min(2 * pause);
     }
 }
 
@@ -149,4 +185,69 @@ async fn failed_challenge(order: &mut Order) -> Option<String> {
     let mut authorization = authorizations.next().await?.ok()?;
     let challenges = &authorization.refresh().await.ok()?.challenges;
     challenges.iter().find_map(|it| it.error.as_ref()?.detail.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use serde_json::json;
+
+    use super::*;
+
+    /// It has a turn for each request about the order: its path, and the order's status or a trouble.
+    struct Scripted(Mutex<std::slice::Iter<'static, (&'static str, &'static str)>>);
+
+    impl HttpClient for Scripted {
+        fn request(
+            &self,
+            request: http::Request<BodyWrapper<Bytes>>,
+        ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, Error>> + Send>> {
+            let (path, answer) = match request.uri().path() {
+                "/" => ("/", "ready"),
+                _ => *self.0.lock().unwrap().next().unwrap(),
+            };
+            assert_eq!(request.uri().path(), path);
+            let (status, body) = match answer.parse::<u16>() {
+                Ok(status) => (status, json!({ "status": status })),
+                Err(_) => (
+                    200,
+                    json!({ "newNonce": "/", "newAccount": "/", "newOrder": "/", "status": answer,
+                    "authorizations": [], "finalize": "/sign", "certificate": "/chain" }),
+                ),
+            };
+            let head = http::Response::builder().status(status).header("location", "/order");
+            let head = head.header("replay-nonce", "n").header(RETRY_AFTER, 100);
+            let response = head.body(body.to_string()).unwrap();
+            Box::pin(async { Ok(response.into()) })
+        }
+    }
+
+    async fn is_collected(script: &'static [(&str, &str)]) -> bool {
+        let (key, der) = Key::generate_pkcs8().unwrap();
+        let builder = Account::builder_with_http(Box::new(Scripted(script.iter().into())));
+        let account = builder.create_from_key((key, der.into()), "/".into()).await.unwrap().0;
+        let mut order = account.new_order(&NewOrder::new(&[])).await.unwrap();
+        collect(&mut order, b"").await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn only_the_authoritys_verdict_gives_up_an_order_that_it_may_have_signed() {
+        const VALID: (&str, &str) = ("/order", "valid");
+        const CHAIN: (&str, &str) = ("/chain", "");
+        let collected = tokio::join!(
+            is_collected(&[("/sign", "valid"), VALID, ("/chain", "503"), VALID, VALID, CHAIN]),
+            is_collected(&[("/sign", "processing"), ("/order", "processing"), VALID, VALID, CHAIN]),
+            is_collected(&[
+                ("/sign", "429"),
+                ("/order", "ready"),
+                ("/sign", "valid"),
+                VALID,
+                CHAIN
+            ]),
+            is_collected(&[("/sign", "403")]),
+            is_collected(&[("/sign", "processing"), ("/order", "invalid")]),
+        );
+        assert_eq!(collected, (true, true, true, false, false));
+    }
 }

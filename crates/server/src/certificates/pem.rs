@@ -30,7 +30,7 @@ pub(crate) struct Identity {
 }
 
 pub(crate) fn certificates(pem: &[u8]) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let pem = text_file::decode_ascii(pem)?;
+    let pem = text_file::decode_pem(pem)?;
     let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     let found =
         found.ok().context("its PEM is damaged or cut short, or has lost its line breaks")?;
@@ -41,7 +41,7 @@ pub(crate) fn certificates(pem: &[u8]) -> anyhow::Result<Vec<CertificateDer<'sta
 impl Identity {
     pub fn parse(pem: &[u8]) -> anyhow::Result<Identity> {
         let chain = certificates(pem)?;
-        let key = PrivateKeyDer::from_pem_slice(text_file::decode_ascii(pem)?.as_bytes()).ok();
+        let key = PrivateKeyDer::from_pem_slice(text_file::decode_pem(pem)?.as_bytes()).ok();
         let key = key.context("it must hold the private key too, with no password")?;
         let mut validity = 0..u64::MAX;
         for certificate in &chain {
@@ -150,6 +150,20 @@ mod tests {
         assert!(open(&sealed, &name("*.a.test"), Some(&SecretKey([2; 32]))).is_err());
         assert!(seal("b.a.test").is_ok());
         assert!(["a.test", "c.b.a.test", "*.b.a.test"].into_iter().all(|it| seal(it).is_err()));
+    }
+
+    #[test]
+    fn no_certificate_of_a_joined_file_is_passed_over() {
+        let made = rcgen::generate_simple_self_signed(["a.test".to_owned()]).unwrap();
+        let (one, key) = (made.cert.pem(), made.signing_key.serialize_pem());
+        let indented = one.replace('\n', "\r\n  ");
+        for parts in [[one.trim_end(), one.trim_end(), &key], [&indented, &indented, &key]] {
+            let pem = format!("\u{feff}{}", parts.concat());
+            assert_eq!(Identity::parse(pem.as_bytes()).unwrap().certified.cert.len(), 2);
+        }
+        let trusted = one.replace("CERTIFICATE", "TRUSTED CERTIFICATE");
+        assert!(certificates((one + &trusted).as_bytes()).is_err());
+        assert!(text_file::decode_pem(made.cert.der()).is_err());
     }
 
     /// A panic would end the node, and any tenant can send a certificate.

@@ -35,8 +35,8 @@ pub(super) trait Signal {
     fn count(&self) -> u64;
     fn encode(&self, queued: Instant, node: &Name, clock: Clock, to: &mut Vec<Self::Encoded>);
     fn request(resources: impl Iterator<Item = (Resource, Vec<Self::Encoded>)>) -> Vec<u8>;
-    /// How many a receiver has left out of a success.
-    fn rejected(answer: &[u8]) -> u64;
+    /// How many a receiver has left out of a success, and why.
+    fn rejected(answer: &[u8]) -> Option<(i64, String)>;
 }
 
 pub(super) fn request<'a, T: Signal + 'a>(
@@ -165,9 +165,9 @@ impl Signal for (ServiceId, Record) {
         trace_service::ExportTraceServiceRequest { resource_spans }.encode_to_vec()
     }
 
-    fn rejected(answer: &[u8]) -> u64 {
+    fn rejected(answer: &[u8]) -> Option<(i64, String)> {
         let answer = trace_service::ExportTraceServiceResponse::decode(answer).unwrap_or_default();
-        answer.partial_success.map_or(0, |it| it.rejected_spans.max(0) as u64)
+        answer.partial_success.map(|it| (it.rejected_spans, it.error_message))
     }
 }
 
@@ -221,8 +221,8 @@ impl Signal for CallOutput {
         logs_service::ExportLogsServiceRequest { resource_logs }.encode_to_vec()
     }
 
-    fn rejected(answer: &[u8]) -> u64 {
+    fn rejected(answer: &[u8]) -> Option<(i64, String)> {
         let answer = logs_service::ExportLogsServiceResponse::decode(answer).unwrap_or_default();
-        answer.partial_success.map_or(0, |it| it.rejected_log_records.max(0) as u64)
+        answer.partial_success.map(|it| (it.rejected_log_records, it.error_message))
     }
 }

@@ -188,7 +188,6 @@ async fn deliver<T: Signal>(
     receiver: &Receiver,
     node: &Name,
 ) {
-    static FAILURES: Throttle = Throttle::new();
     let count = |items: &[Queued<T>]| items.iter().map(|it| it.item.count()).sum::<u64>();
     let (all, mut taken, mut pause) = (count(&items), 0, FIRST_PAUSE);
     loop {
@@ -197,14 +196,19 @@ async fn deliver<T: Signal>(
         let body = encode::request(items.iter().map(|it| (&it.item, it.since)), node);
         let failure = match receiver.post(T::PATH, body).await {
             Ok(answer) => {
-                taken = count(&items).saturating_sub(T::rejected(&answer));
+                taken = count(&items);
+                if let Some((rejected @ 1.., reason)) = T::rejected(&answer) {
+                    warn(&format!(
+                        "the receiver rejects {rejected} items at {}: {reason:.200}",
+                        T::PATH
+                    ));
+                    taken = taken.saturating_sub(rejected as u64);
+                }
                 break;
             }
             Err(failure) => failure,
         };
-        if FAILURES.passes() {
-            tracing::warn!(event = "ExportFailed", cause = failure.cause, "cannot export by OTLP");
-        }
+        warn(&failure.cause);
         let Some(asked) = failure.again_after else { break };
         let jittered = pause.mul_f64(0.5 + fastrand::f64() / 2.0);
         sleep(jittered.max(asked).min(last.since + AGE_MAX - now())).await;
@@ -212,4 +216,11 @@ async fn deliver<T: Signal>(
     }
     counts.sent.fetch_add(taken, Relaxed);
     counts.lost.fetch_add(all - taken, Relaxed);
+}
+
+fn warn(cause: &str) {
+    static FAILURES: Throttle = Throttle::new();
+    if FAILURES.passes() {
+        tracing::warn!(event = "ExportFailed", cause, "cannot export by OTLP");
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
@@ -112,11 +112,31 @@ impl Receiver {
         if head.status.is_success() {
             return Ok(body);
         }
-        let asked = head.headers.get(RETRY_AFTER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let asked = head.headers.get(RETRY_AFTER).and_then(|it| wait_for(it.to_str().ok()?));
         let is_transient = TRANSIENT_STATUSES.contains(&head.status.as_u16());
         Err(Failure {
             cause: format!("the receiver answers {} at {path}", head.status),
-            again_after: is_transient.then(|| Duration::from_secs(asked.unwrap_or(0))),
+            again_after: is_transient.then_some(asked.unwrap_or_default()),
         })
+    }
+}
+
+/// `Retry-After` has seconds or a date.
+fn wait_for(retry_after: &str) -> Option<Duration> {
+    let until_date =
+        || httpdate::parse_http_date(retry_after).ok()?.duration_since(SystemTime::now()).ok();
+    retry_after.parse().ok().map(Duration::from_secs).or_else(until_date)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receiver_may_ask_for_a_wait_in_either_form() {
+        let day = Duration::from_secs(86_400);
+        assert_eq!(wait_for("86400"), Some(day));
+        let wait = wait_for(&httpdate::fmt_http_date(SystemTime::now() + day)).unwrap();
+        assert!(day / 2 < wait && wait <= day);
     }
 }

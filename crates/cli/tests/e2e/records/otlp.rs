@@ -258,3 +258,19 @@ fn invented_tenants_have_one_share_of_the_room_for_spans() {
     wait_until("the queue to fill", || flood() > 0.85);
     (0..20).for_each(|_| assert!(flood() < 0.9));
 }
+
+#[test]
+fn the_log_says_why_a_receiver_has_rejected_spans() {
+    let (mut cluster, receiver) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    export_to(&mut cluster, &format!("endpoint = 'http://{}'", receiver.local_addr().unwrap()));
+    cluster.call(0, "absent", "/").send();
+    cluster.control(0, "S/absent/stats").send();
+    let mut stream = receiver.accept().unwrap().0;
+    stream.read_exact(&mut [0]).unwrap();
+    // `partial_success { rejected_spans: 1, error_message: "too old" }`
+    raw::send(
+        &mut stream,
+        b"HTTP/1.1 200 OK\r\ncontent-length: 13\r\n\r\n\x0a\x0b\x08\x01\x12\x07too old",
+    );
+    wait_until("the reason", || log(&cluster).contains("too old"));
+}

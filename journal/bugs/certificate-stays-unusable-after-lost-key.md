@@ -1,0 +1,13 @@
+# A certificate stayed unusable after it was uploaded again
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** After a restore without the key of secrets and one handshake, uploading the same files changed nothing until a restart.
+
+**Cause.** The node cached its failure to open the key under the chain's digest, which a new upload keeps.
+
+**Fix.** That failure lasts only for a name's lease.
+
+**Cost.** Such a certificate is fetched and logged every 4 s while clients ask for it.
+
+**Test.** `a_certificate_whose_key_could_not_be_opened_is_shown_once_it_is_uploaded_again`.
