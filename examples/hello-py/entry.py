@@ -2,13 +2,30 @@
 
 import os
 
-from torpor_runtime import client, generators, heap, imports, sockets, warm_up, wsgi
+from torpor_runtime import (
+    client,
+    forks,
+    generators,
+    heap,
+    imports,
+    locks,
+    sockets,
+    strftime,
+    temporary,
+    top_level,
+    warm_up,
+    wsgi,
+    zones,
+)
 from wit_world import exports
 from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
 
-import app
-
+imports.adapt(
+    {"tempfile": temporary.adapt, "threading": locks.adapt, "time": strftime.adapt}
+)
+app = top_level.import_app()
+streams_uploads = wsgi.streams_uploads(app)
 # An app.py may have a handler of its own, on the bindings of `wasi:http`.
 own_handler = vars(app).get("IncomingHandler", lambda: None)()
 
@@ -18,8 +35,9 @@ class IncomingHandler(exports.IncomingHandler):
         if WitWorld.has_been_called:
             os.environ.update(get_environment())
         generators.seed_anew()
+        forks.enter_child()
         if own_handler is None:
-            wsgi.serve(app.app, request, response_out)
+            wsgi.serve(app.app, request, response_out, streams_uploads)
         else:
             own_handler.handle(request, response_out)
 
@@ -40,6 +58,7 @@ class WitWorld:
 
 
 sockets.open_to_calls()
-imports.adapt(client.ADAPTERS | {"tempfile": wsgi.spool_in_memory})
+imports.adapt(client.ADAPTERS)
 imports.keep()
+zones.keep()
 heap.seal()

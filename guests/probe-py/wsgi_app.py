@@ -2,11 +2,12 @@
 
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from wsgiref.types import StartResponse, WSGIEnvironment
 from wsgiref.validate import validator
 
 TEXT = [("Content-Type", "text/plain"), ("Connection", "keep-alive")]
+stream_uploads = True
 
 
 def ask(url: str, body: bytes, timeout: float) -> bytes:
@@ -23,7 +24,7 @@ def ask(url: str, body: bytes, timeout: float) -> bytes:
 
 
 @validator
-def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+def behave(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
     path, url = environ["PATH_INFO"], environ["QUERY_STRING"]
     body = environ["wsgi.input"].read(1 << 24)
     start_response("200 OK", TEXT)
@@ -35,6 +36,8 @@ def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[byt
     elif path.startswith("/throws"):
         yield body
         raise KeyError("as asked")
+    elif path == "/length":
+        yield f"{environ.get('CONTENT_LENGTH')} {len(body)}".encode()
     elif path == "/stalls":
         yield b"first\n"
         time.sleep(900)
@@ -44,3 +47,15 @@ def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[byt
         shown = environ["REQUEST_METHOD"], path, environ.get("HTTP_X_NAME", "")
         yield " ".join(shown).encode("latin-1")
         yield body
+
+
+class FailsLater(list[bytes]):
+    def close(self) -> None:
+        raise OSError("in close")
+
+
+def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+    if environ["PATH_INFO"] != "/closes":
+        return behave(environ, start_response)
+    start_response("200 OK", TEXT)
+    return FailsLater([b"whole"])

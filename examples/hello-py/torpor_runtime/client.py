@@ -1,7 +1,8 @@
 """Makes `urllib.request` and `requests` send through `wasi:http`, as they have no sockets."""
 
+import _socket
 import io
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from importlib import import_module
 from types import SimpleNamespace
 from typing import Any
@@ -10,7 +11,21 @@ from urllib.parse import urlsplit
 from componentize_py_types import Err
 from wit_world.imports import outgoing_handler, types
 
-from .messages import READ_BYTES, Writer, fields_of, headers_of, reader_of
+from .messages import READ_BYTES, Writer, fields_of, headers_of, kind_of, reader_of
+
+# To connect, and to read.
+Timeouts = tuple[object, object]
+
+NODES_CHOICE = "only the node can choose certificates and proxies"
+# How the names of the errors start that come before anything is sent.
+UNSENT = ("ConnectionRefused", "ConnectionTimeout", "Destination", "Dns")
+
+
+def nanoseconds(timeout: Any) -> int | None:
+    """Each library has an object of its own that stands for the default."""
+    if timeout is not None and not isinstance(timeout, int | float):
+        timeout = _socket.getdefaulttimeout()
+    return None if timeout is None else int(timeout * 1e9)
 
 
 def chunks_of(body: Any) -> Iterable[bytes]:
@@ -23,13 +38,10 @@ def chunks_of(body: Any) -> Iterable[bytes]:
 
 
 def exchange(
-    request: types.OutgoingRequest, body: Any, timeout: Any
+    request: types.OutgoingRequest, body: Any, timeouts: Timeouts
 ) -> types.IncomingResponse:
     options = types.RequestOptions()
-    connect, read = (
-        int(it * 1e9) if isinstance(it, int | float) else None
-        for it in (timeout if isinstance(timeout, tuple) else (timeout, timeout))
-    )
+    connect, read = map(nanoseconds, timeouts)
     options.set_connect_timeout(connect)
     options.set_first_byte_timeout(read)
     options.set_between_bytes_timeout(read)
@@ -52,24 +64,27 @@ def exchange(
 
 
 def send(
-    method: str, url: str, headers: Mapping[str, Any], body: Any, timeout: Any
+    method: str, url: str, headers: Mapping[str, Any], body: Any, timeouts: Timeouts
 ) -> Any:
     """Gives an `http.client.HTTPResponse`, or raises an `OSError`."""
     parts = urlsplit(url)
+    authority = parts.netloc.rpartition("@")[2]
+    hosts = {str(it).lower() for name, it in headers.items() if name.lower() == "host"}
+    if hosts - {parts.netloc.lower(), authority.lower(), parts.hostname}:
+        raise ValueError("the node sends the URL's host, and no other `Host` header")
     request = types.OutgoingRequest(fields_of(headers.items()))
     try:
         known = vars(types).get(f"Method_{method.title()}")
         request.set_method(known() if known else types.Method_Other(method))
         is_secure = parts.scheme == "https"
         request.set_scheme(types.Scheme_Https() if is_secure else types.Scheme_Http())
-        request.set_authority(parts.netloc.rpartition("@")[2])
+        request.set_authority(authority)
         query = f"?{parts.query}" if parts.query else ""
         request.set_path_with_query((parts.path or "/") + query)
-        answer = exchange(request, body, timeout)
+        answer = exchange(request, body, timeouts)
     except Err as error:
         code = type(error.value).__name__.partition("_")[2] or "InvalidUrl"
-        kind = TimeoutError if code.endswith("Timeout") else ConnectionError
-        raise kind(f"{code} for {parts.hostname}") from None
+        raise kind_of(error.value)(f"{code} for {parts.hostname}") from None
 
     # No statement imports it, or every app would carry it.
     http = import_module("http.client")
@@ -86,9 +101,11 @@ def send(
 
 def adapt_urllib(module: Any) -> None:
     def open_url(_: object, request: Any) -> Any:
+        if request.has_proxy() or request._tunnel_host:
+            raise ValueError(NODES_CHOICE)
         given = request.get_method(), request.full_url, dict(request.header_items())
         try:
-            response = send(*given, request.data, request.timeout)
+            response = send(*given, request.data, (request.timeout, request.timeout))
         except OSError as error:
             raise module.URLError(error) from None
         response.msg = response.reason
@@ -99,25 +116,52 @@ def adapt_urllib(module: Any) -> None:
     handler.https_request = handler.http_request
 
 
-def adapt_requests(module: Any) -> None:
-    def send_prepared(
-        adapter: Any, request: Any, timeout: Any = None, **options: Any
-    ) -> Any:
-        if (
-            options.get("cert")
-            or options.get("proxies")
-            or options.get("verify", True) is not True
-        ):
-            raise ValueError("only the node can choose certificates and proxies")
+class Pool:
+    """Takes the place of urllib3's pool of connections, for one request of `requests`."""
+
+    def __init__(self, url: str) -> None:
+        self.url, self.urllib3 = url, import_module("urllib3")
+
+    def urlopen(self, method: str, body: Any, retries: Any, **options: Any) -> Any:
+        errors, position = self.urllib3.exceptions, None
+        while True:
+            position = self.urllib3.util.request.set_file_position(body, position)
+            try:
+                answer = self.ask(method, body, options["headers"], options["timeout"])
+            except errors.HTTPError as error:
+                retries = retries.increment(method, self.url, error=error)
+                retries.sleep()
+                continue
+            answer.retries = retries
+            if not retries.is_retry(
+                method, answer.status, "Retry-After" in answer.headers
+            ):
+                return answer
+            try:
+                retries = retries.increment(method, self.url, response=answer)
+            except errors.MaxRetryError:
+                if not retries.raise_on_status:
+                    return answer
+                answer.close()
+                raise
+            answer.close()
+            retries.sleep(answer)
+
+    def ask(self, method: str, body: Any, headers: Any, timeout: Any) -> Any:
+        errors, timeout = self.urllib3.exceptions, timeout.clone()
+        timeout.start_connect()
+        timeouts = timeout.connect_timeout, timeout.read_timeout
         try:
-            sent = send(
-                request.method, request.url, request.headers, request.body, timeout
-            )
+            sent = send(method, self.url, headers, body, timeouts)
         except TimeoutError as error:
-            raise module.ReadTimeout(error, request=request) from None
+            if str(error).startswith(UNSENT):
+                raise errors.ConnectTimeoutError(str(error)) from None
+            raise errors.ReadTimeoutError(None, self.url, str(error)) from None
         except OSError as error:
-            raise module.ConnectionError(error, request=request) from None
-        raw = import_module("urllib3").HTTPResponse(
+            if str(error).startswith(UNSENT):
+                raise errors.NewConnectionError(None, str(error)) from None
+            raise errors.ProtocolError(str(error)) from None
+        answer = self.urllib3.HTTPResponse(
             sent,
             sent.getheaders(),
             sent.status,
@@ -125,11 +169,37 @@ def adapt_requests(module: Any) -> None:
             preload_content=False,
             decode_content=False,
             original_response=sent,
-            request_method=request.method,
+            request_method=method,
         )
-        return adapter.build_response(request, raw)
 
-    module.HTTPAdapter.send = send_prepared
+        def as_they_come(
+            amt: int | None = READ_BYTES, decode_content: bool | None = None
+        ) -> Iterator[bytes]:
+            return iter(lambda: answer.read1(amt, decode_content) or None, None)
+
+        # Before 2.2, urllib3 can only wait for all that is asked.
+        if "Content-Length" not in answer.headers and hasattr(answer, "read1"):
+            answer.stream = as_they_come
+        return answer
+
+
+def adapt_requests(module: Any) -> None:
+    adapter, plain_send = module.HTTPAdapter, module.HTTPAdapter.send
+
+    def send_prepared(self: Any, request: Any, *given: Any, **options: Any) -> Any:
+        options |= zip(["stream", "timeout", "verify", "cert", "proxies"], given)
+        if (
+            options.get("cert")
+            or options.get("proxies")
+            or options.get("verify", True) is not True
+        ):
+            raise ValueError(NODES_CHOICE)
+        return plain_send(self, request, **options)
+
+    adapter.send, adapter.cert_verify = send_prepared, lambda *_: None
+    adapter.get_connection_with_tls_context = lambda _, it, *__, **___: Pool(it.url)
+    # Its name before 2.32.
+    adapter.get_connection = lambda _, url, *__: Pool(url)
 
 
 ADAPTERS: dict[str, Callable[[Any], None]] = {

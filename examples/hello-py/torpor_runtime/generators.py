@@ -9,7 +9,10 @@ from weakref import WeakValueDictionary
 
 # By identity, as a subclass need not have a hash.
 unseeded: WeakValueDictionary[int, random.Random] = WeakValueDictionary()
-plain_seed, plain_setstate = random.Random.seed, random.Random.setstate
+# The hashes of the states that were read from those. A generator that gets one is a copy, with no seed either.
+unseeded_states: set[int] = set()
+plain_seed = random.Random.seed
+plain_getstate, plain_setstate = random.Random.getstate, random.Random.setstate
 
 
 def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
@@ -19,9 +22,18 @@ def seed(self: random.Random, a: Any = None, version: int = 2) -> None:
         unseeded[id(self)] = self
 
 
+def getstate(self: random.Random) -> tuple[Any, ...]:
+    state = plain_getstate(self)
+    if id(self) in unseeded:
+        unseeded_states.add(hash(state[1]))
+    return state
+
+
 def setstate(self: random.Random, state: tuple[Any, ...]) -> None:
     plain_setstate(self, state)
     unseeded.pop(id(self), None)
+    if hash(state[1]) in unseeded_states:
+        unseeded[id(self)] = self
 
 
 def seed_anew() -> None:
@@ -30,10 +42,11 @@ def seed_anew() -> None:
 
 
 def states() -> list[object]:
-    return [random.Random.getstate(it) for it in unseeded.values()]
+    return [plain_getstate(it) for it in unseeded.values()]
 
 
 setattr(random.Random, "seed", seed)
+setattr(random.Random, "getstate", getstate)
 setattr(random.Random, "setstate", setstate)
 # The one behind the module's functions.
 seed(vars(random)["_inst"])

@@ -7,14 +7,12 @@ bytecode. A call unpacks only what it imports.
 
 import dis
 import encodings
-import importlib
 import marshal
 import os
 import sys
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from importlib.machinery import ModuleSpec, PathFinder
-from io import BytesIO
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any
 
@@ -45,6 +43,19 @@ def adapt(wanted: dict[str, Callable[[Any], None]]) -> None:
         adapters.pop(name)(sys.modules[name])
 
 
+def run_adapter(module: ModuleType) -> None:
+    if adapter := adapters.pop(module.__name__, None):
+        adapter(module)
+
+
+def exec_file(loader: SourceFileLoader, module: ModuleType) -> None:
+    super(SourceFileLoader, loader).exec_module(module)
+    run_adapter(module)
+
+
+setattr(SourceFileLoader, "exec_module", exec_file)
+
+
 class Kept:
     """Finds and loads the kept modules."""
 
@@ -64,8 +75,7 @@ class Kept:
     def exec_module(self, module: ModuleType) -> None:
         if packed := modules[module.__name__][2]:
             exec(marshal.loads(zlib.decompress(packed)), vars(module))
-        if adapter := adapters.pop(module.__name__, None):
-            adapter(module)
+        run_adapter(module)
 
 
 def find(name: str) -> ModuleSpec | None:
@@ -109,7 +119,7 @@ def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[st
             yield from imported_by(inner, package, unwanted)
 
 
-def keep_modules() -> None:
+def keep() -> None:
     codecs = [f"encodings.{it[:-3]}" for it in os.listdir(encodings.__path__[0])]
     wanted, seen = [*sys.modules, *HIDDEN, *codecs], {"", "entry", __name__, *NEEDLESS}
     while wanted:
@@ -128,31 +138,3 @@ def keep_modules() -> None:
             packed = zlib.compress(marshal.dumps(code), 9) if code else b""
             modules[name] = (origin, is_package, packed)
     sys.meta_path.append(Kept())
-
-
-def keep_time_zones() -> None:
-    """Gives `zoneinfo` the files of the package `tzdata`, if anything imports it."""
-    if "zoneinfo" not in sys.modules and "zoneinfo" not in modules:
-        return
-    zoneinfo = importlib.import_module("zoneinfo")
-    common, list_files = sys.modules["zoneinfo._common"], zoneinfo.available_timezones
-    zones = {}
-    for key in list_files():
-        with common.load_tzdata(key) as file:
-            zones[key] = zlib.compress(file.read(), 9)
-
-    def load(key: str) -> BytesIO:
-        if key not in zones:
-            raise zoneinfo.ZoneInfoNotFoundError(f"No time zone found with key {key}")
-        return BytesIO(zlib.decompress(zones[key]))
-
-    vars(common).update(load_tzdata=load)
-    for module in list(sys.modules.values()):
-        names = getattr(module, "__dict__", {})
-        if names.get("available_timezones") is list_files:
-            names["available_timezones"] = lambda: set(zones)
-
-
-def keep() -> None:
-    keep_modules()
-    keep_time_zones()

@@ -11,9 +11,13 @@ from wit_world.imports.types import (
     HeaderError_Forbidden,
     IncomingBody,
     OutgoingBody,
+    http_error_code,
 )
 
 READ_BYTES = 64 << 10
+
+# The handles of each open reader. Left to the collector, a body may be dropped before its stream, which traps.
+handles: dict[int, object] = {}
 
 
 def fields_of(headers: Iterable[tuple[str, str | bytes]]) -> Fields:
@@ -35,9 +39,13 @@ def headers_of(fields: Fields) -> list[tuple[str, str]]:
     return [(name, value.decode("latin-1")) for name, value in entries]
 
 
+def kind_of(code: object) -> type[OSError]:
+    return TimeoutError if type(code).__name__.endswith("Timeout") else ConnectionError
+
+
 class Reader(io.RawIOBase):
     def __init__(self, body: IncomingBody) -> None:
-        self.body, self.stream = body, body.stream()
+        self.body, self.stream = handles[id(self)] = body, body.stream()
 
     def readable(self) -> bool:
         return True
@@ -49,7 +57,9 @@ class Reader(io.RawIOBase):
                 chunk = self.stream.blocking_read(min(len(buffer), READ_BYTES))
         except Err as error:
             if not isinstance(error.value, StreamError_Closed):
-                raise ConnectionError("the body broke off") from None
+                with error.value.value as cause:
+                    kind = kind_of(http_error_code(cause))
+                raise kind("the body broke off") from None
         buffer[: len(chunk)] = chunk
         return len(chunk)
 
@@ -57,6 +67,7 @@ class Reader(io.RawIOBase):
         # A stream must be dropped before its body.
         if not self.closed:
             with self.body, self.stream:
+                del handles[id(self)]
                 super().close()
 
 

@@ -10,7 +10,7 @@ import os
 import sys
 import traceback
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from types import FrameType
 from typing import Any
 from wsgiref.types import WSGIApplication
@@ -64,7 +64,8 @@ def answer(app: WSGIApplication, request: dict[str, Any]) -> None:
     body = request["body"].encode()
     headers = {"content-length": str(len(body))} | request["headers"]
     target = request["method"], "http", "localhost", request["path"]
-    Response(begin).run(app, environ_of(*target, headers.items(), io.BytesIO(body)))
+    with closing(Response(begin)) as response:
+        response.run(app, environ_of(*target, headers.items(), io.BytesIO(body)))
 
 
 def answer_without_host(

@@ -1,9 +1,11 @@
 """A WSGI server for one call, by PEP 3333."""
 
+import io
 import sys
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
+from types import ModuleType
 from typing import IO, Any
 from urllib.parse import unquote_to_bytes
 from wsgiref.types import WSGIApplication, WSGIEnvironment
@@ -16,15 +18,10 @@ from wit_world.imports.types import (
     Scheme_Https,
 )
 
-from .messages import Writer, fields_of, headers_of, reader_of
+from .messages import READ_BYTES, Writer, fields_of, headers_of, reader_of
 
 Headers = list[tuple[str, str]]
 Write = Callable[[bytes], object]
-
-
-def spool_in_memory(tempfile: Any) -> None:
-    """Frameworks move a large upload to a temporary file, and a component has none."""
-    tempfile.SpooledTemporaryFile.rollover = lambda _: None
 
 
 def environ_of(
@@ -69,6 +66,23 @@ def environ_of(
     }
 
 
+def streams_uploads(module: ModuleType) -> bool:
+    """Whether its app reads a body of unknown length to its end, as Flask does."""
+    flask = getattr(sys.modules.get("flask"), "Flask", ())
+    names = vars(module)
+    return bool(names.get("stream_uploads", isinstance(names.get("app"), flask)))
+
+
+def measure_body(environ: WSGIEnvironment) -> None:
+    """By PEP 3333, an app takes a body with no length for an empty one."""
+    whole = io.BytesIO()
+    while chunk := environ["wsgi.input"].read(READ_BYTES):
+        whole.write(chunk)
+    if length := whole.tell():
+        whole.seek(0)
+        environ.update({"CONTENT_LENGTH": str(length), "wsgi.input": whole})
+
+
 class Response:
     """Holds the head back until the body starts, so that an error can still replace it."""
 
@@ -76,22 +90,27 @@ class Response:
         self.begin = begin
         self.head: tuple[int, Headers] | None = None
         self.sink: Write | None = None
+        self.chunks: Iterable[bytes] = ()
 
     def run(self, app: WSGIApplication, environ: WSGIEnvironment) -> None:
-        chunks = app(environ, self.start)
-        try:
-            for chunk in chunks:
-                if chunk:
-                    self.write(chunk)
-            self.write(b"")
-        finally:
-            if hasattr(chunks, "close"):
-                chunks.close()
+        self.chunks = app(environ, self.start)
+        for chunk in self.chunks:
+            if chunk:
+                self.write(chunk)
+        self.write(b"")
+
+    def close(self) -> None:
+        """Runs the app's work after the response."""
+        if hasattr(self.chunks, "close"):
+            self.chunks.close()
 
     def start(self, status: str, headers: Headers, exc_info: Any = None) -> Write:
         if self.sink:
             raise exc_info[1] if exc_info else RuntimeError("the response has begun")
-        self.head = int(status[:3]), headers
+        code = int(status.partition(" ")[0])
+        if not 100 <= code <= 999:
+            raise ValueError(f"the status {status!r} is not valid")
+        self.head = code, headers
         return self.write
 
     def write(self, chunk: bytes) -> None:
@@ -102,7 +121,10 @@ class Response:
 
 
 def serve(
-    app: WSGIApplication, request: IncomingRequest, response_out: ResponseOutparam
+    app: WSGIApplication,
+    request: IncomingRequest,
+    response_out: ResponseOutparam,
+    streams_uploads: bool,
 ) -> None:
     method = request.method()
     environ = environ_of(
@@ -121,10 +143,19 @@ def serve(
         ResponseOutparam.set(response_out, Ok(outgoing))
         return writer.write
 
+    def close() -> None:
+        try:
+            response.close()
+        except Exception:
+            traceback.print_exc()
+
+    response = Response(begin)
     with ExitStack() as stack:
         stack.callback(sys.stdout.flush)
-        response = Response(begin)
+        stack.callback(close)
         try:
+            if not streams_uploads and "CONTENT_LENGTH" not in environ:
+                measure_body(environ)
             response.run(app, environ)
         except Exception:
             if response.sink:

@@ -58,13 +58,19 @@ const PYTHON: &[(&str, &str)] = &python!(
     "entry.py",
     "torpor_runtime/__init__.py",
     "torpor_runtime/client.py",
+    "torpor_runtime/forks.py",
     "torpor_runtime/generators.py",
     "torpor_runtime/heap.py",
     "torpor_runtime/imports.py",
+    "torpor_runtime/locks.py",
     "torpor_runtime/messages.py",
     "torpor_runtime/sockets.py",
+    "torpor_runtime/strftime.py",
+    "torpor_runtime/temporary.py",
+    "torpor_runtime/top_level.py",
     "torpor_runtime/warm_up.py",
-    "torpor_runtime/wsgi.py"
+    "torpor_runtime/wsgi.py",
+    "torpor_runtime/zones.py"
 );
 
 impl Language {

@@ -27,6 +27,52 @@ fn append(cluster: &Cluster, file: &str, text: &str) {
     fs::write(&path, fs::read_to_string(&path).unwrap_or_default() + text).unwrap();
 }
 
+fn post_chunked(cluster: &Cluster, bytes: usize) -> String {
+    let call = cluster.call(0, "app", "/length").header("transfer-encoding", "chunked");
+    call.post("x".repeat(bytes)).send().whole().to_owned()
+}
+
+/// Two calls to `/state` differ in each value of `fresh`. Gives the second's answer.
+fn fresh_state(cluster: &Cluster) -> Value {
+    let [first, second] = [(); 2].map(|()| {
+        serde_json::from_str::<Value>(cluster.call(0, "app", "/state").send().whole()).unwrap()
+    });
+    assert!((0..3).all(|it| first["fresh"][it] != second["fresh"][it]), "{first} {second}");
+    second
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn packages_find_what_a_forking_server_gives_them() {
+    let (cluster, origin) = project("guests/probe-py/packages.py");
+    let packages = "bottle==0.13.4 pymongo==4.21.0 python-dateutil==2.9.0.post0 pytz==2025.2 \
+        requests==2.34.2 webob==1.8.11";
+    append(&cluster, "requirements.txt", &packages.replace(' ', "\n"));
+    let deployed = cluster.cli(&["deploy", "--build", "app"]);
+    let warnings = deployed.stderr.lines().filter_map(|it| it.strip_prefix("warning: app.py:"));
+    assert_eq!(
+        Vec::from_iter(warnings.map(|it| it.split(['.', ',']).next().unwrap())),
+        [
+            "22: top-level code takes the time",
+            "22: top-level code takes a random value",
+            "22: top-level code takes a variable",
+            "23: top-level code takes the time",
+        ],
+        "{deployed:?}"
+    );
+    deployed.ok();
+    let (hooks, time) = ("['before', 'child']", " 3:04pm JUL 5 15  7 %Q 5%");
+    let same = json!([hooks, "True", "True", "RuntimeError", "11", "0", time, "2"]);
+    assert_eq!(fresh_state(&cluster)["same"], same);
+    assert_eq!(
+        cluster.call(0, "app", &format!("/clients?{}", origin.url)).send().whole(),
+        "2 RetryError b'first' ReadTimeout ConnectionError ValueError ValueError True URLError"
+    );
+    for bytes in [0, 100, 50_000, 3_000_000] {
+        assert_eq!(post_chunked(&cluster, bytes), bytes.to_string());
+    }
+}
+
 #[test]
 #[ignore = "needs Python and its registry"]
 fn the_weather_example_runs_flask_and_requests() {
@@ -66,9 +112,12 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
         named.post(long.clone()).method("PURGE").send().whole() == format!("PURGE /é a,c{long}")
     );
     assert_first_piece_arrives(&cluster, "app", "/stalls");
+    assert_eq!(post_chunked(&cluster, 50_000), "None 50000");
     assert_eq!(call("/replaces").send().status, 409);
     assert_eq!(call("/throws").send().status, 500);
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("KeyError: 'as asked'"));
+    assert_eq!(call("/closes").key("closes").send().whole(), "whole");
+    wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("OSError: in close"));
     call("/throws").key("whole").post("the first half").send().problem(502, "guest_trapped");
 
     let ask = |path: &str, body: &str| {
@@ -93,16 +142,13 @@ fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
     let (cluster, _) = project("guests/probe-py/warm_up.py");
     let deployed = cluster.cli(&["deploy", "--build", "app"]);
     assert!(deployed.stderr.contains("printed\nlogged\n"), "{deployed:?}");
-    let [first, second] = [(); 2].map(|()| {
-        serde_json::from_str::<Value>(cluster.call(0, "app", "/state").send().whole()).unwrap()
-    });
-    assert_eq!(second["same"], json!([["1970 2031"], "Hello from app!", 17]));
-    assert!((0..3).all(|it| first["fresh"][it] != second["fresh"][it]), "{first} {second}");
+    let state = fresh_state(&cluster);
+    assert_eq!(state["same"], json!([["1970 2031"], "Hello from app!", 17]));
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("printed in a call"));
 
     let component = fs::read(cluster.path("app/app.wasm")).unwrap();
     let rehearsal = Rehearsal::new(&component).unwrap();
-    for deed in 0..first["refused"].as_u64().unwrap() {
+    for deed in 0..state["refused"].as_u64().unwrap() {
         let request = serde_json::from_value(json!({"path": format!("/refused/{deed}")})).unwrap();
         let error = rehearsal.warm_up(&[request]).err().map(|it| it.to_string());
         assert!(

@@ -1,0 +1,31 @@
+"""Keeps temporary files in memory. Frameworks move a large upload to one, and a component has no disk."""
+
+import io
+from typing import IO, Any
+
+
+class File(io.BytesIO):
+    name = "<a temporary file in memory>"
+
+    @property
+    def file(self) -> "File":
+        return self
+
+
+def create(
+    mode: str = "w+b",
+    buffering: int = -1,
+    encoding: str | None = None,
+    newline: str | None = None,
+    *_: object,
+    errors: str | None = None,
+    **__: object,
+) -> IO[Any]:
+    if "b" in mode:
+        return File()
+    return io.TextIOWrapper(File(), encoding or "utf-8", errors, newline)
+
+
+def adapt(tempfile: Any) -> None:
+    tempfile.TemporaryFile = tempfile.NamedTemporaryFile = create
+    tempfile.SpooledTemporaryFile.rollover = lambda _: None
