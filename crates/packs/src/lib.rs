@@ -22,6 +22,7 @@ mod remains;
 mod scrub;
 mod search;
 mod supplement;
+mod uploads;
 mod walk;
 mod window;
 mod writer;

@@ -246,7 +246,7 @@ impl Packs {
             true => writer.set(slot.condemned()).map(|()| true),
             false => Ok(false),
         };
-        let news = !slot.is(Slot::UNUSABLE)
+        let news = !slot.is(Slot::DAMAGED)
             && self.write(condemn).unwrap_or(false)
             && !slot.is(Slot::SUPPLEMENT);
         self.found_damage.fetch_or(news, Ordering::Relaxed);

@@ -61,14 +61,27 @@ impl Packs {
     /// them is here. What they need must have been given before.
     pub fn keep_remains(&self, mut records: Vec<Record>) -> io::Result<usize> {
         records.retain(|it| self.options.runs(it.header()) && it.verify_run().is_ok());
+        self.keep_unusable(records, |record| {
+            let may_run = |need: &Digest| self.slot(*need).is_some_and(Slot::may_run);
+            !self.has_any(record.name()) && record.header().needs.iter().all(may_run)
+        })
+    }
+
+    /// Stores those that are due once no other write can interfere, and returns how many.
+    pub(crate) fn keep_unusable(
+        &self,
+        mut records: Vec<Record>,
+        is_due: impl Fn(&Record) -> bool,
+    ) -> io::Result<usize> {
         self.write(|writer| {
             records.retain(|record| {
                 let needs = &record.header().needs;
                 needs.iter().chain([&record.name()]).for_each(|name| _ = self.claim(*name));
-                !self.has_any(record.name())
-                    && needs.iter().all(|need| self.slot(*need).is_some_and(Slot::may_run))
+                is_due(record)
             });
-            self.check_room(&records)?;
+            if !records.is_empty() {
+                self.check_room(&records)?;
+            }
             writer.append(&records).map(|()| records.len())
         })
     }

@@ -39,12 +39,18 @@ impl World {
         let [before, after] = [(); 2].map(|()| self.dice.scale(us(100), ms(20)));
         match effect {
             CodeEffect::Fetch { batch, components, from } => {
-                let can_give =
-                    |it: &&Digest| self.machines[from].disk.contents().code.can_give(**it);
-                let given = components.iter().filter(can_give).count();
-                let answers = self.machines[from].is_awake();
+                let is_whole =
+                    |it: &&Digest| self.machines[from].disk.contents().code.is_whole(**it);
+                let offered: BTreeSet<_> = components.iter().filter(is_whole).copied().collect();
+                let answers = self.can_transfer(node, from);
+                let disk = self.machines[node].disk.clone();
+                let given = offered
+                    .iter()
+                    .filter(|it| self.machines[from].disk.contents().code.can_give(**it))
+                    .count();
                 let fetched = move |obtained: Vec<Digest>| {
-                    let lacks_rest = answers && obtained.len() >= given;
+                    let has_uploads = offered.is_subset(&disk.contents().code.present);
+                    let lacks_rest = answers && obtained.len() >= given && has_uploads;
                     Event::Code(CodeEvent::Fetched {
                         batch,
                         obtained,
@@ -58,12 +64,15 @@ impl World {
                 world.machines[node].disk.contents().code.claimed.clear();
                 world.tell_after(node, after, Event::Code(CodeEvent::CollectionBegun));
             }),
-            CodeEffect::Count => self.after_in(node, before, move |world| {
-                let Some(mut missing) = world.named_code(node) else { return };
-                missing.retain(|it| {
-                    !world.machines[node].disk.contents().code.present.contains(&it.component)
-                });
-                world.tell_after(node, after, Event::Code(CodeEvent::Counted { missing }));
+            CodeEffect::Count(mut count) => self.after_in(node, before, move |world| {
+                let Some(named) = world.named_code(node) else { return };
+                let mut contents = world.machines[node].disk.contents();
+                contents.code.is_complete = true;
+                for naming in named.into_iter().filter(|it| !contents.code.has(it.component)) {
+                    count.add(naming, |it| contents.code.present.contains(&it));
+                }
+                drop(contents);
+                world.tell_after(node, after, Event::Code(CodeEvent::Counted(count)));
             }),
             CodeEffect::ReadBack => {
                 self.after_in(node, before + self.setup.read_back_time, move |world| {
@@ -90,7 +99,7 @@ impl World {
     }
 
     fn mark(&mut self, node: NodeId) {
-        let Some(mut named) = self.named_code(node) else { return };
+        let Some(named) = self.named_code(node) else { return };
         let delay = self.dice.scale(us(100), ms(500));
         self.after_in(node, delay, move |world| {
             let marked: BTreeSet<_> = named.iter().map(|it| it.component).collect();
@@ -101,10 +110,9 @@ impl World {
                 world.reach(Rare::CodeCollected);
                 world.observe_collection(node, component);
             }
-            named.retain(|it| {
-                !world.machines[node].disk.contents().code.present.contains(&it.component)
-            });
-            world.tell(node, Event::Code(CodeEvent::Collected { missing: named, freed }));
+            let has = |it: &Naming| world.machines[node].disk.contents().code.has(it.component);
+            let lacks_named = !named.iter().all(has);
+            world.tell(node, Event::Code(CodeEvent::Collected { lacks_named, freed }));
         });
     }
 
@@ -115,10 +123,11 @@ impl World {
         from: NodeId,
         report: impl FnOnce(Vec<Digest>) -> Event + 'static,
     ) {
-        let code = self.machines[from].disk.contents();
-        components
-            .retain(|it| code.code.can_give(*it) || (from == node && code.code.is_whole(*it)));
-        drop(code);
+        components.retain(|it| {
+            let is_absent = !self.machines[node].disk.contents().code.present.contains(it);
+            let code = &self.machines[from].disk.contents().code;
+            code.can_give(*it) || ((from == node || is_absent) && code.is_whole(*it))
+        });
         if components.is_empty() {
             let delay = self.link_delay();
             return self.tell_after(node, delay, report(components));
@@ -152,6 +161,18 @@ impl World {
                 world.machines[receiver].disk.contents().code.store(component);
                 world.observer.code_stored(receiver, component);
             }
+            // A peer without native code has given only the upload.
+            components.retain(|it| {
+                let is_bare =
+                    source != node && !world.machines[source].disk.contents().code.can_give(*it);
+                world.machines[receiver]
+                    .disk
+                    .contents()
+                    .code
+                    .foreign
+                    .extend(is_bare.then_some(*it));
+                !is_bare
+            });
             let synced = !components.is_empty() && world.can_transfer(node, peer);
             let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
             world.tell_after(node, delay, report(if synced { components } else { Vec::new() }));
@@ -176,16 +197,11 @@ impl World {
 
     /// Whether the node's disk takes code. The node learns that too.
     fn fits(&mut self, node: NodeId) -> bool {
-        let (full, news) = {
-            let mut contents = self.machines[node].disk.contents();
-            let full = contents.code.no_room || matches!(contents.trouble, Some((_, 0)));
-            (full, std::mem::replace(&mut contents.code.refused, full) != full)
-        };
-        if (full || news) && self.machines[node].process.is_some() {
-            self.tell(node, Event::Code(CodeEvent::Full(full)));
-            if full {
-                self.tell(node, Event::Code(CodeEvent::Refused));
-            }
+        let contents = self.machines[node].disk.contents();
+        let full = contents.code.no_room || matches!(contents.trouble, Some((_, 0)));
+        drop(contents);
+        if full && self.machines[node].process.is_some() {
+            self.tell(node, Event::Code(CodeEvent::Refused));
         }
         !full
     }

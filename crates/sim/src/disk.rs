@@ -52,8 +52,8 @@ pub struct Code {
     pub claimed: BTreeSet<Digest>,
     /// The disk has room for the store, but for no more code.
     pub no_room: bool,
-    /// Whether the last code that came was refused.
-    pub refused: bool,
+    /// As in the packs: it has been compared with some store's rows since it was made or got its engine.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,6 +185,11 @@ impl File {
 }
 
 impl Code {
+    /// Whether it is usable, as far as its node knows.
+    pub fn has(&self, component: Digest) -> bool {
+        self.present.contains(&component) && !self.foreign.contains(&component)
+    }
+
     pub fn is_whole(&self, component: Digest) -> bool {
         self.present.contains(&component) && !self.spoiled.contains(&component)
     }
@@ -200,6 +205,7 @@ impl Code {
     pub fn open_with(&mut self, engine: u64) {
         if std::mem::replace(&mut self.engine, engine) != engine {
             self.foreign = &self.present - &self.foreign;
+            self.is_complete = false;
         }
     }
 
@@ -307,13 +313,13 @@ impl torpor_store::Disk for Disk {
     }
 
     fn code_needs_check(&self) -> bool {
-        true
+        !self.contents().code.is_complete
     }
 
     fn has_code(&self, component: Digest) -> bool {
         let code = &mut self.contents().code;
         code.claimed.insert(component);
-        code.present.contains(&component) && !code.foreign.contains(&component)
+        code.has(component)
     }
 }
 

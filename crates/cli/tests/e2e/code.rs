@@ -1,6 +1,7 @@
 //! Code is read back exactly, only by its service, and is collected once nothing names it.
 
 mod files;
+mod readiness;
 
 use std::fs;
 use std::os::unix::fs::FileExt;

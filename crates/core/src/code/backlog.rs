@@ -4,6 +4,8 @@
 //! rows name, which after a change of engine is everything. A replica also falls behind if its code is slow
 //! to come. It is also so whenever it lacks code beside a replica with another engine, as it may then have to
 //! compile. Code that a whole pass could not obtain does not count, since it may be gone for good.
+//!
+//! This only chooses who takes calls. Whether the disk has its uploads is for the [audit](super::audit).
 
 use std::time::Duration;
 
@@ -16,7 +18,8 @@ use crate::io::Io;
 /// How long after its start a node waits to hear its fellows, which may spare it a compile.
 const FELLOWS_WAIT: Duration = LEASE.saturating_mul(2);
 
-/// A pass that spends this long on the code of the node's own groups shows that it is behind.
+/// A pass that spends this long on the code of the node's own groups shows that it is behind. Passes that
+/// fail count together.
 const FETCH_TICKS_MAX: u32 = 30;
 
 pub(crate) struct CodeBacklog {
@@ -26,20 +29,34 @@ pub(crate) struct CodeBacklog {
     /// What was wanted when the present pass began, until that pass obtains something.
     fruitless: Option<u64>,
     fetch_ticks: u32,
+    /// The present pass has failed to obtain some code that a replica may have.
+    has_failed: bool,
 }
 
 impl CodeBacklog {
     pub fn new(started: Instant) -> CodeBacklog {
-        CodeBacklog { started, since_start: true, hopeless: 0, fruitless: None, fetch_ticks: 0 }
+        CodeBacklog {
+            started,
+            since_start: true,
+            hopeless: 0,
+            fruitless: None,
+            fetch_ticks: 0,
+            has_failed: false,
+        }
     }
 
     /// `is_fetching` is about the code of groups that this node votes in.
     pub fn tick(&mut self, wanted: u64, is_catching_up: bool, is_fetching: bool) {
+        let is_fetching = is_fetching || self.has_failed;
         self.fetch_ticks = if wanted == 0 { 0 } else { self.fetch_ticks + u32::from(is_fetching) };
-        self.since_start |= self.fetch_ticks > FETCH_TICKS_MAX;
+        self.since_start |= self.is_slow();
         self.hopeless = self.hopeless.min(wanted);
         self.fruitless = self.fruitless.map(|fruitless| fruitless.min(wanted));
         self.since_start = is_catching_up || (self.since_start && wanted > self.hopeless);
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.fetch_ticks > FETCH_TICKS_MAX
     }
 
     pub fn may_fetch(&self, io: &Io) -> bool {
@@ -47,12 +64,18 @@ impl CodeBacklog {
     }
 
     pub fn begin_pass(&mut self, wanted: u64) {
-        self.fetch_ticks = 0;
+        if !std::mem::take(&mut self.has_failed) {
+            self.fetch_ticks = 0;
+        }
         self.hopeless = self.fruitless.replace(wanted).unwrap_or(self.hopeless);
     }
 
     pub fn obtained_some(&mut self) {
         self.fruitless = None;
+    }
+
+    pub fn failed_some(&mut self) {
+        self.has_failed = true;
     }
 
     pub fn is_behind(&self, wanted: u64, io: &Io) -> bool {

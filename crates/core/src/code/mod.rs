@@ -1,6 +1,6 @@
 //! The code on a node's disk: what to fetch, what to check, and what may go.
 
-pub(crate) mod audit;
+pub mod audit;
 pub(crate) mod backlog;
 pub(crate) mod collector;
 pub mod repair;

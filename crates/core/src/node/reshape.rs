@@ -193,6 +193,10 @@ impl Node {
             if parent.is_root() {
                 self.map_check.root_ended(ended.replica.is_self_cleared());
             }
+            // Its node has owed none of this code so far.
+            if ended.replica.is_learner() {
+                self.repair.audit.doubt();
+            }
             for Successor { group, base, part } in successors {
                 let note = match (base, part) {
                     (None, _) => Note::HeirBehind,

@@ -16,14 +16,17 @@ impl Node {
         self.groups.iter().filter(|(_, group)| !group.replica.is_learner())
     }
 
+    /// Whether it should get calls, and the next node or disk may go.
     pub(super) fn is_ready(&self, now: Instant) -> bool {
+        self.serves_its_groups(now) && self.repair.has_uploads()
+    }
+
+    pub(super) fn serves_its_groups(&self, now: Instant) -> bool {
         let serves = |id: GroupId| id.is_root() || self.leases.current(id, now).is_some();
         self.cells.all_hosts_up()
             && self.map_check.found
             && self.is_in_cluster(now)
             && !self.cells.stands_aside
-            && !self.repair.is_stuck()
-            && !self.repair.audit.is_unready(now)
             && self.replicas().all(|(id, group)| group.replica.is_ready() && serves(*id))
             && !self.has_log_behind()
     }
@@ -44,7 +47,8 @@ impl Node {
 
     /// Whether entries that name code may be on their way.
     pub(super) fn is_catching_up(&self) -> bool {
-        self.replicas().any(|(id, group)| !id.is_root() && !group.replica.is_level(&self.io))
+        let is_level = |group: &Group| group.replica.votes() && group.replica.is_level(&self.io);
+        self.replicas().any(|(id, group)| !id.is_root() && !is_level(group))
     }
 
     pub(super) fn peer_status(&self) -> PeerStatus {
@@ -102,7 +106,7 @@ impl Node {
             ready: self.is_ready(now),
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
-            wanted_components: self.repair.wanted_count.max(self.repair.audit.missing),
+            wanted_components: self.repair.wanted_count.max(self.repair.audit.owed_count()),
             engine: format!("{:016x}", self.io.config.engine),
             stopping: self.io.stopping.has_begun(),
             shut_out: self.recovery.is_shut_out,

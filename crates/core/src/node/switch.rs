@@ -84,7 +84,7 @@ impl Node {
         let io = &self.io;
         let is_served =
             |it: &Shard| io.leader(it.group).is_some() && !io.holders(it.group).is_empty();
-        (self.is_ready(io.now) || self.repair.stands_aside(io))
+        (self.serves_its_groups(io.now) || self.repair.stands_aside(io))
             && io.config.map.shards.iter().all(is_served)
     }
 }

@@ -27,7 +27,6 @@ use torpor_state::planted::Bug;
 
 use self::deadlock::Deadlock;
 pub(crate) use self::ready::Progress;
-use self::rejoining::CodeWait;
 use self::vacancy::Vacancy;
 use self::windows::Intake;
 use super::lag::Lag;
@@ -68,8 +67,6 @@ pub(crate) struct Replica {
     self_cleared: bool,
     /// Why it cannot rejoin, as last noted.
     obstacle: Option<Note>,
-    /// It also follows each start, as the last incarnation may have ended within it.
-    code_wait: Option<CodeWait>,
     lag: Lag,
     deadlock: Deadlock,
     vacancy: Option<Vacancy>,
@@ -146,7 +143,6 @@ impl Replica {
             rejoin: (!is_proven).then_some(rejoin),
             self_cleared: false,
             obstacle: None,
-            code_wait: Some(CodeWait::START),
             lag: Lag::default(),
             deadlock: Deadlock::default(),
             vacancy: None,
@@ -195,7 +191,7 @@ impl Replica {
     pub fn is_ready(&self) -> bool {
         // The only replica of a group clears itself after a crash.
         let is_marking = self.writer.is_marking_whole() && !self.is_alone();
-        self.votes() && self.code_wait.is_none() && !is_marking
+        self.votes() && !is_marking
     }
 
     /// Whether it has caught up with a leader that it hears.

@@ -5,15 +5,17 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
-use torpor_core::code::repair::{CodeEffect, CodeEvent, MISSING_MAX};
+use torpor_core::code::audit::Count;
+use torpor_core::code::repair::{CodeEffect, CodeEvent};
 use torpor_core::event::Event;
-use torpor_state::disk::Naming;
 use torpor_store::Store;
 
 use super::{CodeService, lock};
 use crate::driver::Inputs;
+use crate::driver::disk::or_exit;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+const COUNT_RETRY: Duration = Duration::from_secs(5);
 
 impl CodeService {
     pub async fn carry_out(self: Arc<Self>, effect: CodeEffect, store: Arc<Store>) -> Event {
@@ -32,51 +34,58 @@ impl CodeService {
                     .await;
                 CodeEvent::CollectionBegun
             }
-            CodeEffect::Count => {
-                let counted = self.pool.run(move || code.count(&store)).await;
-                let warn = |error: &_| {
-                    let cause = format!("{error:#}");
-                    tracing::warn!(event = "CensusFailed", cause, "cannot look for missing code");
-                };
-                CodeEvent::Counted { missing: counted.inspect_err(warn).unwrap_or_default() }
-            }
+            CodeEffect::Count(count) => CodeEvent::Counted(self.count(count, store).await),
             CodeEffect::ReadBack => {
                 self.read_back(store).await;
                 CodeEvent::ReadBack
             }
             CodeEffect::Collect => {
-                let mut missing = Vec::new();
+                let mut lacks_named = false;
                 let collect = move || {
-                    let freed = code.collect(&store, &mut missing).unwrap_or_else(|error| {
+                    let freed = code.collect(&store, &mut lacks_named).unwrap_or_else(|error| {
                         let cause = format!("{error:#}");
                         tracing::warn!(event = "CollectionFailed", cause, "cannot collect code");
                         false
                     });
-                    CodeEvent::Collected { missing, freed }
+                    CodeEvent::Collected { lacks_named, freed }
                 };
                 self.pool.run(collect).await
             }
         })
     }
 
-    fn count(&self, store: &Store) -> anyhow::Result<Vec<Naming>> {
-        let (mut lacks, mut missing) = (self.files.lacking()?, Vec::new());
-        store.each_code(|naming| {
-            if missing.len() < MISSING_MAX && lacks(naming.component) {
-                missing.push(naming);
+    /// A count that fails has shown nothing, so it is repeated until it can be made.
+    async fn count(&self, mut count: Box<Count>, store: Arc<Store>) -> Box<Count> {
+        let mut lacks = loop {
+            let files = self.files.clone();
+            match self.pool.run(move || files.detached_lacking()).await {
+                Ok(lacks) => break lacks,
+                Err(cause) => {
+                    tracing::warn!(event = "CensusFailed", %cause, "cannot look for missing code");
+                    tokio::time::sleep(COUNT_RETRY).await;
+                }
             }
-        })?;
-        Ok(missing)
+        };
+        let files = self.files.clone();
+        let compare = move || {
+            let mut has_upload = files.whole_uploads();
+            let compared = store.each_code(|naming| {
+                if lacks(&files, naming.component) {
+                    count.add(naming, &mut has_upload);
+                }
+            });
+            or_exit("read", compared);
+            count
+        };
+        self.pool.run(compare).await
     }
 
     /// Says whether the disk got room back.
-    fn collect(&self, store: &Store, missing: &mut Vec<Naming>) -> anyhow::Result<bool> {
+    fn collect(&self, store: &Store, lacks_named: &mut bool) -> anyhow::Result<bool> {
         let mut marks = lock(&self.marks).take().context("none was begun")??;
         store.each_code(|naming| {
             marks.add(naming.component);
-            if missing.len() < MISSING_MAX && !self.files.has(naming.component) {
-                missing.push(naming);
-            }
+            *lacks_named |= !self.files.has(naming.component);
         })?;
         let collected = self.files.collect_with(marks, &|bytes| store.lend_spare(bytes))?;
         if collected != Default::default() {
@@ -87,13 +96,8 @@ impl CodeService {
     }
 
     pub async fn watch(self: Arc<Self>, inputs: Inputs) {
-        let mut full = false;
         loop {
             tokio::time::sleep(WATCH_INTERVAL).await;
-            if self.full.load(Ordering::Relaxed) != full {
-                full = !full;
-                inputs.complete(Event::Code(CodeEvent::Full(full))).await;
-            }
             if self.refused.swap(false, Ordering::Relaxed) {
                 inputs.complete(Event::Code(CodeEvent::Refused)).await;
             }

@@ -18,7 +18,7 @@ use super::transfer::{Client, join_records};
 use super::{CodeService, attempt};
 
 /// Enough to compile the largest component again. A silent peer is noticed much sooner.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+pub(super) const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 /// For each batch for which no call waits. The core has only a few under way.
 const BACKGROUND_BYTES_PER_SECOND: f64 = 64e6;
 const LEND_BYTES_PER_SECOND: f64 = 256e6;
@@ -40,7 +40,7 @@ impl CodeService {
         .await
     }
 
-    /// Those of the components that are now here, and whether `from` lacks all the others.
+    /// Those of the components that are now here, and whether `from` has given all that it has of the others.
     /// It takes its time, to leave the disks to calls.
     pub async fn fetch_many(
         self: Arc<Self>,
@@ -56,23 +56,24 @@ impl CodeService {
             here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
             return (here, true);
         }
-        while let Some((client, first)) = self.client(from).zip(lacking.first().copied()) {
+        let Some((client, first)) = self.client(from).zip(lacking.first().copied()) else {
+            return (here, lacking.is_empty());
+        };
+        let mut unasked = &lacking[..];
+        while !unasked.is_empty() {
             let began = Instant::now();
-            let copy = async { self.copy(&client, &lacking).await.map(Some) };
-            let Some(copied) = attempt("obtain", first, FETCH_TIMEOUT, copy).await else { break };
-            let Some((last, _)) = copied.last() else {
-                attempt("obtain", first, FETCH_TIMEOUT, self.take_remains(&client, &lacking)).await;
-                return (here, true);
+            let copy = async { self.copy(&client, unasked).await.map(Some) };
+            let Some(copied) = attempt("obtain", unasked[0], FETCH_TIMEOUT, copy).await else {
+                return (here, false);
             };
-            // The peer goes through them in order, so it lacks those that it passed over.
-            lacking
-                .drain(..=lacking.iter().position(|name| name == last).expect("it was asked for"));
+            unasked = after(unasked, copied.last().map(|(name, _)| *name));
             here.extend(copied.iter().map(|(name, _)| *name));
-            let bytes: usize = copied.iter().map(|(_, bytes)| bytes).sum();
-            let due = Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND);
-            tokio::time::sleep_until(began + due).await;
+            pace(began, copied.iter().map(|(_, bytes)| bytes).sum()).await;
         }
-        (here, lacking.is_empty())
+        lacking.retain(|name| !here.contains(name));
+        let has_given_all = self.take_uploads(&client, lacking.clone()).await;
+        attempt("obtain", first, FETCH_TIMEOUT, self.take_remains(&client, &lacking)).await;
+        (here, has_given_all)
     }
 
     /// The bytes that were uploaded, from this node's disk or else from one of `replicas`.
@@ -178,7 +179,7 @@ impl CodeService {
             return Ok(true);
         }
         let files = self.files.clone();
-        let Some(record) = self.pool.run(move || files.salvage(name)).await else {
+        let Some(record) = self.pool.run(move || files.with_upload(name)).await else {
             return self.compile_original(name).await;
         };
         match Needs::of(record.header()) {
@@ -193,6 +194,17 @@ impl CodeService {
         }
         Ok(true)
     }
+}
+
+/// What is left to ask a peer for. It goes through `names` in order, so it lacks those that it has passed over.
+pub(super) fn after(names: &[Digest], last_given: Option<Digest>) -> &[Digest] {
+    names.iter().position(|name| Some(*name) == last_given).map_or(&[], |last| &names[last + 1..])
+}
+
+/// Waits until a transfer for which no call waits has taken its time.
+pub(super) async fn pace(began: Instant, bytes: usize) {
+    let due = Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND);
+    tokio::time::sleep_until(began + due).await;
 }
 
 /// Whether a compiler or the disk has failed, so that nothing need be lost.

@@ -23,6 +23,8 @@ pub(super) enum Copies {
     Whole,
     /// Also those that are damaged, and can still run.
     Remains,
+    /// Also those that cannot run, and still hold what was uploaded.
+    Uploads,
 }
 
 impl CodeService {
@@ -69,8 +71,13 @@ impl CodeService {
         let choose = move || {
             let (mut chosen, mut total) = (Vec::new(), 0);
             let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
+            let will_do = |name| match copies {
+                Copies::Whole => false,
+                Copies::Remains => true,
+                Copies::Uploads => files.holds_upload(name),
+            };
             for (name, bytes) in sizes {
-                if total < LOAD_BYTES && (files.claim(name) || copies == Copies::Remains) {
+                if total < LOAD_BYTES && (files.claim(name) || will_do(name)) {
                     chosen.push(name);
                     total += bytes;
                 }
@@ -85,6 +92,7 @@ impl CodeService {
         let read = move |name| match copies {
             Copies::Whole => same_files.get(name),
             Copies::Remains => same_files.remains(name),
+            Copies::Uploads => same_files.with_upload(name),
         };
         let get = move || Vec::from_iter(chosen.into_iter().filter_map(read));
         let read = tokio::time::timeout(wait_max.saturating_add(reading), self.readers.run(get));

@@ -108,9 +108,7 @@ pub(crate) struct CodeService {
     /// budget.
     incoming: Budget,
     outgoing: Budget,
-    /// Whether the disk refused the last code that it was given.
-    full: AtomicBool,
-    /// Whether it has refused any since the core was last told.
+    /// Whether the disk has refused code since the core was last told.
     refused: AtomicBool,
     /// Whether a peer has failed to say what code it has, since the core was last told.
     unanswered: AtomicBool,
@@ -144,7 +142,6 @@ impl CodeService {
             batches: Mutex::default(),
             incoming: Budget::unshared(bytes / 8 * 3),
             outgoing: Budget::unshared(bytes / 8 * 3),
-            full: AtomicBool::new(false),
             refused: AtomicBool::new(false),
             unanswered: AtomicBool::new(false),
             marks: Mutex::default(),
@@ -240,10 +237,7 @@ impl CodeService {
         }
         let files = self.files.clone();
         let stored = self.pool.run(move || files.put(&records)).await;
-        if matches!(stored, Ok(()) | Err(PutError::Disk(_))) {
-            self.full.store(stored.is_err(), Ordering::Relaxed);
-            self.refused.fetch_or(stored.is_err(), Ordering::Relaxed);
-        }
+        self.refused.fetch_or(matches!(stored, Err(PutError::Disk(_))), Ordering::Relaxed);
         stored
     }
 

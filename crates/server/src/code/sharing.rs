@@ -83,7 +83,7 @@ impl CodeService {
     /// Makes a split service whole again, if only the native code of its engine is unusable.
     pub(super) async fn restore_engine(&self, service: Record, needs: Needs) -> anyhow::Result<()> {
         let files = self.files.clone();
-        let skeleton = self.pool.run(move || files.salvage(needs.engine)?.rest().ok()).await;
+        let skeleton = self.pool.run(move || files.with_upload(needs.engine)?.rest().ok()).await;
         let skeleton = skeleton.ok_or_else(|| anyhow::anyhow!("its engine is lost"))?;
         self.obtain_engine(None, needs.engine, skeleton).await?;
         Ok(self.store(vec![service]).await?)

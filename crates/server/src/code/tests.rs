@@ -131,3 +131,16 @@ async fn a_peer_is_not_denied_code_whose_engine_has_lost_its_slot() {
     assert!(code.files.has(name) && !code.files.has(engine.name()));
     assert_eq!(given(&code, name).await, [draft.seal()]);
 }
+
+#[tokio::test]
+async fn a_record_for_another_engine_counts_as_an_upload_and_can_be_passed_on() {
+    let (((_dir, code), (_other_dir, other)), name) =
+        ((start(), start()), Digest::of(b"component"));
+    code.files.adopt(vec![seal_whole(name, b"component", b"native", 1)]).unwrap();
+    assert!(code.files.whole_uploads()(name) && !other.files.whole_uploads()(name));
+    assert_eq!(code.load_for_peer(vec![name], Copies::Whole).await.unwrap(), []);
+    let uploads = code.load_for_peer(vec![name], Copies::Uploads).await.unwrap();
+    other.files.keep_uploads(uploads).unwrap();
+    assert_eq!(other.files.original(name).unwrap(), &b"component"[..]);
+    assert!(!other.files.has(name));
+}

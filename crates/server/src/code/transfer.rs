@@ -1,7 +1,8 @@
 //! Code between two members, over HTTP/2 on connections that carry nothing else.
 //!
 //! `PUT` stores records, or answers 409 with the names of the shared records that they need. `POST`
-//! takes names, and gives the first few of those records that are here, at `/remains` also damaged ones.
+//! takes names, and gives the first few of those records that are here, at `/remains` also damaged ones
+//! that can run, and at `/uploads` all that hold their uploads.
 //! At `/awaited` it first waits for an engine that is being made, and `/maker` says who is to make one.
 //! Bodies are records or names end to end. Every task here ends with its connection.
 
@@ -33,6 +34,7 @@ use crate::links::{Demand, Stream};
 
 const RECORDS: &str = "https://peer/";
 const REMAINS: &str = "https://peer/remains";
+const UPLOADS: &str = "https://peer/uploads";
 const AWAITED: &str = "https://peer/awaited";
 const MAKER: &str = "https://peer/maker";
 const BODY_BYTES_MAX: u64 = u32::MAX as u64;
@@ -102,6 +104,7 @@ impl CodeService {
         let answer = match *request.method() {
             Method::PUT => self.take(request.into_body()).await,
             _ if request.uri() == REMAINS => self.give(request.into_body(), Copies::Remains).await,
+            _ if request.uri() == UPLOADS => self.give(request.into_body(), Copies::Uploads).await,
             _ if request.uri() == AWAITED => self.give_awaited(request.into_body()).await,
             _ if request.uri() == MAKER => self.give_maker(peer, request.into_body()).await,
             _ => self.give(request.into_body(), Copies::Whole).await,
@@ -223,6 +226,11 @@ impl Client {
     /// The same for copies that can run, whether or not they are whole.
     pub async fn remains(&self, names: &[Digest], budget: &Budget) -> anyhow::Result<Vec<Record>> {
         self.get_at(REMAINS, names, budget).await
+    }
+
+    /// The same for copies that hold their uploads, whether or not they can run.
+    pub async fn uploads(&self, names: &[Digest], budget: &Budget) -> anyhow::Result<Vec<Record>> {
+        self.get_at(UPLOADS, names, budget).await
     }
 
     /// The same for an engine, once the peer is no longer making it.

@@ -84,6 +84,17 @@ impl World {
         }
     }
 
+    /// The node is ready, and no upload is under way.
+    pub fn observe_readiness(&mut self, node: NodeId) {
+        for group in self.map.clone().groups_of(node) {
+            let lacking =
+                &self.recorded_code(group) - &self.machines[node].disk.contents().code.present;
+            if !lacking.is_empty() {
+                self.fail("ReadyWithoutCode", format_args!("n{} lacks {lacking:?}", node.0));
+            }
+        }
+    }
+
     pub fn observe_collection(&mut self, node: NodeId, component: Digest) {
         if !self.observer.stored.entry(component).or_default().remove(&node) {
             return;

@@ -1,5 +1,7 @@
 //! Code that comes and goes: collection under faults, and a disk that has no room for it.
 
+pub mod rebuilds;
+
 use std::collections::BTreeSet;
 
 use torpor_core::code::repair::CodeEvent;

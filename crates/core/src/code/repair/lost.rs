@@ -1,8 +1,8 @@
 //! Wanted code of which no whole copy can be had. Neither a rebuild nor a move waits for it, unless that
 //! move takes its shard off a node. That node may have what is left of it, or be wrong about lacking it.
 //!
-//! Code counts as lost once every replica has said, several times in a row, that it lacks it. Each must be
-//! ready, so none is still mending, compiling or fetching a copy, unless the root has given that replica up.
+//! Code counts as lost once every replica has *denied* it several times in a row: it gave all that it has, and
+//! this node could make no code of that. Only a replica that the root has given up may be silent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,9 +35,11 @@ pub(super) struct Lost {
 
 /// Whether it settles the matter if those of `holders` that answer lack some code.
 pub(super) fn can_judge(holders: &[NodeId], io: &Io) -> bool {
-    let is_ready = |node: &&NodeId| {
+    // By a newer map the code may have other holders, and these may have dropped it.
+    let version = io.config.map.version();
+    let answers = |node: &&NodeId| {
         io.peers.is_linked(**node, io.now)
-            && io.peers.peer_status(**node, io.now).is_some_and(|it| it.ready && !it.lacks_code)
+            && io.peers.peer_status(**node, io.now).is_some_and(|it| it.map <= version)
     };
     let is_given_up = |node: &&NodeId| {
         let membership = io.config.map.membership(**node);
@@ -45,8 +47,8 @@ pub(super) fn can_judge(holders: &[NodeId], io: &Io) -> bool {
             && !io.peers.is_present(**node, io.now)
     };
     let others = || holders.iter().filter(|node| **node != io.config.node);
-    others().all(|node| is_ready(&node) || is_given_up(&node))
-        && (others().any(|node| is_ready(&node)) || holders == [io.config.node])
+    others().all(|node| answers(&node) || is_given_up(&node))
+        && (others().any(|node| answers(&node)) || holders == [io.config.node])
 }
 
 impl Lost {
@@ -63,18 +65,28 @@ impl Lost {
     }
 
     /// The search for `component` has ended. It is `denied` if every replica said that it lacks it.
-    pub fn searched(&mut self, component: Digest, denied: bool) {
+    /// Returns whether it now counts as lost.
+    pub fn searched(&mut self, component: Digest, denied: bool) -> bool {
         self.set_aside_rows -= self.set_aside.remove(&component).unwrap_or(0);
         let denials = self.denials.remove(&component).unwrap_or(0);
         if denied && self.denials.len() < COMPONENTS_MAX {
             self.denials.insert(component, DENIALS.min(denials + 1));
         }
+        self.is_lost(component)
+    }
+
+    fn is_lost(&self, component: Digest) -> bool {
+        self.denials.get(&component) == Some(&DENIALS)
+    }
+
+    pub fn all_denied(&self) -> impl Iterator<Item = Digest> {
+        self.denials.keys().copied().filter(|component| self.is_lost(*component))
     }
 
     /// Takes what is lost out of a page of the store's table.
     pub fn set_aside(&mut self, page: &mut Vec<Wanted>, now: Instant) {
         page.retain(|wanted| {
-            let is_lost = self.denials.get(&wanted.component) == Some(&DENIALS);
+            let is_lost = self.is_lost(wanted.component);
             if is_lost || self.known.contains_key(&wanted.component) {
                 self.known.insert(wanted.component, (wanted.clone(), true));
             }

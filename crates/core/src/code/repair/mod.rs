@@ -17,7 +17,7 @@ use torpor_state::map::{GroupId, Hash, NodeId};
 
 use self::lost::Lost;
 use self::read_back::ReadBack;
-use crate::code::audit::CodeAudit;
+use crate::code::audit::{CodeAudit, Count, own_ranges};
 use crate::code::backlog::{self, CodeBacklog};
 use crate::code::collector::Collector;
 use crate::event::Effect;
@@ -33,13 +33,11 @@ const COMPILED_COMPONENTS: usize = 32;
 const PAGE_COMPONENTS: usize = 4096;
 const HOPELESS_PASSES: u8 = 20;
 const FAILURES_MAX: usize = 1 << 20;
-/// What one count reports as missing. If there is more, a later one finds it.
-pub const MISSING_MAX: usize = 1 << 16;
 
 #[derive(Debug)]
 pub enum CodeEffect {
     /// Like `Effect::FetchCode`, but at a bounded rate, and it trusts a copy that seems to be here.
-    /// Gets one `CodeEvent::Fetched`.
+    /// Where the peer has only the upload and no native code, that is stored. Gets one `CodeEvent::Fetched`.
     Fetch { batch: u64, components: Vec<Digest>, from: NodeId },
     /// From now until the next `Collect` is done, the driver keeps each component that is pushed or
     /// fetched, or that the store asks about. Gets `CodeEvent::CollectionBegun`.
@@ -47,7 +45,7 @@ pub enum CodeEffect {
     /// Drops all other code that no row names. Gets `CodeEvent::Collected`.
     Collect,
     /// Looks for code that rows name and that is not here. Gets `CodeEvent::Counted`.
-    Count,
+    Count(Box<Count>),
     /// Reads all rows and all code, so that any damage is found. Gets `CodeEvent::ReadBack`.
     ReadBack,
 }
@@ -57,26 +55,23 @@ pub enum CodeEvent {
     Fetched {
         batch: u64,
         obtained: Vec<Digest>,
-        /// The source has said that it lacks all the others.
+        /// The source has given all that it has of the others.
         lacks_rest: bool,
         /// Of those others, if the source is this node: the ones of which it has a damaged copy that can run.
         runnable: Vec<Digest>,
     },
     CollectionBegun,
-    /// `missing` is named by rows, and is not here. `freed` says whether the disk got room back.
     Collected {
-        missing: Vec<Naming>,
+        /// Rows name some code that is not here.
+        lacks_named: bool,
+        /// The disk got room back.
         freed: bool,
     },
-    Counted {
-        missing: Vec<Naming>,
-    },
+    Counted(Box<Count>),
     ReadBack,
     /// A scrub or a read found that some code is not usable.
     Damaged,
-    /// Whether the disk refuses code. It is told when that changes.
-    Full(bool),
-    /// It has just refused some. Unlike `Full`, this cannot outlast its cause.
+    /// The disk has just refused some code.
     Refused,
     /// A peer has just failed to say whether it has some, as when its disk hangs.
     Unanswered,
@@ -102,6 +97,7 @@ pub(crate) struct Repair {
     lost: Lost,
     /// Kept only during a recovery.
     pub failures: Option<Failures>,
+    /// From when the disk refuses code, until a batch brings some or none is awaited.
     full: bool,
     /// Whether the pass has met code of a group that this node votes in, and whether it has met other code.
     met: (bool, bool),
@@ -152,6 +148,12 @@ struct Batch {
     is_denied: bool,
 }
 
+impl Batch {
+    fn is_learned(&self, io: &Io) -> bool {
+        io.config.map.learners(self.group).any(|it| it == io.config.node)
+    }
+}
+
 impl Repair {
     pub fn new(wanted_count: u64, io: &Io) -> Repair {
         Repair {
@@ -161,7 +163,7 @@ impl Repair {
             is_reviewing: false,
             is_adding: false,
             collector: Collector::new(io),
-            audit: CodeAudit::default(),
+            audit: CodeAudit::new(io),
             read_back: ReadBack::default(),
             passes: 0,
             code_backlog: CodeBacklog::new(io.now),
@@ -195,6 +197,15 @@ impl Repair {
         self.audit.has_uncounted_damage || self.is_adding || !self.missing.is_empty()
     }
 
+    fn may_want(&self) -> bool {
+        self.wanted_count > 0 || self.has_uncounted_damage()
+    }
+
+    /// Whether another replica's disk may go, as far as code is concerned.
+    pub fn has_uploads(&self) -> bool {
+        self.audit.has_uploads(self.may_want())
+    }
+
     /// What is wanted, and may yet be had.
     pub fn awaited(&self) -> u64 {
         self.wanted_count.saturating_sub(self.lost.rows()) + u64::from(self.has_uncounted_damage())
@@ -211,16 +222,11 @@ impl Repair {
 
     /// Whether there are calls that this node could only refuse, until its disk has room.
     pub fn is_stuck(&self) -> bool {
-        self.full && self.met.0 && self.wanted_count > 0
+        self.lacks_room() && self.met.0
     }
 
     pub fn lacks_room(&self) -> bool {
         self.full && self.awaited() > 0
-    }
-
-    /// What is wanted, unless only learners want any. They promise nothing.
-    fn owed(&self) -> u64 {
-        if self.met == (false, true) { 0 } else { self.wanted_count }
     }
 
     /// Whether to leave calls to others. Where they are no better off, some calls beat none.
@@ -230,16 +236,21 @@ impl Repair {
     }
 
     pub fn is_behind(&self, io: &Io) -> bool {
-        self.code_backlog.is_behind(self.owed(), io)
+        let only_learners_want = self.met == (false, true);
+        self.audit.owes()
+            || (!only_learners_want && self.code_backlog.is_behind(self.wanted_count, io))
     }
 
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
-        self.audit.tick(io);
+        self.audit.tick(self.may_want(), is_catching_up, io);
+        self.full &= self.awaited() > 0;
         self.read_back.tick(io);
-        let learned = |it: &Batch| io.config.map.learners(it.group).any(|it| it == io.config.node);
-        let is_fetching = self.met.0 && !self.batches.values().all(learned);
+        let is_fetching = self.met.0 && !self.batches.values().all(|it| it.is_learned(io));
         self.code_backlog.tick(self.wanted_count, is_catching_up, is_fetching);
+        if self.code_backlog.is_slow() || self.is_stuck() {
+            self.audit.recheck();
+        }
         self.lost.tick(io.now);
         if self.wanted_count == 0 {
             (self.met, self.lost) = ((false, false), Lost::default());
@@ -253,7 +264,18 @@ impl Repair {
                 self.code_backlog.begin_pass(self.wanted_count);
             }
             self.read_page(io);
+        } else if (1..=BATCHES_MAX).contains(&self.batches.len()) && self.failures.is_none() {
+            self.fetch_owed(io);
         }
+    }
+
+    /// Starts one more batch beside a pass that compiles, so that the node is ready long before that ends.
+    fn fetch_owed(&mut self, io: &mut Io) {
+        let Some(owed) = self.audit.owed_behind_compiles() else { return };
+        let mut from_any = owed.iter().skip(any_below(owed.len(), io)).peekable();
+        let group = *from_any.peek().expect("some are owed").1;
+        let of_group = from_any.filter(|(_, of)| **of == group).map(|(component, _)| *component);
+        self.start_batch(group, of_group.take(COMPILED_COMPONENTS).collect(), io);
     }
 
     pub fn handle(&mut self, event: CodeEvent, io: &mut Io) {
@@ -265,32 +287,30 @@ impl Repair {
                 self.batch_fetched(batch, obtained, lacks_rest, io);
             }
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
-            CodeEvent::Collected { missing, freed } => {
+            CodeEvent::Collected { lacks_named, freed } => {
                 self.collector.swept(freed, io);
-                if !missing.is_empty() {
-                    self.audit.count_soon(io.now);
+                if lacks_named {
+                    self.audit.recheck();
                 }
             }
-            CodeEvent::Counted { missing } => {
-                let components: BTreeSet<_> = missing.iter().map(|it| it.component).collect();
-                self.audit.counted(components.len() as u64, io.now);
-                self.missing = missing;
+            CodeEvent::Counted(count) => {
+                self.missing = self.audit.counted(*count, io.now);
+                self.lost.all_denied().for_each(|component| self.audit.denied(component));
             }
             CodeEvent::ReadBack => {
                 self.read_back.end(io.now);
                 // Word of the damage that it has found may come later.
                 self.audit.suspect(io.now);
             }
-            CodeEvent::Damaged => self.audit.damaged(io.now),
-            CodeEvent::Refused => self.failures.iter_mut().for_each(|it| it.had_no_room = true),
-            // That peer may have any of it, so none is closer to being hopeless.
-            CodeEvent::Unanswered => self.failures.iter_mut().for_each(|it| it.passes.clear()),
-            CodeEvent::Full(full) => {
-                self.full = full;
-                if full {
+            CodeEvent::Damaged => self.audit.suspect(io.now),
+            CodeEvent::Refused => {
+                self.failures.iter_mut().for_each(|it| it.had_no_room = true);
+                if !std::mem::replace(&mut self.full, true) {
                     self.collector.hasten(io.now);
                 }
             }
+            // That peer may have any of it, so none is closer to being hopeless.
+            CodeEvent::Unanswered => self.failures.iter_mut().for_each(|it| it.passes.clear()),
         }
     }
 
@@ -306,8 +326,7 @@ impl Repair {
         let next = wanted.get(PAGE_COMPONENTS - 1).map(|it| it.component);
         let is_first = std::mem::replace(&mut self.cursor, next).is_none();
         // A group that is gone was handed over, perhaps to this node.
-        let own: Vec<_> =
-            map.groups_of(node).filter(|it| !it.is_root()).map(|it| map.range(it)).collect();
+        let own = own_ranges(io);
         let votes = |wanted: &Wanted| match map.group(wanted.group) {
             Some(shard) => shard.replicas.contains(&node),
             None => own.iter().any(|range| wanted.may_lie_in(range)),
@@ -334,7 +353,7 @@ impl Repair {
         let mut wanted: Vec<_> = wanted.into_iter().map(|it| (it.component, it.group)).collect();
         // A disk that is full is only tried, once a tick, so that the node does not pull all its code in vain.
         if self.full && !wanted.is_empty() {
-            wanted = vec![wanted[(Hash(io.number()).mix(0) % wanted.len() as u64) as usize]];
+            wanted = vec![wanted[any_below(wanted.len(), io)]];
         }
         self.enqueue(wanted, io);
     }
@@ -355,14 +374,18 @@ impl Repair {
         while self.batches.len() < BATCHES_MAX
             && let Some((group, components)) = self.queue.pop_front()
         {
-            // Passing over a peer that is merely slow could cost a batch of compiles.
-            let sources = sources(components[0], group, Peers::is_linked, io);
-            let is_denied = lost::can_judge(&holders(group, io), io);
-            self.try_batch(Batch { group, components, sources, is_denied }, io);
+            self.start_batch(group, components, io);
         }
         if self.queue.is_empty() && self.cursor.is_some() && !self.full {
             self.read_page(io);
         }
+    }
+
+    fn start_batch(&mut self, group: GroupId, components: Vec<Digest>, io: &mut Io) {
+        // Passing over a peer that is merely slow could cost a batch of compiles.
+        let sources = sources(components[0], group, Peers::is_linked, io);
+        let is_denied = lost::can_judge(&holders(group, io), io);
+        self.try_batch(Batch { group, components, sources, is_denied }, io);
     }
 
     fn try_batch(&mut self, mut batch: Batch, io: &mut Io) {
@@ -376,6 +399,10 @@ impl Repair {
             self.batches.insert(number, batch);
         } else {
             self.failures.iter_mut().for_each(|failures| failures.add(&batch.components));
+            let may_exist = batch.components.iter().any(|it| !self.audit.was_denied(*it));
+            if may_exist && !batch.is_denied && !batch.is_learned(io) {
+                self.code_backlog.failed_some();
+            }
             self.give_back(batch.components, batch.is_denied);
         }
     }
@@ -383,7 +410,9 @@ impl Repair {
     /// Ends the search for these, so that the store looks whether it still wants them.
     fn give_back(&mut self, components: impl IntoIterator<Item = Digest>, denied: bool) {
         for component in components {
-            self.lost.searched(component, denied);
+            if self.lost.searched(component, denied) {
+                self.audit.denied(component);
+            }
             self.obtained.push(component);
         }
     }
@@ -397,9 +426,11 @@ impl Repair {
     ) {
         let mut batch = self.batches.remove(&number).expect("each fetch is answered once");
         if !obtained.is_empty() {
+            self.full = false;
             self.code_backlog.obtained_some();
             io.note(Note::CodeRepaired, None);
         }
+        obtained.iter().for_each(|component| self.audit.obtained(*component));
         obtained.sort();
         batch.components.retain(|component| obtained.binary_search(component).is_err());
         batch.is_denied &= lacks_rest;
@@ -432,13 +463,18 @@ impl Repair {
                 io.effects.push(Effect::FetchCode { component, from });
                 self.fetching.insert(component, sources);
             }
-            None => io.signal(Signal::CodeRepaired { component, whole: false }),
+            None => {
+                // A lost slot of the index is no damage that a read would report.
+                self.audit.recheck();
+                io.signal(Signal::CodeRepaired { component, whole: false });
+            }
         }
     }
 
     pub fn fetched(&mut self, component: Digest, synced: bool, io: &mut Io) {
         let sources = self.fetching.remove(&component).expect("each fetch is answered once");
         if synced {
+            self.audit.obtained(component);
             self.give_back([component], false);
             io.note(Note::CodeRepaired, None);
             io.signal(Signal::CodeRepaired { component, whole: true });
@@ -447,6 +483,10 @@ impl Repair {
         }
         self.start_urgent(io);
     }
+}
+
+fn any_below(count: usize, io: &mut Io) -> usize {
+    (Hash(io.number()).mix(0) % count as u64) as usize
 }
 
 /// The nodes that should have a group's code.

@@ -1,8 +1,9 @@
 //! Reading a whole disk before a move leans on it.
 //!
 //! Damage that nothing has read counts as a copy, and a group outlives that on fewer than a quorum of its
-//! disks. A move that lowers the quorum could leave the damaged disks a quorum, or the only copies. So those
-//! that stay first read all their rows and code, while the others can still mend them.
+//! disks. A move that lowers the quorum could leave the damaged disks a quorum, or the only copies. So the
+//! successors' replicas first read all their rows and code, while the others can still mend them. That includes
+//! those that are new to the group, which may have had its code for another.
 //!
 //! A node stops at damaged rows. If the replicas that leave are down and its group cannot spare it, it reads
 //! only where it may hold the only copy. One that stays and is down excuses nobody, as its own reading may have
@@ -30,15 +31,14 @@ pub(crate) enum ReadBack {
     },
 }
 
-/// How many replicas each successor has in which this node's replica stays.
-fn sizes_kept(planned: &Move, map: &ClusterMap, node: NodeId) -> impl Iterator<Item = usize> {
-    let is_replica = map.replicas(planned.from).contains(&node);
-    let own = planned.successors.iter().filter(move |it| is_replica && it.replicas.contains(&node));
+/// How many replicas each successor has that this node is a replica of.
+fn sizes_kept(planned: &Move, node: NodeId) -> impl Iterator<Item = usize> {
+    let own = planned.successors.iter().filter(move |it| it.replicas.contains(&node));
     own.map(|successor| successor.replicas.len())
 }
 
 fn lowers_quorum(planned: &Move, map: &ClusterMap, node: NodeId) -> bool {
-    sizes_kept(planned, map, node).any(|size| size / 2 + 1 < map.quorum(planned.from))
+    sizes_kept(planned, node).any(|size| size / 2 + 1 < map.quorum(planned.from))
 }
 
 fn leans_on_this_disk(planned: &Move, io: &Io) -> bool {
@@ -48,7 +48,7 @@ fn leans_on_this_disk(planned: &Move, io: &Io) -> bool {
         |it: NodeId| planned.nodes().any(|stays| stays == it) || io.peers.is_present(it, io.now);
     let others = map.replicas(planned.from).iter().filter(|it| **it != node && counts(**it));
     let is_spare = others.count() >= quorum;
-    sizes_kept(planned, map, node).any(|size| size < quorum)
+    sizes_kept(planned, node).any(|size| size < quorum)
         || (is_spare && lowers_quorum(planned, map, node))
 }
 

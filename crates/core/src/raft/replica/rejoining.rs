@@ -11,28 +11,7 @@ use crate::raft::rejoin::Rejoin;
 use crate::telemetry::note::Note;
 use crate::wire::{GroupMessage, Message, Present};
 
-/// Code may be gone for good, so a replica stops waiting once none has come for this long.
-const CODE_WAIT_TICKS: u32 = 100;
 const PLANTED_WAIT_TICKS: u32 = 100;
-
-/// A disk that was cleared may have been old, and lack code that it helped make durable.
-#[derive(Clone, Copy)]
-pub(super) struct CodeWait {
-    /// The fewest components that the node has wanted since.
-    fewest: u64,
-    ticks_left: u32,
-}
-
-impl CodeWait {
-    pub const START: CodeWait = CodeWait { fewest: u64::MAX, ticks_left: CODE_WAIT_TICKS };
-
-    fn is_over(&mut self, wanted: u64) -> bool {
-        if wanted < self.fewest {
-            *self = CodeWait { fewest: wanted, ..CodeWait::START };
-        }
-        wanted == 0 || self.ticks_left == 0
-    }
-}
 
 impl Replica {
     pub fn is_self_cleared(&self) -> bool {
@@ -63,7 +42,6 @@ impl Replica {
     }
 
     pub(super) fn tick_rejoin(&mut self, io: &mut Io) {
-        self.code_wait.iter_mut().for_each(|it| it.ticks_left = it.ticks_left.saturating_sub(1));
         self.rejoin.iter_mut().for_each(Rejoin::tick);
         self.try_clear(None, io);
         let Some(rejoin) = &self.rejoin else { return };
@@ -127,11 +105,10 @@ impl Replica {
     pub(super) fn finish_rejoin(&mut self, wanted: u64, io: &mut Io) {
         if let Some(done) = self.rejoin.take_if(|it| it.is_done(self.applied, wanted == 0)) {
             self.self_cleared = self.is_alone() && !io.planted(Bug::TrustLoneDisk);
-            (self.writer.next.whole, self.code_wait) = (!self.self_cleared, Some(CodeWait::START));
+            self.writer.next.whole = !self.self_cleared;
             if done.trust() == Trust::Lost && !self.learns {
                 io.note(Note::Rebuilt, self.group);
             }
         }
-        self.code_wait.take_if(|wait| wait.is_over(wanted));
     }
 }

@@ -36,7 +36,7 @@ impl Replica {
         let (before, end) = (log.committed, log.committed + entries.len() as u64);
         log.maybe_append(before, log.term(before).expect("it is kept"), end, &entries)
             .expect("they follow that entry");
-        (self.rejoin, self.code_wait, self.pull, self.writer.next.whole) = (None, None, None, true);
+        (self.rejoin, self.pull, self.writer.next.whole) = (None, None, true);
         self.self_cleared = false;
     }
 }

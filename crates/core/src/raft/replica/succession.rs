@@ -203,7 +203,6 @@ impl Replica {
             successor.lag = self.lag;
         }
         if let Some(base) = base.filter(|_| self.is_ready() && !self.self_cleared) {
-            successor.code_wait = None;
             successor.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_SUCCESSOR_TICKS;
             let first = io.config.map.replicas(group)[0];
             successor.first_successor = first == io.config.node;

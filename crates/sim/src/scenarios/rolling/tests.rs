@@ -76,3 +76,13 @@ fn a_shard_that_lost_code_keeps_on_its_nodes_still_gets_all_its_replicas() {
 fn a_shard_with_lost_code_gets_all_its_replicas_from_members_that_join_during_a_drain() {
     holds(|world| lost_code::beside_idle_members(world, true));
 }
+
+#[test]
+fn neither_compiles_nor_code_that_all_have_lost_keep_nodes_unready() {
+    holds(lost_code::amid_compiles);
+}
+
+#[test]
+fn a_node_that_has_lost_uploads_is_not_ready_before_they_are_back() {
+    holds(crate::scenarios::code::rebuilds::play);
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use torpor_core::code::repair::CodeEvent;
+use torpor_core::config::TICK;
 use torpor_core::event::Event;
 use torpor_model::{Digest, ServiceId};
 use torpor_state::map::{Hash, NodeId};
@@ -74,4 +75,28 @@ pub fn play(world: &mut World) -> Script {
     world.wait_for("the removals", secs(60), |world| {
         founders.iter().all(|founder| world.map.member(*founder).is_none()).then_some(())
     })
+}
+
+/// All nodes change their engine at once, and compile for minutes. Then one of them stays away.
+pub fn amid_compiles(world: &mut World) -> Script {
+    let (_, hidden) = hide(world)?;
+    world.setup.code_time = secs(60);
+    for node in world.nodes() {
+        world.stop(node, secs(1));
+        world.machines[node].next_engine ^= 1;
+    }
+    world.run_for(secs(7));
+    assert!(world.nodes().all(|node| world.is_ready(node)), "a balancer finds too few nodes");
+    world.setup.code_time = Default::default();
+    world.run_for(secs(60));
+
+    world.stop(NodeId(3), secs(40));
+    world.run_for(secs(5));
+    for _ in 0..300 {
+        world.run_for(TICK);
+        assert!(world.is_ready(NodeId(1)) && world.is_ready(NodeId(2)), "a denial was forgotten");
+    }
+    hidden.iter().for_each(|it| world.machines[NodeId(1)].disk.contents().code.store(*it));
+    world.run_for(secs(15));
+    Ok(())
 }
