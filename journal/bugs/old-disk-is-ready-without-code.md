@@ -1,11 +1,12 @@
-# A node whose disk was put back is ready before it has its code again
+# A node whose disk was put back was ready before it had its code again
 
-**Found by** random seed 2029123 on `9024362d`, the only such one of 44,000.
+**Found by** random seed 2029123 on `9024362d`, the only such one of 44,000. An independent audit then showed it with real processes.
 
-**How it showed.** In a cluster of two, one disk was put back by 50 ms, which lost the code of two uploads. Its node then saw that it lacked them, and reported ready.
-The other disk was wiped a second later, before any fetch had succeeded. Neither upload had been acknowledged, but rows named both, and the first node was not ready 10 s after the faults.
+**How it showed.** A node booted from a snapshot that lacked 60 deploys. While it fetched them, a peer restarted once. The node said ready, the next disk was replaced, and 20 to 60 deploys were lost.
 
-**Cause.** A node that lacks code is unready only while another replica can take its calls, and the other was stopping. So `/readyz` said 200 for a disk that was not yet rebuilt.
-We did not trace why the node was unready afterwards.
+**Cause.** The wait for code ended after 10 s without progress, and progress showed only at the end of a batch. One pass that obtained nothing marked all code as hopeless.
+We had first thought that it needed a cluster of two, and uploads that nobody had acknowledged. It needed neither.
 
-**Still open.** `/readyz` answers both whether to send calls and whether the next disk may go. Here those differ, and only `wanted_components` in the node's status shows it.
+**Fix, and its cost.** [One rule](../readiness.md), with no timer.
+
+**Test.** The simulator's `slow-rebuilds`, which catches the planted bugs `ReadyAfterWait` and `SilenceDenies`.

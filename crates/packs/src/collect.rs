@@ -3,6 +3,8 @@
 //! A collection keeps what its caller marks, whatever was stored or claimed since it began, and the
 //! shared records that those need, and the supplements of what is marked. Only a record tells what it needs, so all shared ones stay while one
 //! that is marked cannot be found. It runs beside all other work, but not beside another collection.
+//!
+//! No pack goes while a record that is kept cannot be read from it: the rest of its bytes may be the only copy.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
@@ -14,6 +16,7 @@ use crate::index::{Slot, Table};
 use crate::layout;
 use crate::packs::{Packs, lock};
 use crate::record::Record;
+use crate::remains::read_mended;
 
 /// A pack is rewritten once less than this part of it is in use, in percent.
 const LIVE_PERCENT_MIN: u64 = 70;
@@ -47,6 +50,11 @@ impl Marks {
         self.keys.push(self.table.key(name).high);
     }
 
+    fn sort(&mut self) {
+        self.keys.sort_unstable();
+        self.keys.dedup();
+    }
+
     /// They must be in order.
     fn has(&self, key: u64) -> bool {
         self.keys.binary_search(&key).is_ok()
@@ -63,6 +71,23 @@ impl Packs {
         })
     }
 
+    /// Visits each component that a collection may drop, and of which a cell host may have loaded only a part.
+    pub fn each_unmarked_in_pieces(
+        &self,
+        marks: &mut Marks,
+        mut visit: impl FnMut(Digest),
+    ) -> io::Result<()> {
+        marks.sort();
+        let others = Slot::SHAPE | Slot::SHARED | Slot::NEEDS | Slot::SUPPLEMENT;
+        self.index().walk(|slots| {
+            let unmarked =
+                slots.iter().filter(|slot| !slot.is(others) && !marks.has(slot.key.high));
+            let headers = unmarked.filter_map(|slot| self.header(*slot));
+            headers.filter(|it| it.first_read_bytes.is_some()).for_each(|it| visit(it.name));
+            Ok(())
+        })
+    }
+
     pub fn collect(&self, marks: Marks) -> io::Result<Collected> {
         self.collect_with(marks, &|_| false)
     }
@@ -70,8 +95,7 @@ impl Packs {
     /// It takes some room to free room. On a full disk `lend` is asked for so many bytes.
     pub fn collect_with(&self, mut marks: Marks, lend: Lender) -> io::Result<Collected> {
         let _alone = lock(&self.collecting);
-        marks.keys.sort_unstable();
-        marks.keys.dedup();
+        marks.sort();
         let lacks_named = with_room(lend, 0, || self.find_marked(&marks))?;
         let (mut records, mut shared) = (0, HashMap::new());
         let unmarked = |slot: &&Slot| {
@@ -275,18 +299,22 @@ impl Packs {
     }
 
     /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound
-    /// stays where it is until the next collection, for a repair to start from.
+    /// stays where it is until the next collection, for a repair to start from. One that cannot be read at all
+    /// stays until it is replaced or dropped.
     fn move_out(&self, pack: u32, slots: &[Slot]) -> io::Result<bool> {
         let file = fs::File::open(layout::pack_path(&self.dir, pack))?;
+        let table = self.index().table;
         let (mut slots, mut is_emptied) = (slots.iter().copied().peekable(), true);
         while slots.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<(Slot, Option<Record>)>::new(), 0);
             while let Some(slot) = slots.next_if(|_| bytes < MOVE_BYTES) {
                 let (offset, length) = (slot.offset.into(), slot.record_bytes as usize);
-                let read = || layout::read_record(&file, offset, length);
+                let is_its = |record: &Record| table.key(record.name()) == slot.key;
+                let read = || read_mended(&file, offset).filter(is_its);
                 let record = (!slot.is(Slot::SHAPE)).then(read).flatten();
                 let is_sound = record.as_ref().is_some_and(|record| record.verify().is_ok());
-                if is_sound || slot.is(Slot::SHAPE) || slot.is(Slot::UNUSABLE) {
+                let loses_nothing = record.is_some() || slot.is(Slot::SUPPLEMENT);
+                if is_sound || slot.is(Slot::SHAPE) || (slot.is(Slot::UNUSABLE) && loses_nothing) {
                     batch.push((slot, record));
                 } else {
                     self.condemn(slot);
@@ -300,7 +328,7 @@ impl Packs {
                     writer.index.get(slot.key).map(place) == Some(place(*slot))
                 });
                 writer.append(&batch.iter().filter_map(|it| it.1.clone()).collect::<Vec<_>>())?;
-                // Those that are left could not be read, or are the shapes of dropped records.
+                // Those that are left are damaged supplements, or the shapes of dropped records.
                 batch.iter().try_for_each(|(slot, _)| writer.index.remove(*slot).map(drop))
             })?;
         }

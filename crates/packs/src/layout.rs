@@ -54,8 +54,25 @@ pub(crate) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-pub(crate) fn is_deleted(file: &File) -> bool {
-    file.metadata().is_ok_and(|it| it.nlink() == 0)
+/// Tells a file from all others, for as long as it is open.
+pub(crate) type Identity = (u64, u64);
+
+pub(crate) fn identity(file: &File) -> io::Result<Identity> {
+    file.metadata().map(|it| (it.dev(), it.ino()))
+}
+
+/// Whether `path` no longer leads to that file. Its count of links would not tell, as a copy may have one.
+pub(crate) fn has_left(identity: Identity, path: &Path) -> bool {
+    match path.metadata() {
+        Ok(found) => (found.dev(), found.ino()) != identity,
+        Err(error) => {
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+        }
+    }
+}
+
+pub(crate) fn is_deleted(file: &File, path: &Path) -> bool {
+    identity(file).is_ok_and(|identity| has_left(identity, path))
 }
 
 pub(crate) fn sync_folder(dir: &Path) -> io::Result<()> {

@@ -16,7 +16,7 @@ use rustix::io::ReadWriteFlags;
 use torpor_model::Digest;
 
 use crate::index::{self, Slot, TABLE_BYTES, Table};
-use crate::layout::{self, PAGE_BYTES};
+use crate::layout::{self, Identity, PAGE_BYTES};
 use crate::packs::lock;
 use crate::pieces::{Piece, Pieces};
 use crate::record::{Damaged, HEADER_BYTES, Header, Record};
@@ -52,7 +52,7 @@ pub struct Reader {
 
 #[derive(Debug, Default)]
 struct Open {
-    index: Option<(Arc<File>, Table)>,
+    index: Option<((Arc<File>, Table), Identity)>,
     /// The oldest first.
     packs: VecDeque<(u32, Pack)>,
 }
@@ -96,7 +96,9 @@ impl Reader {
 
     /// Call it every few seconds: a deleted pack keeps its room for as long as it is open.
     pub fn close_deleted(&self) {
-        lock(&self.open).packs.retain(|(_, pack)| !layout::is_deleted(&pack.file));
+        lock(&self.open)
+            .packs
+            .retain(|(number, pack)| !layout::is_deleted(&pack.file, &self.pack_path(*number)));
     }
 
     pub fn pack_path(&self, pack: u32) -> PathBuf {
@@ -148,14 +150,16 @@ impl Reader {
     }
 
     fn index(&self, wait: Wait) -> Result<(Arc<File>, Table), ReadError> {
-        let known = lock(&self.open).index.clone();
-        if let Some(index) = known.filter(|(file, _)| !layout::is_deleted(file)) {
+        let (known, path) = (lock(&self.open).index.clone(), layout::index_path(&self.dir));
+        if let Some((index, _)) = known.filter(|(_, identity)| !layout::has_left(*identity, &path))
+        {
             return Ok(index);
         }
-        let (file, mut table) = (open(&layout::index_path(&self.dir), wait)?, [0; TABLE_BYTES]);
+        let (file, mut table) = (open(&path, wait)?, [0; TABLE_BYTES]);
         read(&file, 0, &mut table, wait)?;
+        let identity = layout::identity(&file)?;
         let index = (Arc::new(file), Table::parse(&table).ok_or(Damaged)?);
-        *lock(&self.open) = Open { index: Some(index.clone()), packs: VecDeque::new() };
+        *lock(&self.open) = Open { index: Some((index.clone(), identity)), packs: VecDeque::new() };
         Ok(index)
     }
 

@@ -123,7 +123,7 @@ fn find_magic(file: &File, mut from: u64, end: u64) -> io::Result<Option<u64>> {
 }
 
 /// The record at `offset`, even if one bit of its header is flipped.
-fn read_mended(pack: &File, offset: u64) -> Option<Record> {
+pub(crate) fn read_mended(pack: &File, offset: u64) -> Option<Record> {
     let mut header = [0; HEADER_BYTES];
     pack.read_exact_at(&mut header, offset).ok()?;
     let length = Header::mend(&mut header)?.record_bytes();

@@ -41,7 +41,8 @@ impl Packs {
     }
 
     /// Gives slots again to those records in `packs` that are `named`, or shared and needed. With
-    /// `needs_all`, every shared one is. Returns the packs that could not be read to their ends.
+    /// `needs_all`, every shared one is. Returns the packs that may hold more of those, as some
+    /// of their bytes cannot be read.
     pub(crate) fn rescue(
         &self,
         packs: &[u32],
@@ -49,11 +50,17 @@ impl Packs {
         needs_all: bool,
     ) -> io::Result<Vec<u32>> {
         let (table, mut shared, mut with_gaps) = (self.index().table, Vec::new(), Vec::new());
+        let mut unreadable = Vec::new();
+        let mut index_again = |pack, offset, header: &Header| {
+            self.index_again(pack, offset, header)?;
+            unreadable.extend((!self.has_any(header.name)).then_some(pack));
+            io::Result::Ok(())
+        };
         for &pack in packs {
             let has_gap = self.each_unindexed(pack, |offset, header| {
                 match table.key(header.name).high {
                     key if named(key) || (needs_all && header.shared) => {
-                        self.index_again(pack, offset, &header)?;
+                        index_again(pack, offset, &header)?;
                     }
                     key if header.shared => shared.push((key, pack, offset, header)),
                     _ => {}
@@ -65,9 +72,9 @@ impl Packs {
         let mut unneeded: HashMap<_, _> = shared.iter().map(|(key, ..)| (*key, ())).collect();
         self.spare_needed(&mut unneeded)?;
         for (_, pack, offset, header) in shared.iter().filter(|it| !unneeded.contains_key(&it.0)) {
-            self.index_again(*pack, *offset, header)?;
+            index_again(*pack, *offset, header)?;
         }
-        Ok(with_gaps)
+        Ok([with_gaps, unreadable].concat())
     }
 
     /// Returns whether the pack has bytes that may hide more.
@@ -89,7 +96,7 @@ impl Packs {
                 visit(offset, header)?;
             }
         }
-        Ok(walk.has_gap)
+        Ok(!walk.passed.is_empty())
     }
 
     /// Returns whether the record is sound, and better than what the index had.

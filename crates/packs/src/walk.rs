@@ -18,25 +18,14 @@ pub(crate) struct Walk<'a> {
     guide: Option<&'a Index>,
     /// What it knows, in order, once it was asked.
     offsets: Option<Vec<u64>>,
-    /// Whether it passed over bytes that may hold records.
-    pub has_gap: bool,
-    /// Those bytes, and the records whose headers have one flipped bit.
+    /// The bytes that it passed over, which may hold records.
     pub passed: Vec<Range<u64>>,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(file: &'a File, pack: u32, from: u64, guide: Option<&'a Index>) -> io::Result<Self> {
         let length = file.metadata()?.len();
-        Ok(Walk {
-            file,
-            pack,
-            end: from,
-            length,
-            guide,
-            offsets: None,
-            has_gap: false,
-            passed: Vec::new(),
-        })
+        Ok(Walk { file, pack, end: from, length, guide, offsets: None, passed: Vec::new() })
     }
 
     /// Where to go on, if one flipped bit is all that is wrong with the next header or the zeros before it.
@@ -88,7 +77,6 @@ impl Iterator for Walk<'_> {
             self.end = self.after_flip().unwrap_or_else(|| {
                 let next = self.next_by_guide().unwrap_or(self.length);
                 self.passed.push(self.end..next);
-                self.has_gap = true;
                 next
             });
         }

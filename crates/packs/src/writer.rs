@@ -40,10 +40,12 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Whether somebody deleted files that it relies on.
+    /// Whether somebody deleted or replaced files that it relies on.
     pub fn is_orphaned(&self) -> bool {
-        let mut open = self.tail.iter().chain([&self.index.file]);
-        self.lacks_pack || open.any(layout::is_deleted)
+        let is_gone = |tail| layout::is_deleted(tail, &layout::pack_path(&self.dir, self.newest));
+        self.lacks_pack
+            || self.tail.as_ref().is_some_and(is_gone)
+            || layout::is_deleted(&self.index.file, &layout::index_path(&self.dir))
     }
 
     pub fn look_for_packs(&mut self) {

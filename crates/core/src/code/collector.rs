@@ -14,10 +14,10 @@ use bytes::Bytes;
 use torpor_model::Instant;
 use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
-use torpor_state::{CodeCommand, Command, ShardResponse, room};
+use torpor_state::{CodeCommand, Command, Retention, ShardResponse, room};
 
 use crate::code::repair::CodeEffect;
-use crate::config::{CONTROL_TIMEOUT, Collection, min_elapsed};
+use crate::config::{CONTROL_TIMEOUT, min_elapsed};
 use crate::event::Effect;
 use crate::io::Io;
 use crate::shard::allowance::rooms;
@@ -30,7 +30,7 @@ const PAUSE_PER_SWEEP: u32 = 1000;
 const PAUSE_FACTOR_MAX: u32 = 36;
 /// How long a disk that is short keeps code that nothing names. A deploy soon follows its uploads.
 const SHORT_RETENTION: Duration = Duration::from_secs(600);
-/// That, and the wait, where its shards have no quorum with room and so take no uploads anyway.
+/// That, and the wait, where a shard has no quorum with room and so takes no uploads anyway.
 const URGENT_SPAN: Duration = Duration::from_secs(15);
 
 pub(crate) enum Collector {
@@ -75,7 +75,7 @@ impl Collector {
                 io.effects.push(Effect::Code(CodeEffect::BeginCollection));
                 *self = Collector::Beginning;
             }
-            Collector::Fencing { began, groups } if io.now - *began >= settings(io).wait => {
+            Collector::Fencing { began, groups } if io.now - *began >= wait(io) => {
                 let (mut earlier, mut fenced) = (std::mem::take(groups), true);
                 for (group, applied) in applied {
                     let fence = earlier.remove(&group).unwrap_or(Fence::Due(Bytes::new()));
@@ -120,17 +120,26 @@ impl Collector {
     }
 }
 
-fn settings(io: &Io) -> Collection {
-    let (mut settings, map) = (io.config.bounds.collection, &io.config.map);
-    if io.disk.is_short() {
-        settings.retention.unused = settings.retention.unused.min(SHORT_RETENTION);
-        let has_room = |group| room::has_quorum(rooms(group, io), map.quorum(group));
-        if !map.groups_of(io.config.node).any(has_room) {
-            settings.retention.unused = settings.retention.unused.min(URGENT_SPAN);
-            settings.wait = settings.wait.min(URGENT_SPAN);
-        }
+/// A learner shortens nothing: it frees its disk by giving up its move.
+fn retention(shard: GroupId, io: &Io) -> Retention {
+    let mut retention = io.config.bounds.collection.retention;
+    if io.disk.is_short() && io.config.map.replicas(shard).contains(&io.config.node) {
+        let most = if takes_uploads(shard, io) { SHORT_RETENTION } else { URGENT_SPAN };
+        retention.unused = retention.unused.min(most);
     }
-    settings
+    retention
+}
+
+/// It holds for every shard that the node follows, and each refuses uploads that take longer.
+fn wait(io: &Io) -> Duration {
+    let usual = io.config.bounds.collection.wait;
+    let mut shards = io.config.map.followed_by(io.config.node).filter(|it| !it.is_root());
+    let is_urgent = io.disk.is_short() && !shards.any(|shard| takes_uploads(shard, io));
+    if is_urgent { usual.min(URGENT_SPAN) } else { usual }
+}
+
+fn takes_uploads(shard: GroupId, io: &Io) -> bool {
+    room::has_quorum(rooms(shard, io), io.config.map.quorum(shard))
 }
 
 /// A sweep that freed room was no idle work. Its time grows with the garbage, so a longer pause
@@ -143,7 +152,7 @@ impl Fence {
     fn advance(self, group: GroupId, began: Instant, io: &mut Io) -> Fence {
         match self {
             Fence::Due(from) => {
-                let retention = settings(io).retention;
+                let retention = retention(group, io);
                 let collect =
                     CodeCommand::Collect { from, waited: min_elapsed(io.now - began), retention };
                 let (op, expires) =

@@ -194,7 +194,7 @@ impl Node {
                 self.map_check.root_ended(ended.replica.is_self_cleared());
             }
             // Its node has owed none of this code so far.
-            if ended.replica.is_learner() {
+            if ended.replica.is_learner() && !successors.is_empty() {
                 self.repair.audit.doubt();
             }
             for Successor { group, base, part } in successors {

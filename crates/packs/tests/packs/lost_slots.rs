@@ -234,3 +234,34 @@ fn a_dropped_record_that_is_named_again_lacks_the_engine_that_went_with_it() {
     collect(&packs, 0..=10);
     assert!(packs.lacking().unwrap()(name(10)));
 }
+
+#[test]
+fn no_collection_deletes_what_lies_behind_a_damaged_header() {
+    let named = 201;
+    for (flipped_bits, loses_index) in [(1, false), (1, true), (3, false), (3, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        filled(dir.path());
+        let reader = Reader::new(dir.path());
+        let found = reader.find(name(named), Wait::Yes).unwrap();
+        edit(&reader.pack_path(found.pack), |it| it[found.offset as usize + 20] ^= flipped_bits);
+        if loses_index {
+            fs::remove_file(dir.path().join("index")).unwrap();
+        }
+        let packs = open(dir.path());
+        while !packs.scrub(u64::MAX).unwrap().finished {}
+        (0..2).for_each(|_| collect(&packs, [named]));
+        let holds = |pack| memchr::memmem::find(&fs::read(pack).unwrap(), &run(named)).is_some();
+        assert!(pack_files(dir.path()).iter().any(holds), "{flipped_bits} {loses_index}");
+    }
+}
+
+#[test]
+fn a_reader_finds_new_records_although_a_copy_links_to_the_old_index() {
+    let dir = tempfile::tempdir().unwrap();
+    let (packs, reader) = (open(dir.path()), Reader::new(dir.path()));
+    put(&packs, 0..1);
+    reader.record(name(0)).unwrap();
+    fs::hard_link(dir.path().join("index"), dir.path().join("copy")).unwrap();
+    put(&packs, 1..900);
+    reader.record(name(899)).unwrap();
+}

@@ -13,7 +13,6 @@ use torpor_model::{Digest, Problem};
 use torpor_packs::{PutError, Record};
 use torpor_state::map::NodeId;
 
-use super::sites::is_of_files;
 use super::transfer::{Client, join_records};
 use super::{CodeService, attempt};
 
@@ -175,7 +174,7 @@ impl CodeService {
 
     async fn compile_again(&self, name: Digest) -> anyhow::Result<bool> {
         self.search_for(name).await;
-        if self.is_whole(name).await {
+        if self.is_whole(name).await || self.seal_files_again(name).await? {
             return Ok(true);
         }
         let files = self.files.clone();
@@ -189,7 +188,7 @@ impl CodeService {
                 }
                 _ => {}
             },
-            None if is_of_files(record.header()) => return Ok(false),
+            None if record.header().engine.is_none() => return Ok(false),
             None => self.compile_from(record).await?,
         }
         Ok(true)

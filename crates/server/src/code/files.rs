@@ -96,9 +96,13 @@ impl CodeFiles {
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.
     pub(super) fn original(&self, component: Digest) -> Option<Bytes> {
+        parts::original(component, |name| self.any_trace(name)).ok()
+    }
+
+    /// What seems to be left of a record. It may be a tenant's invention, so check its digest.
+    pub(super) fn any_trace(&self, name: Digest) -> Option<Record> {
         let strays = lock(&self.strays).clone();
-        parts::original(component, |name| self.salvage(name).or_else(|| strays.get(name, self)))
-            .ok()
+        self.salvage(name).or_else(|| strays.get(name, self))
     }
 }
 

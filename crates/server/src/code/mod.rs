@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytes::Bytes;
+use rustix::io::Errno;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use torpor_cell::Source;
@@ -39,6 +40,7 @@ use torpor_fair::{Budget, Tenant};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Marks, PutError, Reader, Record};
+use torpor_state::DiskError;
 use torpor_state::map::NodeId;
 
 use self::batches::Batches;
@@ -52,6 +54,7 @@ pub(crate) use self::sites::FileUpload;
 pub(crate) use self::transfer::Asker;
 use self::transfer::Client;
 use crate::budget::tie;
+use crate::driver::disk::or_exit;
 use crate::metrics::Level;
 use crate::pool::Pool;
 
@@ -237,8 +240,18 @@ impl CodeService {
         }
         let files = self.files.clone();
         let stored = self.pool.run(move || files.put(&records)).await;
-        self.refused.fetch_or(matches!(stored, Err(PutError::Disk(_))), Ordering::Relaxed);
+        if let Err(PutError::Disk(error)) = &stored {
+            self.note_refusal(error);
+        }
         stored
+    }
+
+    /// A disk that fails stops the node, as it does below the store.
+    fn note_refusal(&self, error: &io::Error) {
+        if Errno::from_io_error(error) == Some(Errno::IO) {
+            or_exit("store code", Err(DiskError::Failed(error.to_string())))
+        }
+        self.refused.store(true, Ordering::Relaxed);
     }
 
     fn client(&self, peer: NodeId) -> Option<Client> {

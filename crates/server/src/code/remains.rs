@@ -1,7 +1,6 @@
 //! The last resorts, for code of which no whole copy can be had.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use tokio::time::Instant;
 use torpor_model::Digest;
@@ -50,7 +49,7 @@ impl CodeService {
     async fn keep_uploads(&self, records: Vec<Record>) -> std::io::Result<()> {
         let files = self.files.clone();
         let kept = self.pool.run(move || files.keep_uploads(records)).await;
-        kept.inspect_err(|_| self.refused.store(true, Ordering::Relaxed))
+        kept.inspect_err(|error| self.note_refusal(error))
     }
 
     /// For those of `names` of which nothing is here, takes the peer's damaged copies that can still run.

@@ -13,7 +13,7 @@ use torpor_files::{Listing, Read, store_listing, store_part};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::files::{Role, UploadKind, part_name};
 use torpor_model::{Code, Digest, Problem};
-use torpor_packs::{Codec, Draft, Header, Record};
+use torpor_packs::{Codec, Draft, Header, PutError, Record};
 use torpor_state::map::NodeId;
 
 use super::{Bundle, CodeService, check_digest, held};
@@ -59,10 +59,19 @@ impl FileUpload {
             Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest };
         Ok((draft.seal(), role))
     }
+
+    /// The upload that `record` was made from, if it is of this kind.
+    fn read(self, record: &Record) -> Option<Bytes> {
+        match self {
+            _ if !is_of_files(record.header()) => None,
+            FileUpload::Part => Read::all(record.name()).verify(0, &record.run().ok()?),
+            FileUpload::Listing => record.rest().ok(),
+        }
+    }
 }
 
 /// For a record that a row names.
-pub(super) fn is_of_files(header: &Header) -> bool {
+fn is_of_files(header: &Header) -> bool {
     header.engine.is_none() && header.needs.is_empty()
 }
 
@@ -90,10 +99,30 @@ impl CodeService {
         replicas: Vec<NodeId>,
     ) -> Option<Bytes> {
         let record = Record::take(&mut self.lend(&[kind.name(digest)], replicas).await?).ok()?;
-        let read = move || match kind {
-            FileUpload::Part => Read::all(record.name()).verify(0, &record.run().ok()?),
-            FileUpload::Listing => record.rest().ok().filter(|_| is_of_files(record.header())),
+        self.pool.run(move || kind.read(&record)).await
+    }
+
+    /// Makes a part or a listing again from what is left of its record. Returns whether it could.
+    pub(super) async fn seal_files_again(&self, name: Digest) -> Result<bool, PutError> {
+        let files = self.files.clone();
+        let seal = move || {
+            let left = files.any_trace(name)?;
+            [FileUpload::Listing, FileUpload::Part].into_iter().find_map(|kind| {
+                let upload = kind.read(&left)?;
+                let digest = Some(Digest::of(&upload)).filter(|it| kind.name(*it) == name)?;
+                kind.seal(digest, &upload).ok()
+            })
         };
-        self.pool.run(read).await
+        let Some((record, _)) = self.pool.run(seal).await else { return Ok(false) };
+        self.store(vec![record]).await.map(|()| true)
+    }
+
+    /// The names of a listing's parts. Blocks.
+    pub(super) fn parts_of(&self, listing: Digest) -> Vec<Digest> {
+        let upload = self.files.salvage(listing).and_then(|it| FileUpload::Listing.read(&it));
+        match upload.and_then(|it| Listing::parse(&it).ok()).map(|it| it.role()) {
+            Some(Role::Listing { parts }) => parts.into_iter().map(|it| part_name(it.0)).collect(),
+            _ => Vec::new(),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Routes with static files, as their authors and their visitors see them.
 
+mod collection;
 mod storing;
 
 use std::fs;

@@ -108,7 +108,9 @@ fn a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed() {
         world.wait_for("it to lead", secs(200), |it| leads(it).then_some(())).unwrap();
         cut(&mut world, leaving, other);
         world.run_for(secs(5));
-        change_members(&mut world, churn::remove(leaving)).unwrap();
+        // Only the third member is sure to reach the root's leader.
+        let third = world.nodes().find(|it| ![leaving, other].contains(it));
+        world.ask(third, &churn::remove(leaving)).unwrap().unwrap();
         let removed = |it: &mut World| it.map.is_removed(leaving).then_some(());
         assert_eq!(world.wait_for("the removal", secs(60), removed), Ok(()), "seed {seed}");
         world.call_until_success(other, &service).unwrap();

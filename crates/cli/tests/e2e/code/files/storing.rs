@@ -12,24 +12,30 @@ use crate::harness::process::{self, Owned, Signal};
 use crate::harness::{Cluster, Flow, wait_for, wait_until};
 use crate::members::{invite, join};
 
-const PART_BYTES: usize = 4 * MIB;
+pub(super) const PART_BYTES: usize = 4 * MIB;
 const STORED: &str = "/holdings/storage_bytes";
 
-fn reader(cluster: &Cluster, node: usize) -> Reader {
+pub(super) fn reader(cluster: &Cluster, node: usize) -> Reader {
     Reader::new(cluster.data(node).join("code"))
 }
 
-fn find(cluster: &Cluster, node: usize, part: &[u8]) -> Option<Found> {
+pub(super) fn find(cluster: &Cluster, node: usize, part: &[u8]) -> Option<Found> {
     reader(cluster, node).find(part_name(Digest::of(part)), Wait::Yes).ok()
 }
 
-fn wait_for_copies(cluster: &Cluster, part: &[u8], copies: usize) {
+pub(super) fn wait_for_copies(cluster: &Cluster, part: &[u8], copies: usize) {
     let count = || cluster.nodes().filter_map(|node| find(cluster, node, part)).count();
     wait_until("a part to come or go", || count() == copies);
 }
 
+pub(super) fn collect_hastily(cluster: &mut Cluster) {
+    let hasty = "pause = '1s'\nwait = '1s'\nkeep_unused = '1s'".parse::<toml::Table>().unwrap();
+    cluster.nodes().for_each(|node| cluster.configure(node, "collection", hasty.clone()));
+    cluster.power_cut();
+}
+
 #[track_caller]
-fn assert_served(cluster: &Cluster, path: &str, bytes: &[u8]) {
+pub(super) fn assert_served(cluster: &Cluster, path: &str, bytes: &[u8]) {
     for node in cluster.nodes() {
         let answer = cluster.call(node, "site", path).send();
         assert!(answer.body == bytes, "node {node}: {answer:?}");
@@ -70,9 +76,7 @@ fn files_switch_with_the_generation_and_go_with_the_last_that_has_them() {
     assert_served(&cluster, "/", b"one");
     assert_served(&cluster, "/film", &old);
 
-    let hasty = "pause = '1s'\nwait = '1s'\nkeep_unused = '1s'".parse::<toml::Table>().unwrap();
-    cluster.nodes().for_each(|node| cluster.configure(node, "collection", hasty.clone()));
-    cluster.power_cut();
+    collect_hastily(&mut cluster);
     cluster.cli(&["prune", "site", "--keep", "1"]).ok();
     assert!(tenant(&cluster, STORED) < stored + 100_000);
     wait_for_copies(&cluster, &new, 0);

@@ -56,6 +56,32 @@ pub fn then_freed(world: &mut World) -> Script {
     world.wait_for("a copy", secs(30), has_shard)
 }
 
+/// A new member's disk fills while it learns its first shards. Uploads wait there for their deploys.
+pub fn beside_fresh_uploads(world: &mut World) -> Script {
+    let services = prepare(world)?;
+    for service in &services {
+        let (upload, _) = world.draft_deploy(service, 100);
+        world.ask(None, &upload)?.map_err(|problem| failure("NoProgress", problem))?;
+    }
+    world.run_for(secs(20));
+    let count = world.map.members.len();
+    let small = NodeId(count as u16 + 1);
+    world.setup.bounds.iter_mut().for_each(|bounds| bounds.collection.wait = secs(1));
+    world.setup.code_time = secs(30);
+    change_members(world, churn::join(count + 1))?;
+    let learns = |it: &mut World| it.map.followed_by(small).find(|it| !it.is_root()).map(drop);
+    world.wait_for("a move", secs(60), learns)?;
+    world.run_for(secs(5));
+    world.machines[small].disk.contents().fill();
+    world.run_for(secs(30));
+    (world.setup.code_time, world.machines[small].disk.contents().filled_bytes) =
+        Default::default();
+    for (hash, upload) in world.observer.uploads.clone() {
+        assert!(world.recorded_code(world.map.shard_of(hash)).contains(&upload));
+    }
+    come_to_rest(world, &[])
+}
+
 /// Waits until nothing has moved for a while. Nodes that only learn must stay `ready` meanwhile.
 fn come_to_rest(world: &mut World, ready: &[NodeId]) -> Script {
     let [began, mut moved_at] = [world.now; 2];

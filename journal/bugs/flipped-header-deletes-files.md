@@ -1,0 +1,14 @@
+# One flipped bit in a part's header made collection delete its files
+
+**Found by** an independent audit. Another found that a passing read error left sound files lost for good, which stopped all backups.
+
+**How it showed.** On a single node, 40 files were served after the flip, and gone after the next scrub and collection.
+
+**Cause.** Compaction dropped the slot of a condemned record that it could not read, and deleted the pack. The repair made components again from what was left, but not files.
+
+**Fix.** Compaction corrects a flipped bit as it moves a record. A pack stays while a record that is kept cannot be read from it, with or without a slot.
+The repair seals parts and listings again from their uploaded bytes, after checking their digests.
+
+**Cost.** Such a pack keeps its room until the record is replaced or pruned.
+
+**Tests.** `no_collection_deletes_what_lies_behind_a_damaged_header` in the packs, and `the_only_copy_of_a_part_is_made_whole_after_a_bit_of_its_header_flips`.
