@@ -78,6 +78,7 @@ scenarios! {
     TornOnFullDisk  "torn-on-full-disk" 1 "A node dies within a large commit and starts on a full disk, and its store stays intact",
     FlipAfterSplit  "flip-after-split"  3 "Directly after a split, one bit flips in a store's root, label or verdict, and nothing is lost",
     NoRoomForCode   "no-room-for-code"  3 "One disk takes no more code, and calls go to the other replicas",
+    SlowRebuilds    "slow-rebuilds"     2 "A node loses uploads in four ways, and is not ready before they have slowly come back",
     RealGuests      "real-guests"       1 "Random faults, with real components in place of modelled guests",
     RestartWhileDown "restart-while-down" 3 "One node restarts while another stays down",
     OldVolume       "old-volume"        3 "A node's data and witness are put back, while all that know better stay away",

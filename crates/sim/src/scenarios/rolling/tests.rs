@@ -83,11 +83,6 @@ fn neither_compiles_nor_code_that_all_have_lost_keep_nodes_unready() {
 }
 
 #[test]
-fn a_node_that_has_lost_uploads_is_not_ready_before_they_are_back() {
-    holds(crate::scenarios::code::rebuilds::play);
-}
-
-#[test]
 fn a_newcomer_that_is_short_of_room_makes_no_shard_drop_fresh_uploads() {
     holds(crowded::beside_fresh_uploads);
 }
