@@ -43,6 +43,6 @@ fn nodes_that_have_all_lost_an_upload_become_ready_and_name_it() {
     cluster.nodes().for_each(|node| cluster.wait_ready(node));
     let lost = component(HELLO).0.to_string();
     wait_until("the status to name it", || {
-        cluster.control(0, "/v1/cluster").send().text().contains(&lost)
+        cluster.control(0, "/v1/cluster").send().json(200).to_string().contains(&lost)
     });
 }
