@@ -5,6 +5,7 @@
 
 pub mod headers;
 pub mod reply;
+pub mod trailers;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;

@@ -32,7 +32,13 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
     let is_head = reply.ledger_status == LedgerStatus::Streaming;
     let mut answer = match reply.outcome {
         Outcome::Success(response) if is_head => convert_head(response, method, is_guests_own),
-        Outcome::Success(response) => convert(response, method, is_guests_own),
+        Outcome::Success(mut response) => {
+            let has_body = method != Method::HEAD && !has_no_body(response.status);
+            let trailers = crate::trailers::detach(&mut response.headers).filter(|_| has_body);
+            let mut answer = convert(response, method, is_guests_own);
+            trailers.map(|it| answer.extensions_mut().insert(it));
+            answer
+        }
         Outcome::Problem(mut problem) => {
             if invites_retry && reply.ledger_status == LedgerStatus::Undecided {
                 problem.detail = format!("{}; {REPEAT_ADVICE}", problem.detail);

@@ -25,6 +25,8 @@ pub const REPEAT_ADVICE: &str = "send it again with the same key, but only withi
 pub mod header {
     /// Only Torpor sets headers whose names start with this.
     pub const PREFIX: &str = "torpor-";
+    /// Carries one trailer of a whole body within the cluster, as `NAME:VALUE`.
+    pub const TRAILER: &str = "torpor-trailer";
     pub const TIMEOUT_MS: &str = "torpor-timeout-ms";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
     pub const CLUSTER: &str = "torpor-cluster";

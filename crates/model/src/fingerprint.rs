@@ -26,7 +26,7 @@ const NEARLY_ALL: &str = "*";
 /// Records of 0.4.0 and earlier lack it, and match any.
 const SITE: char = '@';
 /// What clients, proxies and tracers set anew for each attempt. None of it says who is asking.
-const PER_ATTEMPT: [&str; 36] = [
+const PER_ATTEMPT: [&str; 37] = [
     "accept",
     "accept-encoding",
     "akamai-grn",
@@ -49,6 +49,7 @@ const PER_ATTEMPT: [&str; 36] = [
     header::DEPTH,
     header::TRACEPARENT,
     header::TRACESTATE,
+    header::TRAILER,
     "user-agent",
     "via",
     "x-amz-cf-id",

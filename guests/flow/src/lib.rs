@@ -8,10 +8,13 @@
 //! | `/declared/N` | Declares N bytes, sends them, and traps a moment later |
 //! | `/count` | Reads the request, and prints and answers `N bytes`, with `, cut` if it was broken |
 //! | `/relay/HOST/PATH` | Passes the request's body on to there, and the answer back |
-//! | `/post/HOST/N/PATH` | Posts N bytes to there, drops the answer unread, and answers with its status |
+//! | `/post/HOST/N/PATH` | Posts N bytes to there, drops the answer unread, and answers with its status. In 0.3 and with the path `verdict`, it prints whether the request was transmitted. |
 //! | `/post-late/HOST/N/PATH` | The same, but writes only after it has dropped the answer |
 //! | `/glance/HOST/PATH` | As `/count` for the answer from there, with a long pause after each empty read. Only in 0.2. |
 //! | `/accept/N/MS` | Answers with N bytes, pauses, and only then reads the request and prints as `/count` does |
+//! | `/complain/N` | Sends N bytes, writes the request to standard error, flushes and finishes. Only in 0.2. |
+//! | `/pass/ok`, `/pass/error` | Hands the request's stream to the response, and at once ends that with the trailer `x-own`, or with an error. Only in 0.3. |
+//! | `/skip` | Drops the request's stream, and answers with how it ended. Only in 0.3. |
 //! | `/wait/MS` | Answers after that time |
 //! | Any other | Echoes the body as it comes, as a gRPC service does, and then its trailers |
 
@@ -50,6 +53,16 @@ enum Behaviour {
     Wait {
         span_ns: u64,
     },
+    #[cfg(not(feature = "p3"))]
+    Complain {
+        bytes: usize,
+    },
+    #[cfg(feature = "p3")]
+    Pass {
+        is_ok: bool,
+    },
+    #[cfg(feature = "p3")]
+    Skip,
     Echo,
 }
 
@@ -102,6 +115,12 @@ fn behaviour(target: &str) -> Behaviour {
             return Behaviour::Glance { authority: first.into(), target: format!("/{rest}") };
         }
         "accept" => return Behaviour::Accept { answer: plain(chunks), pause_ns },
+        #[cfg(not(feature = "p3"))]
+        "complain" => return Behaviour::Complain { bytes: count },
+        #[cfg(feature = "p3")]
+        "pass" => return Behaviour::Pass { is_ok: first == "ok" },
+        #[cfg(feature = "p3")]
+        "skip" => return Behaviour::Skip,
         "wait" => return Behaviour::Wait { span_ns: count as u64 * NANOSECONDS_PER_MS },
         _ => return Behaviour::Echo,
     })

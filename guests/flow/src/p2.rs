@@ -27,6 +27,7 @@ impl wasip2::exports::http::incoming_handler::Guest for Flow {
             Behaviour::Post { authority, target, bytes, is_late } => {
                 play(crate::say(post(&authority, &target, bytes, is_late)), out)
             }
+            Behaviour::Complain { bytes } => complain(body, bytes, out),
             Behaviour::Glance { authority, target } => play(glance(&authority, &target), out),
             Behaviour::Relay { authority, target } => relay(body, &authority, &target, out),
             Behaviour::Wait { span_ns } => {
@@ -65,6 +66,17 @@ fn count(body: IncomingBody) -> Script {
     let mut bytes = 0;
     let is_whole = read(body, |chunk| bytes += chunk.len()).is_some();
     crate::counted(bytes, is_whole)
+}
+
+fn complain(request: IncomingBody, bytes: usize, out: ResponseOutparam) {
+    let mut words = Vec::new();
+    read(request, |chunk| words.extend_from_slice(chunk));
+    let body = respond(200, Vec::new(), out);
+    let stream = body.write().unwrap();
+    crate::filling(bytes).for_each(|chunk| write(&stream, &chunk));
+    wasip2::cli::stderr::get_stderr().blocking_write_and_flush(&words).unwrap();
+    { stream }.blocking_flush().unwrap();
+    finish(body, Vec::new());
 }
 
 fn begin_request(authority: &str, target: &str) -> (OutgoingBody, FutureIncomingResponse) {

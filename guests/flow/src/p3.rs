@@ -25,10 +25,21 @@ impl wasip3::exports::http::handler::Guest for Flow {
                 play(answer)
             }
             Behaviour::Relay { authority, target } => {
-                send(&authority, &target, (body, trailers)).await?
+                send(&authority, &target, (body, trailers), false).await?
             }
             Behaviour::Post { authority, target, bytes, is_late } => {
                 play(crate::say(post(&authority, &target, bytes, is_late).await))
+            }
+            Behaviour::Pass { is_ok } => {
+                let (end, own) = wit_future::new(|| Ok(None));
+                let fields = Fields::from_list(&crate::headers(&[("x-own", "1")])).unwrap();
+                let ending = is_ok.then_some(Some(fields)).ok_or(ErrorCode::InternalError(None));
+                wasip3::spawn_local(async { _ = end.write(ending).await });
+                Response::new(Fields::new(), Some(body), own).0
+            }
+            Behaviour::Skip => {
+                drop(body);
+                play(crate::say(format!("{:?}", trailers.await.map(|it| it.is_some()))))
             }
             Behaviour::Wait { span_ns } => {
                 wait_for(span_ns).await;
@@ -59,9 +70,13 @@ async fn send(
     authority: &str,
     target: &str,
     (body, trailers): (StreamReader<u8>, Trailers),
+    prints_verdict: bool,
 ) -> Result<Response, ErrorCode> {
     let headers = Fields::from_list(&crate::relay_headers()).unwrap();
-    let (request, _sent) = Request::new(headers, Some(body), trailers, None);
+    let (request, sent) = Request::new(headers, Some(body), trailers, None);
+    if prints_verdict {
+        wasip3::spawn_local(async { println!("transmission: {:?}", sent.await) });
+    }
     request.set_method(&Method::Post).unwrap();
     request.set_scheme(Some(&Scheme::Http)).unwrap();
     request.set_authority(Some(authority)).unwrap();
@@ -71,6 +86,7 @@ async fn send(
 
 async fn post(authority: &str, target: &str, bytes: usize, is_late: bool) -> String {
     let (mut writer, body) = wit_stream::new();
+    let no_trailers = wit_future::new(|| Ok(None)).1;
     let mut writing = Some(async move {
         for chunk in crate::filling(bytes) {
             writer.write_all(chunk).await;
@@ -79,7 +95,7 @@ async fn post(authority: &str, target: &str, bytes: usize, is_late: bool) -> Str
     if let Some(writing) = writing.take_if(|_| !is_late) {
         wasip3::spawn_local(writing);
     }
-    let answer = send(authority, target, (body, wit_future::new(|| Ok(None)).1)).await;
+    let answer = send(authority, target, (body, no_trailers), target == "/verdict").await;
     let status = format!("{:?}", answer.map(|it| it.get_status_code()));
     if let Some(writing) = writing {
         writing.await;

@@ -11,7 +11,7 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
-use torpor_http::headers;
+use torpor_http::{headers, trailers};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 use torpor_model::stream::{PIECE_BYTES_MAX, Streams};
@@ -51,8 +51,11 @@ pub(super) struct Collecting {
 }
 
 impl Collector {
-    /// Where the body of the call's request comes from, unless it is whole.
-    pub fn stream_of(&self, request: &Request) -> Option<Arc<Stream>> {
+    /// Where the rest of the call's request comes from, if there is any.
+    pub fn stream_of(&self, request: &mut Request) -> Option<Arc<Stream>> {
+        if let Some(trailers) = trailers::detach(&mut request.headers) {
+            return Some(Stream::of_trailers(&self.link, &trailers));
+        }
         Some(self.outflow.as_ref().filter(|_| request.streams == Streams::Both)?.stream.clone())
     }
 
@@ -119,15 +122,15 @@ impl Collecting {
     }
 
     pub fn set_trailers(&mut self, trailers: Headers) -> Result<(), Problem> {
-        match self.collector.outflow {
-            Some(_) => check_fields(&trailers).map(|()| self.trailers = trailers)?,
-            None => self.collector.link.drop_trailers(trailers.len()),
+        match self.collector.link.is_streaming {
+            true => check_fields(&trailers).map(|()| self.trailers = trailers)?,
+            false => self.collector.link.drop_trailers(trailers.len()),
         }
         Ok(())
     }
 
     pub fn set_trailer_map(&mut self, trailers: &HeaderMap) -> Result<(), Problem> {
-        if self.collector.outflow.is_none() {
+        if !self.collector.link.is_streaming {
             self.collector.link.drop_trailers(trailers.len());
             return Ok(());
         }
@@ -138,7 +141,6 @@ impl Collecting {
 
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
         let Collector { link, body_bytes_max, outflow, .. } = &self.collector;
-        link.answer.set_stopped(false);
         self.written_bytes += data.len() as u64;
         if let Some(outflow) = outflow {
             let passed = self.declared.filter(|declared| self.written_bytes > *declared);
@@ -192,7 +194,10 @@ impl Collecting {
         }
         let response = match collector.outflow {
             Some(outflow) => outflow.end(status, trailers),
-            None => Response { status, headers, body: body.into() },
+            None => {
+                trailers::attach(&mut headers, &trailers).map_err(|_| headers_too_large())?;
+                Response { status, headers, body: body.into() }
+            }
         };
         Ok(collector.link.answer.give(response)?)
     }

@@ -12,7 +12,7 @@ use http::request::Parts;
 use http::uri::PathAndQuery;
 use http::{HeaderMap, Method};
 use tokio::sync::oneshot;
-use torpor_http::{Answer, headers, reply};
+use torpor_http::{Answer, headers, reply, trailers};
 use torpor_model::call::{LedgerStatus, Reply, Request, Scheme};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
@@ -34,11 +34,12 @@ use wasmtime_wasi_http::{
     Error, FieldMap, RequestOptions, WasiHttp, WasiHttpCtxView, WasiHttpHooks, WasiHttpView, p3,
 };
 
-use super::exchange::{Backlog, whole};
+use super::exchange::Backlog;
 use super::host_link::HostLink;
 use super::memory::Counted;
 use super::sending::{self, Sending};
 use super::state::Body;
+use super::stream::{Waiter, into_body};
 use super::upload::{self, Departure, Upload};
 use super::{State, Stream};
 
@@ -52,15 +53,15 @@ pub(super) const DROPPED_UNSENT: &str = "the request was dropped unsent";
 
 pub(super) struct Outgoing {
     link: Arc<HostLink>,
-    /// For the next request: tells the `send` of 0.3 that its answer came [early](HostReply::Early).
-    early: Option<oneshot::Sender<()>>,
+    /// For the next request: tells the `send` of 0.3 how much had been sent at its answer.
+    tell_sent: Option<oneshot::Sender<Sent>>,
     /// Of the 0.2 bodies that have yet to give their streams.
     pub backlogs: BTreeMap<u32, Arc<Backlog>>,
 }
 
 impl Outgoing {
     pub fn new(link: Arc<HostLink>) -> Outgoing {
-        Outgoing { link, early: None, backlogs: BTreeMap::new() }
+        Outgoing { link, tell_sent: None, backlogs: BTreeMap::new() }
     }
 }
 
@@ -73,9 +74,9 @@ impl WasiHttpHooks for Outgoing {
         options: Option<RequestOptions>,
         _delivery: Attempt<()>,
     ) -> Attempt<(http::Response<Body>, Attempt<()>)> {
-        let (link, early) = (self.link.clone(), self.early.take());
+        let (link, tell_sent) = (self.link.clone(), self.tell_sent.take());
         link.count_unanswered(1);
-        let (holding, is_p3) = (link.holding.clone(), early.is_some());
+        let (holding, is_p3) = (link.holding.clone(), tell_sent.is_some());
         let attempt = Counted::new(holding, async move {
             let (head, frames) = request.into_parts();
             let body = async {
@@ -84,12 +85,10 @@ impl WasiHttpHooks for Outgoing {
                     false => Upload::collect(frames).await,
                 }
             };
-            let (answer, is_early) = send(&link, head, body, options.unwrap_or_default()).await;
-            if let Some(early) = early.filter(|_| is_early) {
-                let _nobody_asks = early.send(());
-            }
+            let (answer, sent) = send(&link, head, body, options.unwrap_or_default()).await;
+            let _nobody_asks = tell_sent.map(|it| it.send(sent));
             let (answer, stream) = answer?;
-            let body = |bytes| stream.map_or_else(|| whole(bytes), Stream::into_body);
+            let body = |bytes| into_body(bytes, stream);
             Ok((answer.map(body), Box::new(async { Ok(()) }) as Attempt<()>))
         });
         // Wasmtime gives only a 0.2 request a task. One of 0.3 would stand still while its guest
@@ -110,30 +109,50 @@ impl WasiHttpHooks for Outgoing {
     }
 }
 
-/// With the stream that has its body, unless it is whole.
+/// With the stream that has the rest of its body, if there is any.
 pub(super) type Answered = (Answer, Option<Arc<Stream>>);
 
-/// For a request that the link counts as unanswered. Also says whether the answer came
-/// [early](HostReply::Early).
+/// How much of a request had been sent when its answer came.
+pub(super) enum Sent {
+    Whole,
+    /// The answer has ended the upload.
+    Part,
+    UnderWay(Arc<Stream>),
+}
+
+impl Sent {
+    /// What the maker of a 0.3 request that is over is told of it: its failure, or the error for a `part`.
+    pub fn verdict<E: Clone + Into<Error>>(&self, failure: Option<&E>, part: E) -> Result<(), E> {
+        let failure = failure.cloned().filter(|it| !may_have_been_sent(it.clone().into()));
+        failure.or(matches!(self, Sent::Part).then_some(part)).map_or(Ok(()), Err)
+    }
+}
+
+/// For a request that the link counts as unanswered.
 pub(super) async fn send<E: From<ErrorCode>>(
     link: &Arc<HostLink>,
     head: Parts,
     body: impl Future<Output = Result<Upload, E>>,
     options: RequestOptions,
-) -> (Result<Answered, E>, bool) {
-    let mut is_early = false;
+) -> (Result<Answered, E>, Sent) {
+    let mut sent = Sent::Whole;
     let sending = async {
-        check(link, &head)?;
-        let body = body.await?;
+        // A stream is there at once, and its writer must hear of a refusal.
+        let checked = check(link, &head);
+        let body = match &checked {
+            Err(code) if !link.is_streaming => return Err(code.clone().into()),
+            _ => body.await?,
+        };
         let mut closing = Closing(body.stream());
-        let answer = ask(link, (head, body), options, &mut is_early).await;
-        closing.0.take_if(|_| matches!(answer, Ok((_, Some(_)))));
+        checked?;
+        let answer = ask(link, (head, body), options, &mut sent).await;
+        closing.0.take_if(|own| matches!(&answer, Ok((_, Some(it))) if Arc::ptr_eq(it, own)));
         Ok(answer
             .map_err(|error| closing.0.as_ref().and_then(|it| it.failure()).unwrap_or(error))?)
     };
     let answer = sending.await;
     link.count_unanswered(-1);
-    (answer, is_early)
+    (answer, sent)
 }
 
 /// Tells the writer of an upload that its request is answered whole, has failed, or was dropped.
@@ -149,7 +168,7 @@ async fn ask(
     link: &Arc<HostLink>,
     (head, body): (Parts, Upload),
     options: RequestOptions,
-    is_early: &mut bool,
+    sent: &mut Sent,
 ) -> Result<Answered, ErrorCode> {
     let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
     let declared = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
@@ -159,7 +178,7 @@ async fn ask(
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
-    let body_follows = request.streams == Streams::Both;
+    let mut body_follows = request.streams == Streams::Both;
     let head = body_follows.then_some(head);
     let queue_timeout = options.connect_timeout.or(options.first_byte_timeout);
     let ask = |call| link.call_within(call, queue_timeout, stream.as_ref());
@@ -178,7 +197,11 @@ async fn ask(
             };
             match (call(request).await, head.zip(stream.as_ref())) {
                 (result, Some((head, stream))) if wants_whole(&result) => {
-                    let whole = flatten(link, &head, upload::await_whole(stream).await?);
+                    let (body, trailers) = upload::await_whole(stream).await?;
+                    let mut whole = flatten(link, &head, Departure::Whole(body));
+                    let too_large = ErrorCode::HttpRequestTrailerSectionSize(None);
+                    trailers::attach(&mut whole.headers, &trailers).or(Err(too_large))?;
+                    body_follows = false;
                     call(Request { streams: Streams::Declined, ..whole }).await
                 }
                 (result, _) => result,
@@ -204,7 +227,11 @@ async fn ask(
         }
         (result, _) => result,
     };
-    *is_early = matches!(result, Ok(HostReply::Early(_)));
+    let is_early = match &result {
+        Ok(HostReply::Service { .. }) => body_follows && stream.iter().any(|it| it.has_unsent()),
+        other => matches!(other, Ok(HostReply::Early(_))),
+    };
+    *sent = if is_early { Sent::Part } else { Sent::Whole };
     let (stream, fence) = match &result {
         Ok(HostReply::Head(_)) => (stream, None),
         Ok(HostReply::Service { reply, valid_until })
@@ -218,6 +245,9 @@ async fn ask(
     if let Some(stream) = stream {
         match stream.begin_answer(&mut answer, fence).await {
             Ok(()) => {
+                if body_follows {
+                    *sent = Sent::UnderWay(stream.clone());
+                }
                 if body_follows && answer.status().is_success() {
                     let (own_link, upload) = (link.clone(), stream.clone());
                     let rest = async move { sending::deliver(&own_link, &upload, host).await };
@@ -229,7 +259,8 @@ async fn ask(
         }
     }
     reply::frame(&mut answer, &method);
-    Ok((answer, None))
+    let trailers = answer.extensions_mut().remove().map(|it| Stream::of_trailers(link, &it));
+    Ok((answer, trailers))
 }
 
 /// No other refusal of a body that was to follow has this code.
@@ -353,18 +384,6 @@ fn may_have_been_sent(error: Error) -> bool {
     )
 }
 
-/// What the maker of a 0.3 request is told of it: its failure, or the error for an `early` answer.
-pub(super) fn transmission<E: Clone + Into<Error>>(
-    failure: Option<&E>,
-    early: Option<E>,
-) -> Result<(), E> {
-    failure
-        .cloned()
-        .filter(|it| !may_have_been_sent(it.clone().into()))
-        .or(early)
-        .map_or(Ok(()), Err)
-}
-
 /// The `handle` of 0.2. Wasmtime's own refuses a request with no path, and one with no body that has
 /// another request's `content-length`.
 fn handle(
@@ -418,11 +437,17 @@ impl client::HostWithStore<State> for Client {
         store: &Accessor<State, Self>,
         request: Resource<p3::Request>,
     ) -> Result<Resource<p3::Response>, SendError> {
-        let (report, reported) = oneshot::channel::<Result<(), P3ErrorCode>>();
-        let called_off = || Err(Error::InternalError(Some(CALLED_OFF.into())));
-        let transmission =
-            async move { reported.await.map_or_else(|_| called_off(), |it| Ok(it?)) };
-        let (early, mut was_early) = oneshot::channel();
+        let (report, reported) = oneshot::channel::<(Sent, Option<P3ErrorCode>)>();
+        let transmission = async move {
+            match reported.await {
+                Ok((Sent::UnderWay(upload), _)) => Ok(upload.transmitted(Waiter::Maker).await?),
+                Ok((sent, code)) => {
+                    Ok(sent.verdict(code.as_ref(), P3ErrorCode::HttpProtocolError)?)
+                }
+                Err(_) => Err(Error::InternalError(Some(CALLED_OFF.into()))),
+            }
+        };
+        let (tell_sent, mut sent) = oneshot::channel();
         let sending = async {
             // Wasmtime reports on a copy of the request, to nobody.
             let copy = store.with(|mut store| -> Result<_, SendError> {
@@ -431,7 +456,7 @@ impl client::HostWithStore<State> for Client {
                 let (request, options) = request.into_http(&mut store, transmission)?;
                 let (mut copy, _transmission) = p3::Request::from_http(store.get().hooks, request);
                 copy.options = options;
-                store.data_mut().hooks.early = Some(early);
+                store.data_mut().hooks.tell_sent = Some(tell_sent);
                 store.get().table.push(copy).map_err(SendError::trap)
             })?;
             let store = store.with_getter::<WasiHttp>(State::http);
@@ -439,8 +464,7 @@ impl client::HostWithStore<State> for Client {
         };
         let result = sending.await;
         let code = result.as_ref().err().and_then(SendError::downcast_ref);
-        let early = was_early.try_recv().ok().map(|()| P3ErrorCode::HttpProtocolError);
-        let _nobody_asks = report.send(self::transmission(code, early));
+        let _nobody_asks = report.send((sent.try_recv().unwrap_or(Sent::Whole), code.cloned()));
         result
     }
 }

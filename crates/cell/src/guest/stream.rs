@@ -9,8 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
-use torpor_http::{Answer, reply};
+use http_body_util::{BodyExt, Full};
+use torpor_http::trailers::Trailers;
+use torpor_http::{Answer, headers, reply};
 use torpor_model::call::Headers;
 use torpor_model::host_call::HostCallId;
 use torpor_model::stream::{Duplex, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Reader, Writer};
@@ -38,7 +39,7 @@ struct State {
     /// Set once frames can come for it.
     end: Option<GuestEnd>,
     /// In the order of [`Waiter`].
-    wakers: [Option<Waker>; 3],
+    wakers: [Option<Waker>; 4],
     unsent_bytes_max: usize,
     /// What it has of the budget, for each body.
     written_bytes: usize,
@@ -47,6 +48,10 @@ struct State {
     failure: Option<ErrorCode>,
     /// It is a request's, and that was answered with a head.
     has_head: bool,
+    /// It is the call's own, and the response has begun.
+    has_sent_head: bool,
+    /// The response has cut the request short, and the log has yet to say so.
+    is_cut_untold: bool,
     is_closed: bool,
     /// It is a TCP connection's, whose directions end apart.
     is_connection: bool,
@@ -64,6 +69,8 @@ pub(super) enum Waiter {
     Writer,
     /// The call or the request that it belongs to.
     Owner,
+    /// The maker of a 0.3 request.
+    Maker,
 }
 
 impl Stream {
@@ -204,6 +211,18 @@ impl Stream {
         Lent::bytes(self.writer(Writer::take_all), &self.link.holding)
     }
 
+    pub(super) fn has_unsent(&self) -> bool {
+        self.writer(|it| !it.has_ended() || it.unsent_end().is_some())
+    }
+
+    /// The copy counts as the guest's.
+    pub(super) fn unsent_trailers(&self) -> Headers {
+        match self.state.lock().expect("a panic ends the host").duplex.writer.unsent_end() {
+            Some(Frame::End(trailers)) => trailers.iter().collect(),
+            _ => Headers::default(),
+        }
+    }
+
     /// Its request has been answered whole, or has failed.
     pub(super) fn close(&self) {
         self.with(|it| it.is_closed = true);
@@ -215,6 +234,28 @@ impl Stream {
 impl Stream {
     pub(super) fn begin_request(&self, declared: Option<u64>) {
         self.with(|it| it.duplex.reader.begin(Bytes::new(), declared, None));
+    }
+
+    /// What follows the bytes of a whole body that has trailers.
+    pub(super) fn of_trailers(link: &Arc<HostLink>, trailers: &Trailers) -> Arc<Stream> {
+        let stream = Stream::new(link);
+        stream.with(|it| it.duplex.receive(Frame::End(headers::flatten(&trailers.0))));
+        stream
+    }
+
+    /// The head of the call's own response has left. Its client may not read that before it has sent all.
+    pub(super) fn note_head_sent(&self) {
+        self.with(|it| it.has_sent_head = true);
+        self.read_on();
+    }
+
+    /// The call's own response is complete, so no more of its request will come.
+    pub(super) fn cut_request(&self) {
+        self.with(|it| {
+            it.is_cut_untold |= it.duplex.reader.outcome().is_none();
+            it.duplex.receive(Frame::Reset(Code::InvalidRequest.because("it has been answered")));
+        });
+        self.wake();
     }
 
     /// Returns once the guest may see the `head` of an answer. Only a service's has a `fence`.
@@ -259,7 +300,7 @@ impl Stream {
         Ok(collected.await.map(|()| body.into()))
     }
 
-    /// From now on an answer is discarded as it comes, so that its writer goes on reading.
+    /// From now on the body is discarded as it comes, so that its writer goes on reading.
     pub(super) fn stop_reading(&self) {
         self.with(|it| it.has_stopped_reading = true);
         self.read_on();
@@ -267,13 +308,16 @@ impl Stream {
 
     /// Does what needs no read by the guest.
     fn read_on(&self) {
-        let (is_answer, is_unwanted) =
-            self.with(|it| (it.has_head || it.is_connection, it.has_stopped_reading));
+        let (is_answer, is_unwanted) = self.with(|it| {
+            let is_answer = it.has_head || it.is_connection;
+            (is_answer, it.has_stopped_reading && (is_answer || it.has_sent_head))
+        });
         self.reader(|reader, now, _| {
-            if is_answer && is_unwanted {
+            if is_unwanted {
                 // Such pieces are freed at once, so their window needs no memory.
                 while let Poll::Ready(Ok(Piece::Data(_))) = reader.read(now, |_| true) {}
-            } else if !is_answer && reader.is_exhausted() {
+            }
+            if !is_answer && reader.is_exhausted() {
                 reader.confirm_end();
             }
         })
@@ -285,6 +329,9 @@ impl Stream {
         }
         let piece = ready!(self.reader(|reader, now, reserve| reader.read(now, reserve)));
         self.read_on();
+        if piece.is_err() && self.with(|it| std::mem::take(&mut it.is_cut_untold)) {
+            self.link.remark("lost the rest of the request: the guest read it after its response");
+        }
         Poll::Ready(match piece {
             Ok(Piece::Data(bytes)) => Ok(Piece::Data(Lent::bytes(bytes, &self.link.holding))),
             Ok(end) => Ok(end),
@@ -312,11 +359,6 @@ impl Stream {
             self.stir();
         }
         result
-    }
-
-    /// For a whole component.
-    pub(super) fn into_body(self: Arc<Self>) -> Body {
-        Incoming(Some(Inflow(self))).boxed_unsync()
     }
 
     pub(super) fn into_inflow(self: Arc<Self>) -> Arc<Inflow> {
@@ -365,14 +407,26 @@ impl Stream {
         self.with(|it| it.is_left)
     }
 
+    /// Whether the reader has all up to the end. None while it may yet.
+    pub(super) fn transmission(&self) -> Option<Result<(), ErrorCode>> {
+        let (is_taken, goes_on) = self.with(|it| (it.duplex.writer.is_taken(), it.is_under_way()));
+        let cut = (!goes_on).then_some(ErrorCode::HttpProtocolError);
+        if is_taken { Some(Ok(())) } else { self.failure().or(cut).map(Err) }
+    }
+
+    pub(super) async fn transmitted(&self, waiter: Waiter) -> Result<(), ErrorCode> {
+        std::future::poll_fn(|context| {
+            self.watch(waiter, context.waker());
+            self.transmission().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
     /// Waits until the reader has all up to the end, or never will. False if that loses what the guest
     /// meant to send.
     pub(super) async fn delivered(&self) -> bool {
-        self.until_state(|it| {
-            let is_settled = it.duplex.writer.is_taken() || it.failure.is_some();
-            (is_settled || !it.is_under_way()).then_some(is_settled || it.written_bytes == 0)
-        })
-        .await
+        self.transmitted(Waiter::Owner).await.is_ok()
+            || self.with(|it| it.failure.is_some() || it.written_bytes == 0)
     }
 }
 
@@ -446,8 +500,19 @@ impl Drop for Inflow {
     }
 }
 
-/// None once it has ended.
-struct Incoming(Option<Inflow>);
+/// For a whole component.
+pub(super) fn into_body(first: Bytes, rest: Option<Arc<Stream>>) -> Body {
+    match rest {
+        None => Full::new(first).map_err(|never| match never {}).boxed_unsync(),
+        Some(stream) => Incoming { first, rest: Some(Inflow(stream)) }.boxed_unsync(),
+    }
+}
+
+struct Incoming {
+    first: Bytes,
+    /// None once it has ended.
+    rest: Option<Inflow>,
+}
 
 impl http_body::Body for Incoming {
     type Data = Bytes;
@@ -457,12 +522,15 @@ impl http_body::Body for Incoming {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<http_body::Frame<Bytes>, Self::Error>>> {
-        let Some(stream) = &self.0 else { return Poll::Ready(None) };
+        if !self.first.is_empty() {
+            return Poll::Ready(Some(Ok(http_body::Frame::data(std::mem::take(&mut self.first)))));
+        }
+        let Some(stream) = &self.rest else { return Poll::Ready(None) };
         stream.watch(Waiter::Reader, context.waker());
         Poll::Ready(match ready!(stream.read())? {
             Piece::Data(bytes) => Some(Ok(http_body::Frame::data(bytes))),
             Piece::End(trailers) => {
-                self.0 = None;
+                self.rest = None;
                 reply::trailers(&trailers).map(|it| Ok(http_body::Frame::trailers(it)))
             }
         })

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use http_body::Body as _;
 use http_body_util::BodyExt;
 use torpor_http::headers;
+use torpor_model::call::Headers;
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::stream::{Frame, WHOLE_BYTES_MAX, Writer};
 use wasmtime_wasi_http::Error;
@@ -109,15 +110,16 @@ impl Upload {
     }
 }
 
-/// For a callee that takes only whole bodies.
-pub(super) async fn await_whole(stream: &Stream) -> Result<Departure, ErrorCode> {
+/// For a callee that takes only whole bodies. With the trailers.
+pub(super) async fn await_whole(stream: &Stream) -> Result<(Bytes, Headers), ErrorCode> {
     stream.allow_unsent(BODY_BYTES_MAX + 1);
     let outcome = |it: &mut Writer| match it.unsent_bytes() > BODY_BYTES_MAX {
         true => Some(Err(TOO_LARGE)),
         false => it.has_ended().then_some(Ok(())),
     };
     stream.until(outcome).await?;
-    stream.failure().map_or_else(|| Ok(Departure::Whole(stream.take_all())), Err)
+    stream.failure().map_or(Ok(()), Err)?;
+    Ok((stream.take_all(), stream.unsent_trailers()))
 }
 
 pub(super) fn write(stream: &Stream, bytes: &[u8]) -> Result<(), ErrorCode> {

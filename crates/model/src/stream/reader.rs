@@ -232,6 +232,10 @@ impl Reader {
         }
     }
 
+    pub fn has_unread(&self) -> bool {
+        !self.pieces.is_empty() || (self.trailers.is_some() && self.taken == Said::No)
+    }
+
     /// Whether the body has ended well, and nothing of it is unread.
     pub fn is_exhausted(&self) -> bool {
         self.pieces.is_empty() && self.outcome() == Some(Ok(()))

@@ -399,7 +399,8 @@ impl Activity {
     }
 
     pub fn has_been_idle_for(&self, span: Duration) -> bool {
-        self.is_idle() && self.idle_since.elapsed() >= span
+        let is_flushed = self.output == Output::Flushed && self.gathered_bytes == 0;
+        self.is_idle() && is_flushed && self.idle_since.elapsed() >= span
     }
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Body {
     unread: Option<Unread>,
     upload: Option<JoinHandle<Result<Option<Unread>, Problem>>>,
     read: bool,
+    /// Once it has been read whole.
+    pub(super) trailers: Headers,
     exchange: Exchange,
     /// When its head arrived. Its time counts from then.
     pub(super) arrival: ArrivalTime,
@@ -50,7 +52,7 @@ impl Body {
         let stage = if read { Stage::Running } else { Stage::Unattended };
         let (exchange, arrival) = activity.begin(stage, bytes);
         let unread = Some(Unread { start: Default::default(), rest: incoming });
-        Body { unread, upload: None, read, exchange, arrival }
+        Body { unread, upload: None, read, trailers: Headers::default(), exchange, arrival }
     }
 
     pub(super) fn declared_length(&self) -> Option<u64> {
@@ -129,6 +131,10 @@ impl Body {
         self.exchange.tenant = Some(tenant.clone());
     }
 
+    pub(super) fn tenant(&self) -> Tenant {
+        self.exchange.tenant.clone()
+    }
+
     pub(super) fn is_read(&self) -> bool {
         self.read
     }
@@ -187,11 +193,11 @@ impl Body {
             let detail = format!("the body was not complete after {}", Span(time_max));
             Problem { executed: Executed::No, ..Code::DeadlineExceeded.because(detail) }
         };
-        let Body { unread, read, exchange, arrival, .. } = self;
+        let Body { unread, read, trailers, exchange, arrival, .. } = self;
         let incoming = unread.as_mut().expect("it is not read");
         let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Permit::units));
         let mut collect = pin!(async {
-            collect(incoming, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
+            collect(incoming, trailers, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
         });
         exchange.enter(Stage::Running);
         // Most bodies came with their heads, and are not worth a timer. Hyper may need a poll more.
@@ -229,6 +235,7 @@ impl Body {
 
 async fn collect(
     Unread { start, rest: incoming }: &mut Unread,
+    trailers: &mut Headers,
     bytes_max: usize,
     mut claim: Option<Permit>,
     claimed: &AtomicUsize,
@@ -243,13 +250,18 @@ async fn collect(
     let length_max = incoming.size_hint().exact().map_or(bytes_max, |length| length as usize);
     let mut bytes = Vec::new();
     let (mut start, end) = std::mem::take(start);
-    let has_ended = end.transpose().map_err(cut_short)?.is_some();
+    let has_ended = end.transpose().map_err(cut_short)?.map(|it| *trailers = it).is_some();
     loop {
         let data = match std::mem::take(&mut start) {
             start if !start.is_empty() => start,
             _ if has_ended => break,
             _ => match incoming.frame().await {
-                Some(frame) => frame.map_err(cut_short)?.into_data().unwrap_or_default(),
+                Some(frame) => {
+                    let frame = frame.map_err(cut_short)?;
+                    *trailers =
+                        frame.trailers_ref().map(super::headers::flatten).unwrap_or_default();
+                    frame.into_data().unwrap_or_default()
+                }
                 None => break,
             },
         };

@@ -260,8 +260,9 @@ impl<E: Edge> Connection<E> {
                 slot.settle();
             }
             let download = answer.extensions_mut().remove::<Arc<Download>>();
+            let trailers = torpor_http::trailers::announce(&mut answer, &head);
             Ok(answer.map(|bytes| match download {
-                None => Payload::new(bytes, exchange, head.version),
+                None => Payload::new(bytes, trailers, exchange, head.version),
                 Some(download) => {
                     Payload::streamed(Streamed::new(download, exchange, head.version))
                 }

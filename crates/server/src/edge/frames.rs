@@ -116,6 +116,11 @@ impl Frames {
         self.is_between_frames() && self.unfinished_bytes == 0
     }
 
+    /// Whether a frame of another origin may come next. A server's first must be its settings.
+    pub fn may_interject(&self) -> bool {
+        self.header.0 != [0; HEADER_BYTES] && self.is_between_heads()
+    }
+
     /// How many of `bytes` the allowance covers. They are taken as shown.
     pub fn pass(&mut self, bytes: &[u8], allowance: &mut Allowance) -> usize {
         self.pass_to(bytes, allowance, |_, _| {})

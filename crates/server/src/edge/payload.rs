@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use bytes::{Buf, Bytes};
 use http::Version;
 use hyper::body::{Frame, SizeHint};
+use torpor_http::trailers::Trailers;
 use torpor_model::Problem;
 
 use super::activity::Exchange;
@@ -17,7 +18,8 @@ pub(super) struct Payload {
     unwritten: Option<Unwritten>,
     /// The end of an HTTP/2 stream waits until this is written, so that the stream can be reset till then.
     awaited: Option<Weak<Transfer>>,
-    /// In place of both.
+    trailers: Option<Box<Trailers>>,
+    /// In place of the others.
     streamed: Option<Streamed>,
 }
 
@@ -28,15 +30,20 @@ pub(super) struct Unwritten {
 
 pub(super) enum Keeper {
     Exchange(Exchange),
-    Flow { _flow: Arc<Flow> },
+    Flow(Arc<Flow>),
 }
 
 impl Payload {
     pub fn streamed(streamed: Streamed) -> Payload {
-        Payload { unwritten: None, awaited: None, streamed: Some(streamed) }
+        Payload { unwritten: None, awaited: None, trailers: None, streamed: Some(streamed) }
     }
 
-    pub fn new(bytes: Bytes, exchange: Exchange, version: Version) -> Payload {
+    pub fn new(
+        bytes: Bytes,
+        trailers: Option<Trailers>,
+        exchange: Exchange,
+        version: Version,
+    ) -> Payload {
         let awaited =
             exchange.transfer().filter(|_| version == Version::HTTP_2).map(Arc::downgrade);
         awaited.clone().into_iter().for_each(answer_stream_with);
@@ -44,6 +51,7 @@ impl Payload {
             unwritten: (!bytes.is_empty())
                 .then_some(Unwritten { bytes, keeper: Keeper::Exchange(exchange) }),
             awaited,
+            trailers: trailers.map(Box::new),
             streamed: None,
         }
     }
@@ -64,18 +72,21 @@ impl hyper::body::Body for Payload {
             return Poll::Ready(Some(Ok(Frame::data(body))));
         }
         let Some(transfer) = self.awaited.as_ref().and_then(Weak::upgrade) else {
-            return Poll::Ready(None);
+            return Poll::Ready(self.trailers.take().map(|it| Ok(Frame::trailers(it.0))));
         };
         let _its_task_acts_on_a_cut = transfer.poll_cut(context);
         Poll::Pending
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unwritten.is_none() && self.awaited.is_none() && self.streamed.is_none()
+        self.unwritten.is_none()
+            && self.awaited.is_none()
+            && self.trailers.is_none()
+            && self.streamed.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.streamed.is_some() {
+        if self.streamed.is_some() || self.trailers.is_some() {
             return SizeHint::default();
         }
         SizeHint::with_exact(self.unwritten.as_ref().map_or(0, Buf::remaining) as u64)
@@ -93,8 +104,9 @@ impl Buf for Unwritten {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
-        if let Keeper::Exchange(exchange) = &self.keeper {
-            exchange.note_progress();
+        match &self.keeper {
+            Keeper::Exchange(exchange) => exchange.note_progress(),
+            Keeper::Flow(flow) => flow.moved.notify_one(),
         }
     }
 }

@@ -61,12 +61,13 @@ impl SmallFrames {
         bytes.extend_from_slice(payload);
     }
 
-    /// For when all of that payload has been added.
+    /// For when all of that payload has been added. Only a stream that is reset stays here with no bytes.
     pub fn end_frame(&mut self, data: Header, output: &mut BytesMut) {
         let stream = data.stream();
         if data.has(END_STREAM) {
             self.end_stream(stream, output);
-        } else if self.0.get(&stream).is_some_and(|it| it.bytes.len() >= LARGE_BYTES) {
+        } else if self.0.get(&stream).is_some_and(|it| !(1..LARGE_BYTES).contains(&it.bytes.len()))
+        {
             self.release(stream, output);
         }
     }

@@ -4,12 +4,14 @@
 //! hyper asks for nothing while its client does not read. So once the call is over, that client has only
 //! a short time to take the rest.
 
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use http::Version;
 use hyper::body::Frame;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use torpor_model::Problem;
 use torpor_model::stream::Piece;
@@ -20,8 +22,10 @@ use super::connection::CLIENT_TIMEOUT;
 use super::payload::{Keeper, Unwritten};
 use super::reply;
 use super::transfer::{Transfer, answer_stream_with};
+use crate::driver::End;
 
 const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Streamed {
     flow: Arc<Flow>,
@@ -33,6 +37,8 @@ pub(super) struct Flow {
     download: Arc<Download>,
     exchange: Exchange,
     transfer: Arc<Transfer>,
+    /// Its client has taken some bytes.
+    pub moved: Arc<Notify>,
     _watch: JoinSet<Option<()>>,
 }
 
@@ -45,8 +51,13 @@ impl Streamed {
         }
         let flow = Arc::new_cyclic(|flow: &Weak<Flow>| {
             let (mut _watch, end, flow) = (JoinSet::new(), download.end(), flow.clone());
+            let moved = Arc::new(Notify::new());
+            let progress = tell_progress(end.clone(), moved.clone());
             _watch.spawn(async move {
-                let has_succeeded = end.outcome().await?;
+                let has_succeeded = tokio::select! {
+                    outcome = end.outcome() => outcome?,
+                    never = progress => match never {},
+                };
                 tokio::time::sleep(if has_succeeded {
                     CLIENT_TIMEOUT
                 } else {
@@ -61,7 +72,7 @@ impl Streamed {
                     tokio::time::sleep(CLIENT_TIMEOUT).await;
                 }
             });
-            Flow { download, exchange, transfer, _watch }
+            Flow { download, exchange, transfer, moved, _watch }
         });
         Streamed { flow, has_ended: false }
     }
@@ -73,10 +84,9 @@ impl Streamed {
         let read = ready!(self.flow.download.poll_read(context));
         let had_ended = std::mem::replace(&mut self.has_ended, !matches!(read, Ok(Piece::Data(_))));
         Poll::Ready(match read {
-            Ok(Piece::Data(bytes)) => Some(Ok(Frame::data(Unwritten {
-                bytes,
-                keeper: Keeper::Flow { _flow: self.flow.clone() },
-            }))),
+            Ok(Piece::Data(bytes)) => {
+                Some(Ok(Frame::data(Unwritten { bytes, keeper: Keeper::Flow(self.flow.clone()) })))
+            }
             Ok(Piece::End(_)) if had_ended => None,
             Ok(Piece::End(trailers)) => {
                 reply::trailers(&trailers).map(|it| Ok(Frame::trailers(it)))
@@ -88,5 +98,16 @@ impl Streamed {
                 return Poll::Pending;
             }
         })
+    }
+}
+
+/// Only a frame renews the call's timeout, and a slow client can read for longer than that before credit is due.
+async fn tell_progress(end: Arc<End>, moved: Arc<Notify>) -> Infallible {
+    loop {
+        moved.notified().await;
+        if end.reader(|it| it.has_unread()) {
+            end.greet();
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
     }
 }

@@ -85,7 +85,7 @@ impl<S: Socket, A: Answering> AsyncRead for ConnectionWriter<S, A> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
         let ConnectionWriter { stream, reader, answering, frames, .. } = self.get_mut();
         // An early refusal must leave before all that hyper writes later.
-        let edge = frames.is_between_heads().then(|| answering.edge());
+        let edge = frames.may_interject().then(|| answering.edge());
         reader.poll_read(stream, (answering.slot(), edge), cx, buf)
     }
 }
@@ -106,7 +106,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         // Until the flush that follows every write.
         activity.output = Output::Blocked;
         if activity.is_http2 {
-            if frames.is_between_heads() {
+            if frames.may_interject() {
                 gathered.take_from(reader.own_frames(), activity.polls);
             }
             let written = gathered.poll_write(stream, cx, bufs, activity.polls);
@@ -140,7 +140,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
         let ConnectionWriter { stream, reader, answering, frames, gathered, .. } = self.get_mut();
         let mut activity = answering.slot().activity.lock();
-        if frames.is_between_heads() {
+        if frames.may_interject() {
             gathered.take_from(reader.own_frames(), activity.polls);
         }
         let flushed = gathered.poll_flush(stream, cx, activity.polls);

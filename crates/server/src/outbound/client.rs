@@ -26,7 +26,7 @@ use torpor_model::{Code, Executed, Instant, Name, Problem};
 use super::dial::{Connection, Dialer};
 use super::idle::{Idle, Place, reusable_for};
 use super::socket;
-use super::stream::{Download, Upload, both_ways};
+use super::stream::{Coupling, Download, Upload, both_ways};
 use super::transport::{GentleClose, Transport};
 use crate::budget::{no_room_for, tie};
 use crate::driver::Inputs;
@@ -166,9 +166,6 @@ impl Client {
         let (written, mut close) = (connection.written.requests.clone(), None);
         // A server may accept a request by its head, and read the body afterwards. Any other answer ends the upload.
         let rest = async {
-            if !is_success {
-                return Ok(());
-            }
             let delivered = async {
                 connection.written.requests.wait_for(|it| *it == whole_at).await.ok()?;
                 let transport = transport?;
@@ -194,7 +191,11 @@ impl Client {
                 let claim = self.bytes.open(Some(tenant));
                 let response = collect(head, body, claim, first_byte_by, pause_max).await;
                 let response = response.map_err(cut)?;
-                rest.await?;
+                if is_success {
+                    rest.await?;
+                } else {
+                    drop(rest);
+                }
                 response
             }
             Some(end) => {
@@ -206,7 +207,9 @@ impl Client {
                     first_byte_by,
                     pause_max,
                 };
-                both_ways(end, rest, download.run(body), false).await?;
+                let coupling =
+                    if is_success { Coupling::AwaitsUpload } else { Coupling::EndsUpload };
+                both_ways(end, rest, download.run(body), coupling).await?;
                 head
             }
         };

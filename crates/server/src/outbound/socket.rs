@@ -21,7 +21,7 @@ use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::stream::{PIECE_BYTES_MAX, Piece, Reader, Writer};
 use torpor_model::{Instant, Name, Problem};
 
-use super::stream::both_ways;
+use super::stream::{Coupling, both_ways};
 use super::transport::{GentleClose, Transport, unless_blocked};
 use crate::driver::{End, Inputs};
 
@@ -44,7 +44,7 @@ pub(super) async fn relay(
         end.0.reader(Reader::confirm_end);
         Ok(())
     };
-    both_ways(&end.0, upload, relay.download(), true).await
+    both_ways(&end.0, upload, relay.download(), Coupling::Apart).await
 }
 
 struct Relay<'a> {

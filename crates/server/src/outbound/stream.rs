@@ -88,6 +88,14 @@ impl Drop for Upload {
     }
 }
 
+/// What the end of a download has to do with its upload.
+#[derive(PartialEq)]
+pub(super) enum Coupling {
+    Apart,
+    AwaitsUpload,
+    EndsUpload,
+}
+
 /// Runs both directions, and gives the guest the end of the download unless the upload has failed before.
 ///
 /// Linux reports a reset once. If a write has taken that report, the read finds what looks like a clean end.
@@ -95,19 +103,19 @@ pub(super) async fn both_ways<E>(
     end: &End,
     upload: impl Future<Output = Result<(), E>>,
     download: impl Future<Output = Result<Headers, E>>,
-    ends_apart: bool,
+    coupling: Coupling,
 ) -> Result<(), E> {
     let (mut upload, mut download) = (pin!(upload), pin!(download));
     let uploaded = tokio::select! {
         biased;
-        uploaded = &mut upload => uploaded,
+        uploaded = &mut upload => if coupling == Coupling::EndsUpload { Ok(()) } else { uploaded },
         trailers = &mut download => {
             let trailers = trailers?;
-            if ends_apart {
-                end.finish(Ok(trailers));
-                return upload.await;
+            if coupling == Coupling::AwaitsUpload {
+                return upload.await.map(|()| end.finish(Ok(trailers)));
             }
-            return upload.await.map(|()| end.finish(Ok(trailers)));
+            end.finish(Ok(trailers));
+            return if coupling == Coupling::Apart { upload.await } else { Ok(()) };
         }
     };
     // A server often says why it hangs up. But a guest that only writes must hear of the failure too.

@@ -36,8 +36,8 @@ impl Head {
     }
 
     /// Of the call's own request, with its body.
-    pub fn of(request: Request, wasi: &Wasi) -> (Head, Source) {
-        let stream = wasi.collector.as_ref().and_then(|it| it.stream_of(&request));
+    pub fn of(mut request: Request, wasi: &Wasi) -> (Head, Source) {
+        let stream = wasi.collector.as_ref().and_then(|it| it.stream_of(&mut request));
         let head = Head {
             method: method(&request.method),
             scheme: Some(match request.scheme {
@@ -114,8 +114,7 @@ pub(super) struct Reply {
 
 pub(super) struct Outcome {
     pub reply: Result<Reply, ErrorCode>,
-    /// Whether the server answered before it had the whole request.
-    pub is_early: bool,
+    pub sent: outgoing::Sent,
 }
 
 /// A request under way. It goes on while its guest computes or blocks, and ends if this is dropped.
@@ -144,13 +143,13 @@ impl Attempt {
             None => Recipient::Server(Default::default(), upload),
         };
         let task = spawn(Counted::new(link.holding.clone(), async move {
-            let (answer, is_early) = outgoing::send(&link, head, body, options).await;
+            let (answer, sent) = outgoing::send(&link, head, body, options).await;
             let reply = answer.map(|(answer, stream)| Reply {
                 status: answer.status().as_u16(),
                 headers: fields::visible(headers::flatten(answer.headers())),
                 body: Source { bytes: answer.into_body(), stream: stream.map(Stream::into_inflow) },
             });
-            let _guest_moved_on = tell.send(Outcome { reply, is_early });
+            let _guest_moved_on = tell.send(Outcome { reply, sent });
             link.answered.notify_one();
         }));
         Ok((Attempt { _task: task, outcome }, recipient))

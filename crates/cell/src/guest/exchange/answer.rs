@@ -26,6 +26,8 @@ struct Slot {
     is_disowned: bool,
     /// The guest has said that it stopped, and has not shown otherwise since.
     has_stopped: bool,
+    /// It waits for room in a body, which shows nothing of that.
+    waits_for_room: bool,
     is_preempted: bool,
     was_preempted: bool,
     slices_held: u8,
@@ -82,9 +84,13 @@ impl Answer {
         }
     }
 
-    /// While it has, a body that it finishes is not whole.
+    /// While it has, a body that it finishes is not whole. A write of its own shows that it has not.
     pub fn set_stopped(&self, has_stopped: bool) {
         self.slot().has_stopped = has_stopped;
+    }
+
+    pub fn set_waits_for_room(&self, waits: bool) {
+        self.slot().waits_for_room = waits;
     }
 
     pub fn preempt(&self) {
@@ -106,7 +112,7 @@ impl Answer {
         let mut slot = self.slot();
         slot.was_preempted = mem::take(&mut slot.is_preempted);
         if !slot.was_preempted {
-            slot.has_stopped &= waits_for_memory;
+            slot.has_stopped &= waits_for_memory || slot.waits_for_room;
         } else if slot.is_held() && slot.slices_held < SLICES_HELD {
             slot.slices_held += 1;
             return None;

@@ -15,6 +15,7 @@ pub(in crate::guest) struct Delivery<R> {
     link: Arc<HostLink>,
     activation: ActivationId,
     may_announce: bool,
+    request_follows: bool,
     pub outflow: Option<Arc<Outflow>>,
     pub respond: R,
 }
@@ -27,7 +28,14 @@ impl<R: Fn(Response, bool)> Delivery<R> {
     ) -> Self {
         let may_announce = request.streams > Streams::Neither && link.router().is_some();
         let outflow = Outflow::of(link, lease.id, request);
-        Delivery { link: link.clone(), activation: lease.id, may_announce, outflow, respond }
+        Delivery {
+            link: link.clone(),
+            activation: lease.id,
+            may_announce,
+            request_follows: request.streams == Streams::Both,
+            outflow,
+            respond,
+        }
     }
 
     pub fn end_turn(&self, context: &Context) {
@@ -38,8 +46,11 @@ impl<R: Fn(Response, bool)> Delivery<R> {
     }
 
     fn release_head(&self) {
-        if let Some(head) = self.outflow.as_ref().and_then(|it| it.release()) {
+        if let Some(outflow) = &self.outflow
+            && let Some(head) = outflow.release()
+        {
             (self.respond)(head, true);
+            outflow.stream.note_head_sent();
         }
     }
 
@@ -53,6 +64,12 @@ impl<R: Fn(Response, bool)> Delivery<R> {
         self.release_head();
         let is_delivered = self.outflow.as_ref().is_none_or(|it| it.is_delivered(context.waker()));
         self.link.answer.set_awaits_reader(!is_delivered);
-        if is_delivered { Poll::Ready(()) } else { Poll::Pending }
+        if !is_delivered {
+            return Poll::Pending;
+        }
+        if let Some(outflow) = self.outflow.as_ref().filter(|_| self.request_follows) {
+            outflow.stream.cut_request();
+        }
+        Poll::Ready(())
     }
 }

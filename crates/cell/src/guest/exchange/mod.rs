@@ -11,9 +11,7 @@ mod p3;
 mod pace;
 mod relay;
 
-use bytes::Bytes;
 use http::Uri;
-use http_body_util::{BodyExt, Full};
 use torpor_model::call::Request;
 use torpor_model::{Code, Problem};
 use wasmtime::component::Linker;
@@ -59,18 +57,14 @@ pub(super) async fn run(
 }
 
 /// `wasi:http` forbids a `host` field, so the guest finds the host name in the authority.
-fn into_http(request: Request, collector: &Collector) -> Result<http::Request<Body>, Problem> {
-    let stream = collector.stream_of(&request);
+fn into_http(mut request: Request, collector: &Collector) -> Result<http::Request<Body>, Problem> {
+    let stream = collector.stream_of(&mut request);
     let convert = || {
         let uri = Uri::builder().scheme(request.scheme.as_str()).authority(&*request.authority);
         let uri = uri.path_and_query(&*request.target).build()?;
         let head = http::Request::builder().method(request.method.as_str()).uri(uri);
         let head = request.headers.iter().fold(head, |to, (name, value)| to.header(name, value));
-        head.body(stream.map_or_else(|| whole(request.body), super::Stream::into_body))
+        head.body(super::stream::into_body(request.body, stream))
     };
     convert().map_err(|error| Code::InvalidRequest.because(plain(&error)))
-}
-
-pub(super) fn whole(body: Bytes) -> Body {
-    Full::new(body).map_err(|never| match never {}).boxed_unsync()
 }

@@ -3,7 +3,8 @@
 //! Wasmtime's own limit counts writes and not bytes. It also holds before the body has a reader, so a guest
 //! that writes first and hands its message over last would wait for ever.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -24,6 +25,7 @@ use wasmtime_wasi_http::p2::bindings::http::types::{
 
 use super::Body;
 use crate::guest::State;
+use crate::guest::host_link::HostLink;
 
 #[derive(Default)]
 pub(in crate::guest) struct Backlog {
@@ -45,12 +47,9 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
 
 /// For a `body` that was just opened. Returns the reading end that its message is to have.
 pub(super) fn watch(state: &mut State, body: &Resource<OutgoingBody>, frames: Body) -> Body {
-    if !state.link.is_streaming {
-        return frames;
-    }
     let backlog = Arc::<Backlog>::default();
     state.hooks.backlogs.insert(body.rep(), backlog.clone());
-    Reading(frames, backlog).boxed_unsync()
+    if state.link.is_streaming { Reading(frames, backlog).boxed_unsync() } else { frames }
 }
 
 fn open_upload(
@@ -73,7 +72,7 @@ fn writer(
         return Ok(Err(()));
     };
     if let Some(backlog) = state.hooks.backlogs.remove(&body.rep()) {
-        stream = Box::new(Writing(stream, backlog));
+        stream = Box::new(Writing(stream, backlog, state.link.clone()));
     }
     Ok(Ok(state.table.push_child(stream, &body)?))
 }
@@ -112,11 +111,14 @@ impl Drop for Reading {
     }
 }
 
-struct Writing(DynOutputStream, Arc<Backlog>);
+struct Writing(DynOutputStream, Arc<Backlog>, Arc<HostLink>);
 
 impl OutputStream for Writing {
     fn write(&mut self, bytes: Bytes) -> StreamResult<()> {
         let length = bytes.len();
+        if length > 0 {
+            self.2.answer.set_stopped(false);
+        }
         self.0.write(bytes).map(|()| _ = self.1.bytes.fetch_add(length, Relaxed))
     }
 
@@ -132,9 +134,18 @@ impl OutputStream for Writing {
 #[async_trait::async_trait]
 impl Pollable for Writing {
     async fn ready(&mut self) {
-        while self.1.is_full() {
-            self.1.shrunk.notified().await;
-        }
-        self.0.ready().await
+        let Writing(stream, backlog, link) = self;
+        let mut room = pin!(async {
+            while backlog.is_full() {
+                backlog.shrunk.notified().await;
+            }
+            stream.ready().await
+        });
+        poll_fn(|context| {
+            let polled = room.as_mut().poll(context);
+            link.answer.set_waits_for_room(polled.is_pending());
+            polled
+        })
+        .await
     }
 }

@@ -5,17 +5,21 @@
 //! its channel and one at its source.
 
 use std::pin::Pin;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::PollSender;
 use wasmtime::component::{
-    Access, Destination, Linker, Source, StreamConsumer, StreamProducer, StreamReader, StreamResult,
+    Access, Destination, FutureConsumer, FutureReader, Linker, Resource, Source, StreamConsumer,
+    StreamProducer, StreamReader, StreamResult,
 };
 use wasmtime::{AsContextMut, Result, StoreContextMut};
-use wasmtime_wasi_http::p3::bindings::http::types::{HostRequestWithStore, HostResponseWithStore};
-use wasmtime_wasi_http::{WasiHttp, WasiHttpView};
+use wasmtime_wasi_http::p3::bindings::http::types::{
+    ErrorCode, HostRequestWithStore, HostResponseWithStore,
+};
+use wasmtime_wasi_http::{FieldMap, WasiHttp, WasiHttpView};
 
 use crate::guest::State;
 use crate::guest::outgoing::BODY_CHUNK_BYTES;
@@ -29,7 +33,7 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
                 let access = Access::<State, WasiHttp>::new(store.as_context_mut(), State::http);
                 let (body, trailers) =
                     <WasiHttp as $host<State>>::consume_body(access, this, verdict)?;
-                Ok(((relayed(store, body)?, trailers),))
+                Ok((relayed(store, body, trailers)?,))
             })
         };
     }
@@ -37,13 +41,48 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
     relay!("[static]response.consume-body", HostResponseWithStore)
 }
 
-fn relayed(mut store: StoreContextMut<State>, body: StreamReader<u8>) -> Result<StreamReader<u8>> {
-    let (sender, receiver) = mpsc::channel(1);
-    body.pipe(&mut store, ChunkSink(PollSender::new(sender)))?;
-    StreamReader::new(store, ChunkSource(receiver))
+type Ending = Result<Option<Resource<FieldMap>>, ErrorCode>;
+
+fn relayed(
+    mut store: StoreContextMut<State>,
+    body: StreamReader<u8>,
+    mut ending: FutureReader<Ending>,
+) -> Result<(StreamReader<u8>, FutureReader<Ending>)> {
+    let ((sender, receiver), interest) = (mpsc::channel(1), Arc::new(()));
+    body.pipe(&mut store, ChunkSink(PollSender::new(sender), Arc::downgrade(&interest)))?;
+    if store.data().link.is_streaming {
+        let (tell, told) = oneshot::channel();
+        ending.pipe(&mut store, EndingSink(Some(tell)))?;
+        ending = FutureReader::new(&mut store, async move {
+            let _while_the_guest_has_it = interest;
+            told.await
+        })?;
+    }
+    Ok((StreamReader::new(store, ChunkSource(receiver))?, ending))
 }
 
-struct ChunkSink(PollSender<Bytes>);
+struct EndingSink(Option<oneshot::Sender<Ending>>);
+
+impl FutureConsumer<State> for EndingSink {
+    type Item = Ending;
+
+    fn poll_consume(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+        store: StoreContextMut<State>,
+        mut source: Source<Ending>,
+        _: bool,
+    ) -> Poll<Result<()>> {
+        let mut ending = None;
+        source.read(store, &mut ending)?;
+        let _guest_moved_on = self.0.take().zip(ending).map(|(tell, it)| tell.send(it));
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// It discards what the guest has dropped for as long as the guest can ask how the body ends. Wasmtime
+/// would answer that a dropped one has ended well.
+struct ChunkSink(PollSender<Bytes>, Weak<()>);
 
 impl StreamConsumer<State> for ChunkSink {
     type Item = u8;
@@ -60,7 +99,8 @@ impl StreamConsumer<State> for ChunkSink {
         let bytes = source.remaining().len().min(BODY_CHUNK_BYTES);
         let chunk = Bytes::copy_from_slice(&source.remaining()[..bytes]);
         // Wasmtime traps the reader of a stream that produces an empty chunk.
-        if room.is_err() || (bytes > 0 && self.0.send_item(chunk).is_err()) {
+        let is_dropped = room.is_err() || (bytes > 0 && self.0.send_item(chunk).is_err());
+        if is_dropped && self.1.strong_count() == 0 {
             return Poll::Ready(Ok(StreamResult::Dropped));
         }
         source.mark_read(bytes);

@@ -55,3 +55,25 @@ fn an_answer_to_head_is_whole_however_much_its_guest_writes() {
     assert_eq!(answer.header("torpor-outcome"), Some("success"));
     assert_eq!(answer.header("content-length"), Some("300000"));
 }
+
+#[test]
+fn an_empty_frame_before_a_requests_trailers_loses_none_of_them() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", "guests/flow_p3.wasm", "streaming = true");
+    let data = |bytes| raw::frame(raw::DATA, 0, 1, &vec![b'x'; bytes]);
+    let trailers = raw::frame(raw::HEADERS, raw::END_STREAM | raw::END_HEADERS, 1, b"\0\x01a\x01b");
+    let call = [raw::opening(), raw::head(1, HOST, "/skip", &[], 0), data(1000), data(0), trailers];
+    let ending = || raw::bodies_of_http2(&mut sent(&cluster, &call.concat()), 1).remove(0);
+    assert_eq!(admitted(r#""executed":"no""#, ending), "Ok(true)");
+}
+
+#[test]
+fn the_nodes_settings_come_first_though_a_client_opens_with_a_padded_body() {
+    const PADDED: u8 = 0x8;
+    let cluster = serving();
+    let data = raw::frame(raw::DATA, raw::END_STREAM | PADDED, 1, b"\x02abc\0\0");
+    let call = [raw::opening(), raw::head(1, HOST, "/count", &[], 0), data].concat();
+    let mut header = [0; 9];
+    sent(&cluster, &call).read_exact(&mut header).unwrap();
+    assert_eq!(header[3..5], [raw::SETTINGS, 0]);
+}

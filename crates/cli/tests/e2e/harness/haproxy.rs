@@ -10,7 +10,7 @@ use super::process::Owned;
 
 /// What needs root or IPv6.
 const PRIVILEGED: [&str; 7] =
-    ["user haproxy", "group haproxy", "chroot ", "/dev/log", "tcplog", "httplog", "bind [::]"];
+    ["user haproxy", "group haproxy", "chroot ", "/dev/log", "tcplog", "log-format", "bind [::]"];
 
 pub struct Haproxy {
     pub process: Owned,

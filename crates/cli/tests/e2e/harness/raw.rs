@@ -14,7 +14,7 @@ const RESET: u8 = 0x3;
 const GOAWAY: u8 = 0x7;
 const CONTINUATION: u8 = 0x9;
 pub const END_STREAM: u8 = 0x1;
-const END_HEADERS: u8 = 0x4;
+pub const END_HEADERS: u8 = 0x4;
 const FRAME_BYTES_MAX: usize = 16 << 10;
 
 pub fn connect(address: &str) -> TcpStream {

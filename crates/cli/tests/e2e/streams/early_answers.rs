@@ -89,3 +89,40 @@ fn a_callee_gets_the_whole_upload_of_a_caller_that_has_dropped_its_answer() {
         assert!(!has_logged(&cluster, guest, "may be lost"), "{guest}");
     }
 }
+
+#[test]
+fn the_maker_of_a_request_learns_whether_its_upload_outlasted_a_streamed_answer() {
+    const REFUSAL: &[u8] = b"HTTP/1.1 413 No\r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n";
+    let (cluster, listener, _) = with_server();
+    for guest in ["p3", "p3-whole"] {
+        let ask = cluster.call(0, guest, &(path("post", &listener, BYTES) + "/verdict"));
+        let mut server = None;
+        answer_early((ask.clone(), &listener), REFUSAL, |it| server = Some(it));
+        wait_until("an error", || has_logged(&cluster, guest, "transmission: "));
+        assert!(has_logged(&cluster, guest, "transmission: Err(ErrorCode::HttpProtocolError)"));
+        answer_early((ask, &listener), ENDLESS, |it| take_all(it, b""));
+        wait_until("a success", || has_logged(&cluster, guest, "transmission: Ok"));
+    }
+}
+
+#[test]
+fn a_callee_that_streams_its_answer_and_drops_its_request_lets_its_caller_finish_writing() {
+    let (cluster, ..) = with_server();
+    for (guest, callee) in GUESTS.into_iter().zip(["p2", "p3", "p3", "p2"]) {
+        let ask =
+            cluster.call(0, guest, &format!("/post/{callee}.torpor.internal/{BYTES}/events/1/20"));
+        wait_until("a callee that is not refused", || ask.send().body == "Ok(200)");
+    }
+}
+
+#[test]
+fn a_guest_that_reads_its_request_after_its_response_gets_an_error_and_a_line() {
+    let (cluster, ..) = with_server();
+    for guest in GUESTS {
+        let ask = cluster.call(0, guest, "/accept/1/1").method("POST");
+        let mut flow = crate::harness::Flow::admitted(&ask, |_| {});
+        assert_eq!(flow.read_to_end(), (b"x".into(), true));
+        wait_until("its error", || has_logged(&cluster, guest, "0 bytes, cut"));
+        assert!(has_logged(&cluster, guest, "lost the rest of the request"));
+    }
+}

@@ -4,6 +4,7 @@ mod canaries;
 mod early_answers;
 mod hops;
 mod relays;
+mod trailers;
 
 use std::fs::File;
 use std::io::Write;
@@ -11,7 +12,7 @@ use std::io::Write;
 use http::Version;
 
 use crate::harness::process::{self, Owned, Signal};
-use crate::harness::{Cluster, Flow, OPEN_LOOPBACK, raw, repo, wait_for, wait_until};
+use crate::harness::{Ask, Cluster, Flow, Haproxy, OPEN_LOOPBACK, raw, repo, wait_for, wait_until};
 
 const FLOW: &str = "guests/flow.wasm";
 const GUESTS: [&str; 4] = ["p2", "p3", "p2-whole", "p3-whole"];
@@ -139,6 +140,35 @@ fn a_failed_stream_never_looks_complete() {
                     .read_to_end();
             assert!(!answer.1 && answer.0 != b"xxxxx", "{answer:?}");
         }
+    }
+}
+
+#[test]
+fn a_stream_stays_broken_behind_haproxy() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    let haproxy = Haproxy::start(&cluster, |line| line.replace("fall 2", "fall 1000"));
+    for version in VERSIONS {
+        for (path, is_whole) in [("/events/2/50", true), ("/broken/2/50", false)] {
+            let ask = Ask::new(&haproxy.plain, "flow.default.localhost", path).version(version);
+            let mut flow = Flow::admitted(&ask, Flow::finish);
+            assert_eq!(flow.header("torpor-outcome"), "streaming");
+            assert_eq!(flow.read_to_end().1, is_whole, "{version:?}");
+        }
+    }
+}
+
+#[test]
+fn a_body_that_its_engine_gives_up_is_broken_though_its_last_flush_waits() {
+    const WARNING: &str = "Warning: JS event loop terminated without completing the request.\n";
+    let cluster = serving("");
+    for (guest, pieces) in
+        ["p2", "p2-whole"].into_iter().flat_map(|it| (1..12).map(move |n| (it, n)))
+    {
+        let ask = cluster.call(0, guest, &format!("/complain/{}", pieces << 16));
+        assert_eq!(ask.clone().post("other words").send().body.len(), pieces << 16);
+        let answer = ask.post(WARNING).once();
+        assert!(!answer.is_ok_and(|it| it.status == 200), "{guest} after {pieces} pieces");
     }
 }
 

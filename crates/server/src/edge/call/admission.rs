@@ -107,6 +107,7 @@ impl CallEdge {
         }
         call.request = request(head, bytes.len(), &slot.client)?;
         call.request.body = bytes;
+        let _trailers = self.add_trailers(&mut call, body)?;
         call.hash_ahead();
         if leaves_ahead {
             call.request.streams = Streams::Declined;
@@ -124,6 +125,17 @@ impl CallEdge {
         let (redirects, reply) =
             (fenced.redirects, keep(fenced.release(MachineTime(now())), place));
         Ended { reply, redirects, stream }
+    }
+
+    /// Returns the memory for those of a whole body, if it has any.
+    fn add_trailers(&self, call: &mut Call, body: &Body) -> Result<Option<Permit>, Problem> {
+        if body.trailers.is_empty() {
+            return Ok(None);
+        }
+        torpor_http::trailers::attach(&mut call.request.headers, &body.trailers)?;
+        let bytes = HEAD_COPIES * call.request.headers.text_bytes();
+        let claim = self.room.bodies.try_acquire(body.tenant(), bytes);
+        claim.map(Some).ok_or_else(|| no_room_for("headers"))
     }
 
     /// Memory for the head, to which the body will be added. None if the call's seat covers both.

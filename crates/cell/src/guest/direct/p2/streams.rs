@@ -87,7 +87,11 @@ impl Wasi {
     pub(super) fn room(&mut self, to: Out) -> Result<Option<usize>> {
         Ok(match self.table.get(to)? {
             Output::Console(_) => Some(CALL_BYTES_MAX),
-            Output::Body(sink) => sink.room(self.link.holding.write_bytes_max()),
+            Output::Body(sink) => {
+                let room = sink.room(self.link.holding.write_bytes_max());
+                self.link.answer.set_waits_for_room(room == Some(0));
+                room
+            }
             Output::Socket(stream) => {
                 stream.has_room().map(|it| if it { self.link.holding.write_bytes_max() } else { 0 })
             }
@@ -116,6 +120,9 @@ impl Wasi {
             }
         };
         ensure!(is_permitted(), "a write was over its permit");
+        if !bytes.is_empty() {
+            link.answer.set_stopped(false);
+        }
         Ok(match link.answer.unless_failed(sink.write(bytes)) {
             Some(Ok(())) | None => Ok(()),
             Some(Err(Refusal::Closed)) => Err(StreamError::Closed),

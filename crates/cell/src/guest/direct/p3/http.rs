@@ -17,7 +17,7 @@ use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::outbound::{self, Attempt, Head, Options, Outcome, Reply};
 use crate::guest::direct::table::{Handle, Own};
 use crate::guest::direct::types::{ErrorCode, Method, Scheme};
-use crate::guest::outgoing::DROPPED_UNSENT;
+use crate::guest::outgoing::{DROPPED_UNSENT, Sent};
 
 pub(in crate::guest::direct) struct Request {
     head: Head,
@@ -126,7 +126,7 @@ impl Wasi {
             Ok(attempt) => self.task.begin(Job::Fetch { attempt, subtask, address, delivery }),
             Err(code) => {
                 self.end_fetch(
-                    Outcome { reply: Err(code), is_early: false },
+                    Outcome { reply: Err(code), sent: Sent::Whole },
                     address,
                     delivery,
                     memory,

@@ -1,6 +1,7 @@
 //! The one task of a 0.3 call, and the host's jobs at the far ends of its pipes.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Poll;
 
 use torpor_model::Instant;
@@ -19,7 +20,7 @@ use crate::guest::direct::imports::{Import, imports};
 use crate::guest::direct::outbound::{Attempt, Outcome};
 use crate::guest::direct::table::Own;
 use crate::guest::direct::types::ErrorCode;
-use crate::guest::outgoing::{self, BODY_CHUNK_BYTES};
+use crate::guest::outgoing::{self, BODY_CHUNK_BYTES, Sent};
 
 #[derive(Default)]
 pub(in crate::guest::direct) struct Task {
@@ -43,6 +44,8 @@ pub(super) enum Job {
     Upload(Box<Sending>),
     /// Reads the guest's verdict on a body, and passes it on if the guest made that body itself.
     Verdict(HostEnd, Option<HostEnd>),
+    /// Tells the maker of a request whether its upload, which has outlasted the head of its answer, arrives.
+    Transmission(Arc<crate::guest::Stream>, HostEnd),
     Sleep(Instant, HostEnd),
     Fetch {
         attempt: Attempt,
@@ -114,7 +117,10 @@ impl Task {
         self.jobs.iter().any(|job| match job {
             Job::Feed(feed, _) => feed.source.stream.is_some(),
             Job::Upload(it) => it.feed.is_some() || it.sink.room(1) == Some(0),
-            other => matches!(other, Job::Spill(..) | Job::Sleep(..) | Job::Fetch { .. }),
+            other => matches!(
+                other,
+                Job::Spill(..) | Job::Transmission(..) | Job::Sleep(..) | Job::Fetch { .. }
+            ),
         })
     }
 
@@ -268,6 +274,11 @@ impl Wasi {
                     (_, reader, delivery) => return Ok(reader.map(|it| Job::Verdict(it, delivery))),
                 }
             }
+            Job::Transmission(upload, delivery) => match upload.transmission() {
+                Some(verdict) => pipes.fulfil(delivery, verdict, memory),
+                None if pipes.is_alone(&delivery) => pipes.release(delivery),
+                None => return Ok(Some(Job::Transmission(upload, delivery))),
+            },
             Job::Sleep(until, subtask) => {
                 if pipes.buffer_opposite(&subtask).is_some() && self.link.now() < until {
                     self.set_alarm(until);
@@ -294,14 +305,21 @@ impl Wasi {
 
     pub(super) fn end_fetch(
         &mut self,
-        Outcome { reply, is_early }: Outcome,
+        Outcome { reply, sent }: Outcome,
         address: u32,
         delivery: Option<HostEnd>,
         memory: &mut [u8],
     ) {
-        let early = ErrorCode::HttpProtocolError;
-        let transmission = outgoing::transmission(reply.as_ref().err(), is_early.then_some(early));
-        self.deliver(delivery, transmission, memory);
+        match (sent, delivery) {
+            (Sent::UnderWay(upload), Some(to)) => {
+                self.task.begin(Job::Transmission(upload, to));
+                self.set_alarm(Instant(0));
+            }
+            (sent, delivery) => {
+                let verdict = sent.verdict(reply.as_ref().err(), ErrorCode::HttpProtocolError);
+                self.deliver(delivery, verdict, memory);
+            }
+        }
         self.parcels.push((address, Box::new(reply.map(|it| Own(Box::new(Response::of(it)))))));
     }
 
@@ -334,7 +352,8 @@ impl Wasi {
                 Poll::Ready(Ok(Read::End(trailers))) => Ok(trailers),
                 Poll::Ready(Err(code)) => Err(code),
             };
-            if feed.source.stream.is_some() {
+            // A guest that was given the feed's trailers says itself how its body ends.
+            if ending.is_err() || (feed.source.stream.is_some() && feed.trailers.is_none()) {
                 sending.end = ending.clone();
             }
             feed.end(ending, &mut self.task.pipes, memory);

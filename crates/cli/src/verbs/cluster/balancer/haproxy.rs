@@ -23,6 +23,8 @@ struct Door {
     rule: &'static str,
     /// Lines that come before them.
     first: &'static str,
+    /// Lines that come before its choice of a backend.
+    exceptions: &'static str,
     host: &'static str,
     per_node_min: u64,
 }
@@ -33,6 +35,7 @@ const TLS: Door = Door {
     rule: "tcp-request content",
     first: "    tcp-request inspect-delay 10s
     tcp-request content accept unless { req.ssl_hello_type 1 }\n",
+    exceptions: "",
     host: "req.ssl_sni",
     per_node_min: CONNECTIONS_PER_NODE_MIN,
 };
@@ -41,7 +44,11 @@ const PLAIN: Door = Door {
     name: "plain",
     port: 80,
     rule: "http-request",
-    first: "",
+    first: "    # HTTP/2 is passed on untouched, as HAProxy 2.6 would give a broken stream a clean end.
+    mode tcp
+    tcp-request inspect-delay 30s
+    tcp-request content switch-mode http if { req.len ge 4 } !{ req.payload(0,4) -m str \"PRI \" }\n",
+    exceptions: "    use_backend tls-any unless { var(txn.all) -m found }\n",
     host: "req.hdr(host)",
     per_node_min: CALLS_PER_NODE_MIN,
 };
@@ -71,7 +78,7 @@ pub(super) fn configuration(map: &RoutingMap, servers: &[Server], ipv6: bool) ->
 
 impl Door {
     fn frontend(&self, sets: &Sets, members: u64, ipv6: bool) -> String {
-        let Door { name, port, rule, first, host, per_node_min } = self;
+        let Door { name, port, rule, first, exceptions, host, per_node_min } = self;
         let ipv6 = if ipv6 { format!("    bind [::]:{port} v6only\n") } else { String::new() };
         let (per_node, last) = (POSITIONS / members, POSITIONS - 1);
         let mut text = format!(
@@ -98,7 +105,7 @@ frontend {name} from {name}
     {rule} set-var(txn.spread) var(txn.most) if {{ var(txn.spread),sub(txn.most) -m int gt 0 }}
     {rule} set-var(txn.spread) int({POSITIONS}) if {{ var(txn.spread) -m int gt {POSITIONS} }}
     {rule} set-var(txn.position) rand({RANDOM_STEPS}),mul(txn.spread),div({RANDOM_STEPS}),add(txn.position),and({last}) if {{ var(txn.spread) -m int gt {per_node} }}
-"
+{exceptions}"
         );
         for (set, ranges) in sets.values().enumerate() {
             for (range, _) in ranges {
