@@ -26,6 +26,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::UncheckedResult | Bug::UncheckedRequest | Bug::UncheckedCommand => {
             Scenario::HiddenPause
         }
+        Bug::ClaimOnStaleRoute | Bug::LeapSparesEdge | Bug::LeapTimesOut => Scenario::HiddenPause,
+        Bug::OutliveClaim | Bug::OutliveTick => Scenario::GivenUp,
         Bug::StaleRouteShows | Bug::TrustStranger | Bug::RenewUnwatched => Scenario::HiddenPause,
         Bug::EndlessStreamFence
         | Bug::EndIsSuccess
@@ -161,6 +163,13 @@ mod planted_bugs_are_caught_where_a_rule_is_shared {
     caught!(EndlessStreamFence, (Scenario::Sites, Some(3)));
     caught!(EndlessUploadFence, (Scenario::Connections, Some(10)));
     caught!(CutUploadEnds, (Scenario::Connections, Some(10)));
+}
+
+/// A replay needs a second clock for its route, as well as for its ledger's lease.
+mod planted_bugs_are_caught_for_a_suspended_tenant {
+    use super::*;
+
+    caught!(UncheckedReplay, (Scenario::HiddenPause, Some(3)));
 }
 
 /// Bugs that have a scenario of their own, and that random faults must find too.

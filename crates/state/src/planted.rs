@@ -178,6 +178,16 @@ bugs! {
     BillTentative,
     /// A leader records the outcome that a claim carries, however late that comes.
     ClaimPastFence,
+    /// A leader takes a claim whose route lease has ended, and drops only its outcome.
+    ClaimOnStaleRoute,
+    /// A leap passes over the calls that are still in the edge.
+    LeapSparesEdge,
+    /// A call is out of time by a leap, although it came after the pause.
+    LeapTimesOut,
+    /// A guest whose key's claim has ended runs on until its next effect.
+    OutliveClaim,
+    /// The same for the claim of a tick.
+    OutliveTick,
     /// A claim confirms a run whose route lease has ended.
     ConfirmWithoutLease,
     /// A holder records a refusal, although an unanswered claim has carried its run's result.
@@ -212,9 +222,9 @@ bugs! {
     EarlyDomainChange,
     /// An entry counts a name lease from the answer's arrival.
     NameLeaseFromReceipt,
-    /// The last half of a name lease counts before any peer has checked the clock.
+    /// A name lease counts before any peer has checked the clock.
     UncheckedNameLease,
-    /// A call is dispatched although a leap has ended the name lease that it came in by.
+    /// Name leases outlast a leap, and a silence after which any peer may check the clock.
     NamePastLeap,
     /// An entry believes its edge about a domain's service, however long ago that looked it up.
     TrustEdgesName,

@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::sync::Barrier;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::certificates::Made;
 use crate::harness::process::{self, Signal};
 use crate::harness::{Ask, Cluster, Link, Network, OPEN_LOOPBACK, Origin, repo, run, wait_until};
-use crate::key_value::{CAPABLE, guest};
+use crate::key_value::{CAPABLE, STORES, guest};
 
 const PAUSED: usize = 2;
 /// The node's clock starts this far ahead of its cell hosts', which do not get the library.
@@ -131,5 +132,41 @@ fn a_node_whose_clock_stood_still_gives_a_domains_former_service_nothing() {
         let records = cluster.control(PAUSED, "S/hello/requests").send().json(200).to_string();
         assert!(!records.contains("/private"), "{records}");
         records.contains("/last")
+    });
+}
+
+#[test]
+fn a_node_whose_clock_stood_still_shows_a_revoked_token_no_later_value() {
+    const READERS: usize = 24;
+    const ENTRY: &str = "S/a/stores/default/keys/k";
+    let mut cluster = Cluster::start(3);
+    let lead = give_slipping_clock(&mut cluster);
+    cluster.deploy("a", CAPABLE, STORES);
+    let store =
+        |value| cluster.control(0, ENTRY).post(value).method("PUT").key(value).send().status;
+    assert!(store("before") < 300);
+    let issued = cluster.control(0, "/v1/tenants/default/tokens").post("{}").send().json(201);
+    let [id, token] = ["id", "token"].map(|it| issued[it].as_str().unwrap());
+    let all_read = &Barrier::new(READERS + 1);
+    thread::scope(|scope| {
+        for _ in 0..READERS {
+            let read = cluster.anonymous(PAUSED, ENTRY).token(token);
+            scope.spawn(move || {
+                let first = read.send();
+                all_read.wait();
+                assert_eq!(first.body, "before");
+                let answers = std::iter::repeat_with(|| read.send());
+                for answer in answers.take_while(|it| it.status != 401) {
+                    assert_ne!(answer.body, "afterwards");
+                }
+            });
+        }
+        all_read.wait();
+        assert_eq!(guest(&cluster, PAUSED, "a", "kv default open"), "done");
+        let stopped_at = stop(&cluster);
+        let revoke = cluster.control(0, &format!("/v1/tenants/default/tokens/{id}"));
+        revoke.method("DELETE").key("k").send().json(200);
+        assert!(store("afterwards") < 300);
+        go_on(&cluster, &lead, stopped_at);
     });
 }

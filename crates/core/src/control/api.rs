@@ -177,6 +177,8 @@ pub enum ControlRequest {
     /// A request that [changes](ControlRequest::changes) something, for as long as its token is good.
     UnderTokenLease {
         bearer: Bearer,
+        /// A pause of the machine after this counts toward its expiry.
+        arrived: MachineTime,
         /// All steps of one client's request have the same.
         expires: MachineTime,
         request: Box<ControlRequest>,

@@ -164,9 +164,11 @@ impl Control {
                 io.rpcs.token_leases.void_operators_before(serial);
                 reply(id, Ok(ControlReply::Authorized), io);
             }
-            ControlRequest::UnderTokenLease { bearer, expires, request } => {
+            ControlRequest::UnderTokenLease { bearer, arrived, expires, request } => {
+                let expires =
+                    io.peers.clock.reading_at(expires) - io.peers.clock.leapt_since(arrived);
                 assert!(request.changes(), "other requests do not end with `reply`");
-                match token_leases::open(id, bearer, io.peers.clock.reading_at(expires), io) {
+                match token_leases::open(id, bearer, expires, io) {
                     Ok(()) => self.greet(id, *request, io),
                     Err(problem) => reply(id, Err(problem), io),
                 }

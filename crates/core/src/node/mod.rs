@@ -364,7 +364,9 @@ impl Node {
         self.leases.sublessor.tick(io);
         self.leases.subleases.tick(io);
         self.cells.tick(io);
-        io.former_firings.unclaimed(io).into_iter().for_each(|id| self.entry.lose(id, io));
+        if !io.planted(Bug::OutliveTick) {
+            io.former_firings.unclaimed(io).into_iter().for_each(|id| self.entry.lose(id, io));
+        }
         renew_claims(io);
         self.control.tick(io);
         self.names.tick(io);

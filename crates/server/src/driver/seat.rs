@@ -2,6 +2,7 @@
 //!
 //! A control request's seat is also its room in the queue, so none is ever lost.
 
+use std::ops::Range;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 use torpor_core::control::{Bearer, ControlRequest};
@@ -28,6 +29,7 @@ pub(crate) struct ControlSeat<'a> {
     claim: Permit,
     /// None for what the edge asks by itself.
     pub bearer: Option<Bearer>,
+    arrived: Instant,
     /// No leader takes a change of the bearer's from then on.
     pub expires: Instant,
 }
@@ -37,12 +39,12 @@ pub(crate) struct Steps<'a> {
     inputs: &'a Inputs,
     tenant: Tenant,
     bearer: Option<Bearer>,
-    expires: Instant,
+    life: Range<Instant>,
 }
 
 impl<'a> Steps<'a> {
     pub fn seat(&self) -> Result<ControlSeat<'a>, Problem> {
-        self.inputs.bearers_seat(self.bearer.clone(), self.tenant.clone(), self.expires)
+        self.inputs.bearers_seat(self.bearer.clone(), self.tenant.clone(), self.life.clone())
     }
 
     pub async fn ask(&self, request: ControlRequest) -> ControlResult {
@@ -88,13 +90,20 @@ impl Inputs {
             inputs: self,
             claim: claim.ok_or_else(|| no_room_for("control requests"))?,
             bearer: None,
+            arrived: Instant::NEVER,
             expires: Instant::NEVER,
         })
     }
 
     pub fn lookup_seat(&self, tenant: Tenant) -> Result<ControlSeat<'_>, Problem> {
         let claim = self.lookup_seats.try_acquire(tenant, 1).ok_or(Overload::HostNames)?;
-        Ok(ControlSeat { inputs: self, claim, bearer: None, expires: Instant::NEVER })
+        Ok(ControlSeat {
+            inputs: self,
+            claim,
+            bearer: None,
+            arrived: Instant::NEVER,
+            expires: Instant::NEVER,
+        })
     }
 
     /// For a request of `bearer` about what `owner` has. The operator falls back on its own share.
@@ -102,20 +111,20 @@ impl Inputs {
         &self,
         bearer: Option<Bearer>,
         owner: Tenant,
-        expires: Instant,
+        Range { start: arrived, end: expires }: Range<Instant>,
     ) -> Result<ControlSeat<'_>, Problem> {
         let seat = match self.control_seat(owner) {
             Err(_) if matches!(bearer, Some(Bearer::Operator { .. })) => self.control_seat(None),
             seat => seat,
         };
-        Ok(ControlSeat { bearer, expires, ..seat? })
+        Ok(ControlSeat { bearer, arrived, expires, ..seat? })
     }
 }
 
 impl<'a> ControlSeat<'a> {
     pub fn steps(&self) -> Steps<'a> {
-        let ControlSeat { inputs, expires, .. } = *self;
-        Steps { inputs, tenant: self.tenant(), bearer: self.bearer.clone(), expires }
+        let ControlSeat { inputs, arrived, expires, .. } = *self;
+        Steps { inputs, tenant: self.tenant(), bearer: self.bearer.clone(), life: arrived..expires }
     }
 
     pub fn tenant(&self) -> Tenant {
@@ -124,11 +133,12 @@ impl<'a> ControlSeat<'a> {
 
     /// `bundle` is the code of an upload.
     pub async fn ask(self, request: ControlRequest, bundle: Option<Bundle>) -> ControlResult {
-        let (ControlSeat { inputs, claim, bearer, expires }, (answer, reply)) =
+        let (ControlSeat { inputs, claim, bearer, arrived, expires }, (answer, reply)) =
             (self, oneshot::channel());
         let request = match bearer.filter(|_| request.changes()) {
             Some(bearer) => ControlRequest::UnderTokenLease {
                 bearer,
+                arrived: MachineTime(arrived),
                 expires: MachineTime(expires),
                 request: request.into(),
             },
@@ -222,7 +232,8 @@ mod tests {
         let (inputs, _inbox) = inputs();
         let seat = |number| inputs.control_seat(Some(format!("t{number}").parse().unwrap())).ok();
         let taken: Vec<_> = (0..).map_while(seat).collect();
-        let rollback = |bearer| inputs.bearers_seat(bearer, "acme".parse().ok(), now()).is_ok();
+        let rollback =
+            |bearer| inputs.bearers_seat(bearer, "acme".parse().ok(), now()..now()).is_ok();
         assert!(rollback(Some(Bearer::Operator { serial: 0 })) && !rollback(None));
         let operators: Vec<_> = std::iter::from_fn(|| inputs.control_seat(None).ok()).collect();
         assert!(operators.len() > 16);

@@ -50,8 +50,14 @@ impl World {
         let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
         self.clients.requests.insert(id, open);
         if let Some(bearer) = bearer {
-            let expires = MachineTime(self.clock(entry) + CHANGE_WITHIN);
-            request = ControlRequest::UnderTokenLease { bearer, expires, request: request.into() };
+            let arrived = MachineTime(self.clock(entry));
+            let expires = MachineTime(arrived.0 + CHANGE_WITHIN);
+            request = ControlRequest::UnderTokenLease {
+                bearer,
+                arrived,
+                expires,
+                request: request.into(),
+            };
         }
         self.tell(entry, Event::Control { id, request });
     }

@@ -35,6 +35,7 @@ pub fn play(world: &mut World) -> Script {
         deletion,
         late_binding,
         faults,
+        new_peers,
         next_owner,
     ];
     for scene in scenes {
@@ -134,6 +135,26 @@ fn move_during_pause(
         );
     }
     domain.visit(world, entry);
+    Ok(())
+}
+
+/// Every peer restarts during the pause, so none can tell how long that was. The name lease outlasts the route lease.
+fn new_peers(world: &mut World, domain: &Domain, [first, next]: &[ServiceId; 2]) -> Script {
+    let (entry, span) = (other_than(world, &[]), secs(15));
+    domain.visit(world, entry);
+    world.run_for(ms(200));
+    let thaw_at = world.now + span;
+    world.strike(Fault::HiddenPause, entry, span);
+    let (from, to) = (world.nodes().collect(), [entry].into());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, span);
+    let other = other_than(world, &[entry]);
+    domain.bind(world, Some(other), next)?;
+    world.nodes().filter(|it| *it != entry).for_each(|peer| world.stop(peer, ms(100)));
+    world.run_for(thaw_at - world.now);
+    for _ in 0..40 {
+        domain.call(world, entry, CallDraft::plain(first));
+        world.run_for(NAME_LEASE / 40);
+    }
     Ok(())
 }
 

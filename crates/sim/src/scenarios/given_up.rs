@@ -16,6 +16,7 @@ use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
+use crate::observer::{Actor, Purpose};
 use crate::schedules::add_schedule;
 use crate::world::{Script, World, failure};
 
@@ -69,7 +70,34 @@ pub fn play(world: &mut World) -> Script {
     world.run_for(LIFE + LEASE);
     commit_slowly(world, &replicas, &service);
     lose_ledger(world, &service, &writer)?;
-    lose_leader(world, &service)
+    lose_leader(world, &service, "/sleep/4500/data")?;
+    lose_idle_guests(world, &service)
+}
+
+/// Guests that only wait, as on a database, lose their claims.
+fn lose_idle_guests(world: &mut World, service: &ServiceId) -> Script {
+    const IDLER: &str = "/sleep/25000";
+    let expect_guests = |world: &mut World, most: usize| {
+        let busy: u64 = world.nodes().filter_map(|it| Some(world.status(it)?.cells.busy)).sum();
+        let detail = format!("{busy} guests run, and at most {most} have claims");
+        if busy as usize <= most { Ok(()) } else { Err(failure("OutlivedClaim", detail)) }
+    };
+    world.wait_for("free cells", secs(30), |it| it.busy_node().is_none().then_some(()))?;
+    world.wait_until_ready()?;
+    lose_ledger(world, service, IDLER)?;
+    expect_guests(world, 0)?;
+    let began = world.now;
+    lose_leader(world, service, &format!("{IDLER}/data"))?;
+    world.run_for(LEASE);
+    let is_open = |record: &&Record| {
+        let Record::FiringRun(run) = record else { return false };
+        let (purpose, started) = (Purpose::of_firing(run), run.start);
+        let actor = Actor { purpose, started, responds: started };
+        started > began && world.observer.effects.failed_at(&actor).is_none()
+    };
+    expect_guests(world, world.history.iter().filter(is_open).count())?;
+    world.run_for(secs(25));
+    Ok(())
 }
 
 fn call_all(world: &mut World, entry: NodeId, draft: CallDraft) {
@@ -171,8 +199,8 @@ fn lose_ledger(world: &mut World, service: &ServiceId, writer: &str) -> Script {
 }
 
 /// A leader loses its shard's log, and still reaches the holders of its firings.
-fn lose_leader(world: &mut World, service: &ServiceId) -> Script {
-    schedule(world, service, "/sleep/4500/data", GUESTS)?;
+fn lose_leader(world: &mut World, service: &ServiceId, path: &str) -> Script {
+    schedule(world, service, path, GUESTS)?;
     let shard = world.shard_of(service);
     let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(shard))?;
     let (from, to) = ([leader].into(), world.nodes().filter(|it| *it != leader).collect());
@@ -195,8 +223,10 @@ fn schedule(world: &mut World, service: &ServiceId, path: &str, count: usize) ->
         let path = path.replace("/data", &format!("/{number}/data"));
         add_schedule(Schedule::new("* * * * * *".parse().expect("it is valid"), &path), revision);
     }
+    let earlier = world.history.len();
     world.deploy_draft(service, None, (upload, change))?;
-    let has_fired = |it: &mut World| it.history.iter().any(|it| matches!(it, Record::FiringRun(_)));
+    let has_fired =
+        |it: &mut World| it.history[earlier..].iter().any(|it| matches!(it, Record::FiringRun(_)));
     world.wait_for("a firing", secs(5), |world| has_fired(world).then_some(()))
 }
 

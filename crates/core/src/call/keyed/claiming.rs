@@ -160,11 +160,7 @@ impl Keyed {
             begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
-        // The fence would hide these bugs in the guards behind it.
-        let is_unfenced = begin.recorded.is_none()
-            && (io.planted(Bug::ConfirmWithoutLease) || io.planted(Bug::RefuseWhatMayCount));
-        let guard =
-            Guard::Fence(if is_unfenced { Instant::NEVER } else { fence.unwrap_or_default() });
+        let guard = Guard::Fence(fence.unwrap_or_default());
         call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest(), io);
         call.stage = Stage::Claiming(claimant);
         self.wait(call, io);

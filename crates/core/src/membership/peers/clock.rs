@@ -148,12 +148,16 @@ impl Clock {
 
     /// How far it has leapt since the machine's clock read `time`. What arrived then may be so much older than it seems.
     pub fn leapt_since(&self, time: MachineTime) -> Duration {
-        self.leaps.since(time)
+        if self.planted.has(Bug::LeapSparesEdge) { Duration::ZERO } else { self.leaps.since(time) }
     }
 
     /// By how much leaps may overstate the age of what `arrived` then.
     pub fn doubt_of_age(&self, arrived: Instant) -> Duration {
-        self.leaps.around(arrived)
+        if self.planted.has(Bug::LeapTimesOut) {
+            Duration::ZERO
+        } else {
+            self.leaps.around(arrived)
+        }
     }
 
     /// A call whose age is in doubt is stopped at its earliest deadline. It is lost then, and not out of time.

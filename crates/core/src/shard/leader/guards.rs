@@ -20,7 +20,13 @@ impl Leader {
         match (command, guard) {
             (Command::Begin(begin), guard) => {
                 let is_in_time = matches!(guard, Guard::Fence(fence) if io.now < fence);
-                if !is_in_time && !io.planted(Bug::ClaimPastFence) {
+                // The fence would hide the first two, which are in guards behind it.
+                if io.planted(Bug::ConfirmWithoutLease)
+                    || io.planted(Bug::RefuseWhatMayCount)
+                    || io.planted(Bug::ClaimOnStaleRoute)
+                {
+                    begin.recorded.take_if(|_| !is_in_time);
+                } else if !is_in_time && !io.planted(Bug::ClaimPastFence) {
                     let detail = "the claim reached the ledger after its route lease had ended";
                     return Err(Code::RouteUnavailable.because(detail));
                 }

@@ -28,7 +28,7 @@ mod vitals;
 mod watch;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http::header::{ALLOW, WWW_AUTHENTICATE};
@@ -36,7 +36,6 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use serde::Serialize;
 use serde_json::json;
-use torpor_core::config::LEASE;
 use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
@@ -125,7 +124,6 @@ impl ControlEdge {
         if !head.method.is_safe() {
             expiry::check(expires)?;
         }
-        let began = Instant::now();
         // These and the metrics need no seat, so that an overloaded node can still be watched.
         let (bearer, mut route) = match route {
             Ok(Route::Health) => return Ok(self.health()),
@@ -152,7 +150,7 @@ impl ControlEdge {
                 let seat = self.inputs.bearers_seat(
                     Some(bearer.clone()),
                     route.owner().cloned(),
-                    expires,
+                    body.arrival.earliest..expires,
                 )?;
                 let takes_turns = head.method.is_safe() && route.reads_records();
                 let shard = route.home().map(|hash| self.watched.links.map().shard_of(hash));
@@ -165,9 +163,8 @@ impl ControlEdge {
                 }
             }
         };
-        // A revocation is not acknowledged until a lease after the last check.
-        let may_be_void = matches!(bearer, Bearer::Operator { .. }) || began.elapsed() >= LEASE;
-        if only_reads && may_be_void {
+        // No clock here can tell that the first check is recent.
+        if only_reads {
             self.confirm(&bearer).await?;
         }
         answer

@@ -343,7 +343,7 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
-        if !io.planted(Bug::ActWithoutClaim) {
+        if !io.planted(Bug::ActWithoutClaim) && !io.planted(Bug::OutliveClaim) {
             self.stop_unclaimed(io);
         }
         let tenants = self.queue.tenants().map(|it| it.0).chain(self.files.tenants.holders());
