@@ -161,6 +161,7 @@ fn serve(
         control.handle(),
     )?);
     control.spawn(code.clone().watch(inputs.clone()));
+    NoticeBoard::set_room_aside(&config.data);
     let notices = NoticeBoard::open(keyring.clone(), &[&config.credentials, &config.data]);
     let map = opened.recovered.map.clone().unwrap_or_else(|| credentials.charter.map.clone());
     let links = inside(&peers, || {

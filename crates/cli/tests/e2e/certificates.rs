@@ -240,3 +240,21 @@ fn an_authority_that_asks_for_an_endless_wait_fails_only_its_order() {
     });
     cluster.assert_hello(0..1, 1, "hi");
 }
+
+#[test]
+fn a_certificate_whose_key_could_not_be_opened_is_shown_once_it_is_uploaded_again() {
+    let (mut cluster, made) = (Cluster::start(1), Made::new(DOMAIN));
+    made.put(&cluster, DOMAIN, &cluster.file.token).ok();
+    for file in
+        files_under(&cluster.path(".torpor")).iter().filter(|it| it.ends_with("secrets.key"))
+    {
+        fs::write(file, format!("torpor-secrets-1:{}", "7".repeat(64))).unwrap();
+    }
+    cluster.power_cut();
+    wait_until("the node to try the old key", || {
+        assert!(!made.is_shown(&cluster, 0, DOMAIN));
+        fs::read_to_string(cluster.path("restarted-0.log")).unwrap().contains("CertificateUnusable")
+    });
+    made.put(&cluster, DOMAIN, &cluster.file.token).ok();
+    wait_until("the certificate", || made.is_shown(&cluster, 0, DOMAIN));
+}

@@ -309,3 +309,46 @@ fn an_outcome_that_a_cut_off_leader_never_committed_is_not_replayed() {
         answer.problem(502, "lease_lost");
     }
 }
+
+/// All its nodes lose their data, and are started again.
+fn emptied(cluster: &mut Cluster) {
+    for node in cluster.nodes() {
+        cluster.kill(node);
+    }
+    for node in cluster.nodes() {
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+        start_again(cluster, node);
+    }
+}
+
+#[test]
+fn a_notice_that_could_not_be_written_is_stored_once_it_can_be() {
+    let mut cluster = Cluster::start(1);
+    emptied(&mut cluster);
+    let path = cluster.data(0).join("notices-1.json");
+    fs::create_dir(&path).unwrap();
+    recover(&cluster, &["--empty"]);
+    fs::remove_dir(&path).unwrap();
+    wait_until("the notice to be stored", || path.is_file());
+}
+
+#[test]
+fn a_damaged_backup_seeds_no_shard() {
+    let mut cluster = Cluster::start(3);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    emptied(&mut cluster);
+    recover(&cluster, &["--from-backup"]);
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    let seed = |node: usize| {
+        let file = format!(".torpor/n{}.toml", node + 1);
+        cluster.cli(&["node", "seed", "saved", "--json", "--config", &file])
+    };
+    let files = crate::harness::files_under(&cluster.path("saved"));
+    let last = files.iter().find(|it| it.ends_with("2")).unwrap();
+    let whole = fs::read(last).unwrap();
+    fs::write(last, "damaged").unwrap();
+    cluster.nodes().for_each(|node| assert_eq!(seed(node).code, Some(1)));
+    fs::write(last, whole).unwrap();
+    let seeded = cluster.nodes().map(seed).filter(|it| it.code == Some(0));
+    assert_eq!(seeded.map(|it| it.json()["shards"].as_array().unwrap().len()).sum::<usize>(), 3);
+}

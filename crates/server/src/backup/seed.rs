@@ -16,7 +16,8 @@ use crate::setup::memory::Memory;
 
 impl Restoring {
     /// Returns the shards. Only those that are sealed and empty are touched, so nothing is overwritten.
-    pub fn seed(&self, config: &NodeConfig) -> anyhow::Result<Vec<u32>> {
+    /// `planted` is called after each.
+    pub fn seed(&self, config: &NodeConfig, planted: impl Fn()) -> anyhow::Result<Vec<u32>> {
         let Credentials { charter, node, .. } =
             Credentials::load(&config.credentials, &config.name)?;
         ensure!(charter.cluster_id == self.manifest.cluster, "the backup is of another cluster");
@@ -31,8 +32,10 @@ impl Restoring {
         });
         let advice = "run `torpor cluster recover --from-backup` first";
         ensure!(!waiting.is_empty(), "no shard waits for a backup on {}: {advice}", config.name);
+        self.check(true)?;
         for &group in &waiting {
             self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
+            planted();
         }
         Ok(waiting.into_iter().map(|group| group.number()).collect())
     }

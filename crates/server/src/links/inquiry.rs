@@ -34,6 +34,7 @@ use crate::setup::notices::{Known, ShownBy};
 /// The first byte of an inquiry. That of TLS is 0x16.
 pub(super) const INQUIRY: u8 = b'N';
 const PAUSE: Duration = Duration::from_secs(2);
+const STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Members are asked in turns, so that a large cluster that has lost many does little more.
 const ASKED_AT_ONCE: usize = 2;
 const INQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
@@ -215,9 +216,18 @@ impl Links {
     }
 
     pub(super) async fn pass_notices_on(self: Arc<Self>, mut known: watch::Receiver<Arc<Known>>) {
-        while known.changed().await.is_ok() {
-            let notices = known.borrow_and_update().notices.clone();
-            self.inputs.complete(Event::Notices(notices)).await;
+        loop {
+            tokio::select! {
+                Ok(()) = known.changed() => {
+                    let notices = known.borrow_and_update().notices.clone();
+                    self.inputs.complete(Event::Notices(notices)).await;
+                }
+                () = tokio::time::sleep(STORE_AGAIN_AFTER), if !self.notices.is_stored() => {
+                    let notices = self.notices.clone();
+                    self.files.run(move || notices.store_again()).await;
+                }
+                else => return,
+            }
         }
     }
 }

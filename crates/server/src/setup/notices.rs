@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -19,9 +20,13 @@ use super::credentials::{Charter, read_file};
 use super::founding::CHARTER_FILE;
 use super::keyring::Keyring;
 use super::rotation::every_authority;
-use crate::durable::write_durably;
+use crate::durable::{folder_of, sync_folder, write_durably};
+use crate::log::Throttle;
 
 const FILE: &str = "notices-1.json";
+/// It lies beside that file, and gives its room up to it on a full disk.
+const SPARE_EXTENSION: &str = "spare";
+const SPARE_BYTES: usize = 32 << 10;
 /// One by each authority that a folder of secrets can hold.
 const SIGNATURES_MAX: usize = 3;
 
@@ -96,6 +101,7 @@ pub(crate) struct NoticeBoard {
     known: watch::Sender<Arc<Known>>,
     /// Held for a whole update. Readers of `known` never wait for the disk.
     paths: Mutex<Vec<PathBuf>>,
+    is_stored: AtomicBool,
 }
 
 impl NoticeBoard {
@@ -109,11 +115,28 @@ impl NoticeBoard {
         };
         let (copies, mut known) = (Vec::from_iter(paths.iter().map(read)), Known::default());
         copies.iter().flatten().for_each(|signed| known.add(signed.clone()));
-        if copies.iter().any(|copy| copy.len() < known.signed.len()) {
-            store(&keyring.cluster, &known, &paths);
-        }
+        let is_stored = copies.iter().all(|copy| copy.len() == known.signed.len())
+            || store(&keyring.cluster, &known, &paths);
         let (known, paths) = (watch::Sender::new(Arc::new(known)), paths.into());
-        Arc::new(NoticeBoard { keyring, known, paths })
+        Arc::new(NoticeBoard { keyring, known, paths, is_stored: is_stored.into() })
+    }
+
+    /// A disk that is full already gets its spare at a later start.
+    pub fn set_room_aside(folder: &Path) {
+        let path = folder.join(FILE).with_extension(SPARE_EXTENSION);
+        if !path.exists() {
+            let _is_full = write_durably(&path, &super::token::random::<SPARE_BYTES>());
+        }
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.is_stored.load(Relaxed)
+    }
+
+    /// Waits for the disk.
+    pub fn store_again(&self) {
+        let paths = self.paths.lock().expect("a panic ends the process");
+        self.is_stored.store(store(&self.keyring.cluster, &self.known(), &paths), Relaxed);
     }
 
     pub fn known(&self) -> Arc<Known> {
@@ -152,22 +175,31 @@ impl NoticeBoard {
             signed.signatures.truncate(SIGNATURES_MAX);
             known.add(signed);
         }
-        store(&self.keyring.cluster, &known, &paths);
+        self.is_stored.store(store(&self.keyring.cluster, &known, &paths), Relaxed);
         self.known.send_replace(known.into());
     }
 }
 
-/// A node heeds a notice even if its disk is full.
-fn store(cluster: &Name, known: &Known, paths: &[PathBuf]) {
+/// A node heeds a notice even if its disk is full. Says whether all copies are written.
+fn store(cluster: &Name, known: &Known, paths: &[PathBuf]) -> bool {
+    static FAILURES: Throttle = Throttle::new();
     let notices = known.all();
     let stored = Stored { checksum: checksum(cluster, &notices), notices };
     let bytes = serde_json::to_vec_pretty(&stored).expect("it encodes");
-    for path in paths {
-        if let Err(cause) = write_durably(path, &bytes) {
+    let fails = |path: &&PathBuf| {
+        let written = write_durably(path, &bytes).or_else(|cause| {
+            std::fs::remove_file(path.with_extension(SPARE_EXTENSION)).map_err(|_| cause)?;
+            sync_folder(folder_of(path)).and_then(|()| write_durably(path, &bytes))
+        });
+        if let Err(cause) = &written
+            && FAILURES.passes()
+        {
             let path = path.display();
             tracing::warn!(event = "NoticeUnsaved", %path, %cause, "cannot keep a recovery's notice there");
         }
-    }
+        written.is_err()
+    };
+    paths.iter().filter(fails).count() == 0
 }
 
 #[cfg(test)]

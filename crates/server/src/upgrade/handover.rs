@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -60,8 +60,12 @@ pub(super) fn has_taken_over() -> bool {
     std::env::var_os(INSTALLED_VARIABLE).is_some()
 }
 
+/// It is read once, as Linux gives a file another name once that has been replaced.
 pub(super) fn installed() -> io::Result<PathBuf> {
-    std::env::var_os(INSTALLED_VARIABLE).map_or_else(std::env::current_exe, |it| Ok(it.into()))
+    static PATH: OnceLock<PathBuf> = OnceLock::new();
+    let named = std::env::var_os(INSTALLED_VARIABLE).map(|it| Ok(it.into()));
+    let present = named.unwrap_or_else(std::env::current_exe)?;
+    Ok(PATH.get_or_init(|| present).clone())
 }
 
 impl Sockets {

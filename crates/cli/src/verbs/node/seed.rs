@@ -28,7 +28,14 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, number, config, keys_may_repeat } = arguments;
     let (backup, config) = (Restoring::open(&backup, number, None)?, NodeConfig::load(&config)?);
     judge_age(&backup, keys_may_repeat)?;
-    let (shards, started_unix_ms) = (backup.seed(&config)?, backup.manifest.started_unix_ms);
+    let planted = || {
+        exit::took_effect(format_args!(
+            "Some shards have the data of backup {}. Run the command again for any that still wait.",
+            backup.number
+        ))
+    };
+    let (shards, started_unix_ms) =
+        (backup.seed(&config, planted)?, backup.manifest.started_unix_ms);
     let text = format!(
         "Gave {} the data of {} shards from backup {}, as of {}.\nStart it, and run `torpor cluster recover` again.",
         config.name,
@@ -36,7 +43,6 @@ pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
         backup.number,
         output::time(started_unix_ms),
     );
-    exit::took_effect(&text);
     let value = serde_json::json!({"shards": shards, "number": backup.number, "started_unix_ms": started_unix_ms});
     output::result(settings.json, &value, text)
 }

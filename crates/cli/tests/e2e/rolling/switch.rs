@@ -358,3 +358,31 @@ fn a_signal_as_the_next_program_starts_stops_the_node_once_waiting_calls_are_ans
     process::wait_gone(&[pid]);
     assert!(fs::read_to_string(log).unwrap().contains("with all its work done"));
 }
+
+#[test]
+fn a_node_whose_program_was_replaced_finds_the_next_one_beside_it() {
+    let mut cluster = Cluster::start(1);
+    let file = cluster.file.nodes[0].command.last().unwrap().clone();
+    let plain = fs::read(&file).unwrap();
+    install_next(&cluster);
+    fs::write(file, plain).unwrap();
+    let installed = cluster.path("torpor");
+    fs::hard_link(cluster.path("torpor.next"), &installed).unwrap();
+    cluster.file.nodes[0].command[0] = installed.display().to_string();
+    cluster.power_cut();
+    fs::remove_file(installed).unwrap();
+    assert!(cluster.cli(&["cluster", "upgrade", "--prepare"]).ok().contains("already"));
+}
+
+#[test]
+fn known_issue_a_late_repeat_of_a_switch_takes_the_cluster_back() {
+    let cluster = Cluster::start(1);
+    let [_, next] = install_next(&cluster);
+    let switch = cluster.control(0, "/v1/cluster/upgrade").key("k").post(r#"{"step":"switch"}"#);
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    let first = switch.send().json(200);
+    wait_running(&cluster, &[0], &next);
+    cluster.cli(&["cluster", "upgrade", "--back", "--prepare"]).ok();
+    let repeat = switch.send().json(200);
+    torpor_check::expect_failure("a step has no receipt", || assert_eq!(repeat, first));
+}
