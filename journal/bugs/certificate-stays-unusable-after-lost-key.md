@@ -6,8 +6,8 @@
 
 **Cause.** The node cached its failure to open the key under the chain's digest, which a new upload keeps.
 
-**Fix.** That failure lasts only for a name's lease.
+**Fix.** That failure is not kept.
 
-**Cost.** Such a certificate is fetched and logged every 4 s while clients ask for it.
+**Cost.** Such a certificate is fetched for each handshake.
 
 **Test.** `a_certificate_whose_key_could_not_be_opened_is_shown_once_it_is_uploaded_again`.

@@ -4,14 +4,14 @@
 
 **How it showed.** 2,000 heads with no bodies, each for another invented name, had all of a real tenant's calls refused.
 
-**Cause.** Shares go by the name in the host, and a small body was awaited before anything found out that the name does not exist.
+**Cause.** Shares go by the name in the host, and a call held its seat and its room for as long as its client withheld the body.
 
-**Fix.** The edge remembers the tenants for which it has seen a generation, in a fixed table with no lock (`edge/call/known.rs`). For any other it asks the cluster, once half of the seats or of the room is taken, or a body is 50 ms late. Those questions share one bound. Spans without a generation have one share.
+**Fix.** A call that waits for its body gives its seat back. All such calls together get one tenant's share of the room, whatever their names. Beyond it the stalest give way, unless their tenant holds little (`edge/call/awaited.rs`). Spans without a generation have one share.
 
-**Not taken.** One share for all unknown names at all times would hold every dormant tenant too, and one tenant's first burst of long calls would shut those out.
+**First try.** The edge remembered the tenants that it had seen, and asked a shard's leader about any other once the node was half full. That passed the script, and a new tester broke it in three ways within minutes. A dormant tenant's first call now needed a leader, a flood filled the queue of questions, and six real tenants' names shut the node as well as invented ones had. Whether a name exists was the wrong question.
 
-**Left.** The pace of large keyed bodies and a connection's turn to read still go by the name. They hold nothing.
+**Cost.** A call whose body comes after its head takes a lock for each piece, and can be refused for lack of a seat once its body has come.
 
-**Cost.** One hash for each call. On a crowded node, a tenant's first call waits for a round trip to its shard's leader.
+**Left.** A call to an invented name has a share of its own while it waits for a shard that is down, for up to 2 s. The pace of large keyed bodies and a connection's share still go by the name.
 
-**Test.** `invented_tenants_that_withhold_their_bodies_hold_nothing`, `invented_tenants_have_one_share_of_the_room_for_spans`. The first replaces an expected failure that took seats below the edge.
+**Test.** `bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others`, which replaces an expected failure that took seats below the edge. `invented_tenants_have_one_share_of_the_room_for_spans`.

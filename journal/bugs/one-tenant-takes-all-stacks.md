@@ -6,10 +6,10 @@
 
 **Cause.** The compiler counted only instances with a core module, and nothing counted a call's stacks as it ran.
 
-**Fix.** A call that asks for a seventh stack traps. Wasmtime's pool has no hook for that, so for components that run in it the compiler also counts instances that only pass calls on.
+**Fix.** A call that asks for a seventh stack traps. Wasmtime's pool has no hook for that, so a component with over four instances that could block does not run in it.
 
 **First try.** We refused all such uploads. That relies on our having found every way to block, and it refuses harmless compositions that 0.4.0 ran.
 
 **Cost.** One small allocation for each call.
 
-**Test.** `a_call_gets_no_more_stacks_than_its_cell_has`, and two cases of `each_refusal_names_its_cause`.
+**Test.** `a_call_gets_no_more_stacks_than_its_cell_has`.

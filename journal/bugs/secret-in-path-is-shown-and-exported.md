@@ -10,7 +10,9 @@
 
 **Not taken.** The holder could return a masked path with its reply. That misses refusals, replays and calls whose clients left, and adds work to each call.
 
-**Left.** A secret is no longer hidden once all its generations are pruned, nor in spans after eight more generations.
+**First try.** It read one page of the history, and masked before it decoded. A new tester found a secret beyond that page, one that a secret `0` unmasked by breaking `%20`, and a forged row by `%0A`.
+
+**Left.** A former secret is no longer hidden once all its generations are pruned, or are over 1,000 back.
 
 **Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
 

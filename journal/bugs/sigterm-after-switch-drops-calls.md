@@ -8,7 +8,7 @@
 
 **Fix.** A node has no handler any more. All its threads hold both signals back, and it reads them from a `signalfd`. An unread one survives the `exec`, so the two checks before it are gone. In a plain start, one thread lets them through until the node listens.
 
-**Nearly missed.** 0.4.0 would inherit the mask on the way back, and never see a signal again. So the signals are let through before its `exec`. The switch from 0.4.0 keeps the gap, up to the new program's first instructions.
+**Nearly missed.** 0.4.0 would inherit the mask on the way back, and never see a signal again. So the signals are let through before its `exec`. A new tester showed that a signal from the pause then killed the node. Such a node now hands over to its own program, which answers and stops. Only the tester's script covers that, as it needs the real 0.4.0. The switch from 0.4.0 keeps the gap, up to the new program's first instructions.
 
 **Cost.** None.
 

@@ -6,7 +6,9 @@
 
 **Cause.** A connection grows by 96 KiB once its socket is full, which is after its share was checked. One with a running stream was never a candidate for eviction.
 
-**Fix.** A connection whose socket is full is a candidate. The tenant that holds most loses first.
+**Fix.** Where such connections fill the listener by themselves, those of the tenant that holds most are closed.
+
+**First try.** They were candidates like any other. A new tester then had a real tenant's downloads cut by uploads that trickled under invented names.
 
 **Not taken.** Charging each stream for a full socket before its head leaves would cut the number of idle event streams to a fifth.
 

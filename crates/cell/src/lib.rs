@@ -37,7 +37,9 @@ pub use baseline::CpuBaseline;
 pub use child::ChildCommand;
 pub use clock::now;
 pub use combining_lock::CombiningLock;
-pub use compiler::{Allowance, Compiled, Compiler, CompilerConfig, Source, compiler_main};
+pub use compiler::{
+    Allowance, Compiled, Compiler, CompilerConfig, Source, check_new_upload, compiler_main,
+};
 pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};
 pub use guest::{Mask, check_warnings_show, upload_warnings};

@@ -5,17 +5,19 @@
 
 use std::time::Duration;
 
-use percent_encoding::percent_decode_str;
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use torpor_cell::Mask;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::telemetry::calls::TEXT_BYTES_MAX;
 use torpor_model::activation::Secrets;
 use torpor_model::secret::SecretKey;
-use torpor_model::{Code, Generation, ServiceId};
+use torpor_model::{Code, Generation, GenerationRecord, ServiceId};
 
 use crate::driver::Inputs;
 
+const GENERATIONS_MAX: usize = 1000;
 const READ_TIME_MAX: Duration = Duration::from_secs(5);
+const ESCAPED: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
 /// In place of a path whose service's secrets could not be read.
 pub(crate) const UNKNOWN: &str = "[unknown]";
 
@@ -27,26 +29,18 @@ pub(crate) struct PathMask {
 }
 
 impl PathMask {
-    /// For the secrets of the service's last so many `generations`, as a client may still send a former one.
+    /// For the secrets of the service's last generations, as a client may still send a former one.
     pub async fn read(
         service: &ServiceId,
-        generations: usize,
         inputs: &Inputs,
         key: Option<&SecretKey>,
     ) -> Option<PathMask> {
-        let request =
-            ControlRequest::History { service: service.clone(), after: None, limit: generations };
-        let seat = inputs.control_seat(Some(service.tenant.clone())).ok()?;
-        let records =
-            match tokio::time::timeout(READ_TIME_MAX, seat.ask(request, None)).await.ok()? {
-                Ok(ControlReply::History(page)) => page.items,
-                Err(problem) if problem.code == Code::ServiceNotFound => Vec::new(),
-                _ => return None,
-            };
+        let read = tokio::time::timeout(READ_TIME_MAX, history(service, inputs));
+        let records = read.await.ok()??;
         let mut all = Secrets::default();
         for revision in records.iter().flat_map(|it| &it.release).flat_map(|it| it.revisions()) {
             let values = revision.secrets.open(key, service).ok()?.0.into_values();
-            all.0.extend(values.map(|value| (value.clone(), value)));
+            all.0.extend(values.flat_map(|it| [decode(&it), it]).map(|it| (it.clone(), it)));
         }
         Some(PathMask {
             mask: Mask::new(&all),
@@ -57,11 +51,40 @@ impl PathMask {
 
     pub fn hide(&self, path: &str) -> String {
         let is_whole = path.len() + char::MAX_LEN_UTF8 <= TEXT_BYTES_MAX;
-        let hidden = self.mask.line(path, is_whole);
         // The cut may have split an escape.
-        let end = hidden.rfind('%').filter(|at| !is_whole && at + 3 > hidden.len());
-        let decoded =
-            percent_decode_str(&hidden[..end.unwrap_or(hidden.len())]).decode_utf8_lossy();
-        Some(self.mask.line(&decoded, is_whole)).filter(|it| *it != decoded).unwrap_or(hidden)
+        let end = path.rfind('%').filter(|at| !is_whole && at + 3 > path.len());
+        let decoded = decode(&path[..end.unwrap_or(path.len())]);
+        match self.mask.line(&decoded, is_whole) {
+            hidden if hidden == decoded => self.mask.line(path, is_whole),
+            hidden => utf8_percent_encode(&hidden, ESCAPED).to_string(),
+        }
     }
+}
+
+fn decode(text: &str) -> String {
+    percent_decode_str(text).decode_utf8_lossy().into()
+}
+
+/// Newest first. It leaves out those whose secrets are the same as in the one that follows.
+async fn history(service: &ServiceId, inputs: &Inputs) -> Option<Vec<GenerationRecord>> {
+    let (mut records, mut after) = (Vec::<GenerationRecord>::new(), None);
+    let mut left = GENERATIONS_MAX;
+    while left > 0 {
+        let request = ControlRequest::History { service: service.clone(), after, limit: left };
+        let seat = inputs.control_seat(Some(service.tenant.clone())).ok()?;
+        let page = match seat.ask(request, None).await {
+            Ok(ControlReply::History(page)) => page,
+            Err(problem) if problem.code == Code::ServiceNotFound => break,
+            _ => return None,
+        };
+        after = page.items.last().map(|it| it.generation);
+        left = if page.next.is_some() { left - page.items.len() } else { 0 };
+        records.extend(page.items);
+        records.dedup_by_key(|it| {
+            Vec::from_iter(
+                it.release.iter().flat_map(|it| it.revisions()).map(|it| it.secrets.clone()),
+            )
+        });
+    }
+    Some(records)
 }

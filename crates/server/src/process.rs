@@ -215,7 +215,7 @@ fn serve(
     control.spawn(orderer.clone().run());
     let call_edge = CallEdge {
         names: names.clone(),
-        known: Default::default(),
+        awaited: Default::default(),
         cluster: keyring.cluster.clone(),
         recorder: recorder.clone(),
         domain: config.domain.clone(),

@@ -14,14 +14,14 @@ use wasmtime::error::Context;
 use wasmtime::{Engine, Result, bail, ensure};
 use wasmtime_environ::Module;
 use wasmtime_environ::component::{CoreDef, GlobalInitializer, InstantiateModule};
-use wasmtime_environ::wasmparser::{BinaryReader, Parser};
+use wasmtime_environ::wasmparser::{BinaryReader, Parser, Payload};
 
 use super::tables;
 use super::translated::{Translated, translate};
 use crate::detail::plain;
 use crate::engine::{
-    COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, Profile,
-    TABLE_ELEMENTS_MAX, TABLES_PER_CELL,
+    COMPONENT_INSTANCES_PER_CELL, CORE_INSTANCES_PER_CELL, MEMORIES_PER_CELL, TABLE_ELEMENTS_MAX,
+    TABLES_PER_CELL,
 };
 use crate::guest::{Handler, Linker};
 
@@ -29,7 +29,7 @@ const MAGIC: &[u8] = b"\0asm";
 const PREAMBLE_BYTES: usize = 8;
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// A host registers them all in one step of a wake.
-const FUNCTION_TYPES_MAX: u64 = 4096;
+const FUNCTION_TYPES_MAX: u64 = 8192;
 
 pub(crate) struct Built {
     pub component: Component,
@@ -42,11 +42,6 @@ pub(crate) fn build(linker: &Linker, bytes: &[u8]) -> Result<Built, Problem> {
     let build = || {
         ensure!(sections_are_whole(bytes), "the file is truncated: it ends inside a section");
         let needs = Needs::of(linker.engine(), bytes)?;
-        let needs = match Profile::for_component(bytes) {
-            // Wasmtime's pool cannot count a call's stacks as it runs.
-            Profile::Mapped => Needs { component_instances: needs.blocking_instances, ..needs },
-            _ => needs,
-        };
         needs.check_fit().context("the component does not fit a cell")?;
         let component =
             compile(linker.engine(), bytes).context("the component cannot be compiled")?;
@@ -110,6 +105,26 @@ pub(super) fn check_envelope(bytes: &[u8]) -> Result<(), Problem> {
     Err(Code::InvalidComponent.because(cause))
 }
 
+/// Limits that a component which was accepted earlier need not keep.
+pub fn check_new_upload(bytes: &[u8]) -> Result<(), Problem> {
+    let count = |payload| match payload {
+        Payload::TypeSection(types) => u64::from(types.count()),
+        _ => 0,
+    };
+    match Parser::new(0).parse_all(bytes).map_while(Result::ok).map(count).sum() {
+        ..=FUNCTION_TYPES_MAX => Ok(()),
+        types => Err(Code::InvalidComponent.because(format_args!(
+            "the component has {types} function types, and the limit is {FUNCTION_TYPES_MAX}"
+        ))),
+    }
+}
+
+/// Wasmtime's pool cannot count a call's stacks as it runs, so such a component must not run there.
+pub(super) fn may_lack_stacks(engine: &Engine, bytes: &[u8]) -> bool {
+    Needs::of(engine, bytes)
+        .is_ok_and(|it| it.blocking_instances > COMPONENT_INSTANCES_PER_CELL.into())
+}
+
 fn sections_are_whole(bytes: &[u8]) -> bool {
     let mut reader = BinaryReader::new(&bytes[PREAMBLE_BYTES..], PREAMBLE_BYTES);
     while !reader.eof() {
@@ -127,7 +142,6 @@ struct Needs {
     /// With those that hold no code, and only pass calls on to the host or through an adapter.
     blocking_instances: u64,
     core_instances: u64,
-    function_types: u64,
     memories: u64,
     memory_bytes: u64,
     tables: u64,
@@ -140,7 +154,7 @@ impl Needs {
         translate(engine, bytes, Needs::add_up)?
     }
 
-    fn add_up(Translated { translation, modules, types }: Translated) -> Result<Needs> {
+    fn add_up(Translated { translation, modules, .. }: Translated) -> Result<Needs> {
         let mut needs = Needs::default();
         let mut owners = BTreeSet::new();
         let mut callers =
@@ -158,14 +172,8 @@ impl Needs {
                 }));
             }
         }
-        let function_types = types.module_types_builder().wasm_types().count() as u64;
         let blocking_instances = owners.union(&callers).count() as u64;
-        Ok(Needs {
-            component_instances: owners.len() as u64,
-            blocking_instances,
-            function_types,
-            ..needs
-        })
+        Ok(Needs { component_instances: owners.len() as u64, blocking_instances, ..needs })
     }
 
     fn add(&mut self, module: &Module) {
@@ -189,7 +197,6 @@ impl Needs {
             ("elements in one table", self.table_elements, TABLE_ELEMENTS_MAX as u64),
             ("core instances", self.core_instances, CORE_INSTANCES_PER_CELL.into()),
             ("composed components", self.component_instances, COMPONENT_INSTANCES_PER_CELL.into()),
-            ("different function types", self.function_types, FUNCTION_TYPES_MAX),
         ];
         for (what, needed, room) in rooms {
             ensure!(needed <= room, "it has {needed} {what}, and the limit is {room}");

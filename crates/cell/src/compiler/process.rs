@@ -64,6 +64,12 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         Source::Skeleton(bytes) => Profile::for_engine(bytes),
         Source::Component(bytes) => Profile::for_component(bytes),
     };
+    let may_lack_stacks = || {
+        let engine = wasmtime::Engine::new(&profile.config());
+        engine.is_ok_and(|it| build::may_lack_stacks(&it, source.bytes()))
+    };
+    let profile =
+        if profile == Profile::Mapped && may_lack_stacks() { Profile::Copied } else { profile };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
     let linker = linker(profile, parallel).expect("there is room for one cell");
     let (name, bytes) = match source {

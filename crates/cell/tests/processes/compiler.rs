@@ -39,29 +39,9 @@ async fn each_refusal_names_its_cause() {
         "(component $c (core module $m) (core instance (instantiate $m))) {}",
         "(instance (instantiate $c))".repeat(4)
     );
-    // Each passes the host's function on, or else that of the one before it.
-    let forwarding = |is_chain: bool| {
-        let instances = String::from_iter((1..=5).map(|number| {
-            let source = if is_chain { number - 1 } else { 0 };
-            format!(
-                r#"(instance $i{number} (instantiate $c (with "now" (func $i{source} "now"))))
-                   (core func $f{number} (canon lower (func $i{number} "now")))
-                   (core instance (instantiate $m (with "" (instance (export "" (func $f{number}))))))"#
-            )
-        }));
-        component_with(&format!(
-            r#"(import "wasi:clocks/monotonic-clock@0.2.0" (instance $i0 (export "now" (func (result u64)))))
-               (component $c (import "now" (func $now (result u64)))
-                 (core func $lowered (canon lower (func $now)))
-                 (func (export "now") (result u64) (canon lift (core func $lowered))))
-               (core module $m (import "" "" (func (result i64))) (data "{}")) {instances}"#,
-            "x".repeat(600 << 10)
-        ))
-    };
+    let refusal = torpor_cell::check_new_upload(&with_function_types(0..9000)).unwrap_err();
+    assert!(refusal.detail.contains("9001 function types"), "{refusal}");
     let cases = [
-        (forwarding(false), "6 composed components"),
-        (forwarding(true), "6 composed components"),
-        (with_function_types(0..5000), "different function types"),
         (Vec::new(), "empty"),
         (b"\x7fELF".into(), "not WebAssembly"),
         ("\u{feff}\r\n(component)".into(), "text format"),

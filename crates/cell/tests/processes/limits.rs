@@ -232,6 +232,12 @@ async fn fill_every_cell(items: &str) {
 
 #[tokio::test]
 async fn a_call_gets_no_more_stacks_than_its_cell_has() {
+    asks_for_many_stacks("").await;
+    // With so much data, another component would run in Wasmtime's pool.
+    asks_for_many_stacks(&"x".repeat(600 << 10)).await;
+}
+
+async fn asks_for_many_stacks(data: &str) {
     let each = |text: &str| String::from_iter((0..20).map(|it| text.replace('#', &it.to_string())));
     let nap = r#"async (param "how-long" u64)"#;
     let component = wat::parse_str(format!(
@@ -244,7 +250,7 @@ async fn a_call_gets_no_more_stacks_than_its_cell_has() {
   {}
   (component $main
     (import "request" (type $request (sub resource))) (import "out" (type $out (sub resource))) {}
-    (core module $code {} (func (export "handle") (param i32 i32) {}))
+    (core module $code {} (data "{data}") (func (export "handle") (param i32 i32) {}))
     (core instance $code (instantiate $code (with "" (instance {}))))
     (func (export "handle") (param "request" (own $request)) (param "response-out" (own $out))
       (canon lift (core func $code "handle"))))

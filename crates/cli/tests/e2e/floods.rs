@@ -246,34 +246,37 @@ fn idle_connections_make_room_on_both_listeners() {
 }
 
 #[test]
-fn invented_tenants_that_withhold_their_bodies_hold_nothing() {
+fn bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others() {
     let cluster = small_node();
-    let count = 2 * level(&cluster, "open_calls", "bound") as u32;
+    let calls = &cluster.file.nodes[0].calls;
     let head = |index: u32| {
         let host = format!("probe.invented{index}.localhost");
-        let more = [("content-length", "9000"), ("torpor-timeout-ms", "900000")];
+        let more = [("content-length", "9"), ("torpor-timeout-ms", "900000")];
         raw::head(2 * (index % 100) + 1, &host, "/echo", &more, 0)
     };
     let mut sockets = Vec::new();
-    for first in (0..count).step_by(100) {
-        let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    for first in (0..level(&cluster, "open_calls", "bound") as u32).step_by(100) {
+        let mut socket = raw::connect(calls);
         let heads = Vec::from_iter((first..first + 100).flat_map(head));
-        raw::send(&mut socket, &[raw::opening(), heads].concat());
+        let last = raw::head(201, "localhost", "/", &[], raw::END_STREAM);
+        raw::send(&mut socket, &[raw::opening(), heads, last].concat());
+        raw::bodies_of_http2(&mut socket, 1);
         sockets.push(socket);
     }
-    for socket in &mut sockets {
-        socket.set_read_timeout(Some(PATIENCE / 2)).unwrap();
-        assert_eq!(raw::bodies_of_http2(socket, 100).len(), 100);
+    let began = Instant::now();
+    // Ever smaller ones, so that they could fill the room to its last bytes.
+    for (index, bytes) in (12..=20).rev().flat_map(|it| [1 << it; 40]).enumerate() {
+        let mut socket = raw::connect(calls);
+        let head = format!(
+            "POST / HTTP/1.1\r\nHost: a.t{index}.localhost\r\nIdempotency-Key: k\r\n\
+             Torpor-Timeout-Ms: 900000\r\nContent-Length: {}\r\n\r\n",
+            bytes + 1
+        );
+        let _may_be_refused = socket.write_all(&[head.into_bytes(), vec![0; bytes]].concat());
+        sockets.push(socket);
     }
-    assert_eq!(level(&cluster, "open_calls", "depth"), 0.0);
-
-    // A real tenant's first call may take its time.
-    let mut slow = raw::connect(&cluster.file.nodes[0].calls);
-    let head = format!("POST /echo HTTP/1.1\r\nHost: {FLOODED}\r\nContent-Length: 4\r\n\r\n");
-    raw::send(&mut slow, head.as_bytes());
-    std::thread::sleep(Duration::from_millis(300));
-    slow.set_nonblocking(true).unwrap();
-    assert_eq!(slow.peek(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    cluster.call(0, "probe", "/echo").post(vec![b'x'; 16_000]).send().text();
+    assert!(began.elapsed() < PATIENCE / 2, "it had to wait until they were given up");
 }
 
 #[test]

@@ -13,6 +13,8 @@ use torpor_state::map::RecoveryEpoch;
 /// folder has one backup, and a `torpor` that writes those would delete all others. Version 5 may hold the rows of
 /// store format 6.
 pub(super) const VERSION: u8 = 5;
+/// For a cluster that can still go back to 0.4.0.
+pub(super) const UNCONFIRMED_VERSION: u8 = 4;
 const ROWS_PREFIX: &str = "rows-";
 const CODE_PREFIX: &str = "code-";
 const DAMAGED: &str = "it is damaged";
@@ -91,7 +93,8 @@ impl Manifest {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let sealed = Sealed { version: VERSION, checksum: self.checksum(), backup: self.clone() };
+        let sealed =
+            Sealed { version: self.version, checksum: self.checksum(), backup: self.clone() };
         serde_json::to_vec_pretty(&sealed).expect("our types encode")
     }
 

@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, Name};
 use torpor_packs::{Packs, PutError, Record};
 use torpor_state::backup::{PAUSE, Page, Pass, Step, Walk};
+use torpor_state::format::UNCONFIRMED_FORMAT;
 use torpor_state::map::{Hash, RecoveryEpoch};
 
 use super::format::REQUESTS;
+use super::manifest::UNCONFIRMED_VERSION;
 use super::{Folder, Manifest, ShardFile, Tally, code, rows};
 use crate::durable::sync_folder;
 use crate::setup::token;
@@ -32,6 +34,7 @@ pub(crate) struct RowsAnswer {
     pub page: Page,
     pub recovery_epoch: RecoveryEpoch,
     pub key: Option<Digest>,
+    pub store_format: u32,
 }
 
 /// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
@@ -62,6 +65,7 @@ pub struct Made {
 struct Reading {
     walk: Walk,
     recovery_epoch: RecoveryEpoch,
+    store_format: u32,
 }
 
 /// Adds a backup to those in `dir`, and then deletes all but the newest `keep`. Code that is there is not
@@ -76,9 +80,9 @@ pub async fn back_up(
     let walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
     let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
-    let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key } =
+    let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key, store_format } =
         ask_rows(&walk, &post).await?;
-    let mut reading = Reading { walk, recovery_epoch };
+    let mut reading = Reading { walk, recovery_epoch, store_format };
     let mut manifest = Manifest {
         cluster,
         domain,
@@ -122,6 +126,9 @@ pub async fn back_up(
         progress(tally);
     }
     amend(&draft.dir, &mut manifest, &mut reading, &post).await?;
+    if reading.store_format <= UNCONFIRMED_FORMAT {
+        manifest.version = UNCONFIRMED_VERSION;
+    }
     tally.rows = manifest.rows();
     packs.checkpoint()?;
     folder.commit(draft, &manifest)?;
@@ -168,7 +175,9 @@ async fn amend(
 }
 
 async fn next_step(reading: &mut Reading, post: &impl Post) -> anyhow::Result<Step> {
-    let RowsAnswer { page, recovery_epoch, .. } = ask_rows(&reading.walk, post).await?;
+    let RowsAnswer { page, recovery_epoch, store_format, .. } =
+        ask_rows(&reading.walk, post).await?;
+    reading.store_format = reading.store_format.max(store_format);
     ensure!(recovery_epoch == reading.recovery_epoch, RECOVERED);
     reading.walk.take(page).context(RECOVERED)
 }

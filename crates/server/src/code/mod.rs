@@ -171,7 +171,12 @@ impl CodeService {
             Some(record) => record,
             None => {
                 let upload = component.clone();
-                self.pool.run(move || torpor_cell::check_warnings_show(&upload)).await?;
+                self.pool
+                    .run(move || {
+                        torpor_cell::check_new_upload(&upload)
+                            .and_then(|()| torpor_cell::check_warnings_show(&upload))
+                    })
+                    .await?;
                 let shared = self.sharing.build(tenant.clone(), digest);
                 let built = shared.get_or_try_init(|| self.build(tenant, digest, component));
                 held(built.await?.clone(), shared)

@@ -10,7 +10,7 @@ use torpor_core::event::{FencedReply, RequestId};
 use torpor_fair::{Permit, Tenant};
 use torpor_model::call::Call;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, MachineTime, Problem, ServiceId};
+use torpor_model::{Instant, MachineTime, Name, Problem, ServiceId};
 
 use super::call_thread::{CallThread, behind};
 use super::inputs::{ControlClient, ControlResult, Input, Inputs};
@@ -59,7 +59,13 @@ impl Inputs {
             workers::note_refusal(now);
             return Err(behind());
         }
-        let claim = call_thread.seats.try_acquire(Some(call.service.tenant.clone()), 1);
+        self.seat_again(&call.service.tenant)
+    }
+
+    /// For a call that has passed the door.
+    pub fn seat_again(&self, tenant: &Name) -> Result<Seat<'_>, Problem> {
+        let call_thread = self.call_thread();
+        let claim = call_thread.seats.try_acquire(Some(tenant.clone()), 1);
         Ok(Seat { call_thread, _claim: claim.ok_or_else(|| no_room_for("calls"))? })
     }
 
@@ -72,11 +78,6 @@ impl Inputs {
     ) -> Option<Problem> {
         let refusal = self.call_thread().turns_away(call, arrived, now).then(behind);
         refusal.inspect(|_| workers::note_refusal(now))
-    }
-
-    pub fn has_few_seats(&self) -> bool {
-        let seats = &self.call_thread().seats;
-        seats.used() > seats.bound() / 2
     }
 
     fn call_thread(&self) -> &CallThread {

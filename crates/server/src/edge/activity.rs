@@ -319,9 +319,14 @@ impl Activity {
         self.task.iter().for_each(|(waker, _)| waker.wake_by_ref());
     }
 
+    /// Its calls are running, and nothing but its full socket tells against it.
+    pub fn is_streaming(&self) -> bool {
+        self.is_working() && self.backlog_since.is_none()
+    }
+
     /// None if it must stay. One whose calls are running may go only for what its client makes it hold.
     pub fn candidate(&self, now: Instant) -> Option<Candidate> {
-        if self.is_working() && self.backlog_since.is_none() && self.output == Output::Flushed {
+        if self.is_streaming() && self.output == Output::Flushed {
             return None;
         }
         let since = |then| self.waited(then, now);

@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use super::arrival::ArrivalTime;
 use super::connection::spawn_unless_done;
 use super::invalid;
 use super::linger::LINGER_MAX;
+use super::transfer::Transfer;
 use super::upload::{Unread, Upload, claim_buffered};
 use crate::budget::{no_room_for, tie};
 use crate::driver::poll_gather;
@@ -172,19 +174,20 @@ impl Body {
         time_max: Duration,
         claim: Permit,
     ) -> Result<Bytes, Problem> {
-        self.read_with(bytes_max, time_max, Some(claim)).await
+        self.read_with(bytes_max, time_max, Some(claim), |_| Ok(())).await
     }
 
     pub(super) fn is_small(&self) -> bool {
         self.declared_length().is_some_and(|it| it <= UNCOUNTED_BYTES_MAX as u64)
     }
 
-    /// Only a small body may do without a claim.
+    /// Only a small body may do without a claim. `waits` is called whenever the client owes more.
     pub(super) async fn read_with(
         &mut self,
         bytes_max: usize,
         time_max: Duration,
         claim: Option<Permit>,
+        mut waits: impl FnMut(&Arc<Transfer>) -> Result<(), Problem>,
     ) -> Result<Bytes, Problem> {
         if self.read {
             return Ok(held(Vec::new(), claim));
@@ -221,6 +224,9 @@ impl Body {
             }
             let polled = collect.as_mut().poll(context);
             transfer.progress().bytes = claimed.load(Relaxed);
+            if polled.is_pending() {
+                waits(transfer)?;
+            }
             polled
         });
         let body = tokio::time::timeout(

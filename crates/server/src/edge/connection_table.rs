@@ -208,13 +208,21 @@ impl ConnectionTable {
 
     fn evict<'a>(&self, present: impl Iterator<Item = &'a Shared>, now: Instant) -> bool {
         let (mut staying, mut candidates) = (Crowd::default(), Vec::new());
+        let mut streams = Vec::new();
         for shared in present {
             let activity = shared.lock();
             match activity.candidate(now) {
                 _ if activity.is_evicted() => {}
                 None => staying = staying.with(activity.charged_bytes),
+                Some(candidate) if activity.is_streaming() => streams.push((candidate, shared)),
                 Some(candidate) => candidates.push((candidate, shared)),
             }
+        }
+        // Streams go only where they fill the listener by themselves, so no flood that merely waits can cut one.
+        let all = Vec::from_iter(streams.iter().map(|(it, shared)| (it.bytes, *shared)));
+        eviction::choose(streams, staying, self.bound).for_each(|it| it.lock().evict());
+        for (bytes, _) in all.into_iter().filter(|(_, it)| !it.lock().is_evicted()) {
+            staying = staying.with(bytes);
         }
         eviction::choose(candidates, staying, self.bound).for_each(|it| it.lock().evict());
         !staying.reaches(self.crowded)

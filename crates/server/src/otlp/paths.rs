@@ -14,7 +14,6 @@ use super::Queued;
 use crate::driver::Inputs;
 use crate::path_masks::{PathMask, UNKNOWN};
 
-const GENERATIONS: usize = 8;
 const READS_MAX: usize = 64;
 /// Beyond it, all masks are read again.
 const KEPT_BYTES_MAX: usize = 4 << 20;
@@ -44,7 +43,7 @@ impl Paths {
         let read = |service: ServiceId| {
             let source = self.source.clone();
             self.runtime.spawn(async move {
-                let mask = PathMask::read(&service, GENERATIONS, &source.0, source.1.as_ref());
+                let mask = PathMask::read(&service, &source.0, source.1.as_ref());
                 mask.await.map(|mask| (service, mask))
             })
         };

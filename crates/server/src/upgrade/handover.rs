@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use torpor_cell::descriptors::inherit;
+use torpor_cell::stop_signals;
 use torpor_core::upgrade::PassedLogs;
 
 use super::{Found, Places};
@@ -124,6 +125,10 @@ impl Sockets {
     /// Returns only if it fails. A signal to stop that has come is the next program's.
     pub fn hand_over(self, places: &Places, program: &Found) -> anyhow::Result<()> {
         let list = self.leave_open().context("cannot pass the sockets on")?;
+        // That signal would kill the other program. This one answers those who wait, and then stops.
+        let same = Found("/proc/self/exe".into(), super::this_program());
+        let stops = program.1.protocol < READS_SIGNALS_FROM && stop_signals::is_any_waiting();
+        let program = if stops { &same } else { program };
         Err(exec(announce(places, program).env(SOCKETS_VARIABLE, list.to_string())))
     }
 
@@ -161,7 +166,7 @@ fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {
 /// Writes this program's last log line, and returns the command for the next.
 pub(super) fn announce(places: &Places, Found(program, what): &Found) -> Command {
     // On the way back, the program would never see a signal that is held back.
-    torpor_cell::stop_signals::hold_back(what.protocol >= READS_SIGNALS_FROM);
+    stop_signals::hold_back(what.protocol >= READS_SIGNALS_FROM);
     tracing::info!(event = "HandingOver", program = %program.display(), "runs another program");
     log::flush();
     let mut command = Command::new(program);

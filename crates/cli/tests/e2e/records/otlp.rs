@@ -220,9 +220,13 @@ fn no_record_or_span_shows_a_secret_in_its_path() {
     cluster.deploy_hello("hi");
     crate::secrets::set_secret(&cluster, &["hello", "HOOK"], "hush hush").ok();
     crate::secrets::set_secret(&cluster, &["hello", "HOOK"], "hush-again").ok();
+    // These fill more than a page of the history, and the last is part of an escape.
+    for value in (0..20).map(|it| format!("{it}{}", "z".repeat(30_000))).chain(["0".into()]) {
+        crate::secrets::set_secret(&cluster, &["hello", "OTHER"], &value).ok();
+    }
     export_to(&mut cluster, &format!("endpoint = '{}'", receiver.url));
     let cut = format!("/{}/hush-again", "x".repeat(190));
-    for path in ["/former/hush%20hush", &cut, "/present/hush-again"] {
+    for path in ["/former/hush%20hush%0A", &cut, "/present/hush-again"] {
         cluster.call(0, "hello", path).send().text();
     }
     let invalid = cluster.call(0, "hello", "/unrun/hush-again").header("torpor-timeout-ms", "no");
@@ -233,7 +237,7 @@ fn no_record_or_span_shows_a_secret_in_its_path() {
             .filter(|it| it.contains(id(&last)) && it.contains("/present/"))
     });
     for text in [&shown, &exported] {
-        assert!(text.contains("/former/[secret]") && !text.contains("hush"), "{text}");
+        assert!(text.contains("/former/[secret]%0A") && !text.contains("hush"), "{text}");
     }
     assert!(shown.contains("/unrun/[secret]"));
 }

@@ -51,13 +51,6 @@ impl CallEdge {
         // Most refusals happen here, before anything is copied or read.
         let (tenant, arrived, read) = (&call.service.tenant, body.arrival.earliest, now());
         let answer_by = torpor_core::refuse_by(&call, arrived);
-        let is_known = self.known.contains(tenant);
-        // A connection counts for its latest tenant, also with the calls that others have running on it.
-        let may_move_others = || head.version == Version::HTTP_2 && slot.table.is_busy();
-        if !is_known && (self.is_crowded() || may_move_others()) {
-            let _unread = body.set_aside(head.version, None, &self.room.bodies)?;
-            Box::pin(self.prove(&call.service, head, answer_by)).await?;
-        }
         slot.serve(Some(tenant))?;
         let reclaim = |wanted| slot.table.reclaim(wanted);
         let seated = self.room.admit(&call, reclaim).and_then(|()| self.inputs.seat(&call, read));
@@ -90,14 +83,14 @@ impl CallEdge {
                 return Ok(self.end(call.service.tenant, replied, slot));
             }
         }
-        let may_be_invented = !is_known && !leaves_ahead && !body.is_read();
-        let bytes = tokio::select! {
-            biased;
-            bytes = body.read_with(BODY_BYTES_MAX, time_max, claim) => bytes?,
-            problem = async { Box::pin(self.doubt(&call.service)).await }, if may_be_invented => {
-                return Err(problem);
-            }
+        let (mut seat, mut awaited) = (Some(seat), self.awaited.open(&self.room.bodies));
+        let waits = |upload: &_| {
+            seat = None;
+            awaited.waits(upload)
         };
+        let bytes = body.read_with(BODY_BYTES_MAX, time_max, claim, waits).await?;
+        drop(awaited);
+        let seat = seat.map_or_else(|| self.inputs.seat_again(tenant), Ok)?;
         // Not before the body is read, or its connection would have to close.
         dated?;
         body.await_reset(head.version, answer_by, &self.room.bodies).await?;

@@ -3,11 +3,13 @@
 use http::request::Parts;
 use torpor_cell::now;
 use torpor_model::domain::Host;
+use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use super::CallEdge;
 use super::addressing::service;
-use crate::edge::headers;
+use crate::edge::activity::request_weight;
+use crate::edge::{Edge, headers};
 
 impl CallEdge {
     /// None for a custom domain that has to be looked up.
@@ -40,7 +42,8 @@ impl CallEdge {
         head: &Parts,
         arrived: Instant,
     ) -> Result<ServiceId, Problem> {
-        let _claim = self.claim_for_nobody(head)?;
+        let claim = self.room.bodies.try_acquire(None, Self::TASK_BYTES + request_weight(head));
+        let _claim = claim.ok_or(Overload::HostNames)?;
         let give_up = torpor_core::refuse_unaddressed_by(headers::timeout(&head.headers)?, arrived);
         let late = |_| {
             Code::RouteUnavailable

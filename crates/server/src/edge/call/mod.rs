@@ -2,8 +2,8 @@
 
 mod addressing;
 mod admission;
+mod awaited;
 mod domains;
-mod known;
 mod lobby;
 mod peeking;
 mod response;
@@ -41,7 +41,7 @@ pub(crate) struct CallEdge {
     pub cluster: Name,
     pub domain: String,
     pub names: Names,
-    pub known: known::KnownTenants,
+    pub awaited: awaited::AwaitedBodies,
     pub inputs: Inputs,
     pub room: Room,
     pub metrics: Arc<Metrics>,
@@ -78,9 +78,6 @@ impl Edge for CallEdge {
         {
             let service = underway.opened().0.clone().expect("it was called");
             reply = Box::pin(self.collect(reply, service, (id, end), slot)).await;
-        }
-        if let Some((service, _)) = underway.opened().0.as_ref().zip(reply.generation) {
-            self.known.insert(&service.tenant);
         }
         reply.call.get_or_insert(ids.own);
         let (opened, ended) = (underway.end(), now());

@@ -43,9 +43,7 @@ impl ControlEdge {
             && let Gathered::Requests(found) = &mut **answer
             && !found.items.is_empty()
         {
-            let mask =
-                PathMask::read(&service, PAGE_ITEMS_MAX, &self.inputs, self.secret_key.as_ref())
-                    .await;
+            let mask = PathMask::read(&service, &self.inputs, self.secret_key.as_ref()).await;
             for record in &mut found.items {
                 record.path = mask.as_ref().map_or(UNKNOWN.into(), |it| it.hide(&record.path));
             }

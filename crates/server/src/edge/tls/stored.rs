@@ -25,6 +25,7 @@ use torpor_state::certificates::{CertificateQuery, CertificateReply};
 use super::Certificates;
 use crate::certificates::{ask, pem};
 use crate::driver::Inputs;
+use crate::log::Throttle;
 use crate::metrics::Level;
 use crate::names::Names;
 
@@ -157,7 +158,9 @@ impl Certificates {
             opened.remove(name);
             return None;
         };
-        let outdated = opened.remove_if(name, |it| it.is_spare != is_spare || it.digest != digest);
+        let outdated = opened.remove_if(name, |it| {
+            it.is_spare != is_spare || it.digest != digest || it.config.is_none()
+        });
         match opened.get_value_or_guard_async(name).await {
             Ok(kept) => Some(kept),
             Err(vacancy) => {
@@ -182,9 +185,12 @@ impl Certificates {
         let bytes = ENTRY_BYTES + certificate.chain.iter().map(|it| it.len()).sum::<usize>();
         let (digest, own, key) = (certificate.facts.digest, name.clone(), secret_key.clone());
         let open = move || pem::open(&certificate, &own, key.as_ref());
-        let certified = self.handshakes.in_turn(tenant, open).await.inspect_err(
-            |cause| tracing::warn!(event = "CertificateUnusable", %name, %cause, "cannot open it"),
-        );
+        let certified = self.handshakes.in_turn(tenant, open).await.inspect_err(|cause| {
+            static FAILURES: Throttle = Throttle::new();
+            if FAILURES.passes() {
+                tracing::warn!(event = "CertificateUnusable", %name, %cause, "cannot open it");
+            }
+        });
         let config = certified.ok().map(|it| super::showing(it, &self.member).into());
         Some(Opened { digest, is_spare, config, bytes })
     }
