@@ -33,7 +33,7 @@ declare module "torpor:key-value" {
     setMany(entries: Iterable<[string, Value]>): Promise<void>;
     delete(key: string): Promise<void>;
     deleteMany(keys: string[]): Promise<void>;
-    /** Adds to a counter, which starts at zero, and gives the sum. A sum that a number would round is stored, and throws. */
+    /** Adds to a counter, which starts at zero, and gives the sum. A sum that a number would round comes as a bigint. */
     increment(key: string, delta?: number): Promise<number>;
     increment(key: string, delta: bigint): Promise<bigint>;
     /** Stores what `change` makes of the value. It runs again if another call has changed the value meanwhile. */

@@ -4,9 +4,8 @@
 // README.md describes the files.
 
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
-import { request } from "node:http";
-import { text } from "node:stream/consumers";
 
+import { ask, withoutMessage } from "./ask.js";
 import { evaluate } from "./evaluate.js";
 import { startOrigin } from "./origin.js";
 
@@ -15,8 +14,6 @@ const origin = await startOrigin(await startOrigin());
 const at = (/** @type {string} */ path) => new URL(path, import.meta.url);
 const linesOf = (/** @type {URL} */ file) => readFileSync(file, "utf8").trimEnd().split("\n");
 const isCase = (/** @type {string} */ line) => /^[^#\s]/.test(line);
-/** The words of an error differ between engines. */
-const withoutMessage = (/** @type {string} */ answer) => answer.replace(/^(throws \w+):.*/s, "$1");
 const files = readdirSync(at("cases")).map((name) => at(`cases/${name}`));
 
 /** @returns {Promise<void>} */
@@ -36,21 +33,6 @@ async function record() {
 /**
  * @param {string} url
  * @param {string} host
- * @param {string} code
- * @returns {Promise<string>}
- */
-function ask(url, host, code) {
-  return new Promise((resolve, reject) => {
-    const call = request(url, { method: "POST", headers: { host } }, (response) => {
-      text(response).then((body) => resolve(response.statusCode === 200 ? body : `status ${response.statusCode}: ${body}`), reject);
-    });
-    call.on("error", reject).end(JSON.stringify({ code, origin }));
-  });
-}
-
-/**
- * @param {string} url
- * @param {string} host
  * @returns {Promise<boolean>} Whether all is as recorded.
  */
 async function compare(url, host = new URL(url).host) {
@@ -62,7 +44,7 @@ async function compare(url, host = new URL(url).host) {
       if (!isCase(code)) {
         continue;
       }
-      const [expected, got] = [lines[number + 1].slice(ANSWER.length), await ask(url, host, code)];
+      const [expected, got] = [lines[number + 1].slice(ANSWER.length), await ask(url, host, code, origin)];
       const wrong = got.startsWith("throws ") ? "throws" : got.startsWith("status ") ? "fails" : "differs";
       const [verdict, listed] = /** @type {const} */ ([withoutMessage(got) === expected ? "right" : wrong, gaps.get(code) ?? "right"]);
       gaps.delete(code);

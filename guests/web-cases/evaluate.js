@@ -2,8 +2,36 @@
 
 const AsyncFunction = /** @type {FunctionConstructor} */ ((async () => {}).constructor);
 
+/**
+ * A text that tells apart any two values that a case may give. An error shows only its name.
+ * @param {any} value
+ * @returns {string}
+ */
+function show(value, depth = 4) {
+  if (Object(value) !== value) {
+    return typeof value === "string" ? JSON.stringify(value) : Object.is(value, -0) ? "-0" : String(value) + (typeof value === "bigint" ? "n" : "");
+  }
+  const kind = Object.prototype.toString.call(value).slice(8, -1);
+  if (value instanceof Error || typeof value === "function" || !depth) {
+    return value instanceof Error ? value.name : kind;
+  }
+  const inner = (/** @type {unknown} */ it) => show(it, depth - 1);
+  const items = /Map|Set|Iterator/.test(kind) ? value : /Buffer|View/.test(kind) ? new Uint8Array(value.buffer ?? value) : /^(Date|Number|BigInt|Boolean)$/.test(kind) ? [value.valueOf()] : [];
+  const fields = Reflect.ownKeys(value).map((key) => `${String(key)}:${inner(Object.getOwnPropertyDescriptor(value, key)?.value)}`);
+  return `${kind}{${[...Array.from(items, inner), ...fields]}}`;
+}
+
 /** The names that a case may use beside the globals and `origin`. */
 const helpers = {
+  show: (/** @type {unknown} */ value) => show(value),
+  /** Shows what it gives or throws. */
+  tried(/** @type {() => unknown} */ run) {
+    try {
+      return show(run());
+    } catch (error) {
+      return `throws ${show(error)}`;
+    }
+  },
   bytes: (/** @type {string} */ text) => new TextEncoder().encode(text),
   hex: (/** @type {ArrayBuffer} */ buffer) => Array.from(new Uint8Array(buffer), (it) => it.toString(16).padStart(2, "0")).join(""),
   sleep: (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms)),

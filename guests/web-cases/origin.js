@@ -4,7 +4,7 @@
 // |---|---|
 // | `/echo` | The request's method, target, headers and body, in JSON |
 // | `/status/N` | That status, with the query as its headers |
-// | `/coded/A,B` | `{"plain":"é"}` in those codings. With `?cut` it lacks its end, and with `?empty` everything. |
+// | `/coded/A,B` | `{"plain":"é"}` in those codings. With `?cut` it lacks its end, and with `?empty` everything. With `?odd`, gzip has two members and padding, and deflate no header. |
 // | `/loop` | A redirect to itself |
 // | `/elsewhere` | A redirect to `/echo` on another port |
 // | `/silent`, `/stalls`, `/hang-up` | None; half a body; it closes the connection |
@@ -16,6 +16,11 @@ import zlib from "node:zlib";
 
 /** @type {Record<string, (bytes: Buffer) => Buffer>} */
 const coders = { gzip: zlib.gzipSync, "x-gzip": zlib.gzipSync, deflate: zlib.deflateSync, br: zlib.brotliCompressSync };
+/** @type {typeof coders} */
+const oddCoders = {
+  gzip: (bytes) => Buffer.concat([zlib.gzipSync(bytes.subarray(0, 5)), zlib.gzipSync(bytes.subarray(5)), Buffer.alloc(9)]),
+  deflate: zlib.deflateRawSync,
+};
 
 /**
  * @param {string} [elsewhere]
@@ -29,7 +34,7 @@ export async function startOrigin(elsewhere) {
     if (kind === "status") {
       response.writeHead(Number(detail), [...searchParams].flat()).end("body");
     } else if (kind === "coded") {
-      const code = (/** @type {Buffer} */ bytes, /** @type {string} */ name) => coders[name.toLowerCase()]?.(bytes) ?? bytes;
+      const code = (/** @type {Buffer} */ bytes, /** @type {string} */ name) => (searchParams.has("odd") ? oddCoders : coders)[name.toLowerCase()]?.(bytes) ?? bytes;
       const whole = detail.split(",").reduce(code, Buffer.from('{"plain":"é"}'));
       const sent = whole.subarray(0, searchParams.has("empty") ? 0 : searchParams.has("cut") ? -12 : undefined);
       response.writeHead(200, { "content-encoding": detail, "content-length": sent.length, "x-kept": "yes" }).end(sent);

@@ -2,14 +2,17 @@
 //!
 //! They run only when the user asks for a build, never as a side effect of reading a manifest.
 
-use std::path::{Component, Path, PathBuf};
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer};
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::text_file;
 use torpor_snapshot::{Rehearsal, WarmUp};
+use walkdir::WalkDir;
 
 use crate::client::TOKEN_VARIABLE;
 use crate::input::read_at_most;
@@ -90,20 +93,19 @@ impl Build {
     }
 
     /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
-    /// A wildcard matches no hidden file.
+    /// A wildcard matches no hidden file, and no `node_modules`.
     pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
-        let folder = PathBuf::from(glob::Pattern::escape(&self.workdir.to_string_lossy()));
-        self.watch.iter().flat_map(move |Pattern(pattern)| {
-            let mut whole = folder.join(pattern.as_str());
-            if whole.ends_with("**") {
-                whole.push("*");
-            } else if self.workdir.join(pattern.as_str()).is_dir() {
-                whole.push("**/*");
+        let mut found = Vec::new();
+        for Pattern(pattern) in &self.watch {
+            let mut parts =
+                Vec::from_iter(Path::new(pattern.as_str()).iter().flat_map(OsStr::to_str));
+            if parts.last() == Some(&"**") || self.workdir.join(pattern.as_str()).is_dir() {
+                parts.extend(["**", "*"]);
+                parts.dedup_by(|a, b| (*a, *b) == ("**", "**"));
             }
-            let found = glob::glob(&whole.to_string_lossy()).into_iter().flatten().flatten();
-            // The crate's own option for this panics at a file name that is not UTF-8.
-            found.filter(move |path| hidden_parts(path) <= hidden_parts(&whole))
-        })
+            expand(self.workdir.clone(), &parts, &mut found);
+        }
+        found.into_iter()
     }
 
     async fn run(&self, secrets: &[String]) -> anyhow::Result<()> {
@@ -137,8 +139,9 @@ impl Build {
     async fn componentize(&self, script: &Path) -> anyhow::Result<(Vec<u8>, String)> {
         output::progress(format_args!("Loading {}", script.display()));
         let bytes = read_at_most(&self.workdir.join(script), SCRIPT_BYTES_MAX, "a script")?;
-        let warm_up = self.warm_up.clone();
-        let build = move || torpor_js::componentize(text_file::decode(&bytes)?, &warm_up);
+        let (warm_up, now, seed) = (self.warm_up.clone(), SystemTime::now(), rand::random());
+        let build =
+            move || torpor_js::componentize(text_file::decode(&bytes)?, &warm_up, now, seed);
         let built = tokio::task::spawn_blocking(build).await?;
         built.map(|it| (it.component, it.log)).with_context(|| script.display().to_string())
     }
@@ -152,9 +155,26 @@ impl Build {
     }
 }
 
-fn hidden_parts(path: &Path) -> usize {
-    let is_hidden = |part: &Component| matches!(part, Component::Normal(name) if name.as_encoded_bytes().starts_with(b"."));
-    path.components().filter(is_hidden).count()
+/// The crate `glob` would walk every package's folder, several times a second.
+fn expand(path: PathBuf, parts: &[&str], found: &mut Vec<PathBuf>) {
+    let Some((&part, rest)) = parts.split_first() else {
+        found.extend(path.exists().then_some(path));
+        return;
+    };
+    let pattern = match glob::Pattern::new(part) {
+        Ok(pattern) if glob::Pattern::escape(part) != part => pattern,
+        _ => return expand(path.join(part), rest, found),
+    };
+    if part == "**" {
+        expand(path.clone(), rest, found);
+    }
+    let entries = WalkDir::new(&path).min_depth(1).max_depth(1).sort_by_file_name();
+    for entry in entries.into_iter().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if pattern.matches(&name) && !name.starts_with('.') && name != "node_modules" {
+            expand(entry.into_path(), if part == "**" { parts } else { rest }, found);
+        }
+    }
 }
 
 /// Runs them in order, and stops at the first command that fails.
@@ -172,7 +192,6 @@ pub async fn run_without(builds: &[Build], secrets: &[String]) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use std::ffi::OsStr;
     use std::os::unix::ffi::OsStrExt;
 
     use super::*;
@@ -197,10 +216,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_pattern_that_names_a_hidden_file_matches_it() {
+    fn only_a_pattern_that_names_a_hidden_file_or_a_package_matches_it() {
         let folder = tempfile::Builder::new().prefix(".a[1]").tempdir().unwrap();
         std::fs::create_dir(folder.path().join(".venv")).unwrap();
-        for name in [&b"a.py"[..], b".a.py", b".venv/b.py", b".env", b"caf\xe9"] {
+        std::fs::create_dir(folder.path().join("node_modules")).unwrap();
+        for name in
+            [&b"a.py"[..], b"node_modules/c.py", b".a.py", b".venv/b.py", b".env", b"caf\xe9"]
+        {
             std::fs::write(folder.path().join(OsStr::from_bytes(name)), "").unwrap();
         }
         let build: Build = toml::from_str("command = []\nwatch = ['**/*.py', '.env']").unwrap();

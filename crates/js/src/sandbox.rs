@@ -58,6 +58,14 @@ pub struct Sandbox {
     memory: Memory,
 }
 
+/// What the clocks show, which stand still, and the seed of `Math.random`.
+#[derive(Clone, Copy, Default)]
+pub struct Inputs {
+    pub unix_ms: u64,
+    pub elapsed_ms: u32,
+    pub seed: u64,
+}
+
 pub struct Sealed {
     pub memory: Vec<u8>,
     pub log: String,
@@ -83,9 +91,18 @@ impl Sandbox {
         self.give("warm_up", json)
     }
 
-    /// Tells whether it was read since it was last set.
-    pub fn set_clock(&mut self, unix_ms: u64) -> anyhow::Result<bool> {
-        Ok(self.call::<_, u32>("set_clock", unix_ms)? != 0)
+    /// Tells whether the last ones were used.
+    pub fn set_inputs(
+        &mut self,
+        Inputs { unix_ms, elapsed_ms, seed }: Inputs,
+    ) -> anyhow::Result<bool> {
+        Ok(self.call::<_, u32>("set_inputs", (unix_ms, elapsed_ms, seed))? != 0)
+    }
+
+    /// Starts a new log, which also tells where inputs are used, and what each warm-up is answered.
+    pub fn trace(&mut self) -> anyhow::Result<()> {
+        self.store.data_mut().log.clear();
+        self.call("trace", ())
     }
 
     pub fn seal(mut self) -> anyhow::Result<Sealed> {
@@ -95,7 +112,7 @@ impl Sandbox {
         Ok(Sealed { memory, log: self.log() })
     }
 
-    fn log(&self) -> String {
+    pub fn log(&self) -> String {
         String::from_utf8_lossy(&self.store.data().log).into()
     }
 

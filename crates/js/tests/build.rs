@@ -3,14 +3,24 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use torpor_js::{Built, componentize};
 
+/// On 9 February 2031.
+const NOW_MS: u64 = 1_928_400_000_000;
+
 fn build(source: &str, warm_ups: Value) -> Result<Built, String> {
+    build_at(NOW_MS, source, warm_ups)
+}
+
+/// The time is the seed too.
+fn build_at(unix_ms: u64, source: &str, warm_ups: Value) -> Result<Built, String> {
+    let now = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
     let warm_ups: Vec<_> = serde_json::from_value(warm_ups).unwrap();
-    componentize(source, &warm_ups).map_err(|error| format!("{error:#}"))
+    componentize(source, &warm_ups, now, unix_ms).map_err(|error| format!("{error:#}"))
 }
 
 /// Builds a handler that runs `code`, with one warm-up.
@@ -44,7 +54,10 @@ fn a_warm_up_gets_its_request_and_leaves_only_what_the_service_keeps() {
     assert_eq!(built.log, "PUT http://localhost/a?b a passing token\n");
     let holds = |text: &str| built.component.windows(text.len()).any(|it| it == text.as_bytes());
     assert!(holds("A LASTING BODY") && !holds("passing token") && !holds("lasting body"));
-    assert!(build(source, request).unwrap().component == built.component, "builds differ");
+    assert!(
+        build_at(NOW_MS + 1, source, request).unwrap().component == built.component,
+        "builds differ"
+    );
 }
 
 #[test]
@@ -75,7 +88,17 @@ fn a_warm_up_may_read_the_clock_but_keep_nothing_of_it() {
         "console.log(new Date().toISOString(), new Date().toUTCString(), { at: Date.now() })",
         "new AbortController().abort()",
     ] {
-        warmed(code).unwrap_or_else(|error| panic!("{code}: {error}"));
+        let built = warmed(code).unwrap_or_else(|error| panic!("{code}: {error}"));
+        assert!(!built.log.contains("warning"), "{code}: {}", built.log);
+    }
+    for value in [
+        "Math.floor(new Date().getMonth() / 3)",
+        "Date.now() > Date.parse('2031-02-01') & Date.now() < Date.parse('2031-03-01')",
+        "Date.now() > Date.parse('2031-02-12') & Date.now() < Date.parse('2031-03-01')",
+    ] {
+        fails(warmed(&format!("return Response.json(kept ??= {value})")), &["depends on the time"]);
+        let log = warmed(&format!("kept ??= {value}")).unwrap().log;
+        assert!(log.starts_with("warning: the warm-up leaves other memory"), "{value}: {log}");
     }
     for code in [
         "kept = Date.now()",
@@ -85,6 +108,22 @@ fn a_warm_up_may_read_the_clock_but_keep_nothing_of_it() {
         "kept = Date.now() < Date.parse('2040-01-01')",
     ] {
         fails(warmed(code), &["depends on the time"]);
+    }
+}
+
+#[test]
+fn top_level_code_gets_true_values_and_a_warning_if_it_keeps_them() {
+    let loaded = |unix_ms, code: &str| {
+        let source = format!("export default {{ fetch() {{}} }};\n{code}");
+        build_at(unix_ms, &source, json!([])).unwrap()
+    };
+    let passing = "console.log(new Date().getFullYear(), performance.now(), Math.random() * 9 | 0)";
+    let [first, second] = [NOW_MS, NOW_MS + 1].map(|it| loaded(it, passing));
+    assert!(first.log.starts_with("2031 0 ") && first.log.lines().count() == 1, "{}", first.log);
+    assert!(first.log != second.log && first.component == second.component);
+    for value in ["Math.random()", "Date.now()", "new Date().getFullYear()"] {
+        let log = loaded(NOW_MS, &format!("export const kept = {value}")).log;
+        assert!(log.starts_with("warning: app.js:2: top-level code keeps"), "{value}: {log}");
     }
 }
 
@@ -123,7 +162,7 @@ fn the_engine_was_built_from_these_sources() {
         names.flat_map(|name| digests(root, &name)).collect()
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("engine");
-    let sources = ["Cargo.lock", "Cargo.toml", "package.json", "src", "web"];
+    let sources = ["Cargo.lock", "Cargo.toml", "package.json", "patches", "src", "web"];
     let now = BTreeSet::from_iter(sources.into_iter().flat_map(|name| digests(&root, name)));
     let then = BTreeSet::from_iter(include_str!("../engine.sha256").lines().map(String::from));
     assert!(now == then, "run crates/js/engine/build.sh, as these changed: {:#?}", &now ^ &then);

@@ -15,7 +15,9 @@ const QUESTIONS_MAX: u32 = 100_000;
 const UNCOLLECTED_BYTES: usize = 4 << 20;
 
 const WEB: &str = include_str!(env!("WEB_BUNDLE"));
-const KEY_VALUE: &str = "export { open } from 'torpor:web'";
+/// Nodes tell an old engine by this text. When a release mends wrong answers, add it to
+/// `OLD_ENGINES` in `torpor-cell`, and raise its number here.
+const KEY_VALUE: &str = "export { open } from 'torpor:web@2'";
 
 /// Room for the argument of `load` or `warm_up`.
 #[unsafe(no_mangle)]
@@ -78,16 +80,10 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
         export(&native)?;
     }
     ctx.globals().set("native", native)?;
-    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web", WEB)?.eval()?;
+    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web@2", WEB)?.eval()?;
     evaluated.finish::<()>()?;
     Module::evaluate(ctx.clone(), "torpor:key-value", KEY_VALUE)?.finish::<()>()?;
     Ok(Persistent::save(ctx, web.namespace()?))
-}
-
-/// Sets the clock, which stands still. Tells whether it was read since it was last set.
-#[unsafe(no_mangle)]
-extern "C" fn set_clock(unix_ms: u64) -> bool {
-    system::stop_clock(Some(unix_ms))
 }
 
 #[unsafe(no_mangle)]

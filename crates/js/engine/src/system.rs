@@ -9,6 +9,7 @@ use std::ffi::{c_int, c_void};
 use rand_core::{Rng, SeedableRng, TryCryptoRng, TryRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rquickjs::convert::List;
+use rquickjs::{CatchResultExt, Ctx};
 use wasip2::cli::{environment, stderr, stdout};
 use wasip2::clocks::{monotonic_clock, wall_clock};
 use wasip2::random::random::{get_random_bytes, get_random_u64};
@@ -18,33 +19,58 @@ use crate::values::{Bytes, Result, export};
 /// The most that one blocking write may carry.
 const WRITE_BYTES_MAX: usize = 4096;
 
-export!(elapsed(), print(is_error, text), random(), random_bytes(count), variables());
+export!(elapsed(), is_traced(), print(is_error, text), random(), random_bytes(count), variables());
 
 thread_local! {
-    /// During the build: what the clock shows, in milliseconds since 1970.
-    static STOPPED_AT: Cell<Option<u64>> = const { Cell::new(Some(0)) };
-    static WAS_READ: Cell<bool> = const { Cell::new(false) };
+    /// During the build: what the clocks show, in milliseconds since 1970 and since the call began.
+    static STOPPED_AT: Cell<Option<(u64, u32)>> = const { Cell::new(Some((0, 0))) };
+    /// Whether the build has taken a time or a random number.
+    static HAS_TAKEN: Cell<bool> = const { Cell::new(false) };
+    static IS_TRACED: Cell<bool> = const { Cell::new(false) };
     static GENERATOR: RefCell<Option<Xoshiro256PlusPlus>> = const { RefCell::new(None) };
 }
 
-pub fn stop_clock(unix_ms: Option<u64>) -> bool {
-    STOPPED_AT.set(unix_ms);
-    WAS_READ.take()
+/// Sets the build's clocks, which stand still, and the seed of `Math.random`.
+/// Tells whether any of them was used since they were last set.
+#[unsafe(no_mangle)]
+extern "C" fn set_inputs(unix_ms: u64, elapsed_ms: u32, seed: u64) -> bool {
+    STOPPED_AT.set(Some((unix_ms, elapsed_ms)));
+    GENERATOR.set(Some(SeedableRng::seed_from_u64(seed)));
+    HAS_TAKEN.take()
+}
+
+/// From now on, the log tells where those are used, and what each warm-up is answered.
+#[unsafe(no_mangle)]
+extern "C" fn trace() {
+    IS_TRACED.set(true);
+}
+
+fn is_traced() -> Result<bool> {
+    Ok(IS_TRACED.get())
 }
 
 pub fn seal() {
-    stop_clock(None);
+    STOPPED_AT.take();
     GENERATOR.take();
 }
 
-fn stopped_clock() -> Option<u64> {
-    STOPPED_AT.get().inspect(|_| WAS_READ.set(true))
+fn note_taking() {
+    HAS_TAKEN.set(true);
+    if IS_TRACED.get() {
+        // SAFETY: JavaScript has called this, so the runtime's lock is held.
+        let ctx = unsafe { Ctx::from_raw(crate::context().as_raw()) };
+        _ = crate::call::<()>(&ctx, "tracePlace", ()).catch(&ctx);
+    }
+}
+
+fn stopped_clock() -> Option<(u64, u32)> {
+    STOPPED_AT.get().inspect(|_| note_taking())
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn engine_time_of_day(seconds_and_micros: &mut [u64; 2], _zone: *mut c_void) -> c_int {
     *seconds_and_micros = match stopped_clock() {
-        Some(ms) => [ms / 1000, ms % 1000 * 1000],
+        Some((ms, _)) => [ms / 1000, ms % 1000 * 1000],
         None => {
             let now = wall_clock::now();
             [now.seconds, u64::from(now.nanoseconds) / 1000]
@@ -71,14 +97,16 @@ unsafe extern "C" fn engine_seed(seed: *mut u8, length: usize) -> c_int {
 
 /// Milliseconds since the call began.
 fn elapsed() -> Result<f64> {
-    Ok(stopped_clock().map_or_else(|| monotonic_clock::now() as f64 / 1e6, |ms| (ms % 1000) as f64))
+    Ok(stopped_clock().map_or_else(|| monotonic_clock::now() as f64 / 1e6, |(_, ms)| ms.into()))
 }
 
-/// `Math.random`. The build gets a fixed sequence, and each call a seed of its own.
+/// `Math.random`. Each call gets a seed of its own.
 fn random() -> Result<f64> {
-    let seed = || if STOPPED_AT.get().is_some() { 0 } else { get_random_u64() };
+    if STOPPED_AT.get().is_some() {
+        note_taking();
+    }
     let bits = GENERATOR.with_borrow_mut(|generator| {
-        generator.get_or_insert_with(|| SeedableRng::seed_from_u64(seed())).next_u64()
+        generator.get_or_insert_with(|| SeedableRng::seed_from_u64(get_random_u64())).next_u64()
     });
     Ok((bits >> 11) as f64 / (1u64 << 53) as f64)
 }

@@ -5,7 +5,7 @@ import { ReadableStream } from "web-streams-polyfill";
 import { Blob, byteStream, streamOf } from "./blobs.js";
 import type { AbortSignal } from "./events.js";
 import { FormData, writeForm } from "./forms.js";
-import { close, whenReady } from "./loop.js";
+import { close, fairly, whenReady } from "./loop.js";
 import { type Handle, native } from "./native.js";
 import { URLSearchParams } from "./urls.js";
 import { bytesOf, ignore, INNER, isBinary, joined, textOf, utf8 } from "./values.js";
@@ -27,7 +27,7 @@ export class Incoming {
         this.cancel();
       }
       if (chunk?.length !== 0) {
-        return chunk;
+        return fairly(chunk);
       }
       await whenReady(this.handle);
     }
@@ -168,9 +168,10 @@ export class Body {
   }
 }
 
+/** It copies, as a generator may fill its buffer again. */
 async function* encoded(chunks: AsyncIterable<unknown>): AsyncGenerator<Uint8Array> {
   for await (const chunk of chunks) {
-    yield typeof chunk === "string" ? utf8(chunk) : bytesOf(chunk);
+    yield typeof chunk === "string" ? utf8(chunk) : bytesOf(chunk).slice();
   }
 }
 
@@ -189,7 +190,7 @@ export async function transmit(source: Uint8Array | Chunks, body: Handle): Promi
     for (let left = chunks ? await chunks.next() : (source as Uint8Array); left; ) {
       const room = native.room(body);
       if (room) {
-        native.write(body, left.subarray(0, room));
+        await fairly(native.write(body, left.subarray(0, room)));
         left = left.length > room ? left.subarray(room) : chunks && (await chunks.next());
       } else {
         await whenReady(body);

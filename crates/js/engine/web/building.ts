@@ -44,7 +44,13 @@ export const refusingEnvironment = new Proxy(
   },
 );
 
+export function tracePlace(): void {
+  native.print(false, `torpor:place ${/app\.js:\d+/.exec(`${new Error().stack}`) ?? "app.js"}`);
+}
+
 export function seal(): void {
   isBuilding = false;
+  // It forgets the last match, which may be in a warm-up's token.
+  RegExp.input = "";
   Object.assign(native, real);
 }

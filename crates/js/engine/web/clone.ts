@@ -61,7 +61,10 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
   if (value instanceof Blob) {
     return value instanceof File ? new File([value], value.name, value) : new Blob([value], value);
   }
-  switch (Object.prototype.toString.call(value).slice(8, -1)) {
+  const tag = Object.prototype.toString.call(value).slice(8, -1);
+  // A class of the service's own may have any tag.
+  const isBuiltIn = /Generator$|Iterator/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
+  switch (isBuiltIn ? tag : "Object") {
     case "Object":
       return {};
     case "Map":

@@ -6,14 +6,30 @@ import { native } from "./native.js";
 import { bytesOf, ignore, textOf } from "./values.js";
 
 const STEP_BYTES = 32 << 10;
+/** The low bits of the first byte of zlib's header. */
+const ZLIB_METHOD = 8;
 
-/** It makes a chunk only when one is read, so that a small input cannot fill the memory at once. */
-export function coded(source: ReadableStream, format: string, options: { packs?: boolean; mayBeEmpty?: boolean }): ReadableStream {
-  const [step, reader] = [native.coder(textOf(format), options.packs ?? false), source.getReader()];
-  let [input, isLast, hasEnded, isWhole] = [new Uint8Array() as Uint8Array, false, false, options.mayBeEmpty];
+/**
+ * It makes a chunk only when one is read, so that a small input cannot fill the memory at once.
+ *
+ * A body of HTTP may also be empty, be several gzip files with zeros after them, or be `deflate` with no header.
+ */
+export function coded(source: ReadableStream, format: string, options: { packs?: boolean; isHttp?: boolean }): ReadableStream {
+  let step = native.coder(textOf(format), options.packs ?? false);
+  const reader = source.getReader();
+  let [input, isLast, hasEnded, isWhole] = [new Uint8Array() as Uint8Array, false, false, options.isHttp];
 
   async function next(): Promise<Uint8Array | undefined> {
     for (;;) {
+      if (options.isHttp && isWhole && input.length) {
+        if (format === "deflate" && (input[0] & 15) !== ZLIB_METHOD) {
+          step = native.coder("deflate-raw", false);
+        } else if (format === "gzip" && hasEnded && input.some(Boolean)) {
+          [step, hasEnded] = [native.coder(format, false), false];
+        } else if (format === "gzip" && hasEnded) {
+          input = new Uint8Array();
+        }
+      }
       if (!hasEnded) {
         const [taken, made, ends] = step(input.subarray(0, STEP_BYTES), isLast);
         [input, hasEnded, isWhole] = [input.subarray(taken), ends, ends || (isWhole && !taken)];

@@ -1,17 +1,26 @@
-// Outside ISO's format, QuickJS takes the offset in "10:00:00-05:30" for the time. After a space it reads it rightly.
+// QuickJS reads only the usual forms of ISO's format as Node does. Of other texts it makes wrong dates.
 
-import { define } from "./values.js";
+import { readDate } from "./date-text.js";
+import { define, primitiveOf } from "./values.js";
 
-const parse = Date.parse;
+const USUAL = /^\d{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|[12]\d|3[01])(?:T\d\d:\d\d:\d\d(?:\.\d{3})?(?:Z|[-+]\d\d:\d\d)?)?$/;
+const { parse: parseUsual, prototype } = Date;
 
-function spaced(text: string): string {
-  return /\dT\d/.test(text) ? text : text.replace(/(:\d\d(?:[.,]\d+)?| [ap]m)(?=[-+]\d|z$)/i, "$1 ");
+function parse(given: unknown): number {
+  const text = `${given}`;
+  return USUAL.test(text) ? parseUsual(text) : readDate(text);
 }
 
 const constructor = new Proxy(Date, {
-  construct: (Own, given, Wanted) => Reflect.construct(Own, given.length === 1 && typeof given[0] === "string" ? [spaced(given[0])] : given, Wanted),
+  construct(Own, given, Wanted) {
+    if (given.length !== 1 || given[0] instanceof Own) {
+      return Reflect.construct(Own, given, Wanted);
+    }
+    const value = primitiveOf(given[0], "default");
+    return Reflect.construct(Own, [typeof value === "string" ? parse(value) : value], Wanted);
+  },
 });
 
-define(Date, { parse: (text: unknown) => parse(spaced(`${text}`)) });
-define(Date.prototype, { constructor });
+define(Date, { parse });
+define(prototype, { constructor });
 define(globalThis, { Date: constructor });

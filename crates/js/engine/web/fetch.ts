@@ -115,7 +115,7 @@ function unpacked(parts: ResponseParts): ResponseParts {
   if (!parts.body || !formats.length) {
     return parts;
   }
-  const stream = formats.reduceRight((packed, format) => coded(packed, format, { mayBeEmpty: true }), parts.body.stream);
+  const stream = formats.reduceRight((packed, format) => coded(packed, format, { isHttp: true }), parts.body.stream);
   return { ...parts, headers: Headers[INNER](without(parts.headers[INNER], "content-encoding", "content-length"), true), body: new Body(stream) };
 }
 

@@ -3,9 +3,12 @@
 import { Blob, File } from "./blobs.js";
 import { native } from "./native.js";
 import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
-import { exactText, INNER, joined, textOf, utf8 } from "./values.js";
+import { exactText, INNER, joined, oneOf, textOf, utf8 } from "./values.js";
 
 type Value = string | File;
+
+const PARAMETER = /\s*;\s*([-\w*]+)\s*=\s*(?:"([^"]*)"|([^";\s]*))/gy;
+const ESCAPED_PARAMETER = /\s*;\s*([-\w*]+)\s*=\s*(?:"((?:\\.|[^"\\])*)"|([^";\s]*))/gsy;
 
 function valueOf(value: unknown, fileName: unknown): Value {
   if (!(value instanceof Blob)) {
@@ -86,17 +89,32 @@ function partsOf(bytes: Uint8Array, boundary: string): Uint8Array[] {
   return starts.slice(1).map((next, at) => whole.subarray(starts[at], next - edge.length + 2));
 }
 
+/** Browsers leave a backslash as it is, and some libraries escape a quote with one. A list is read in the first way that fits all of it. */
+function parametersOf(list: string): Map<string, string> {
+  for (const pattern of [PARAMETER, ESCAPED_PARAMETER]) {
+    if (/^[;\s]*$/.test(list.replace(pattern, ""))) {
+      const unquoted = (text: string) => (pattern === PARAMETER ? text : text.replace(/\\(["\\])/g, "$1")).replace(/%(0A|0D|22)/g, unescape);
+      return new Map(list.matchAll(pattern).map(([, key, quoted, plain]) => [key.toLowerCase(), unquoted(quoted ?? plain)]));
+    }
+  }
+  throw new TypeError("a part of the form has a content-disposition that cannot be read");
+}
+
+function decoded(content: Uint8Array, encoding = "binary"): Uint8Array {
+  const isBase64 = oneOf(encoding.toLowerCase(), ["7bit", "8bit", "base64", "binary"]) === "base64";
+  return isBase64 ? Uint8Array.fromBase64(native.decode(content)) : content;
+}
+
 function readPart(part: Uint8Array): [string, Value] {
   const [headEnd = 0] = native.find_all(part, utf8("\r\n\r\n"));
-  const [head, content] = [native.decode(part.subarray(0, headEnd)), part.subarray(headEnd + 4, -2)];
-  const disposition = /^content-disposition:\s*form-data(.*)/im.exec(head)?.[1] ?? "";
-  const parameters = disposition.matchAll(/;\s*([\w*]+)=(?:"([^"]*)"|([^;\s]*))/g);
-  const given = new Map(parameters.map(([, key, quoted, plain]) => [key.toLowerCase(), (quoted ?? plain).replace(/%(0A|0D|22)/g, unescape)]));
+  const lines = native.decode(part.subarray(0, headEnd)).split(/\r\n(?![ \t])/);
+  const field = (name: string) => lines.find((it) => it.toLowerCase().startsWith(name))?.slice(name.length).trim();
+  const given = parametersOf(/^form-data(.*)/is.exec(field("content-disposition:") ?? "")?.[1] ?? "");
   const [name, extended] = [given.get("name"), given.get("filename*")];
-  const fileName = extended ? decodeURIComponent(extended.replace(/^utf-8'[^']*'/i, "")) : given.get("filename");
+  const fileName = extended ? decodeURIComponent(extended.replace(/^[^']*'[^']*'/, "")) : given.get("filename");
   if (name === undefined) {
     throw new TypeError("a part of the form has no name");
   }
-  const type = /^content-type:(.*)/im.exec(head)?.[1].trim() ?? "text/plain";
-  return [name, fileName === undefined ? exactText(content) : new File([content], fileName, { type })];
+  const content = decoded(part.subarray(headEnd + 4, -2), field("content-transfer-encoding:"));
+  return [name, fileName === undefined ? exactText(content) : new File([content], fileName, { type: field("content-type:") ?? "text/plain" })];
 }

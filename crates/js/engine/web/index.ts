@@ -3,6 +3,7 @@
 import { URLPattern } from "urlpattern-polyfill/urlpattern";
 import * as streams from "web-streams-polyfill";
 
+import "./arrays.js";
 import { Blob, File } from "./blobs.js";
 import { refuseHost } from "./building.js";
 import { structuredClone } from "./clone.js";
@@ -16,7 +17,7 @@ import { fetch } from "./fetch.js";
 import { FormData } from "./forms.js";
 import { Headers } from "./headers.js";
 import { Intl } from "./intl/index.js";
-import { clearTimeout, report, setInterval, setTimeout } from "./loop.js";
+import { clearTimeout, report, setInterval, setTimeout, WeakRef } from "./loop.js";
 import { Request, Response } from "./messages.js";
 import { native } from "./native.js";
 import { performance } from "./performance.js";
@@ -25,7 +26,7 @@ import * as text from "./text.js";
 import * as urls from "./urls.js";
 import { define } from "./values.js";
 
-export { seal } from "./building.js";
+export { seal, tracePlace } from "./building.js";
 export { open } from "./key-value.js";
 export { report, trackRejection, turn } from "./loop.js";
 export { load, serve, warmUp } from "./service.js";
@@ -72,6 +73,7 @@ define(globalThis, {
   setInterval,
   setTimeout,
   structuredClone,
+  WeakRef,
 });
 define(Math, { random: () => native.random() });
 refuseHost();

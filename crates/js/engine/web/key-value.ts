@@ -1,5 +1,6 @@
 // The module `torpor:key-value`. The template's torpor.d.ts describes it.
 
+import { fairly } from "./loop.js";
 import { native } from "./native.js";
 import { TextDecoder } from "./text.js";
 import { bytesOf, isBinary, oneOf, textOf, utf8 } from "./values.js";
@@ -46,12 +47,12 @@ class Store {
 
   async getMany(given: Iterable<unknown>, form?: unknown): Promise<unknown[]> {
     const keys = listOf(given).map(keyOf);
-    const found = new Map(native.kv_get(this.#name, keys));
+    const found = new Map(await fairly(native.kv_get(this.#name, keys)));
     return keys.map((key) => read(found.get(key), form));
   }
 
   async has(key: unknown): Promise<boolean> {
-    return native.kv_has(this.#name, keyOf(key));
+    return fairly(native.kv_has(this.#name, keyOf(key)));
   }
 
   set(key: unknown, value: unknown): Promise<void> {
@@ -59,7 +60,7 @@ class Store {
   }
 
   async setMany(entries: Iterable<Iterable<unknown>>): Promise<void> {
-    native.kv_set(this.#name, listOf(entries).map(listOf).map(([key, value]) => [keyOf(key), stored(value)]));
+    return fairly(native.kv_set(this.#name, listOf(entries).map(listOf).map(([key, value]) => [keyOf(key), stored(value)])));
   }
 
   delete(key: unknown): Promise<void> {
@@ -67,37 +68,32 @@ class Store {
   }
 
   async deleteMany(keys: Iterable<unknown>): Promise<void> {
-    native.kv_delete(this.#name, listOf(keys).map(keyOf));
+    return fairly(native.kv_delete(this.#name, listOf(keys).map(keyOf)));
   }
 
   async increment(key: unknown, delta: number | bigint = 1): Promise<number | bigint> {
-    if (typeof delta === "bigint") {
-      return BigInt(native.kv_increment(this.#name, keyOf(key), textOf(delta)));
-    }
-    if (!Number.isSafeInteger(delta)) {
+    if (typeof delta !== "bigint" && !Number.isSafeInteger(delta)) {
       throw new TypeError("a counter changes by a safe integer or a bigint");
     }
-    const sum = native.kv_increment(this.#name, keyOf(key), textOf(delta));
-    if (!Number.isSafeInteger(Number(sum))) {
-      throw new RangeError(`the counter is now ${sum}, which a number would round: change it by a bigint`);
-    }
-    return Number(sum);
+    const sum = await fairly(native.kv_increment(this.#name, keyOf(key), textOf(delta)));
+    // The sum is stored, so it must be neither rounded nor an error.
+    return typeof delta === "number" && Number.isSafeInteger(Number(sum)) ? Number(sum) : BigInt(sum);
   }
 
   async update(key: unknown, change: (current: unknown) => unknown, form?: unknown): Promise<unknown> {
     for (;;) {
       const [current, swap] = native.kv_watch(this.#name, keyOf(key));
       const next = await change(read(current, form));
-      if (swap(stored(next))) {
+      if (await fairly(swap(stored(next)))) {
         return next;
       }
     }
   }
 
   async *keys(): AsyncGenerator<string> {
-    let [keys, cursor] = native.kv_keys(this.#name, undefined);
+    let [keys, cursor] = await fairly(native.kv_keys(this.#name, undefined));
     for (yield* keys; cursor !== undefined; yield* keys) {
-      [keys, cursor] = native.kv_keys(this.#name, cursor);
+      [keys, cursor] = await fairly(native.kv_keys(this.#name, cursor));
     }
   }
 }

@@ -5,6 +5,7 @@ import { console, inspect } from "./console.js";
 import { type Handle, native } from "./native.js";
 
 const DELAY_MS_MAX = 2 ** 31 - 1;
+const UNPOLLED_MS_MAX = 2;
 
 interface Timer {
   id: number;
@@ -19,7 +20,19 @@ const rejections = new Map<Promise<unknown>, unknown>();
 let ready: Handle[] = [];
 let polledMs = -1;
 let lastTimerId = 0;
+let pauses = 0;
 let work: "runs" | "done" | { error: unknown } = "done";
+
+/** The target of a new `WeakRef` must live until the end of the turn. QuickJS would free it at once. */
+const weaklyHeld: unknown[] = [];
+
+export const WeakRef = new Proxy(globalThis.WeakRef, {
+  construct(Own, given, Wanted) {
+    weaklyHeld.push(given[0]);
+    return Reflect.construct(Own, given, Wanted);
+  },
+});
+WeakRef.prototype.constructor = WeakRef;
 
 /** The loop ends with this promise, whatever timers and requests are left. */
 export function runUntil(promise: Promise<unknown>): void {
@@ -37,7 +50,8 @@ export function turn(): boolean {
   }
   rejections.forEach((reason) => report(reason));
   rejections.clear();
-  if (work === "done") {
+  weaklyHeld.length = 0;
+  if (work === "done" && !pauses) {
     return false;
   }
   const timer = timers.at(-1);
@@ -74,6 +88,23 @@ export function trackRejection(promise: Promise<unknown>, reason: unknown, isHan
   } else {
     rejections.set(promise, reason);
   }
+}
+
+/**
+ * Follows whatever the host has done at once. A loop of such steps would otherwise never run out of jobs,
+ * so no timer would fire and no request would end.
+ */
+export function fairly<T>(result: T): T | Promise<T> {
+  if (!(timers.length || waiters.size) || native.elapsed() < polledMs + UNPOLLED_MS_MAX) {
+    return result;
+  }
+  pauses++;
+  return new Promise((resolve) =>
+    schedule(NaN, 0, () => {
+      pauses--;
+      resolve(result);
+    }),
+  );
 }
 
 export function whenReady(handle: Handle): Promise<void> {

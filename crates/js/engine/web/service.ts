@@ -79,7 +79,10 @@ export function warmUp(json: Uint8Array): void {
     const request = new Request(`http://localhost${path}`, { method, headers, body: body ? utf8(body) : null });
     const response = await ask(request, refusingEnvironment, context);
     const content = response[INNER].body?.take() ?? "";
-    await (isFixed(content) ? content : collect(content));
+    const whole = await (isFixed(content) ? content : collect(content));
+    if (native.is_traced()) {
+      native.print(false, `${[...response.headers]} ${native.digest("SHA-256", typeof whole === "string" ? utf8(whole) : whole)}`);
+    }
     await context[INNER]();
     if (status ? response.status !== status : response.status >= 400) {
       throw `It was answered with the status ${response.status}. If that is right, add \`status = ${response.status}\`.`;

@@ -9,6 +9,17 @@ export function textOf(value: unknown): string {
   return `${value}`.toWellFormed();
 }
 
+/** It tries `valueOf` and `toString` on any object. */
+const ordinaryPrimitive = Date.prototype[Symbol.toPrimitive];
+
+export function primitiveOf(value: any, hint: "default" | "number"): unknown {
+  if (Object(value) !== value) {
+    return value;
+  }
+  const own = value[Symbol.toPrimitive];
+  return own ? own.call(value, hint) : ordinaryPrimitive.call(value, "number");
+}
+
 export function utf8(value: unknown): Uint8Array {
   return native.encode(textOf(value));
 }

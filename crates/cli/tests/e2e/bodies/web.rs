@@ -19,14 +19,17 @@ fn javascript_answers_as_node_does_or_throws() {
     let grants = "allowed_outbound_hosts = ['http://127.0.0.1:*'], key_value_stores = ['default']";
     deploy(&cluster, "js", CASES_JS, &format!("capabilities = {{ {grants} }}"));
     let url = format!("http://{}", cluster.file.nodes[0].calls);
-    let script = repo("guests/web-cases/compare.js");
-    let compared = run(Command::new("node").args([&script, &url, "js.default.localhost"]));
-    assert_eq!(compared.code, Some(0), "{}{}", compared.stdout, compared.stderr);
+    for (script, count) in [("compare.js", None), ("generate.js", Some("500"))] {
+        let script = repo(&format!("guests/web-cases/{script}"));
+        let compared =
+            run(Command::new("node").args([&script, &url, "js.default.localhost"]).args(count));
+        assert_eq!(compared.code, Some(0), "{}{}", compared.stdout, compared.stderr);
+    }
     stores_what_it_is_given_or_throws(&cluster);
 }
 
 /// Each runs after `key` was set to `old`, and is followed by what `key` then holds.
-const STORING: [(&str, &str, &str); 26] = [
+const STORING: [(&str, &str, &str); 27] = [
     ("await store.set('key', 'né')", "", "né"),
     ("await store.set('key', bytes('a view').subarray(2))", "", "view"),
     ("await store.set('key', [104, 105])", "TypeError: expected bytes or a string", "old"),
@@ -52,9 +55,14 @@ const STORING: [(&str, &str, &str); 26] = [
     ("await store.increment('key', 2n ** 64n)", "TypeError: a counter changes by", "old"),
     ("await store.increment('key', 2 ** 53)", "TypeError: a counter changes by", "old"),
     (
-        "await store.set('key', `${2 ** 53}`); await store.increment('key')",
-        "RangeError: the counter is now 9007199254740993",
-        "9007199254740993",
+        "await store.set('key', `${2 ** 53}`); await store.set('key', show(await store.increment('key')))",
+        "",
+        "9007199254740993n",
+    ),
+    (
+        "const signal = AbortSignal.timeout(5); while (!signal.aborted) await store.has('key')",
+        "",
+        "old",
     ),
     ("await open('other').get('key')", "TypeError: the store \"other\" is not among", "old"),
     ("await store.get('key', 'json')", "SyntaxError", "old"),
@@ -83,6 +91,28 @@ fn stores_what_it_is_given_or_throws(cluster: &Cluster) {
         assert_eq!(String::from_utf8_lossy(&held), stored, "{code}");
     }
     assert_ne!(evaluate("return Math.random()"), evaluate("return Math.random()"));
+}
+
+#[test]
+fn a_build_with_an_older_engine_is_deployed_with_a_warning() {
+    let cluster = Cluster::start(1);
+    let script = "export default { fetch: () => new Response() }";
+    fs::write(cluster.path("app.js"), script).unwrap();
+    let manifest = "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'";
+    fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    cluster.cli(&["build"]).ok();
+    let mut code = fs::read(cluster.path("app.wasm")).unwrap();
+    assert_eq!(torpor_cell::upload_warnings(&code), [""; 0]);
+
+    let mark = b"from 'torpor:web@";
+    let at = code.windows(mark.len()).position(|it| it == mark).unwrap();
+    code[at + mark.len() - 1] = b'\'';
+    fs::write(cluster.path("app.wasm"), code).unwrap();
+    for verb in ["check", "deploy"] {
+        let ran = cluster.cli(&[verb]);
+        assert!(ran.stderr.contains("the engine of an older release"), "{ran:?}");
+        ran.ok();
+    }
 }
 
 #[test]

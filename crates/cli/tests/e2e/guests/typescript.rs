@@ -1,4 +1,4 @@
-//! `examples/notes`, whose packages run as npm has them.
+//! Packages run as npm has them, in `examples/notes` and in a new project.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -45,4 +45,23 @@ fn the_notes_example_checks_logins_renders_and_speaks_mcp() {
     assert_eq!(ask("tools/list", json!({}))["tools"][0]["inputSchema"]["required"][0], "name");
     let read = ask("tools/call", json!({"name": "read_note", "arguments": {"name": "a"}}));
     assert_eq!(read["content"][0]["text"], "*Grüße*, ~~all~~");
+}
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn a_build_installs_what_a_changed_lock_file_names() {
+    let folder = Cluster::unfounded(0);
+    folder.cli(&["new", "app", "--language", "typescript"]).ok();
+    let source = "import { version } from 'ms/package.json';
+        console.log(`built with ${version}`);
+        export default { fetch: () => new Response() };";
+    fs::write(folder.path("app/app.ts"), source).unwrap();
+    for (change, version) in
+        [("install ms@2.1.2", "2.1.2"), ("update --package-lock-only ms", "2.1.3")]
+    {
+        let mut npm = Command::new("npm");
+        run(npm.args(change.split(' ')).arg("--no-audit").current_dir(folder.path("app"))).ok();
+        let built = folder.cli(&["build", "app"]);
+        assert!(built.stderr.contains(&format!("built with {version}")), "{built:?}");
+    }
 }

@@ -31,17 +31,20 @@ function callable<T extends new (locales?: Locales, options?: Options) => object
 
 /** The methods below look their class up here, so that a polyfill can replace it. */
 export const Intl = { Collator: callable(Collator), DateTimeFormat: callable(DateTimeFormat), NumberFormat: callable(NumberFormat), getCanonicalLocales };
+Object.defineProperty(Intl, Symbol.toStringTag, { value: "Intl", configurable: true });
 const usualOrder = new Collator();
+/** It throws for `null` and `undefined`. */
+const own = (text: unknown) => String.prototype.concat.call(text);
 
 define(String.prototype, {
   localeCompare(this: string, other: unknown, locales?: Locales, options?: Options) {
-    return (locales === undefined && options === undefined ? usualOrder : new Intl.Collator(locales, options)).compare(this, other);
+    return (locales === undefined && options === undefined ? usualOrder : new Intl.Collator(locales, options)).compare(own(this), other);
   },
   toLocaleLowerCase(this: string, locales?: Locales) {
-    return locales === undefined ? this.toLowerCase() : native.change_case(localeOf(locales), textOf(this), false);
+    return locales === undefined ? own(this).toLowerCase() : native.change_case(localeOf(locales), textOf(this), false);
   },
   toLocaleUpperCase(this: string, locales?: Locales) {
-    return locales === undefined ? this.toUpperCase() : native.change_case(localeOf(locales), textOf(this), true);
+    return locales === undefined ? own(this).toUpperCase() : native.change_case(localeOf(locales), textOf(this), true);
   },
 });
 

@@ -1,6 +1,7 @@
 // `Intl.NumberFormat`: plain numbers in any locale, and percentages and the common currencies in en-US.
 
 import { native } from "../native.js";
+import { primitiveOf } from "../values.js";
 import { choice, localeOf, type Locales, type Options, requireEnglish, requireUsual, unsupported } from "./options.js";
 
 const USUAL = {
@@ -28,6 +29,16 @@ function digits(value: unknown, least: number, most: number): number | undefined
     throw new RangeError(`a count of digits must be from ${least} to ${most}`);
   }
   return value === undefined ? undefined : Math.floor(Number(value));
+}
+
+/** A bigint, or a number in a string, keeps all its digits. */
+function exact(given: unknown): number | bigint | string {
+  const value = primitiveOf(given, "number");
+  if (typeof value === "bigint") {
+    return value;
+  }
+  const [number, parts] = [Number(value), typeof value === "string" && /^\+?(-?)(\d*)\.?(\d*)(?:e(.+))?$/i.exec(value.trim())];
+  return parts && number && Number.isFinite(number) ? `${parts[1]}0${parts[2]}.${parts[3]}0e${parts[4] ?? 0}` : number;
 }
 
 export class NumberFormat {
@@ -64,7 +75,7 @@ export class NumberFormat {
 
   format = (given: unknown): string => {
     const { style, currency } = this.#options;
-    const text = this.#digits(typeof given === "bigint" || (typeof given === "string" && /^-?\d+(\.\d+)?$/.test(given)) ? given : Number(given));
+    const text = this.#digits(exact(given));
     return style === "percent" ? `${text}%` : currency ? text.replace(/^-?/, (sign) => sign + SYMBOLS.get(currency)) : text;
   };
 

@@ -2,17 +2,27 @@
 
 import { native } from "../native.js";
 import { oneOf, textOf } from "../values.js";
+import { KNOWN, LACKING, RENAMED } from "./languages.js";
 
 export type Locales = string | string[] | undefined;
 export type Options = Record<string, any>;
 
 export function getCanonicalLocales(locales: Locales): string[] {
   const normal = (locale: string) => (locale === "default" ? "en-US" : (native.normal_locale(textOf(locale)) ?? unsupported(`the locale ${locale}`)));
-  return [...new Set([locales ?? []].flat().map(normal))];
+  const renamed = (locale: string) => locale.replace(/^\w+/, (it) => RENAMED.get(it) ?? it);
+  return [...new Set([locales ?? []].flat().map(normal).map(renamed))];
+}
+
+function isKnown(locale: string): boolean {
+  const [language] = locale.split("-");
+  if (/-nu-(?!latn)/.test(locale) || (!KNOWN.has(language) && LACKING.test(language))) {
+    unsupported(`the locale ${locale}`);
+  }
+  return KNOWN.has(language);
 }
 
 export function localeOf(locales: Locales): string {
-  return locales === undefined ? "en-US" : (getCanonicalLocales(locales)[0] ?? "en-US");
+  return locales === undefined ? "en-US" : (getCanonicalLocales(locales).find(isKnown) ?? "en-US");
 }
 
 export function unsupported(what: string): never {

@@ -1,0 +1,32 @@
+# More wrong answers of QuickJS
+
+**Found by** the developer who mended the first seven, with generated programs, cases written from reading its source, and a run of the standard's own tests beside Node 24.
+
+**How it showed.** Each with status 200, unless the table says otherwise.
+
+| Code | Gave |
+|---|---|
+| `RegExp.$1` | `undefined` |
+| Several `next()` at once on an asynchronous generator that ends | Promises that never settle |
+| `{ ...text }` | An empty object |
+| A parameter that a default value changes or captures | A stale copy in the body |
+| `sort((a, b) => a.x > b.x ? 1 : -1)` | Another order of ties than Node's |
+| `set` from a view of the same buffer | Overwritten bytes |
+| `new WeakRef({}).deref()` | `undefined` |
+| Spread, `Array.from`, `groupBy`, `flatMap`, a rejected item under `for await` | An iterator closed when it must not be, or left open |
+| `push` through a proxy with a `defineProperty` trap | A `TypeError` |
+| `defineProperty` on a sealed array | A longer array, beside the error |
+| `String(2 ** -44)`, `toString(3)`, `String(date)` | Other texts than Node's |
+| A language that the engine has no data for | English digits |
+
+**Cause.** Each file in crates/js/engine/patches starts with its own.
+
+**Fix.** Those patches, and `web/arrays.ts`, `web/loop.ts` and `web/intl/languages.ts`.
+
+**Tried, and wrong guesses.** Two differences were Node's: it matches `\B` inside an emoji, and closes a plain iterator whose `next` throws under `for await`. The generators avoid both.
+The standard's tests still differ from Node in corners that were left: `caller` and functions in blocks in sloppy code, which no module is; early syntax errors, which the bundler reports;
+buffers that shrink in mid-call; and the order of traps in some built-in functions. Around a direct `eval`, a parameter is still copied. Two labels on one loop are a `SyntaxError`.
+
+**Cost.** A successful match stores two references. A parameter of a function with default values is checked as a `let` is. The rare languages now throw.
+
+**Test.** `cases/patches.txt` and the generators of guests/web-cases, in `javascript_answers_as_node_does_or_throws`.
