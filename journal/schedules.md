@@ -77,7 +77,7 @@ longer than their period: the load never ended. The audit now ends all schedules
 weakness was real, though: ticks are claimed in order of time, so one tenant that filled a shard's table of firings made
 the others miss theirs. An index for each tenant would have needed a cursor for each. Instead a claim names the tenants
 that have their share, and moves their entries further down the one index. The pause doubles, so a tick is moved only
-about nine times in a grace of a minute. `crowded-schedules` is the test.
+about nine times in a grace of a minute. (It is now [capped](bugs/late-storm-put-off-past-grace.md).) `crowded-schedules` is the test.
 
 Two seeds in 1,500 then showed a real fault. The claimed tick of a removed schedule was refused by its holder and tried
 again for 9 s, while it kept its place in the table. The leader now withdraws it when it applies the change.

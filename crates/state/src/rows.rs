@@ -259,9 +259,11 @@ pub(super) fn decode_extended<T: DeserializeOwned, U: DeserializeOwned>(
 pub(super) fn take_or_default<T: DeserializeOwned + Default>(
     bytes: &mut &[u8],
 ) -> Result<T, DiskError> {
-    if bytes.is_empty() {
-        return Ok(T::default());
-    }
+    if bytes.is_empty() { Ok(T::default()) } else { take(bytes) }
+}
+
+/// Takes a value off the front of `bytes`.
+pub(super) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, DiskError> {
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(damaged)?;
     *bytes = rest;
     Ok(value)

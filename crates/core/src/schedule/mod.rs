@@ -92,7 +92,7 @@ enum Inherited {
 #[derive(PartialEq, Eq)]
 enum Resuming {
     No,
-    /// Its only clock is behind the operator's, and nothing tells which is right.
+    /// Its time is behind the operator's, and nothing tells which is right.
     Waits,
     By(ScheduleCommand),
 }
@@ -132,7 +132,7 @@ impl Scheduler {
         let behind = time.is_ok_and(|it| it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms);
         self.behind_ticks = if behind { self.behind_ticks.saturating_add(1) } else { 0 };
         let disputed = match time {
-            Ok(time) => self.resumption(time) == Resuming::Waits,
+            Ok(time) => self.resumption(time, io) == Resuming::Waits,
             Err(doubt) => doubt != Doubt::Unheard,
         };
         self.disputed_ticks = if disputed { self.disputed_ticks.saturating_add(1) } else { 0 };
@@ -144,20 +144,24 @@ impl Scheduler {
         }
     }
 
-    fn resumption(&self, time: WallTime) -> Resuming {
+    fn resumption(&self, time: WallTime, io: &Io) -> Resuming {
         let Some(open) = self.outlook.resumption else { return Resuming::No };
         let (reached_ms, latest_ms) = (time.unix_ms(), time.latest_ms);
-        match time.is_alone {
-            // Every clock is behind the state, which may itself come from a wrong future.
-            _ if open.is_ahead_of(latest_ms) => Resuming::No,
-            true if latest_ms < open.operator_ms => Resuming::Waits,
-            _ => Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms }),
+        // Every clock is behind the state, which may itself come from a wrong future.
+        if open.is_ahead_of(latest_ms) {
+            return Resuming::No;
         }
+        let is_refuted =
+            !time.is_alone && WallTime::are_all_before(open.operator_ms, self.group, io);
+        if latest_ms < open.operator_ms && !is_refuted {
+            return Resuming::Waits;
+        }
+        Resuming::By(ScheduleCommand::Resume { reached_ms, latest_ms, is_alone: time.is_alone })
     }
 
     pub fn poll(&mut self, term: u64, io: &mut Io) {
         self.firings.poll(io);
-        self.read_ahead.poll(self.group, term, self.outlook.next, io);
+        self.read_ahead.poll(self.group, term, &self.outlook, io);
         if !self.firings.ended.is_empty() {
             let urgent = self.firings.ended.len() >= RECORD_FIRINGS_MAX.min(self.firings.room(io));
             let wait = if urgent { Duration::ZERO } else { RECORD_AFTER };
@@ -185,7 +189,7 @@ impl Scheduler {
                 let next = first.or_else(|| self.expire(|| live(io.now)));
                 let command = next.or_else(|| self.advance(io))?;
                 self.has_just_expired = matches!(command, ScheduleCommand::Expire { .. });
-                Some(command)
+                Some(if io.store_format() < 6 { command.in_format_5() } else { command })
             }
             Step::Record => {
                 let ended = &self.firings.ended;
@@ -213,14 +217,14 @@ impl Scheduler {
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
         if self.outlook.resumption.is_some() {
-            match self.resumption(WallTime::agreed(self.group, io).ok()?) {
+            match self.resumption(WallTime::agreed(self.group, io).ok()?, io) {
                 Resuming::By(command) => return Some(command),
                 Resuming::Waits => return None,
                 Resuming::No => {}
             }
         }
         if self.outlook.rewinding || self.behind_ticks >= LASTING_TICKS {
-            if self.outlook.first_claim.is_some() {
+            if self.outlook.first_claim.is_some() && io.store_format() < 6 {
                 return None;
             }
             let to_ms = WallTime::agreed(self.group, io).ok()?.latest_ms;
@@ -229,7 +233,7 @@ impl Scheduler {
             }
             return Some(ScheduleCommand::Rewind { to_ms });
         }
-        let (now_ms, due_ms) = (time.unix_ms(), self.outlook.next?.unix_ms);
+        let (now_ms, due_ms) = (time.unix_ms(), self.outlook.next_ms()?);
         if now_ms < due_ms {
             self.advance_at = time.instant(due_ms);
             return None;

@@ -10,7 +10,7 @@ use torpor_model::Instant;
 use torpor_state::Query;
 use torpor_state::disk::Read;
 use torpor_state::map::{GroupId, Hash, home};
-use torpor_state::schedules::{Due, Place};
+use torpor_state::schedules::{Due, Outlook, Place};
 
 use super::WallTime;
 use crate::io::{Io, Reader};
@@ -35,14 +35,13 @@ impl ReadAhead {
         self.read_at
     }
 
-    /// `next` is the first entry of the index that is not claimed.
-    pub(super) fn poll(&mut self, group: GroupId, term: u64, next: Option<Place>, io: &mut Io) {
+    pub(super) fn poll(&mut self, group: GroupId, term: u64, outlook: &Outlook, io: &mut Io) {
         if io.now < self.read_at {
             return;
         }
         self.read_at = io.now + PASS_GAP;
-        let (Some(next), Some(time)) = (next, WallTime::of(group, io)) else { return };
-        let until_ms = time.unix_ms() + AHEAD_MS;
+        let (Some(next), Some(time)) = (outlook.next, WallTime::of(group, io)) else { return };
+        let until_ms = time.unix_ms() + outlook.shift_ms + AHEAD_MS;
         // The clock was set back.
         if self.passed.unix_ms > until_ms + AHEAD_MS {
             self.passed = Place::default();

@@ -5,6 +5,8 @@ mod drained;
 #[cfg(test)]
 mod inherited;
 #[cfg(test)]
+mod set_back;
+#[cfg(test)]
 mod tests;
 
 use std::time::Duration;

@@ -259,3 +259,41 @@ fn audit_replay(world: &mut World, CallDraft { service, key, .. }: CallDraft) ->
     tally(world, "outcomes that a stale survivor had");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::dice::Dice;
+
+    /// Restores to three nodes, of which so many are `behind`. The command's clock is right.
+    fn no_tick_runs_twice(behind: usize) {
+        let mut old = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        old.start(NodeId(1));
+        prepare(&mut old).unwrap();
+        start_ticking(&mut old).unwrap();
+        let taking = backup::plan(&mut old, ms(100));
+        let backup = backup::finish(&mut old, &taking).unwrap();
+        old.run_for(secs(20));
+        let ticks = |world: &World| BTreeSet::from_iter(firings(world).map(|it| it.tick_unix_ms));
+        let restored = backup::with_restored(&mut old, &backup, Setup::calm(3), |new, old| {
+            new.nodes().take(behind).for_each(|it| new.machines[it].clock.set_wall_error(-15_000));
+            backup.found(new, true_unix_ms(new.now));
+            new.run_for(secs(30));
+            assert!(ticks(new).first().unwrap() > ticks(old).last().unwrap());
+            Ok(())
+        });
+        restored.unwrap();
+    }
+
+    #[test]
+    fn no_tick_runs_twice_if_one_node_bears_out_the_commands_clock() {
+        no_tick_runs_twice(2);
+    }
+
+    #[test]
+    fn no_tick_runs_twice_if_only_the_commands_clock_is_right() {
+        let issue = "nodes that are all behind at a restore outvote the command's clock";
+        torpor_check::expect_failure(issue, || no_tick_runs_twice(3));
+    }
+}

@@ -18,7 +18,7 @@ pub struct ClaimId {
 }
 
 /// It took what the index had `after` one place and `up_to` another. The cursor has passed those, so no
-/// other tick comes to lie there until a rewind.
+/// other tick comes to lie there, except after a rewind of format 5.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LastClaim {
     pub id: ClaimId,

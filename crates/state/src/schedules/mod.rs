@@ -5,6 +5,7 @@
 //! with its outcome or as missed, and its successor is put after the cursor. So each tick runs at most
 //! once, and is accounted for exactly once.
 
+mod claiming;
 mod last_claims;
 mod progress;
 mod resumption;
@@ -18,23 +19,20 @@ use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, ServiceId};
 
+use self::claiming::{choose, claim};
 pub use self::last_claims::ClaimId;
 use self::last_claims::LastClaim;
 use self::progress::Progress;
 pub(super) use self::progress::doubt_firings;
 pub(super) use self::resumption::interrupt;
-use self::resumption::{Open, Resumption};
+use self::resumption::{LEAD_MAX_MS, LONE_LEAD_MAX_MS, Open, Resumption};
 use self::timeline::Timeline;
-use super::recovery::Resumed;
 use super::rows::{DiskError, Key, Row, Rows, RowsMut, Space};
-use super::rules::Rules;
 use super::{ShardResponse, Standing, catalog};
 use crate::planted::{Bug, Planted};
 
 /// Schedules that one entry works on, which bounds the time that applying it takes.
 pub const BATCH_MAX: usize = 1024;
-/// A tick that is put off comes up again after as long as it is late, but no sooner than this.
-const PUT_OFF_MIN_MS: u64 = 250;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScheduleCommand {
@@ -64,14 +62,13 @@ pub enum ScheduleCommand {
         up_to: Place,
         except: BTreeSet<Place>,
     },
-    /// Gives a shard that was reopened the time that its replicas agree on, as in `WallTime`.
-    Resume {
+    /// As `Resume`, but the earlier clock always decides. Like all that end so, it is of store format 5.
+    Resume5 {
         reached_ms: u64,
         latest_ms: u64,
     },
-    /// Claims up to `limit` ticks that are due, or reports them as missed. Those of `sated` tenants are
-    /// put off, so that others get past them.
-    ClaimDue {
+    /// As `ClaimDue`, by the rules of that format.
+    ClaimDue5 {
         id: ClaimId,
         now_ms: u64,
         limit: usize,
@@ -85,10 +82,39 @@ pub enum ScheduleCommand {
     },
     /// The same for every tick of a claim.
     GiveBackAll(ClaimId),
-    /// Takes a batch of schedules back to an earlier time. Nothing may be claimed.
+    /// As `Rewind`, but it does nothing while a tick is claimed.
+    Rewind5 {
+        to_ms: u64,
+    },
+    /// Gives a shard that was reopened the time that its replicas agree on, as in `WallTime`.
+    Resume {
+        reached_ms: u64,
+        latest_ms: u64,
+        is_alone: bool,
+    },
+    /// Claims up to `limit` ticks that are due, or reports them as missed. Those of `sated` tenants are
+    /// put off, so that others get past them.
+    ClaimDue {
+        id: ClaimId,
+        now_ms: u64,
+        limit: usize,
+        sated: BTreeSet<Name>,
+    },
+    /// Takes a batch of schedules back to an earlier time.
     Rewind {
         to_ms: u64,
     },
+}
+
+/// By which a claim or a rewind applies. A replica that applies an old entry late must do what the others did.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rules {
+    /// As the next, but ticks that are too late run across barred stretches, and stay counted after a rewind.
+    V0_4,
+    /// A rewind takes the cursor back. A claim spends one stretch, puts a tick off whatever its grace, and
+    /// leaves a backlog ahead of the ticks that are due now.
+    Format5,
+    Current,
 }
 
 /// From a schedule's service, expression and path. Tenants cannot make two collide.
@@ -98,7 +124,7 @@ pub struct ScheduleId([u8; 16]);
 /// A place in the index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
-    /// The due time, unless the cursor had passed that already, or the tick was put off.
+    /// The due time, unless that had passed already, or the tick was put off. Rewinds shift it.
     pub unix_ms: u64,
     id: ScheduleId,
 }
@@ -143,11 +169,20 @@ pub struct Outlook {
     pub cursor: Place,
     /// The first entry after the cursor.
     pub next: Option<Place>,
+    /// A time's place in the index is this much later.
+    pub shift_ms: u64,
     /// The latest time that the schedules have acted on.
     pub reached_ms: u64,
     pub rewinding: bool,
     /// While the shard has yet to learn the present, after a restore or a recovery.
     pub resumption: Option<Open>,
+}
+
+impl Outlook {
+    /// When the next entry may be claimed.
+    pub fn next_ms(&self) -> Option<u64> {
+        self.next.map(|place| place.unix_ms.saturating_sub(self.shift_ms))
+    }
 }
 
 impl ScheduleId {
@@ -253,12 +288,33 @@ pub(super) fn erase(rows: &mut impl RowsMut, schedule: &Row) -> Result<(), DiskE
 }
 
 impl ScheduleCommand {
+    /// The nearest command that store format 5 has.
+    pub fn in_format_5(self) -> ScheduleCommand {
+        match self {
+            Self::Resume { reached_ms, latest_ms, .. } => Self::Resume5 { reached_ms, latest_ms },
+            Self::ClaimDue { id, now_ms, limit, sated } => {
+                Self::ClaimDue5 { id, now_ms, limit, sated }
+            }
+            Self::Rewind { to_ms } => Self::Rewind5 { to_ms },
+            other => other,
+        }
+    }
+
+    fn rules(&self) -> Rules {
+        match self {
+            Self::Claim { .. } | Self::ClaimExcept { .. } | Self::Rewind0_4 { .. } => Rules::V0_4,
+            Self::ClaimDue5 { .. } | Self::Rewind5 { .. } => Rules::Format5,
+            _ => Rules::Current,
+        }
+    }
+
     pub(super) fn apply(
         self,
         rows: &mut impl RowsMut,
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
         let (mut timeline, mut claimed, mut spared) = (Timeline::load(rows)?, Vec::new(), None);
+        let rules = self.rules();
         match self {
             ScheduleCommand::Expire { .. } if planted.has(Bug::FireInheritedClaims) => {
                 timeline.cursor = Place::default();
@@ -271,21 +327,30 @@ impl ScheduleCommand {
             }
             ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
-                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::V0_4)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, rules)?;
                 timeline.spend_0_4(&claimed);
             }
             ScheduleCommand::ClaimExcept { now_ms, until_ms, limit, sated }
                 if timeline.rewind.is_none() =>
             {
-                let batch = choose(rows, (now_ms, until_ms), limit, &sated, &timeline)?;
-                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::V0_4)?;
+                let batch = choose(rows, (now_ms, until_ms), limit, &sated, &timeline, rules)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, rules)?;
                 timeline.spend_0_4(&claimed);
             }
-            ScheduleCommand::ClaimDue { id, now_ms, limit, sated } if timeline.rewind.is_none() => {
-                let (batch, after) =
-                    (choose(rows, (now_ms, now_ms), limit, &sated, &timeline)?, timeline.cursor);
-                claimed = claim(rows, batch, now_ms, &mut timeline, Rules::Current)?;
-                timeline.spend(&claimed, now_ms);
+            ScheduleCommand::ClaimDue { id, now_ms, limit, sated }
+            | ScheduleCommand::ClaimDue5 { id, now_ms, limit, sated }
+                if timeline.rewind.is_none() =>
+            {
+                if rules == Rules::Current {
+                    timeline.begin_claim(now_ms);
+                }
+                let after = timeline.cursor;
+                let batch = choose(rows, (now_ms, now_ms), limit, &sated, &timeline, rules)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, rules)?;
+                match rules {
+                    Rules::Current => timeline.spend(&claimed, now_ms),
+                    _ => timeline.spend_as_one(&claimed, now_ms),
+                }
                 LastClaim { id, after, up_to: timeline.cursor }.store(rows)?;
             }
             ScheduleCommand::GiveBack { service, place, tick_ms } => {
@@ -294,28 +359,31 @@ impl ScheduleCommand {
                     (it.place(), it.due().tick_ms) == (place, tick_ms) && place <= timeline.cursor
                 };
                 if let Some(progress) = progress.filter(is_claimed) {
-                    progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
+                    progress.give_back(rows, &timeline)?;
                 }
             }
             ScheduleCommand::GiveBackAll(id) => give_back_all(rows, id, &timeline)?,
-            ScheduleCommand::Resume { reached_ms, latest_ms } => {
-                Resumed::skip_to(rows, reached_ms)?;
-                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), planted)?;
+            ScheduleCommand::Resume5 { reached_ms, latest_ms } => {
+                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), 0, planted)?;
+            }
+            ScheduleCommand::Resume { reached_ms, latest_ms, is_alone } => {
+                let lead_ms = if is_alone { LONE_LEAD_MAX_MS } else { LEAD_MAX_MS };
+                Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), lead_ms, planted)?;
             }
             ScheduleCommand::Record(batch) => {
                 batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
             }
-            ScheduleCommand::Rewind { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
-                rewind(rows, to_ms, &mut timeline, Rules::Current, planted)?;
-            }
-            ScheduleCommand::Rewind0_4 { to_ms } if timeline.claims(rows, 1)?.is_empty() => {
-                rewind(rows, to_ms, &mut timeline, Rules::V0_4, planted)?;
+            ScheduleCommand::Rewind { to_ms }
+            | ScheduleCommand::Rewind5 { to_ms }
+            | ScheduleCommand::Rewind0_4 { to_ms } => {
+                if rules == Rules::Current || timeline.claims(rows, 1)?.is_empty() {
+                    rewind(rows, to_ms, &mut timeline, rules, planted)?;
+                }
             }
             ScheduleCommand::Claim { .. }
             | ScheduleCommand::ClaimExcept { .. }
-            | ScheduleCommand::ClaimDue { .. }
-            | ScheduleCommand::Rewind0_4 { .. }
-            | ScheduleCommand::Rewind { .. } => {}
+            | ScheduleCommand::ClaimDue5 { .. }
+            | ScheduleCommand::ClaimDue { .. } => {}
         }
         Ok(Outlook { claimed, spared, ..timeline.store(rows)? })
     }
@@ -348,70 +416,9 @@ fn give_back_all(
     let Some(LastClaim { after, up_to, .. }) = LastClaim::find(rows, id)? else { return Ok(()) };
     for due in after.key_after().scan::<Due>(rows, &up_to.key_after(), BATCH_MAX)? {
         let progress = Progress::load(rows, &due.service, due.place.id)?;
-        progress.put_off(timeline.cursor.unix_ms + 1, rows)?;
+        progress.give_back(rows, timeline)?;
     }
     Ok(())
-}
-
-/// The next ticks to claim. It puts off those of `sated` tenants that lie among them.
-fn choose(
-    rows: &mut impl RowsMut,
-    (now_ms, until_ms): (u64, u64),
-    limit: usize,
-    sated: &BTreeSet<Name>,
-    timeline: &Timeline,
-) -> Result<Vec<Due>, DiskError> {
-    let (mut batch, mut passed) = (Vec::new(), Vec::new());
-    for due in index(rows, timeline.cursor.key_after(), until_ms, BATCH_MAX)? {
-        match sated.contains(&due.service.tenant) && now_ms <= due.expires_ms {
-            true => passed.push(due),
-            false if batch.len() < limit => batch.push(due),
-            false => break,
-        }
-    }
-    for due in passed {
-        let pause_ms = now_ms.saturating_sub(due.due_ms).max(PUT_OFF_MIN_MS);
-        let progress = Progress::load(rows, &due.service, due.place.id)?;
-        progress.put_off(until_ms + pause_ms, rows)?;
-    }
-    Ok(batch)
-}
-
-fn claim(
-    rows: &mut impl RowsMut,
-    batch: Vec<Due>,
-    now_ms: u64,
-    timeline: &mut Timeline,
-    rules: Rules,
-) -> Result<Vec<Due>, DiskError> {
-    batch.last().into_iter().for_each(|last| timeline.move_cursor(last.place, now_ms));
-    let mut claimed = Vec::with_capacity(batch.len());
-    let resumed_ms = Resumed::load(rows)?.tick_ms;
-    let reopened_ms = Resumption::load(rows)?.until_ms;
-    for due in batch {
-        let set_back =
-            timeline.barred_until_ms(due.tick_ms).map(|it| (it, MissCause::ClockSetBack));
-        let restored =
-            |until_ms| (due.tick_ms <= until_ms).then_some((until_ms, MissCause::Restored));
-        let barred = restored(reopened_ms).or(set_back).or(restored(resumed_ms));
-        if barred.is_none() && now_ms <= due.expires_ms {
-            claimed.push(due);
-            continue;
-        }
-        let mut progress = Progress::load(rows, &due.service, due.place.id)?;
-        let (mut until_ms, cause) =
-            barred.unwrap_or_else(|| (progress.expired_until_ms(now_ms), MissCause::TooLate));
-        if rules == Rules::Current {
-            progress.note_passed();
-            // Ticks may have fired in the next barred stretch, so it gets its own cause.
-            if cause == MissCause::TooLate {
-                until_ms = until_ms.min(timeline.open_until_ms(due.tick_ms));
-            }
-        }
-        progress.miss(until_ms, cause);
-        progress.advance(rows, timeline)?;
-    }
-    Ok(claimed)
 }
 
 fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<(), DiskError> {
@@ -433,16 +440,22 @@ fn rewind(
     planted: Planted,
 ) -> Result<(), DiskError> {
     let (to_ms, start) = timeline.rewind.take().unwrap_or_else(|| {
-        timeline.set_back(to_ms, planted);
+        timeline.set_back(to_ms, rules, planted);
         (to_ms, Key::new(Space::Schedule).0)
     });
     Resumption::set_back(rows, to_ms)?;
-    LastClaim::forget_all(rows)?;
+    if rules < Rules::Current {
+        LastClaim::forget_all(rows)?;
+    }
     let batch = rows.scan(&start, &Key::new(Space::Schedule).end().0, BATCH_MAX + 1)?;
     timeline.rewind = batch.get(BATCH_MAX).map(|next| (to_ms, next.key.to_vec()));
     for row in batch.iter().take(BATCH_MAX) {
         let mut progress = Progress::decode(&row.value)?;
         if rules == Rules::Current {
+            progress.set_back(to_ms, rows, timeline)?;
+            continue;
+        }
+        if rules > Rules::V0_4 {
             progress.uncount_missed(to_ms, timeline);
         }
         progress.rewind(to_ms);

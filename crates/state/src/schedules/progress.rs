@@ -1,5 +1,7 @@
 //! One schedule's row: how far it has come, and what became of its latest ticks.
 
+mod rewinding;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +10,7 @@ use torpor_model::schedule::{Firing, MissCause, Missed, ScheduleEvent, ScheduleS
 use torpor_model::{Digest, GenerationRecord, OutcomeKind, Revision, Schedule, ServiceId, Span};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::rewinding::SetBack;
 use super::timeline::Timeline;
 use super::{Due, Place, ScheduleId};
 use crate::rows::{self, DiskError, Row, Rows, RowsMut, Space};
@@ -23,6 +26,9 @@ pub(super) struct Progress {
     /// The earliest tick that a claim has passed over. It follows the rest of the row, once there is one.
     #[serde(skip)]
     first_passed_ms: Option<u64>,
+    /// This follows that, once there is one.
+    #[serde(skip)]
+    set_back: Option<SetBack>,
 }
 
 fn ms(span: Span) -> u64 {
@@ -80,20 +86,26 @@ impl Progress {
             due_ms: 0,
             expires_ms: 0,
         };
-        let mut progress = Progress { status, due, first_passed_ms: None };
+        let mut progress = Progress { status, due, first_passed_ms: None, set_back: None };
         progress.aim(timeline);
         progress
     }
 
-    pub fn decode(value: &[u8]) -> Result<Self, DiskError> {
-        let (progress, first_passed_ms) = rows::decode_extended(value)?;
-        Ok(Progress { first_passed_ms, ..progress })
+    pub fn decode(mut value: &[u8]) -> Result<Self, DiskError> {
+        let progress: Progress = rows::take(&mut value)?;
+        if value.is_empty() {
+            return Ok(progress);
+        }
+        let (first_passed_ms, set_back) = rows::decode_extended(value)?;
+        let first_passed_ms = Some(first_passed_ms).filter(|it| *it != u64::MAX);
+        Ok(Progress { first_passed_ms, set_back, ..progress })
     }
 
     fn encode(&self) -> Vec<u8> {
-        match self.first_passed_ms {
-            Some(first_passed_ms) => rows::encode(&(self, first_passed_ms)),
-            None => rows::encode(self),
+        match (self.first_passed_ms, self.set_back) {
+            (None, None) => rows::encode(self),
+            (Some(first_ms), None) => rows::encode(&(self, first_ms)),
+            (first_ms, Some(it)) => rows::encode(&(self, first_ms.unwrap_or(u64::MAX), it)),
         }
     }
 
@@ -165,6 +177,7 @@ impl Progress {
         timeline: &Timeline,
     ) -> Result<(), DiskError> {
         rows.delete(&self.place().key().0)?;
+        self.follow_set_back(timeline);
         self.aim(timeline);
         self.store(rows)
     }
@@ -176,14 +189,26 @@ impl Progress {
         self.store(rows)
     }
 
+    /// Its claimed tick has not run, and may be claimed again.
+    pub fn give_back(self, rows: &mut impl RowsMut, timeline: &Timeline) -> Result<(), DiskError> {
+        match self.set_back.is_some_and(|it| it.is_pending) {
+            true => self.advance(rows, timeline),
+            false => self.put_off(timeline.cursor.unix_ms + 1, rows),
+        }
+    }
+
     fn aim(&mut self, timeline: &Timeline) {
-        let (schedule, due) = (&self.status.schedule, &mut self.due);
-        due.tick_ms = self.status.next_tick_unix_ms;
-        let jitter_ms = ms(schedule.jitter).min(tick_after(schedule, due.tick_ms) - due.tick_ms);
-        due.due_ms =
-            due.tick_ms + xxh3_64_with_seed(&due.place.id.0, due.tick_ms) % jitter_ms.max(1);
-        due.expires_ms = due.due_ms + ms(schedule.grace);
-        due.place.unix_ms = due.due_ms.max(timeline.cursor.unix_ms + 1);
+        self.due.tick_ms = self.status.next_tick_unix_ms;
+        self.due.due_ms = self.due_ms(self.due.tick_ms);
+        self.due.expires_ms = self.due.due_ms + ms(self.status.schedule.grace);
+        self.due.place.unix_ms = timeline.place_for(self.due.due_ms);
+    }
+
+    /// Always before the next tick.
+    fn due_ms(&self, tick_ms: u64) -> u64 {
+        let schedule = &self.status.schedule;
+        let jitter_ms = ms(schedule.jitter).min(tick_after(schedule, tick_ms) - tick_ms);
+        tick_ms + xxh3_64_with_seed(&self.due.place.id.0, tick_ms) % jitter_ms.max(1)
     }
 
     pub fn fire(&mut self, firing: Firing) {
@@ -192,8 +217,17 @@ impl Progress {
         self.report(ScheduleEvent::Fired(firing));
     }
 
-    /// Ticks up to this are past their grace, whatever their jitter.
+    /// Exactly the ticks up to this are past their grace, given that the next one is.
     pub fn expired_until_ms(&self, now_ms: u64) -> u64 {
+        let Schedule { cron, grace, .. } = &self.status.schedule;
+        let due_by_ms = now_ms.saturating_sub(ms(*grace) + 1).max(self.due.tick_ms);
+        let (_, last) = cron.count(self.due.tick_ms / 1000..due_by_ms / 1000 + 1);
+        let last_ms = last.expect("the first is a tick") * 1000;
+        if self.due_ms(last_ms) <= due_by_ms { last_ms } else { last_ms - 1 }
+    }
+
+    /// Ticks up to this are past their grace, whatever their jitter.
+    pub fn surely_expired_until_ms(&self, now_ms: u64) -> u64 {
         let Schedule { jitter, grace, .. } = self.status.schedule;
         now_ms.saturating_sub(ms(jitter) + ms(grace) + 1)
     }
@@ -223,31 +257,6 @@ impl Progress {
     pub fn note_passed(&mut self) {
         let first_ms = self.first_passed_ms.get_or_insert(self.due.tick_ms);
         *first_ms = self.due.tick_ms.min(*first_ms);
-    }
-
-    /// The ticks after `to_ms` that are not barred will be due again. None of them has fired, so from the
-    /// first that was passed over up to the next, all were counted as missed.
-    pub fn uncount_missed(&mut self, to_ms: u64, timeline: &Timeline) {
-        let Some(first_passed_ms) = self.first_passed_ms else { return };
-        let status = &mut self.status;
-        let ticks = |(first_ms, last_ms): (u64, u64)| {
-            let from_ms = first_ms.max(to_ms + 1).max(first_passed_ms);
-            let before_ms = last_ms.saturating_add(1).min(status.next_tick_unix_ms);
-            let seconds = from_ms.div_ceil(1000)..before_ms.div_ceil(1000);
-            if seconds.is_empty() { 0 } else { status.schedule.cron.count(seconds).0 }
-        };
-        let barred: u64 = timeline.barred().iter().copied().map(ticks).sum();
-        status.missed = status.missed.saturating_sub(ticks((0, u64::MAX)) - barred);
-    }
-
-    /// Takes the next tick back to the first after `to_ms`, if it is later than that.
-    pub fn rewind(&mut self, to_ms: u64) {
-        let tick_ms = tick_after(&self.status.schedule, to_ms);
-        if tick_ms < self.status.next_tick_unix_ms {
-            self.status.next_tick_unix_ms = tick_ms;
-            self.status.rewinds += 1;
-            self.report(ScheduleEvent::Rewound { to_unix_ms: to_ms });
-        }
     }
 
     fn report(&mut self, event: ScheduleEvent) {

@@ -1,14 +1,17 @@
 //! How far a shard's schedules have come in wall time, and which times they may not pass again.
 //!
-//! The cursor goes back only when the clocks of a quorum were set back. Every tick that was ever
+//! Schedules go back only when the clocks of a quorum were set back. Every tick that was ever
 //! claimed lies in a *spent* stretch, and going back bars those stretches for good. So schedules
 //! follow a clock that was wrong and is put right, and still no tick fires twice.
+//!
+//! The cursor does not go back with them. Times get later places in the index instead, so the
+//! claims that are open stay behind the cursor, and nothing waits for them.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::cron::UNIX_SECONDS_MAX;
 
 use super::resumption::Resumption;
-use super::{Due, Outlook, Place, index};
+use super::{Due, Outlook, Place, Rules, index};
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
 
@@ -32,19 +35,38 @@ pub(super) struct Timeline {
     barred: Stretches,
     /// While one is under way: the time that it goes back to, and the key of the next schedule.
     pub rewind: Option<(u64, Vec<u8>)>,
+    /// It follows the rest of the row, unless it is the default.
+    #[serde(skip)]
+    placing: Placing,
+}
+
+/// Where ticks go in the index.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Placing {
+    /// A time's place is this much later.
+    shift_ms: u64,
+    /// The time of the last claim.
+    claimed_ms: u64,
+    /// The latest time from which the shard has gone back.
+    rewound_from_ms: u64,
 }
 
 impl Timeline {
     pub fn load(rows: &impl Rows) -> Result<Timeline, DiskError> {
-        Ok(Key::new(Space::Timeline).get(rows)?.unwrap_or_default())
+        let (timeline, placing) = Key::new(Space::Timeline).get_extended(rows)?.unwrap_or_default();
+        Ok(Timeline { placing: placing.unwrap_or_default(), ..timeline })
     }
 
     pub fn store(self, rows: &mut impl RowsMut) -> Result<Outlook, DiskError> {
-        Key::new(Space::Timeline).put(rows, &self)?;
+        match self.placing == Placing::default() {
+            true => Key::new(Space::Timeline).put(rows, &self)?,
+            false => Key::new(Space::Timeline).put(rows, &(&self, &self.placing))?,
+        }
         Ok(Outlook {
             cursor: self.cursor,
             first_claim: self.claims(rows, 1)?.pop().map(|due| due.place),
             next: index(rows, self.cursor.key_after(), u64::MAX, 1)?.pop().map(|due| due.place),
+            shift_ms: self.placing.shift_ms,
             reached_ms: self.reached_ms,
             rewinding: self.rewind.is_some(),
             resumption: Resumption::load(rows)?.open,
@@ -56,15 +78,36 @@ impl Timeline {
         Key::new(Space::Due).scan(rows, &self.cursor.key_after(), limit)
     }
 
+    /// Where a time lies in the index.
+    pub fn place_of(&self, unix_ms: u64) -> u64 {
+        unix_ms + self.placing.shift_ms
+    }
+
+    /// The time at which the cursor stands.
+    fn cursor_ms(&self) -> u64 {
+        self.cursor.unix_ms.saturating_sub(self.placing.shift_ms)
+    }
+
+    /// A tick that is late already goes behind all that wait, so that schedules with a backlog take turns with the others.
+    pub fn place_for(&self, due_ms: u64) -> u64 {
+        self.place_of(due_ms.max(self.placing.claimed_ms)).max(self.cursor.unix_ms + 1)
+    }
+
+    pub fn begin_claim(&mut self, now_ms: u64) {
+        self.placing.claimed_ms = now_ms;
+        self.reach(now_ms);
+    }
+
     /// Missed ticks take a schedule up to `now_ms`, however far behind that the cursor stays.
     pub fn move_cursor(&mut self, to: Place, now_ms: u64) {
-        (self.cursor, self.reached_ms) = (to, self.reached_ms.max(to.unix_ms).max(now_ms));
+        self.cursor = to;
+        self.reach(self.cursor_ms().max(now_ms));
     }
 
     /// The time after which a schedule added at `unix_ms` starts. An earlier one of the same name
     /// may have fired up to the cursor.
     pub fn start_ms(&mut self, unix_ms: u64) -> u64 {
-        let start_ms = unix_ms.min(UNIX_SECONDS_MAX * 1000).max(self.cursor.unix_ms);
+        let start_ms = unix_ms.min(UNIX_SECONDS_MAX * 1000).max(self.cursor_ms());
         self.reach(start_ms);
         start_ms
     }
@@ -75,10 +118,23 @@ impl Timeline {
         self.reached_ms
     }
 
+    /// Late ticks may be far apart, with nothing claimed between them.
+    pub fn spend(&mut self, claimed: &[Due], now_ms: u64) {
+        let mut ticks: Vec<u64> = claimed.iter().map(|due| due.tick_ms).collect();
+        ticks.sort_unstable();
+        let runs = ticks.chunk_by(|earlier, later| later - earlier <= NARROW_GAP_MS);
+        self.spend_stretches(runs.map(|run| (run[0], run[run.len() - 1])), now_ms);
+    }
+
+    /// For claims of format 5.
+    pub fn spend_as_one(&mut self, claimed: &[Due], now_ms: u64) {
+        self.spend_stretches(stretch_of(claimed), now_ms);
+    }
+
     /// The gap that goes first is the narrowest for its distance from `now_ms`. So one that a wrong
     /// clock has just jumped stays open, however long the shard's past pauses were.
-    pub fn spend(&mut self, claimed: &[Due], now_ms: u64) {
-        self.add_spent(stretch_of(claimed), CLAIMED_STRETCHES_MAX, |(from_ms, to_ms)| {
+    fn spend_stretches(&mut self, stretches: impl IntoIterator<Item = (u64, u64)>, now_ms: u64) {
+        self.add_spent(stretches, CLAIMED_STRETCHES_MAX, |(from_ms, to_ms)| {
             let (width, ahead) = (to_ms - from_ms, from_ms.saturating_sub(now_ms));
             let distance = now_ms.saturating_sub(to_ms).max(ahead.min(AHEAD_MAX_MS));
             match width <= NARROW_GAP_MS {
@@ -102,12 +158,12 @@ impl Timeline {
     /// Closes the gaps of least `worth`, until at most `count_max` stretches are left.
     fn add_spent<W: Ord>(
         &mut self,
-        stretch: Option<(u64, u64)>,
+        stretches: impl IntoIterator<Item = (u64, u64)>,
         count_max: usize,
         worth: impl Fn((u64, u64)) -> W,
     ) {
         let spent = &mut self.spent;
-        spent.extend(stretch);
+        spent.extend(stretches);
         spent.sort_unstable();
         let gap_worth = |spent: &Stretches, index: usize| {
             let (from_ms, to_ms) = (spent[index - 1].1, spent[index].0);
@@ -121,12 +177,23 @@ impl Timeline {
         }
     }
 
-    pub fn set_back(&mut self, to_ms: u64, planted: Planted) {
-        self.cursor = self.cursor.min(Place { unix_ms: to_ms, ..Place::default() });
-        self.reached_ms = to_ms;
+    pub fn set_back(&mut self, to_ms: u64, rules: Rules, planted: Planted) {
+        if rules == Rules::Current {
+            self.placing.shift_ms += self.cursor_ms().saturating_sub(to_ms);
+            self.placing.rewound_from_ms = self.placing.rewound_from_ms.max(self.reached_ms);
+        } else {
+            self.cursor =
+                self.cursor.min(Place { unix_ms: self.place_of(to_ms), ..Place::default() });
+        }
+        (self.reached_ms, self.placing.claimed_ms) = (to_ms, 0);
         if !planted.has(Bug::RewindRefires) {
             self.barred = self.spent.clone();
         }
+    }
+
+    /// Whether the shard has been at this time before, and went back.
+    pub fn has_left(&self, unix_ms: u64) -> bool {
+        unix_ms <= self.placing.rewound_from_ms
     }
 
     pub fn barred(&self) -> &[(u64, u64)] {

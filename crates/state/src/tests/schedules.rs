@@ -1,3 +1,6 @@
+mod backlogs;
+mod set_back;
+
 use torpor_model::schedule::{MissCause, Missed, ScheduleEvent};
 use torpor_model::{Schedule, Span};
 
@@ -53,11 +56,11 @@ impl Group {
     fn fire(&mut self, now_ms: u64) -> Vec<u64> {
         let (mut ticks, mut now_ms, end_ms) = (Vec::new(), now_ms, now_ms + 99);
         loop {
-            let (_, Outlook { claimed, next, .. }) = self.claim_as(0, now_ms);
-            self.record(&claimed);
-            ticks.extend(claimed.iter().map(|due| due.tick_ms));
-            match next.filter(|next| next.unix_ms <= end_ms) {
-                Some(next) => now_ms = now_ms.max(next.unix_ms),
+            let (_, outlook) = self.claim_as(0, now_ms);
+            self.record(&outlook.claimed);
+            ticks.extend(outlook.claimed.iter().map(|due| due.tick_ms));
+            match outlook.next_ms().filter(|next_ms| *next_ms <= end_ms) {
+                Some(next_ms) => now_ms = now_ms.max(next_ms),
                 None => return ticks,
             }
         }
@@ -269,7 +272,11 @@ fn set_back_after_a_restore(restored_ms: u64) -> Group {
     group.fire(MINUTE_MS);
     let reopen = RecoveryCommand::Reopen { operator_ms: restored_ms, suspend_tokens: false };
     group.run(Command::Recovery(reopen));
-    group.step(ScheduleCommand::Resume { reached_ms: restored_ms, latest_ms: restored_ms });
+    group.step(ScheduleCommand::Resume {
+        reached_ms: restored_ms,
+        latest_ms: restored_ms,
+        is_alone: true,
+    });
     assert_eq!(group.fire(restored_ms), []);
     group.step(ScheduleCommand::Rewind { to_ms: 2 * MINUTE_MS });
     group
@@ -302,7 +309,11 @@ fn clocks_that_were_all_behind_at_a_restore_fire_the_ticks_after_their_time() {
     let behind_ms = MINUTE_MS + 10_000;
     let reopen = RecoveryCommand::Reopen { operator_ms: behind_ms, suspend_tokens: false };
     restored.run(Command::Recovery(reopen));
-    restored.step(ScheduleCommand::Resume { reached_ms: behind_ms, latest_ms: behind_ms });
+    restored.step(ScheduleCommand::Resume {
+        reached_ms: behind_ms,
+        latest_ms: behind_ms,
+        is_alone: true,
+    });
     assert_eq!(restored.fire(2 * MINUTE_MS), [2 * MINUTE_MS]);
 }
 

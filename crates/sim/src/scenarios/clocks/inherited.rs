@@ -9,7 +9,7 @@ use crate::network::Barrier;
 use crate::scenarios::measure;
 use crate::setup::Setup;
 
-fn holds(script: impl Fn(&mut World, &ServiceId, NodeId) -> Script) {
+pub(super) fn holds(script: impl Fn(&mut World, &ServiceId, NodeId) -> Script) {
     for seed in 0..3 {
         let plan = Plan { seed, ..Plan::default() };
         let mut world = World::new(plan, Setup::calm(3), Dice::new(seed), None);
