@@ -104,7 +104,7 @@ fn fields(headers: &Headers) -> impl Iterator<Item = (&str, &[u8])> {
     headers::passed(headers).map(|(name, value)| (name, value.trim_ascii()))
 }
 
-fn has_no_body(status: u16) -> bool {
+pub fn has_no_body(status: u16) -> bool {
     matches!(status, 204 | 205 | 304)
 }
 

@@ -11,10 +11,11 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, StatusCode};
 use http_body::Body as _;
 use http_body_util::BodyExt;
+use torpor_http::reply::has_no_body;
 use torpor_http::{headers, trailers};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
-use torpor_model::stream::{PIECE_BYTES_MAX, Streams};
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Problem, Size};
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
@@ -65,7 +66,7 @@ impl Collector {
         let parse = |value| str::from_utf8(value).ok()?.parse().ok();
         let parse = |value| parse(value).context("the guest's content-length is not a number");
         let declared = headers.get(CONTENT_LENGTH.as_str()).map(parse).transpose()?;
-        if !self.sends_body(status) || declared == Some(0) {
+        if has_no_body(status) || declared == Some(0) {
             self.outflow = None;
         }
         if let Some(outflow) = &self.outflow {
@@ -76,7 +77,7 @@ impl Collector {
     }
 
     fn sends_body(&self, status: u16) -> bool {
-        !self.head_only && !matches!(status, 204 | 205 | 304)
+        !self.head_only && !has_no_body(status)
     }
 
     pub fn begin_with_map(self, status: StatusCode, headers: &HeaderMap) -> Result<Collecting> {
@@ -142,6 +143,9 @@ impl Collecting {
     pub fn push(&mut self, data: &[u8]) -> Result<(), Problem> {
         let Collector { link, body_bytes_max, outflow, .. } = &self.collector;
         self.written_bytes += data.len() as u64;
+        if !self.collector.sends_body(self.status) {
+            return Ok(());
+        }
         if let Some(outflow) = outflow {
             let passed = self.declared.filter(|declared| self.written_bytes > *declared);
             return passed.map_or_else(|| outflow.stream.write(data), |it| Err(wrong_length(it)));
@@ -166,33 +170,28 @@ impl Collecting {
 
     /// Gives the answer, unless the body is broken.
     pub fn end(self, is_abandoned: bool) -> Result<()> {
-        let Collecting {
-            collector,
-            status,
-            mut headers,
-            declared,
-            written_bytes,
-            mut body,
-            trailers,
-        } = self;
+        let Collecting { collector, status, mut headers, declared, written_bytes, body, trailers } =
+            self;
         let is_sent = collector.sends_body(status);
+        if !is_sent {
+            collector.outflow.iter().for_each(|it| _ = it.withdraw_head());
+            if collector.link.answer.is_given() {
+                return Ok(());
+            }
+        }
         match declared.filter(|declared| *declared != written_bytes) {
             // The length is that of a body which some other request would get.
-            Some(_) if !is_sent => body.clear(),
+            Some(_) if !is_sent => {}
             // An empty redirect or error may keep the length of the response that it replaced.
             Some(declared) if written_bytes > 0 || status < 300 => {
                 bail!("{}", wrong_length(declared).detail)
             }
             _ => ensure!(!is_abandoned, "the guest abandoned its response in mid-body"),
         }
-        // So large a body would wait here for a reader, and this one has none.
-        if !is_sent && body.len() > PIECE_BYTES_MAX {
-            body = Vec::new();
-            if declared.is_none() {
-                headers.push(CONTENT_LENGTH.as_str(), written_bytes.to_string());
-            }
+        if !is_sent && declared.is_none() && written_bytes > 0 {
+            headers.push(CONTENT_LENGTH.as_str(), written_bytes.to_string());
         }
-        let response = match collector.outflow {
+        let response = match collector.outflow.filter(|_| is_sent) {
             Some(outflow) => outflow.end(status, trailers),
             None => {
                 trailers::attach(&mut headers, &trailers).map_err(|_| headers_too_large())?;

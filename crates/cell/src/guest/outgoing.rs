@@ -36,10 +36,11 @@ use wasmtime_wasi_http::{
 
 use super::exchange::Backlog;
 use super::host_link::HostLink;
+use super::inflow::into_body;
 use super::memory::Counted;
 use super::sending::{self, Sending};
 use super::state::Body;
-use super::stream::{Waiter, into_body};
+use super::stream::Waiter;
 use super::upload::{self, Departure, Upload};
 use super::{State, Stream};
 
@@ -245,6 +246,7 @@ async fn ask(
     if let Some(stream) = stream {
         match stream.begin_answer(&mut answer, fence).await {
             Ok(()) => {
+                fence.and(options.between_bytes_timeout).inspect(|it| stream.limit_pauses(*it));
                 if body_follows {
                     *sent = Sent::UnderWay(stream.clone());
                 }

@@ -4,12 +4,11 @@
 //! loop sends the frames after the turn, so small writes leave together. Buffers here count toward the
 //! host's budget by their size, and not at the allocator, because the loop makes and frees them too.
 
-use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
 use torpor_http::trailers::Trailers;
 use torpor_http::{Answer, headers, reply};
 use torpor_model::call::Headers;
@@ -20,7 +19,7 @@ use wasmtime_wasi_http::p2::bindings::http::types::ErrorCode;
 
 use super::host_link::HostLink;
 use super::memory::Holding;
-use super::state::Body;
+use super::pause_limit::PauseLimit;
 use crate::heap;
 
 const UNSENT_BYTES_MAX: usize = 2 * PIECE_BYTES_MAX;
@@ -52,6 +51,7 @@ struct State {
     has_sent_head: bool,
     /// The response has cut the request short, and the log has yet to say so.
     is_cut_untold: bool,
+    pause_limit: Option<Box<PauseLimit>>,
     is_closed: bool,
     /// It is a TCP connection's, whose directions end apart.
     is_connection: bool,
@@ -92,6 +92,11 @@ impl Stream {
         self.with(|it| {
             it.is_closed |=
                 it.is_connection && matches!(frame, Frame::Reset(_) | Frame::Success(_));
+            if let Some(limit) = &mut it.pause_limit
+                && !matches!(frame, Frame::Credit(_) | Frame::Taken)
+            {
+                limit.set_waiting(&self.link, false);
+            }
             it.duplex.receive_for_guest(frame, self.link.now())
         });
         self.read_on();
@@ -131,6 +136,12 @@ impl Stream {
     fn wake(&self) {
         self.with(|it| std::mem::take(&mut it.wakers)).into_iter().flatten().for_each(Waker::wake);
         self.link.answered.notify_one();
+    }
+
+    fn call_off(&self, GuestEnd { activation, host_call }: GuestEnd) {
+        if let Some((number, router)) = host_call.zip(self.link.router()) {
+            router.abandon(HostCallId { activation, number });
+        }
     }
 
     fn stir(&self) {
@@ -281,6 +292,20 @@ impl Stream {
         .await
     }
 
+    /// For a callee's answer. That of a server is timed where it is read from its socket.
+    pub(super) fn limit_pauses(self: &Arc<Self>, span: Duration) {
+        self.with(|it| it.pause_limit = Some(PauseLimit::new(self, span).into()));
+    }
+
+    /// Breaks the answer, and calls its request off.
+    pub(super) fn time_out(&self) {
+        let end = self.with(|it| it.end.filter(|_| it.is_under_way()));
+        self.receive(Frame::Reset(
+            Code::DeadlineExceeded.because("the callee sent no more in time"),
+        ));
+        end.into_iter().for_each(|end| self.call_off(end));
+    }
+
     /// For an answer that was announced. It counts toward the guest's memory, as a whole one does.
     pub(super) async fn collect(&self, length: usize) -> Result<Result<Bytes, Problem>, Problem> {
         self.with(|it| it.has_head = true);
@@ -327,7 +352,11 @@ impl Stream {
         if self.with(|it| it.has_stopped_reading) {
             return Poll::Ready(Ok(Piece::End(Headers::default())));
         }
-        let piece = ready!(self.reader(|reader, now, reserve| reader.read(now, reserve)));
+        let piece = self.reader(|reader, now, reserve| reader.read(now, reserve));
+        self.with(|it| {
+            it.pause_limit.as_mut().map(|it| it.set_waiting(&self.link, piece.is_pending()))
+        });
+        let piece = ready!(piece);
         self.read_on();
         if piece.is_err() && self.with(|it| std::mem::take(&mut it.is_cut_untold)) {
             self.link.remark("lost the rest of the request: the guest read it after its response");
@@ -359,10 +388,6 @@ impl Stream {
             self.stir();
         }
         result
-    }
-
-    pub(super) fn into_inflow(self: Arc<Self>) -> Arc<Inflow> {
-        Arc::new(Inflow(self))
     }
 }
 
@@ -453,8 +478,8 @@ impl Drop for Stream {
             self.link.holding.take_back(written_bytes + window_bytes);
             let Some((end, router)) = end.zip(self.link.router()) else { return };
             router.streams.remove(end);
-            if let Some(number) = end.host_call.filter(|_| is_under_way) {
-                router.abandon(HostCallId { activation: end.activation, number });
+            if is_under_way {
+                self.call_off(end);
             }
         });
     }
@@ -480,59 +505,5 @@ impl Drop for Lent {
     fn drop(&mut self) {
         self.1.count(-(self.0.len() as i64));
         heap::weigh(|| self.0 = Bytes::new());
-    }
-}
-
-/// What a guest reads through. Dropping it leaves the other direction as it is.
-pub(super) struct Inflow(Arc<Stream>);
-
-impl std::ops::Deref for Inflow {
-    type Target = Stream;
-
-    fn deref(&self) -> &Stream {
-        &self.0
-    }
-}
-
-impl Drop for Inflow {
-    fn drop(&mut self) {
-        self.stop_reading();
-    }
-}
-
-/// For a whole component.
-pub(super) fn into_body(first: Bytes, rest: Option<Arc<Stream>>) -> Body {
-    match rest {
-        None => Full::new(first).map_err(|never| match never {}).boxed_unsync(),
-        Some(stream) => Incoming { first, rest: Some(Inflow(stream)) }.boxed_unsync(),
-    }
-}
-
-struct Incoming {
-    first: Bytes,
-    /// None once it has ended.
-    rest: Option<Inflow>,
-}
-
-impl http_body::Body for Incoming {
-    type Data = Bytes;
-    type Error = wasmtime_wasi_http::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<http_body::Frame<Bytes>, Self::Error>>> {
-        if !self.first.is_empty() {
-            return Poll::Ready(Some(Ok(http_body::Frame::data(std::mem::take(&mut self.first)))));
-        }
-        let Some(stream) = &self.rest else { return Poll::Ready(None) };
-        stream.watch(Waiter::Reader, context.waker());
-        Poll::Ready(match ready!(stream.read())? {
-            Piece::Data(bytes) => Some(Ok(http_body::Frame::data(bytes))),
-            Piece::End(trailers) => {
-                self.rest = None;
-                reply::trailers(&trailers).map(|it| Ok(http_body::Frame::trailers(it)))
-            }
-        })
     }
 }

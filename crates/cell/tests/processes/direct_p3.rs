@@ -127,7 +127,10 @@ async fn an_answer_to_head_need_not_have_the_length_that_it_declares() {
         call
     };
     let calls = ["/describe/4", "/declare/3", "/declare/4"].map(head);
-    assert_eq!(alike(calls).await.map(text), ["", "", "four"]);
+    for (response, length) in alike(calls).await.map(response).into_iter().zip(["4", "3", "4"]) {
+        assert!(response.body.is_empty());
+        assert_eq!(response.headers.get("content-length"), Some(length.as_bytes()));
+    }
 }
 
 #[tokio::test]

@@ -13,8 +13,9 @@ use wasmtime::Result;
 
 use super::types::ErrorCode;
 use crate::guest::collector::Collecting;
+use crate::guest::inflow::Inflow;
 pub(super) use crate::guest::stream::Ending;
-use crate::guest::stream::{Inflow, Stream};
+use crate::guest::stream::Stream;
 use crate::guest::upload::{self, Pieces, Upload};
 
 /// What is unread of a body that comes to the guest.
@@ -27,7 +28,7 @@ pub(in crate::guest) struct Source {
 
 impl From<Arc<Stream>> for Source {
     fn from(stream: Arc<Stream>) -> Source {
-        Source { bytes: Bytes::new(), stream: Some(stream.into_inflow()) }
+        Source { bytes: Bytes::new(), stream: Some(Inflow::shared(stream)) }
     }
 }
 

@@ -17,6 +17,7 @@ use super::imports::{Import, imports};
 use super::table::{Handle, Own};
 use super::types::{ErrorCode, Method, Scheme};
 use super::{Wasi, fields};
+use crate::guest::inflow::Inflow;
 use crate::guest::memory::Counted;
 use crate::guest::upload::Upload;
 use crate::guest::{Stream, outgoing};
@@ -48,7 +49,7 @@ impl Head {
             target: Some(request.target),
             headers: fields::visible(request.headers),
         };
-        (head, Source { bytes: request.body, stream: stream.map(Stream::into_inflow) })
+        (head, Source { bytes: request.body, stream: stream.map(Inflow::shared) })
     }
 
     fn parts(self) -> Result<http::request::Parts, ErrorCode> {
@@ -147,7 +148,7 @@ impl Attempt {
             let reply = answer.map(|(answer, stream)| Reply {
                 status: answer.status().as_u16(),
                 headers: fields::visible(headers::flatten(answer.headers())),
-                body: Source { bytes: answer.into_body(), stream: stream.map(Stream::into_inflow) },
+                body: Source { bytes: answer.into_body(), stream: stream.map(Inflow::shared) },
             });
             let _guest_moved_on = tell.send(Outcome { reply, sent });
             link.answered.notify_one();

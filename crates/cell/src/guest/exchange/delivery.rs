@@ -16,6 +16,7 @@ pub(in crate::guest) struct Delivery<R> {
     activation: ActivationId,
     may_announce: bool,
     request_follows: bool,
+    head_only: bool,
     pub outflow: Option<Arc<Outflow>>,
     pub respond: R,
 }
@@ -33,6 +34,7 @@ impl<R: Fn(Response, bool)> Delivery<R> {
             activation: lease.id,
             may_announce,
             request_follows: request.streams == Streams::Both,
+            head_only: request.method == "HEAD",
             outflow,
             respond,
         }
@@ -41,7 +43,19 @@ impl<R: Fn(Response, bool)> Delivery<R> {
     pub fn end_turn(&self, context: &Context) {
         match self.outflow.as_ref().is_some_and(|it| it.holds_head()) {
             true => context.waker().wake_by_ref(),
+            false if self.head_only => self.answer_with_head(context),
             false => self.release_head(),
+        }
+    }
+
+    /// Where a stream would begin, a response to `HEAD` is complete. A guest that only computes may still
+    /// come to know its length.
+    fn answer_with_head(&self, context: &Context) {
+        let outflow = self.outflow.as_ref().filter(|_| !self.link.answer.was_preempted());
+        if let Some(head) = outflow.and_then(|it| it.withdraw_head())
+            && self.link.answer.give(head).is_ok()
+        {
+            context.waker().wake_by_ref();
         }
     }
 

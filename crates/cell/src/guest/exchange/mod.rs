@@ -64,7 +64,7 @@ fn into_http(mut request: Request, collector: &Collector) -> Result<http::Reques
         let uri = uri.path_and_query(&*request.target).build()?;
         let head = http::Request::builder().method(request.method.as_str()).uri(uri);
         let head = request.headers.iter().fold(head, |to, (name, value)| to.header(name, value));
-        head.body(super::stream::into_body(request.body, stream))
+        head.body(super::inflow::into_body(request.body, stream))
     };
     convert().map_err(|error| Code::InvalidRequest.because(plain(&error)))
 }

@@ -99,6 +99,14 @@ impl Outflow {
         *turns <= TURNS_HELD
     }
 
+    /// For a response to `HEAD`, which is whole.
+    pub fn withdraw_head(&self) -> Option<Response> {
+        let Head::Held(response, _) = std::mem::replace(&mut *self.head(), Head::Absent) else {
+            return None;
+        };
+        Some(response)
+    }
+
     /// Returns the head, if it has yet to leave.
     pub fn release(&self) -> Option<Response> {
         let head = &mut *self.head();

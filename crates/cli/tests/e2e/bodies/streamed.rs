@@ -77,3 +77,11 @@ fn the_nodes_settings_come_first_though_a_client_opens_with_a_padded_body() {
     sent(&cluster, &call).read_exact(&mut header).unwrap();
     assert_eq!(header[3..5], [raw::SETTINGS, 0]);
 }
+
+#[test]
+fn head_is_answered_where_get_streams_much_or_long() {
+    let cluster = serving();
+    for path in ["/bytes/20000000", "/events/2/900000"] {
+        assert_eq!(cluster.call(0, "flow", path).method("HEAD").send().text(), "");
+    }
+}

@@ -7,7 +7,7 @@ mod relays;
 mod trailers;
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Read, Write};
 
 use http::Version;
 
@@ -215,11 +215,36 @@ fn a_stream_that_moves_outlives_its_timeout_and_one_that_is_not_read_is_ended() 
 }
 
 #[test]
-fn a_stopping_node_lets_its_streams_end() {
+fn a_client_that_reads_less_than_a_piece_in_each_timeout_is_not_cut_off() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, "streaming = true\nlimits.timeout = '5s'");
+    let mut socket = wait_for("a call that is not refused", || {
+        let mut socket = raw::connect_narrowly(&cluster.file.nodes[0].calls);
+        raw::send(
+            &mut socket,
+            b"GET /bytes/9000000 HTTP/1.1\r\nhost: flow.default.localhost\r\n\r\n",
+        );
+        let status = std::io::read_to_string((&socket).take(12)).unwrap();
+        (status == "HTTP/1.1 200").then_some(socket)
+    });
+    for _ in 0..90 {
+        socket.read_exact(&mut [0; 2000]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    socket.read_exact(&mut vec![0; 8_000_000]).unwrap();
+}
+
+fn stopping_patiently() -> Cluster {
     let mut cluster = Cluster::start(1);
     cluster.configure(0, "stop_notice", "0s");
     cluster.configure(0, "stop_timeout", "10m");
     cluster.power_cut();
+    cluster
+}
+
+#[test]
+fn a_stopping_node_lets_its_streams_end() {
+    let cluster = stopping_patiently();
     cluster.deploy("flow", FLOW, STREAMING);
     let echo = |version| cluster.call(0, "flow", "/echo").method("POST").version(version);
     let open = VERSIONS.map(|version| Flow::admitted(&echo(version), |_| {}));
@@ -232,4 +257,36 @@ fn a_stopping_node_lets_its_streams_end() {
         assert_eq!(flow.read_to_end(), (b"last".into(), true));
     }
     process::wait_gone(&[cluster.pid(0)]);
+}
+
+#[test]
+fn a_stopping_node_waits_for_the_ends_of_answers_that_it_still_buffers() {
+    let cluster = stopping_patiently();
+    cluster.deploy("flow", FLOW, "");
+    // Some of these end just beyond what the kernel takes.
+    let unread = Vec::from_iter((8_000..65_000).step_by(4_000).map(|bytes| {
+        let head = raw::head(
+            1,
+            "flow.default.localhost",
+            &format!("/bytes/{bytes}"),
+            &[],
+            raw::END_STREAM,
+        );
+        wait_for("a call that is not refused", || {
+            let mut socket = raw::connect_narrowly(&cluster.file.nodes[0].calls);
+            raw::send(&mut socket, &[&raw::opening()[..], &head].concat());
+            let is_admitted = wait_for("its answer", || {
+                let mut start = [0; 1000];
+                socket.peek(&mut start).unwrap();
+                let has = |text| String::from_utf8_lossy(&start).contains(text);
+                (has("xxxx") || has("executed")).then(|| has("xxxx"))
+            });
+            is_admitted.then_some((socket, bytes))
+        })
+    }));
+    process::signal(cluster.pid(0), Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for (mut socket, bytes) in unread {
+        assert_eq!(raw::bodies_of_http2(&mut socket, 1)[0].len(), bytes);
+    }
 }

@@ -223,3 +223,30 @@ fn a_caller_that_seldom_looks_gets_its_callees_stream_and_its_success() {
     });
     assert_eq!(calls.map(|it| it.join().unwrap()), ["18 bytes"; 2]);
 }
+
+#[test]
+fn a_callees_pause_runs_into_its_callers_between_bytes_timeout() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("p2", FLOW, STREAMING);
+    cluster.deploy("caller", "guests/capable_p3.wasm", &format!("{STREAMING}{CALLEES}"));
+    let fetch = |rest: &str| {
+        let ask =
+            cluster.call(0, "caller", "/").post(format!("fetch http://p2.torpor.internal{rest}"));
+        wait_for("a callee that is not refused", || {
+            Some(ask.send().text().to_owned()).filter(|it| !it.starts_with("503"))
+        })
+    };
+    assert!(fetch("/events/2/10 gap=100000").ends_with("data: 1\n\n"));
+    // This guest answers with what it has got.
+    assert!(fetch(&format!("{ONE_EVENT} gap=50")).ends_with("data: 0\n\n"));
+    cluster.wait_busy(0, 0);
+}
+
+#[test]
+fn a_write_to_a_request_that_is_denied_ends() {
+    let cluster = serving("");
+    for guest in GUESTS {
+        let answer = cluster.call(0, guest, "/post/user@p2.torpor.internal/9000000").send();
+        assert_eq!(answer.body, "Err(ErrorCode::HttpRequestDenied)", "{guest}");
+    }
+}
