@@ -84,7 +84,7 @@ fn its_cluster_opens_whole_and_takes_changes() {
     assert_only_the_purge_erased(&cluster);
     assert_tenants_go_on(&cluster);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
-    let newest = fs::read_to_string(cluster.path("saved/backup-3.json")).unwrap();
+    let newest = fs::read_to_string(cluster.path("saved/backup.json")).unwrap();
     assert!(newest.contains(r#""version": 4"#), "0.4.0 could not read it: {newest}");
     for number in ["1", "2", "3"] {
         cluster.cli(&["cluster", "restore", "saved", "--check", "--number", number]).ok();
