@@ -1,0 +1,9 @@
+# With one link down, a drain ends the drained node's running calls
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Of four nodes, n1 and n2 cannot reach each other. 48 calls of 10 s begin at n2, and n2 is drained. The command exits with 0, and 12 calls get `lease_lost`. The cut or the drain alone fails none.
+
+**Cause.** By reading: n1 comes to lead the successor of n2's shard, and a lingering lease is renewed only by a direct message to that leader (`shard/lease/holder.rs`).
+
+**Open.** No fix was tried. Any replica of the successor could pass the renewal on.

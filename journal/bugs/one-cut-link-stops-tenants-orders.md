@@ -1,0 +1,9 @@
+# One broken link leaves a tenant half suspended
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Of three nodes, n1 and n2 cannot reach each other, and n1 leads the tenant's shard. `tenant suspend` at n3 exits with 5, and 5 of 12 services go on answering until the link is mended. So it is with resuming.
+
+**Cause.** Only the leader of the tenant's shard carries out an order, by direct requests to all other leaders (`control/tenants/order.rs`). By reading, deletions, counts of storage and the retirement of domains are alike.
+
+**Open.** No fix was tried. Each step can be repeated, so the node that is asked could carry it out too.
