@@ -933,7 +933,7 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment, if it has the same token. For a write to a store it is 5 minutes.
+      description: A repeat within 24 hours of an acknowledged change gets that acknowledgment, if it has the same token. For a write to a store it is 5 minutes. Once its tenant is deleted, it gets `key_reused`.
       schema: {type: string, maxLength: 255}
     ifMatch:
       name: If-Match
@@ -1235,9 +1235,10 @@ components:
         state: {$ref: "#/components/schemas/TenantState"}
     Tenant:
       type: object
-      required: [tenant, state, quotas, holdings, usage]
+      required: [tenant, ownership, state, quotas, holdings, usage]
       properties:
         tenant: {$ref: "#/components/schemas/Name"}
+        ownership: {type: integer, description: "0 for the name's first owner, and higher for each later one"}
         state: {$ref: "#/components/schemas/TenantState"}
         quotas: {$ref: "#/components/schemas/Quotas"}
         holdings: {$ref: "#/components/schemas/Holdings"}

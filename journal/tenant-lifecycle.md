@@ -53,4 +53,4 @@ which then kept the last owner's secret and data for good. Now a service goes if
 The tenant's own shard can go back too, into the middle of a deletion that the others have finished. Raising the order's number, as for any conflict, would then erase the next owner in shards that lost nothing.
 So a shard that has finished that deletion does not outbid it.
 
-Left: the services and outcomes that came back answer until the round reaches them.
+That left the services and outcomes that came back to answer until the round reached them. [ownership.md](ownership.md) ends that.

@@ -18,9 +18,9 @@ A guard by generation was considered for the prune. It would still have let a la
 A node can be frozen for longer than a receipt lasts. So it refuses a request that changes something, if that may have lain in its socket for
 over 10 s. A fresh one can get that refusal just after a long freeze, and is sent again.
 
-**Left.** A proxy that holds a request for over 24 hours makes it act again. By then it is the same bytes as a new request, which may use an
-old key. Telling them apart takes receipts that never end, or a date in each request, which a client with a wrong clock could not give.
-`an_order_that_comes_again_after_a_day_does_nothing` is an expected failure.
+**A proxy that holds a request for longer than its receipt** made it act again, as it then has the same bytes as a new one. A date in each request was first rejected, because a client's clock may be wrong.
+Now the command sends `Torpor-Sent`, and a node refuses a change that is too old by that. The refusal has the node's time, by which the command dates its next attempt. A guard like `If-Match` was not taken: quotas have no version.
+A client that sends no date still cannot be helped, short of receipts that never end. `late_orders::an_order_that_comes_again_after_a_day_does_nothing` replaces the expected failure of that name.
 
 **Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`,
 `late_orders::an_order_that_lay_in_a_frozen_node_is_refused`, and

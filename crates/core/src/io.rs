@@ -100,6 +100,8 @@ pub(crate) enum Signal {
     CarryOut(torpor_model::Name),
     /// The same for a deleted service that had domains.
     Retire(torpor_state::Retirement),
+    /// This node leads the shard with this hash, which lacks those standings.
+    RefreshStandings(torpor_state::map::Hash, torpor_state::MissingStandings),
     /// A control request that asks every node may start, as those that are up have been heard.
     /// It must show nothing of the generations up to this one.
     Gather(RequestId, Box<ControlRequest>, torpor_model::Generation),

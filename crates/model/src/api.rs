@@ -372,6 +372,8 @@ pub struct DisksTrusted {
 
 /// The current generation, and one to roll back to.
 pub const PRUNE_KEEP_DEFAULT: NonZeroU32 = NonZeroU32::new(2).unwrap();
+/// When a change was sent, in seconds since 1970. An error has it too, by the clock of its node.
+pub const SENT_HEADER: &str = "torpor-sent";
 
 /// The body of `POST S/prune`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -126,10 +126,29 @@ impl TenantState {
     }
 }
 
+/// One tenant's time with its name. A name can be deleted and given out again, and word of that can come late.
+/// So whoever uses something that a tenant has left compares its number, or its generation, with this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// Zero for the name's first owner. A later one has the number of the deletion before it.
+    pub number: u64,
+    /// Generations up to this were an earlier owner's.
+    pub floor: Generation,
+}
+
+impl Ownership {
+    pub fn came_after(self, generation: Generation) -> bool {
+        self.floor > Generation(0) && generation <= self.floor
+    }
+}
+
 /// The answer to `GET /v1/tenants/{tenant}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantStatus {
     pub tenant: Name,
+    /// The number of its [`Ownership`].
+    #[serde(default)]
+    pub ownership: u64,
     pub state: TenantState,
     pub quotas: Quotas,
     pub holdings: Holdings,

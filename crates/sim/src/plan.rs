@@ -125,6 +125,8 @@ scenarios! {
     RevokedToken    "revoked-token"     3 "Changes are held up while their token is revoked or rotated, and none is made after that",
     Domains         "domains"           3 "Custom domains move amid faults and pauses, and no call goes by a binding that was replaced",
     Tenants         "tenants"           3 "A tenant is suspended, resumed and deleted, each beside a fault, and its name's next owner gets nothing of it",
+    NextOwner       "next-owner"        3 "A tenant's name is given out again, and the operator's requests and a replica's word of the deletion come late",
+    RecoveredOutcomes "recovered-outcomes" 10 "A recovery brings back a deleted tenant's outcomes, and the name's next owner uses their keys",
     RecoveredTenants "recovered-tenants" 10 "A recovery goes back to before a suspension or a deletion, which holds all the same and spares the next owner",
     Restores        "restores"          1 "Clusters are restored one from another with one wrong clock, and no tick or generation comes twice",
     StaleSurvivor   "stale-survivor"    3 "A recovery with one wrong clock goes on from a cut-off leader, which missed outcomes, ticks and a revocation",
@@ -151,7 +153,7 @@ impl Scenario {
     fn only_sizes(self) -> Option<&'static [u16]> {
         match self {
             Scenario::StaleSurvivor => Some(&[3, 5]),
-            Scenario::RecoveredTenants => Some(&[10]),
+            Scenario::RecoveredTenants | Scenario::RecoveredOutcomes => Some(&[10]),
             Scenario::HinderedRecovery => Some(&[5]),
             _ => None,
         }

@@ -49,6 +49,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         }
         Bug::DeletionSparesCalls | Bug::NoGenerationFloor => Scenario::Tenants,
         Bug::RecoveryUndoesOrders | Bug::RevivedDeletionRepeats => Scenario::RecoveredTenants,
+        Bug::ServeWithoutStandings => Scenario::RecoveredTenants,
+        Bug::ErasureWithoutTraces => Scenario::NextOwner,
         Bug::HeirSeesCalls => Scenario::CallRecords,
         Bug::TrustQuietPeer => Scenario::QuietPairs,
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
@@ -92,6 +94,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::ForgottenAck
         | Scenario::ExpiredClaim
         | Scenario::RecoveredTenants
+        | Scenario::RecoveredOutcomes
         | Scenario::LeaderInMinority
         | Scenario::HiddenPause
         | Scenario::QuietPairs => None,

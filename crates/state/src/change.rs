@@ -16,11 +16,14 @@ use torpor_model::{
 use super::catalog::{self, StoredGeneration, generation_key};
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
+use super::once::{Trace, used_by_earlier_owner};
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::{self, ROW_OVERHEAD_BYTES};
-use super::{ShardResponse, Standing, audit, code, files, key_value, rollback, secrets};
+use super::{
+    MissingStandings, ShardResponse, Standing, audit, code, files, key_value, rollback, secrets,
+};
 use crate::planted::{Bug, Planted};
 
 /// With its author, and the index that its generation also has.
@@ -74,6 +77,12 @@ struct StoredReceipt {
 }
 
 type Changed = (ShardResponse, Option<(ServiceId, Arc<GenerationRecord>)>);
+
+/// Whether the change with this receipt can be repeated once its tenant's tokens are void.
+pub(super) fn may_be_operators(rows: &impl Rows, receipt: &[u8]) -> Result<bool, DiskError> {
+    let stored = Key(receipt.into()).get_extended::<StoredReceipt, Option<TokenId>>(rows)?;
+    Ok(stored.is_some_and(|(_, author)| author.flatten().is_none()))
+}
 
 impl ChangeCommand {
     pub(super) fn apply(
@@ -133,7 +142,8 @@ impl ChangeCommand {
     /// The answer to a change whose key has a receipt. Those of older versions name no author.
     fn replay(&self, rows: &impl Rows) -> Result<Option<ShardResponse>, DiskError> {
         let Some((receipt, author)) = self.receipt_key().get_extended(rows)? else {
-            return Ok(None);
+            let is_erased = Trace::of(&self.receipt_key().0).is_kept(rows)?;
+            return Ok(is_erased.then(|| ShardResponse::Rejected(used_by_earlier_owner())));
         };
         let StoredReceipt { change, generation: made, .. } = receipt;
         let reused = |detail| Ok(Some(ShardResponse::Rejected(Code::KeyReused.because(detail))));
@@ -218,6 +228,8 @@ impl ChangeCommand {
         planted: Planted,
     ) -> Result<GenerationRecord, Stop> {
         let service = &self.service;
+        MissingStandings::refusal(rows, &service.tenant, Code::ShardUnavailable)?
+            .map_or(Ok(()), Err)?;
         let standing = Standing::load(rows, &service.tenant)?;
         let gives_up = matches!(self.change, Change::Delete | Change::Purge);
         if let Some(refusal) = standing.refusal(&service.tenant)

@@ -107,10 +107,13 @@ impl GroupClock {
             forget(rows, &expired)?;
         }
         let next = rows.scan(&all.0, &all.end().0, 1)?;
-        let until = next.first().and_then(|row| row.key[1..].first_chunk());
-        self.due = until.map(|until| GroupTime(u64::from_be_bytes(*until)));
+        self.due = next.first().map(kept_until);
         Ok(())
     }
+}
+
+pub(super) fn kept_until(expiry: &Row) -> GroupTime {
+    GroupTime(u64::from_be_bytes(*expiry.key[1..].first_chunk().expect("its key begins with that")))
 }
 
 /// The key of the row that an expiry row is about.

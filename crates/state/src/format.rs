@@ -1,4 +1,6 @@
-//! The numbers of the store's formats.
+//! The store's formats: their numbers, and what a log may hold in each.
+
+use crate::Command;
 
 /// Covers the store's files, and the rows and log entries of this crate. Formats 2 to 5 have the same
 /// layout, and fewer kinds of rows and entries.
@@ -6,3 +8,18 @@ pub const FORMAT: u32 = 6;
 /// An earlier store gets this format when it is opened. It gets a later one only if its cluster was founded
 /// with that, or once the operator has confirmed it.
 pub const UNCONFIRMED_FORMAT: u32 = 5;
+
+impl Command {
+    /// What a leader logs for it, in a cluster that has confirmed `format`.
+    pub fn lowered_to(self, format: u32) -> Command {
+        match self {
+            Command::Erase(erasure) if format < 6 => Command::EraseWithoutTraces(erasure),
+            command => command,
+        }
+    }
+}
+
+/// Whether a log may hold [`StandingsRefreshed`](crate::RecoveryCommand::StandingsRefreshed), which has no earlier form.
+pub fn records_refreshes(format: u32) -> bool {
+    format >= 6
+}

@@ -47,6 +47,7 @@ impl Command {
             | Command::Recovery(_)
             | Command::Standing(..)
             | Command::Erase(_)
+            | Command::EraseWithoutTraces(_)
             | Command::PublishMap(_)
             | Command::Schedules(_)
             | Command::Placement(_) => return None,
@@ -69,6 +70,7 @@ impl Query {
             Query::KeyValue { access, .. } => access.hash(),
             Query::Holds { home, .. } => *home,
             Query::Name(host) => Hash::of_host(host),
+            Query::Bind(query) => Hash::of_host(&query.host),
             Query::Certificates(query) => query.hash(),
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),

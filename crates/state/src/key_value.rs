@@ -14,10 +14,11 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
 use super::expiry::GroupClock;
-use super::once::once_for_client;
+use super::once::Once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
+use super::tenants::erased;
 use super::{ShardResponse, Token, WriteClaim, catalog};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -183,10 +184,11 @@ impl KeyValueCommand {
         let mut has_written = false;
         let mut write =
             |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
+        let tenant = Some(&self.access.service.tenant);
+        let once = Once { hash: self.access.hash(), token: self.token, tenant };
+        let was_done = |it: &Result<_, _>| it.is_ok() && !planted.has(Bug::ShortOwnersReceipt);
         let result = match planted.has(Bug::WriteWithoutReceipt) {
-            false => once_for_client(rows, clock, (self.access.hash(), self.token), write, |it| {
-                it.is_ok() && !planted.has(Bug::ShortOwnersReceipt)
-            })?,
+            false => once.apply(rows, clock, write, was_done)?.flatten(),
             true => write(rows)?,
         };
         if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {
@@ -197,6 +199,7 @@ impl KeyValueCommand {
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.
     fn write(&self, rows: &mut impl RowsMut) -> Result<Accessed, Stop> {
+        erased::check(rows, &self.access.service.tenant, self.access.generation)?;
         let (account, store) = self.access.open(rows)?;
         let (edits, reply) = edits(rows, &store, &self.access.call.op)?;
         let cost = |key: &str, value: &Option<Bytes>| {

@@ -16,8 +16,9 @@ use torpor_model::fingerprint::Fingerprint;
 use torpor_model::{CallKey, Code, Generation, Outcome, OutcomeKind, Problem, ServiceId};
 
 use super::expiry::{self, GroupClock, GroupTime};
-use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use super::{ShardResponse, Wrote};
+use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
+use super::tenants::erased;
+use super::{MissingStandings, ShardResponse, Standing, Wrote};
 use crate::Incarnation;
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
@@ -175,8 +176,31 @@ pub(super) fn find(
     key: &CallKey,
     bytes_max: usize,
 ) -> Result<ShardResponse, DiskError> {
-    rows.get(&call_key(service, key).0)?
-        .map_or(Ok(ShardResponse::Nothing), |it| within(&it, bytes_max))
+    match rows.get(&call_key(service, key).0)? {
+        Some(stored) if !is_earlier_owners(rows, service, &stored)? => {
+            match MissingStandings::refusal(rows, &service.tenant, Code::ShardUnavailable)? {
+                Some(refusal) => Ok(ShardResponse::Rejected(refusal)),
+                None => within(&stored, bytes_max),
+            }
+        }
+        _ => Ok(ShardResponse::Nothing),
+    }
+}
+
+/// A recovery can bring such a record back. It is then erased again.
+fn is_earlier_owners(
+    rows: &impl Rows,
+    service: &ServiceId,
+    stored: &[u8],
+) -> Result<bool, DiskError> {
+    let (_, _, generation): (Fingerprint, Token, Generation) = rows::decode(stored)?;
+    Ok(Standing::load(rows, &service.tenant)?.ownership().came_after(generation))
+}
+
+/// For a key whose record is one of those.
+pub fn not_erased_yet() -> Problem {
+    Code::OutcomeUnavailable
+        .because("the key's ledger has yet to erase an earlier tenant of this name")
 }
 
 /// A stored record, or else its size.
@@ -202,8 +226,17 @@ impl Begin {
         bytes_max: usize,
     ) -> Result<ShardResponse, DiskError> {
         let key = call_key(&self.service, &self.key);
-        if let Some(stored) = rows.get(&key.0)? {
-            return within(&stored, bytes_max);
+        match rows.get(&key.0)? {
+            Some(stored) if is_earlier_owners(rows, &self.service, &stored)? => {
+                return Ok(ShardResponse::Rejected(not_erased_yet()));
+            }
+            Some(stored) => return within(&stored, bytes_max),
+            None => {}
+        }
+        if let Err(problem) =
+            Stop::settle(erased::check(rows, &self.service.tenant, self.generation))?
+        {
+            return Ok(ShardResponse::Rejected(problem));
         }
         let account = account(&self.service);
         if expiry::usage(rows, &account)? >= self.quota_bytes {

@@ -54,7 +54,7 @@ use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
 use torpor_model::files::{Role, UploadKind};
 use torpor_model::schedule::ScheduleStatus;
-use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TenantState, TokenSummary, Usage};
+use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
 
 pub use self::catalog::StoredGeneration;
@@ -65,12 +65,12 @@ use self::certificates::{
 pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::{CodeCommand, Retention};
 pub use self::domains::retirement::Retirement;
-pub use self::domains::{Binding, DomainCommand, DomainResponse, NameRow};
+pub use self::domains::{BindQuery, Binding, DomainCommand, DomainResponse, NameRow};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::RETENTION_EXTRA;
-pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token};
+pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token, not_erased_yet};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
 use self::placement::{Learned, PlacementCommand};
@@ -87,8 +87,8 @@ pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
     Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, Lifecycle,
-    NewStanding, PendingOrder, Progress, QuotaAccount, QuotaGrant, Reservation, Share, Stage,
-    Standing, TenantAction, TenantCommand, TenantQuery, TokenTerms,
+    MissingStandings, NewStanding, PendingOrder, Progress, QuotaAccount, QuotaGrant, Reservation,
+    Share, Stage, Standing, TenantAction, TenantCommand, TenantQuery, TokenTerms,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -98,6 +98,7 @@ use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
 use crate::map::{ClusterMap, FoundingMap};
 use crate::map::{Hash, RecoveryEpoch};
+use crate::planted::Bug;
 
 /// One run of a node's process. The driver draws it at random, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -153,9 +154,11 @@ pub enum Command {
     KeyValue(KeyValueCommand),
     /// This and `Erase` go to every shard.
     Standing(Name, Standing),
-    Erase(Erasure),
+    /// As `Erase`, in store format 5. It leaves nothing by which to tell a late request of the tenant's.
+    EraseWithoutTraces(Erasure),
     Domain(Box<DomainCommand>),
     Certificates(Box<CertificateChange>, Token),
+    Erase(Erasure),
 }
 
 impl Command {
@@ -269,6 +272,7 @@ pub enum Query {
         limit: usize,
     },
     Certificates(CertificateQuery),
+    Bind(Box<BindQuery>),
 }
 
 /// What a query found, or what a command left behind.
@@ -301,7 +305,7 @@ pub enum ShardResponse {
     QuotaGrant(QuotaGrant),
     Tenant {
         created: bool,
-        state: TenantState,
+        lifecycle: Lifecycle,
         quotas: Quotas,
         usage: Usage,
     },
@@ -346,6 +350,8 @@ pub struct Applied {
     /// The longest `timeout` of the generation before that one.
     pub earlier_timeout: Option<Duration>,
     pub standing: Option<Box<NewStanding>>,
+    /// If that may have changed, and for a leader's first entry: the standings that the shard may have lost.
+    pub missing_standings: Option<Box<MissingStandings>>,
     /// If they may have changed, and for a leader's first entry: the tenants whose orders need work.
     pub pending_orders: Option<Vec<PendingOrder>>,
     /// The same for deleted services that have yet to lose their domains.
@@ -408,7 +414,14 @@ pub fn apply(
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
     let concerns_certificates = entry.data.is_empty()
-        || matches!(command, Command::Certificates(..) | Command::Domain(_) | Command::Erase(_));
+        || matches!(
+            command,
+            Command::Certificates(..)
+                | Command::Domain(_)
+                | Command::Erase(_)
+                | Command::EraseWithoutTraces(_)
+        );
+    let concerns_standings = entry.data.is_empty() || matches!(command, Command::Recovery(_));
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
@@ -450,7 +463,10 @@ pub fn apply(
             (copy, standing) = ordered.adopt(rows, tenant)?;
             ShardResponse::Standing(copy)
         }
-        Command::Erase(erasure) => erasure.apply(rows)?,
+        Command::EraseWithoutTraces(erasure) => erasure.apply(rows, &mut clock, false)?,
+        Command::Erase(erasure) => {
+            erasure.apply(rows, &mut clock, !planted.has(Bug::ErasureWithoutTraces))?
+        }
         Command::Domain(command) => command.apply(rows, &mut clock)?,
         Command::Certificates(change, token) => change.apply(rows, &mut clock, token, planted)?,
         Command::Recovery(command) => {
@@ -484,6 +500,9 @@ pub fn apply(
     Ok(Applied {
         found: held.explain(found),
         standing: standing.map(Box::new),
+        missing_standings: concerns_standings
+            .then(|| MissingStandings::load(rows).map(Box::new))
+            .transpose()?,
         pending_orders: concerns_orders.then(|| tenants::lifecycle::pending(rows)).transpose()?,
         retirements: concerns_retirements
             .then(|| domains::retirement::pending(rows))
@@ -506,10 +525,14 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
     Ok(match query {
         Query::Map => placement::map(rows)?.map_or(ShardResponse::Nothing, ShardResponse::Map),
         Query::Generations { service, from, limit } => {
-            ShardResponse::Generations(catalog::generations(rows, service, *from, *limit)?)
+            let ownership = Standing::load(rows, &service.tenant)?.ownership();
+            let mut found = catalog::generations(rows, service, *from, *limit)?;
+            found.retain(|it| !ownership.came_after(it.record.generation));
+            ShardResponse::Generations(found)
         }
         Query::Route { service } => {
-            match Standing::load(rows, &service.tenant)?.refusal(&service.tenant) {
+            let unknown = MissingStandings::refusal(rows, &service.tenant, Code::RouteUnavailable)?;
+            match unknown.or(Standing::load(rows, &service.tenant)?.refusal(&service.tenant)) {
                 Some(refusal) => ShardResponse::Rejected(refusal),
                 None => ShardResponse::Generations(catalog::generations(
                     rows,
@@ -553,11 +576,12 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Growth(change) => change.growth(rows, Rules::Current)?,
         Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas)?,
         Query::Upload(upload) => upload.query(rows)?,
-        Query::Name(host) => ShardResponse::Name(NameRow::read(rows, host)?),
+        Query::Name(host) => NameRow::query(rows, host)?,
         Query::Domains { service, after, limit } => {
             domains::list(rows, service, after.as_ref(), *limit)?
         }
         Query::Certificates(query) => query.query(rows)?,
+        Query::Bind(query) => query.query(rows)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => files::find_upload(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,

@@ -205,7 +205,7 @@ impl Command {
             Command::Change(change) | Command::Change0_4(change) => {
                 matches!(change.change, Change::Deploy { .. })
             }
-            Command::Erase(_) => true,
+            Command::Erase(_) | Command::EraseWithoutTraces(_) => true,
             command => {
                 matches!(command, Command::KeyValue(_) | Command::Code(CodeCommand::Record { .. }))
             }

@@ -8,16 +8,20 @@
 //! client's key, and its receipt stays much longer.
 //!
 //! Writes of key-value data are too many for that. Their receipts outlast a client's retries.
+//!
+//! A client's receipt also outlasts its tenant. A request that finds one of the name's last owner may be a late repeat,
+//! which must not act on the next owner. Or it is new, and must not be acknowledged undone. So it is refused.
 
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use torpor_model::{CallKey, Digest};
+use torpor_model::{CallKey, Code, Digest, Name, Problem};
 
 use super::Token;
-use super::expiry::GroupClock;
+use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::tenants::erased;
 use crate::Incarnation;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
@@ -28,12 +32,16 @@ const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
 const CLIENTS: Incarnation = Incarnation(0x636c_6965_6e74_7321);
 /// The same for their writes of key-value data.
 const OWNERS: Incarnation = Incarnation(0x6f77_6e65_7273_2121);
-const OWNERS_RETENTION: Duration = Duration::from_secs(5 * 60);
-const _: () = assert!(OWNERS_RETENTION.as_secs() > 10 * CHANGE_WITHIN.as_secs());
+const _: () = assert!(Token::OWNER_RETENTION.as_secs() > 10 * CHANGE_WITHIN.as_secs());
+
+/// It bounds the work of one entry. A host name with more receipts keeps the rest as they are.
+const VOIDED_MAX: usize = 4096;
 
 impl Token {
     /// For how long a request that is repeated with its `Idempotency-Key` does nothing.
     pub const CLIENT_RETENTION: Duration = Duration::from_secs(24 * 3600);
+    /// The same for a write of key-value data.
+    pub const OWNER_RETENTION: Duration = Duration::from_secs(5 * 60);
 
     /// The same at every node. Another `request` under the same key is another command.
     pub fn of_client(key: &CallKey, request: &impl Serialize) -> Token {
@@ -58,32 +66,113 @@ fn receipts_of(hash: Hash, incarnation: Incarnation) -> Key {
     Key::new(Space::Once).number(hash.0).number(incarnation.0)
 }
 
-/// For a command that may have a client's token. That is kept for long only if the command `was_done`.
-pub(super) fn once_for_client<R: RowsMut, T: Serialize + DeserializeOwned>(
-    rows: &mut R,
-    clock: &mut GroupClock,
-    (hash, token): (Hash, Token),
-    apply: impl FnOnce(&mut R) -> Result<T, DiskError>,
-    was_done: impl FnOnce(&T) -> bool,
-) -> Result<T, DiskError> {
-    let key = receipts_of(hash, token.incarnation).number(token.number);
-    if let Some(first) = key.get(rows)? {
-        return Ok(first);
+pub(super) fn used_by_earlier_owner() -> Problem {
+    Code::KeyReused
+        .because("this key was used for a tenant that has since been deleted: use a new key")
+}
+
+/// Names the receipt of a command.
+///
+/// Its value is the command's result, and then the [`erased::number`] of its tenant's name, unless that is zero.
+/// An erasure that [voids](void_all) it leaves it empty.
+#[derive(Clone, Copy)]
+pub(super) struct Once<'a> {
+    pub hash: Hash,
+    pub token: Token,
+    /// The one whom the command is about, if any.
+    pub tenant: Option<&'a Name>,
+}
+
+impl Once<'_> {
+    fn key(self) -> Key {
+        receipts_of(self.hash, self.token.incarnation).number(self.token.number)
     }
-    let result = apply(rows)?;
-    let retention = match (token.incarnation, was_done(&result)) {
-        (CLIENTS, true) => Token::CLIENT_RETENTION,
-        (OWNERS, true) => OWNERS_RETENTION,
-        _ => RETENTION,
-    };
-    clock.keep(rows, key, &result, clock.now + retention, None)?;
-    Ok(result)
+
+    /// None if any owner's receipt will do. No other request has a node's own token.
+    fn ownership(self, rows: &impl Rows) -> Result<Option<u64>, DiskError> {
+        let tenant = self.tenant.filter(|_| [CLIENTS, OWNERS].contains(&self.token.incarnation));
+        tenant.map(|tenant| erased::number(rows, tenant)).transpose()
+    }
+
+    /// The answer to a repeat, if the command has a receipt.
+    pub fn replay<T: DeserializeOwned>(
+        self,
+        rows: &impl Rows,
+        was_done: impl Fn(&T) -> bool,
+    ) -> Result<Option<Result<T, Problem>>, DiskError> {
+        let Some(stored) = rows.get(&self.key().0)? else { return Ok(None) };
+        if stored.is_empty() {
+            return Ok(Some(Err(used_by_earlier_owner())));
+        }
+        let (first, then): (T, Option<u64>) = rows::decode_extended(&stored)?;
+        let is_anothers = self.ownership(rows)?.is_some_and(|now| now != then.unwrap_or(0));
+        Ok(Some(if is_anothers && was_done(&first) {
+            Err(used_by_earlier_owner())
+        } else {
+            Ok(first)
+        }))
+    }
+
+    /// A client's receipt is kept for long only if the command `was_done`.
+    pub fn apply<R: RowsMut, T: Serialize + DeserializeOwned>(
+        self,
+        rows: &mut R,
+        clock: &mut GroupClock,
+        apply: impl FnOnce(&mut R) -> Result<T, DiskError>,
+        was_done: impl Fn(&T) -> bool,
+    ) -> Result<Result<T, Problem>, DiskError> {
+        if let Some(answer) = self.replay(rows, &was_done)? {
+            return Ok(answer);
+        }
+        let result = apply(rows)?;
+        let until = clock.now
+            + match (self.token.incarnation, was_done(&result)) {
+                (CLIENTS, true) => Token::CLIENT_RETENTION,
+                (OWNERS, true) => Token::OWNER_RETENTION,
+                _ => RETENTION,
+            };
+        match self.ownership(rows)?.unwrap_or(0) {
+            0 => clock.keep(rows, self.key(), &result, until, None)?,
+            ownership => clock.keep(rows, self.key(), &(&result, ownership), until, None)?,
+        }
+        Ok(Ok(result))
+    }
+}
+
+/// For the host name of an erased domain, whose receipts may have been made for no tenant or for any.
+pub(super) fn void_all(rows: &mut impl RowsMut, hash: Hash) -> Result<(), DiskError> {
+    let all = receipts_of(hash, CLIENTS);
+    rows.scan(&all.0, &all.end().0, VOIDED_MAX)?.iter().try_for_each(|row| rows.put(&row.key, &[]))
+}
+
+/// What stays of an erased tenant's receipt. It names nobody and is charged to nobody.
+pub(super) struct Trace(Key);
+
+impl Trace {
+    /// `receipt` is a key with a hash after its space.
+    pub fn of(receipt: &[u8]) -> Trace {
+        let hash = &receipt[1..][..size_of::<Hash>()];
+        Trace(Key::new(Space::Once).bytes(hash).bytes(&Digest::of(receipt).0))
+    }
+
+    pub fn keep(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        until: GroupTime,
+    ) -> Result<(), DiskError> {
+        clock.keep(rows, self.0, &(), until, None)
+    }
+
+    pub fn is_kept(&self, rows: &impl Rows) -> Result<bool, DiskError> {
+        Ok(self.0.get::<()>(rows)?.is_some())
+    }
 }
 
 /// Whether this is a new token of a client, and `most` others are kept under its hash already.
 pub(super) fn is_one_too_many(
     rows: &impl Rows,
-    (hash, token): (Hash, Token),
+    Once { hash, token, .. }: Once,
     most: usize,
 ) -> Result<bool, DiskError> {
     let all = receipts_of(hash, CLIENTS);

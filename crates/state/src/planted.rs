@@ -246,6 +246,10 @@ bugs! {
     HastyErasure,
     /// The next owner of a tenant's name starts again at generation 1.
     NoGenerationFloor,
+    /// An erasure leaves nothing by which to tell the last owner's requests from the next one's.
+    ErasureWithoutTraces,
+    /// A recovered shard serves before it has got the tenants' standings.
+    ServeWithoutStandings,
     /// An order that was done is not spread again after a recovery.
     RecoveryUndoesOrders,
     /// A deletion that a recovery has revived is carried out again in shards that have finished it.

@@ -5,7 +5,7 @@ use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::{GroupClock, GroupTime};
-use super::once::{is_one_too_many, once_for_client};
+use super::once::{Once, is_one_too_many};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::{ShardResponse, Standing, Token, audit, catalog, code, key_value};
@@ -57,17 +57,18 @@ impl PruneCommand {
         rules: Rules,
     ) -> Result<ShardResponse, DiskError> {
         let mut inner = *clock;
-        let name = (Hash::of_service(&self.service), self.token);
-        if is_one_too_many(rows, name, KEYS_MAX)? {
+        let (hash, tenant) = (Hash::of_service(&self.service), Some(&self.service.tenant));
+        let once = Once { hash, token: self.token, tenant };
+        if is_one_too_many(rows, once, KEYS_MAX)? {
             let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
             return Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(detail)));
         }
         let prune = |rows: &mut _| {
             Ok(Stop::settle(self.prune(rows, &mut inner, rules))?.unwrap_or_else(Verdict::Rejected))
         };
-        let verdict = once_for_client(rows, clock, name, prune, |it| *it == Verdict::Done)?;
+        let verdict = once.apply(rows, clock, prune, |it| *it == Verdict::Done)?;
         clock.due = clock.due.into_iter().chain(inner.due).min();
-        Ok(match verdict {
+        Ok(match verdict.unwrap_or_else(Verdict::Rejected) {
             Verdict::Done => ShardResponse::Stored { created: false },
             Verdict::Missing => ShardResponse::Rejected(super::not_found(&self.service)),
             Verdict::Rejected(problem) => ShardResponse::Rejected(problem),

@@ -38,6 +38,8 @@ pub enum RecoveryCommand {
     NoteBackup { backup: u64, replaces: Option<u64>, index: u64 },
     /// As `Reopen`, for a shard that goes on from a log which ended with `last`.
     ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
+    /// The shard has got all standings but these. Since store format 6.
+    StandingsRefreshed(tenants::MissingStandings),
 }
 
 /// The default is that of a shard which never lost anything.
@@ -90,6 +92,7 @@ impl RecoveryCommand {
                 RecoveryCommand::Reopen { operator_ms, suspend_tokens }.apply(rows, planted)
             }
             RecoveryCommand::NoteBackup { .. } => Ok(()),
+            RecoveryCommand::StandingsRefreshed(missing) => missing.store(rows),
             RecoveryCommand::Map(map) => placement::map_key().put(rows, &map),
             RecoveryCommand::ForgetCode(lost) => for_each_row(rows, Space::Code, |rows, row| {
                 crate::files::forget_lost(rows, row, |name| lost.contains(name))

@@ -9,7 +9,7 @@ use torpor_model::tenant::{AuditEntry, Holdings};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
-use super::{ShardResponse, catalog, storage};
+use super::{Lifecycle, ShardResponse, Standing, catalog, roster, storage};
 
 /// Before every name.
 const STORAGE_PLACE: &[u8] = &[0];
@@ -29,6 +29,8 @@ pub enum Topic {
     /// Each service of a tenant, in the place of its name, and before them all that the tenant stores.
     Holdings(Name),
     Audit(Name),
+    /// Of all tenants that were ever suspended or deleted, as their own shards have them.
+    Standings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +38,7 @@ pub enum Item {
     Tenant,
     Holdings(Holdings),
     Audit(AuditEntry),
+    Standing(Name, Standing),
 }
 
 /// By their places. Where two shards give one, they give the same item, or holdings that add up.
@@ -47,6 +50,7 @@ impl Survey {
             Topic::Tenants => self.tenants(rows)?,
             Topic::Holdings(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
+            Topic::Standings => self.standings(rows)?,
         }))
     }
 
@@ -82,6 +86,17 @@ impl Survey {
             listed.iter().map(|it| item(it.name.as_str().as_bytes(), 1, 0)).collect();
         if self.after.is_empty() {
             items.extend([item(STORAGE_PLACE, 0, storage::stored_by(rows, tenant)?)]);
+        }
+        Ok(items)
+    }
+
+    fn standings(&self, rows: &impl Rows) -> Result<Items, DiskError> {
+        let all = Key::new(Space::Lifecycle);
+        let start = all.clone().bytes(&self.after).bytes(&[0]);
+        let mut items = Items::new();
+        for row in rows.scan(&start.0, &all.end().0, self.limit)? {
+            let Lifecycle { standing, .. } = rows::decode(&row.value)?;
+            items.insert(row.key.slice(1..), Item::Standing(roster::tenant_of(&row)?, standing));
         }
         Ok(items)
     }

@@ -15,6 +15,7 @@ use torpor_model::{CallKey, Digest, ServiceId};
 use super::Point;
 use super::expiry::{self, GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use super::tenants::erased;
 use crate::map::{Hash, RecoveryEpoch};
 
 /// So the row of a shard's [`Span`] seldom changes.
@@ -68,10 +69,14 @@ pub struct Writes {
     pub spans_recovery_epochs: bool,
 }
 
-fn claim_key(service: &ServiceId, key: &CallKey) -> Key {
-    let Digest(name) = Digest::of(&rows::encode(&(service, key)));
+/// Each owner of the tenant's name has its own.
+fn claim_key(rows: &impl Rows, service: &ServiceId, key: &CallKey) -> Result<Key, DiskError> {
+    let Digest(name) = Digest::of(&match erased::number(rows, &service.tenant)? {
+        0 => rows::encode(&(service, key)),
+        ownership => rows::encode(&(service, key, ownership)),
+    });
     // Longer than the key of any receipt.
-    Key::new(Space::Once).number(Hash::of_service(service).0).bytes(&name[..20])
+    Ok(Key::new(Space::Once).number(Hash::of_service(service).0).bytes(&name[..20]))
 }
 
 fn span_key() -> Key {
@@ -107,7 +112,7 @@ impl WriteClaim {
         clock: &mut GroupClock,
         service: &ServiceId,
     ) -> Result<(), DiskError> {
-        let (row, recovery_epoch) = (claim_key(service, &self.key), self.recovery_epoch);
+        let (row, recovery_epoch) = (claim_key(rows, service, &self.key)?, self.recovery_epoch);
         let until = clock.now + self.retention;
         match row.get::<Kept>(rows)? {
             Some(kept) if kept.begun == self.begun => return Ok(()),
@@ -131,7 +136,7 @@ impl Writes {
         key: &CallKey,
         recovery_epoch: RecoveryEpoch,
     ) -> Result<Writes, DiskError> {
-        let kept: Option<Kept> = claim_key(service, key).get(rows)?;
+        let kept: Option<Kept> = claim_key(rows, service, key)?.get(rows)?;
         let span: Span = span_key().get(rows)?.unwrap_or_default();
         Ok(Writes {
             begun: kept.map(|kept| kept.begun),

@@ -13,8 +13,8 @@ mod rescue;
 mod stores;
 mod tenants;
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use ::http::header::{AUTHORIZATION, CONTENT_TYPE, IF_MATCH};
 use ::http::{HeaderMap, HeaderValue, Method, Request, Response};
@@ -22,7 +22,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
-use torpor_model::api::{Acknowledgment, ChangeBody, Page};
+use torpor_model::api::{Acknowledgment, ChangeBody, Page, SENT_HEADER};
 use torpor_model::call::header::IDEMPOTENCY_KEY;
 use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, Problem, Release, ServiceId};
 
@@ -53,6 +53,8 @@ pub struct Client {
     authorization: Option<HeaderValue>,
     /// Whether any server has shown that it runs. From then on, one that cannot be reached is tried again.
     reached: AtomicBool,
+    /// The most that a node's clock was ahead of this machine's. Changes are dated by that one.
+    seconds_behind: AtomicU64,
 }
 
 /// The body of `/healthz`.
@@ -113,7 +115,7 @@ impl Client {
         anyhow::ensure!(!servers.is_empty(), "the cluster file lists no nodes");
         let authorization = token.map(|token| format!("Bearer {token}").parse()).transpose();
         let authorization = authorization.context("the token holds control characters")?;
-        Ok(Client { servers, authorization, reached: false.into() })
+        Ok(Client { servers, authorization, reached: false.into(), seconds_behind: 0.into() })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<T> {
@@ -289,6 +291,10 @@ impl Client {
         let mut request = request.body(ask.body.clone()).expect("names and escapes are valid");
         *request.headers_mut() = ask.headers.clone();
         request.headers_mut().extend(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
+        if ask.next_step.is_some() {
+            let sent = unix_seconds().saturating_add(self.seconds_behind.load(Relaxed));
+            request.headers_mut().insert(SENT_HEADER, sent.into());
+        }
         let answer = tokio::select! {
             answer = exchange(&server, request, ask.wait) => answer,
             stop = silence(&server, &ask.meter), if ask.wait > REQUEST_TIMEOUT => Err(stop),
@@ -298,6 +304,9 @@ impl Client {
 
     fn accept(&self, server: &Address, answer: Response<Bytes>) -> Result<Response<Bytes>, Stop> {
         self.reached.store(true, Relaxed);
+        let sent =
+            answer.headers().get(SENT_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+        self.seconds_behind.fetch_max(sent.unwrap_or(0).saturating_sub(unix_seconds()), Relaxed);
         if answer.status().is_success() { Ok(answer) } else { Err(self.explain(server, &answer)) }
     }
 
@@ -319,6 +328,10 @@ impl Client {
                 .because(format_args!("{server} answered {status}, and not as a Torpor node does")),
         }
     }
+}
+
+fn unix_seconds() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// Returns once `server` neither answers probes nor takes more of the body that `meter` counts.

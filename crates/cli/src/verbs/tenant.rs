@@ -258,7 +258,9 @@ async fn delete(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::
     output::result(settings.json, &value, format_args!("tenant {tenant} is deleted"))
 }
 
-fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStatus) -> String {
+fn describe(
+    TenantStatus { tenant, ownership, state, quotas, holdings, usage }: &TenantStatus,
+) -> String {
     let count: fn(u64) -> String = |count| count.to_string();
     let size: fn(u64) -> String = |bytes| Size(bytes).to_string();
     let rows = [
@@ -279,7 +281,12 @@ fn describe(TenantStatus { tenant, state, quotas, holdings, usage }: &TenantStat
     });
     let [calls, cpu, memory, received, sent, operations] = figures(usage);
     let quotas = output::table(["QUOTA", "LIMIT", "HELD"], rows);
-    let state = state.describe();
+    let state = match ownership {
+        0 => state.describe().into(),
+        _ => {
+            format!("{}, as {tenant}@{ownership}: its name had an earlier owner", state.describe())
+        }
+    };
     format!(
         "{tenant} is {state}\n{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory, \
          {received} bytes in, {sent} bytes out, {operations} key-value operations"

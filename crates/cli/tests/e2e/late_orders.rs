@@ -177,3 +177,37 @@ fn a_freeze_before_the_head_or_the_body_ends_the_changes_on_all_open_connections
     raw::send(&mut slow, body.as_bytes());
     assert!(raw::body_of_http1(&mut slow).contains("t0"), "a client's own time does not count");
 }
+
+#[test]
+fn an_order_that_comes_again_after_a_day_does_nothing() {
+    let cluster = Cluster::start(1);
+    let (limited, quota) = proxied(&cluster, &["tenant", "quota", "--services", "1"], 0);
+    limited.ok();
+    cluster.cli(&["tenant", "quota", "--services", "100"]).ok();
+    // As if a day had passed, and its receipt had ended.
+    let quota = String::from_utf8(quota).unwrap();
+    let sent = quota.lines().find_map(|it| it.strip_prefix("torpor-sent: ")).unwrap();
+    let earlier = |seconds: u64| (sent.parse::<u64>().unwrap() - seconds).to_string();
+    let late = quota.replace(sent, &earlier(24 * 3600)).replace("key: ", "key: x");
+    assert!(deliver(&cluster, late.as_bytes()).contains("may have been made already"));
+    assert_eq!(cluster.cli(&["tenant", "show", "--json"]).json()["quotas"]["services"], 100);
+
+    let put = cluster.control(0, "S/hello/stores/default/keys/k").method("PUT");
+    put.clone().header("torpor-sent", &earlier(300)).once().unwrap().problem(503, "overloaded");
+    put.header("torpor-sent", "today").send().problem(400, "invalid_request");
+}
+
+#[test]
+fn a_repeated_request_does_not_turn_acme_on_again() {
+    let cluster = Cluster::start(1);
+    let acme = cluster.control(0, "/v1/cluster/acme");
+    let on = acme
+        .clone()
+        .key("on")
+        .post(crate::certificates::mock_directory().to_string())
+        .method("PUT");
+    assert!(on.send().json(200)["directory"].is_string());
+    acme.clone().method("DELETE").send().json(200);
+    on.send().json(200);
+    assert!(acme.send().json(200)["directory"].is_null());
+}

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use torpor_model::domain::Host;
 use torpor_model::tenant::Author;
-use torpor_model::{CallKey, Digest, Generation, Name, ServiceId};
-use torpor_state::map::{GroupId, Hash};
-use torpor_state::{Binding, Command, DomainCommand, Query, Token};
+use torpor_model::{CallKey, Digest, Name, ServiceId};
+use torpor_state::map::{GroupId, Hash, RecoveryEpoch};
+use torpor_state::{
+    BindQuery, Binding, Command, DomainCommand, DomainResponse, Query, TenantQuery, Token,
+};
 
 use crate::config::LEASE;
 use crate::io::Io;
@@ -36,15 +38,25 @@ fn token(key: Option<&CallKey>, asked: &impl serde::Serialize, io: &mut Io) -> T
     key.map_or_else(|| io.token(), |key| Token::of_client(key, asked))
 }
 
+/// The first step of a `Bind`.
+pub(super) fn open(service: ServiceId, io: &Io) -> Vec<(GroupId, Op)> {
+    to_shard(Hash::of_service(&service), DomainCommand::Open(service), io)
+}
+
 impl DomainRequest {
     pub(super) fn ops(self, io: &mut Io) -> Vec<(GroupId, Op)> {
         match self {
             DomainRequest::Seed { tenant, seed } => {
                 to_shard(Hash::of_tenant(&tenant), DomainCommand::Seed { tenant, seed }, io)
             }
-            DomainRequest::Bind { service, .. } => {
-                to_shard(Hash::of_service(&service), DomainCommand::Open(service), io)
+            // An erasure that a recovery has undone would take the domain along.
+            DomainRequest::Bind { service: ServiceId { tenant, .. }, .. }
+                if io.recovery_epoch != RecoveryEpoch::default() =>
+            {
+                let shard = io.config.map.shard_of(Hash::of_tenant(&tenant));
+                vec![(shard, Op::Query(Query::Tenant { tenant, query: TenantQuery::Lifecycle }))]
             }
+            DomainRequest::Bind { service, .. } => open(service, io),
             DomainRequest::Unbind { service, host, key, author } => {
                 let token = token(key.as_ref(), &service, io);
                 to_shard(
@@ -60,18 +72,23 @@ impl DomainRequest {
         }
     }
 
-    /// The second step of a `Bind`, whose service is at the generation `since`.
-    pub(super) fn bind(self, since: Generation, io: &mut Io) -> Vec<(GroupId, Op)> {
-        let DomainRequest::Bind { service, host, is_proven, key, author } = self else {
-            unreachable!("{self:?} opens no service");
+    /// The step of a `Bind` that follows `last`.
+    pub(super) fn bind(self, last: DomainResponse, io: &mut Io) -> Vec<(GroupId, Op)> {
+        let (
+            DomainRequest::Bind { service, host, is_proven, key, author },
+            &(DomainResponse::Opened(since) | DomainResponse::Bindable(since)),
+        ) = (self, &last)
+        else {
+            unreachable!("only a binding gets {last:?}");
         };
-        let token = token(key.as_ref(), &(&service, is_proven), io);
-        let binding = Binding { service, since, created_unix_ms: author.unix_ms };
-        let author = author.token;
-        to_shard(
-            Hash::of_host(&host),
-            DomainCommand::Bind { host, binding, is_proven, token, author },
-            io,
-        )
+        let tokens = key.map(|key| [true, false].map(|it| Token::of_client(&key, &(&service, it))));
+        let (hash, binding) =
+            (Hash::of_host(&host), Binding { service, since, created_unix_ms: author.unix_ms });
+        if let (Some(tokens), DomainResponse::Opened(_)) = (tokens, last) {
+            let query = Query::Bind(BindQuery { host, binding, is_proven, tokens }.into());
+            return vec![(io.config.map.shard_of(hash), Op::Query(query))];
+        }
+        let (token, author) = (tokens.map_or_else(|| io.token(), |[own, _]| own), author.token);
+        to_shard(hash, DomainCommand::Bind { host, binding, is_proven, token, author }, io)
     }
 }

@@ -216,6 +216,15 @@ impl Control {
         self.tasks.carry_out(tenant, io);
     }
 
+    pub fn refresh_standings(
+        &mut self,
+        shard: Hash,
+        missing: torpor_state::MissingStandings,
+        io: &mut Io,
+    ) {
+        self.tasks.refresh_standings(shard, missing, io);
+    }
+
     fn task_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
         match ending {
             Ok(Ending::Upload(request, reserved)) => {
@@ -340,12 +349,27 @@ impl Control {
                 Ok(ControlReply::Domains(page))
             }
             (
+                ControlRequest::Domain(DomainRequest::Bind { service, .. }),
+                ShardResponse::Lifecycle(it),
+            ) => match it.check_erased(io.recovery_epoch) {
+                Ok(()) => {
+                    let ops = domains::open(service.clone(), io);
+                    let request = self.asking.remove(id).expect("just found").request;
+                    return self.ask(id, request, ops, Instant::NEVER, io);
+                }
+                Err(problem) => Err(problem),
+            },
+            (
                 ControlRequest::Domain(bind),
-                ShardResponse::Domains(DomainResponse::Opened(since)),
+                ShardResponse::Domains(
+                    last @ (DomainResponse::Opened(_) | DomainResponse::Bindable(_)),
+                ),
             ) => {
-                let ops = bind.clone().bind(since, io);
+                let ops = bind.clone().bind(last, io);
                 let Asking { request, began, .. } = self.asking.remove(id).expect("just found");
-                return self.ask(id, request, ops, began + BIND_WITHIN, io);
+                self.ask(id, request, ops, began + BIND_WITHIN, io);
+                self.asking.get_mut(id).expect("just asked").began = began;
+                return;
             }
             // None has changed anything, and all were made for shards that are gone.
             (

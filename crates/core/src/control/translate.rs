@@ -186,10 +186,14 @@ pub(super) fn reply(
         (ControlRequest::ReadKeys(_), ShardResponse::Larger { .. }) => {
             Err(Code::ResponseTooLarge.because("these values are too large for one read"))
         }
-        (ControlRequest::KeyValueQuota { tenant }, ShardResponse::Tenant { state, quotas, .. }) => {
+        (
+            ControlRequest::KeyValueQuota { tenant },
+            ShardResponse::Tenant { lifecycle, quotas, .. },
+        ) => {
             let bytes =
                 quotas.get(&Quota::KeyValueBytes).copied().unwrap_or(KEY_VALUE_BYTES_DEFAULT);
-            let refusal = Standing { state, ..Standing::default() }.refusal(tenant);
+            let refusal =
+                Standing { state: lifecycle.state(), ..lifecycle.standing }.refusal(tenant);
             refusal.map_or(Ok(ControlReply::KeyValueQuota { bytes }), Err)
         }
         (_, ShardResponse::Map(map)) => Ok(ControlReply::Map(map)),

@@ -79,6 +79,9 @@ impl Node {
                 }
                 Signal::Recount(tenant) => self.control.recount(tenant, io),
                 Signal::CarryOut(tenant) => self.control.carry_out(tenant, io),
+                Signal::RefreshStandings(shard, missing) => {
+                    self.control.refresh_standings(shard, missing, io)
+                }
                 Signal::Retire(retirement) => self.names.retirements.carry_out(retirement, io.now),
                 Signal::Gather(id, request, floor) => match *request {
                     ControlRequest::Logs { service, after, limit, .. } => {

@@ -143,7 +143,8 @@ impl Group {
             let open = open.filter(|it| !forgets || it.done_in.is_none());
             open.for_each(|it| io.signal(Signal::CarryOut(it.tenant.clone())));
             self.retirements.iter().for_each(|it| io.signal(Signal::Retire(it.clone())));
-            leader.scheduler.paused = next_leader.is_some() || io.stopping.closed;
+            leader.scheduler.paused =
+                next_leader.is_some() || io.stopping.closed || leader.standings.are_awaited();
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));
         }
     }
@@ -245,6 +246,14 @@ impl Group {
                     );
                 }
                 routes_changed = true;
+            }
+            if applied
+                .missing_standings
+                .as_ref()
+                .is_some_and(|it| !it.ranges.is_empty() && !it.are_all())
+            {
+                // Routes that were read ahead may be those of such tenants.
+                resolver.state_replaced(self.id, io);
             }
             if let Some(retirements) = applied.retirements.take() {
                 self.retirements = retirements;

@@ -283,6 +283,26 @@ mod tests {
     }
 
     #[test]
+    fn a_binding_that_needed_a_proof_is_not_made_again_once_it_needs_none() {
+        use torpor_core::control::DomainRequest;
+        let (mut world, _, first) = with_a_domain();
+        let (domain, key) = (Domain::new(&mut world), Some(world.new_key()));
+        let add = |world: &mut World, is_proven| {
+            let (service, host, key) = (first.clone(), domain.host.clone(), key.clone());
+            let bind =
+                DomainRequest::Bind { service, host, is_proven, key, author: Default::default() };
+            world.ask(None, &ControlRequest::Domain(bind)).unwrap().err().map(|it| it.code)
+        };
+        let answers = [false, true].map(|is_proven| add(&mut world, is_proven));
+        assert_eq!(answers, [Some(torpor_model::Code::DomainUnproven), None]);
+        let next = add_tenant(&mut world, "t", 1).unwrap().remove(0);
+        domain.bind(&mut world, None, &next).unwrap();
+        world.run_for(secs(20));
+        assert_eq!(add(&mut world, false), None);
+        assert_eq!(look_up(&mut world, NodeId(1), &domain), Some(next));
+    }
+
+    #[test]
     fn a_domain_moves_with_its_shard() {
         let (mut world, domain, service) = with_a_domain();
         let shard = |world: &World| world.map.shard_of(Hash::of_host(&domain.host));

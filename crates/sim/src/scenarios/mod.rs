@@ -101,7 +101,8 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Sites => sites::setup(calm(&[3, 5, 10, 10])),
         Scenario::Stores => calm(&[3, 5, 10]),
         Scenario::ThawedChange => calm(&[3]),
-        Scenario::RecoveredTenants => calm(&[10]),
+        Scenario::RecoveredTenants | Scenario::RecoveredOutcomes => calm(&[10]),
+        Scenario::NextOwner => calm(&[3, 5]),
         Scenario::Tenants => hot::always(calm(&[3, 10, 10])),
         Scenario::PausedHolder => calm(&[3, 5, 10, 10]),
         Scenario::HiddenPause => hidden_pause::setup(calm(&[3, 3, 5, 10, 10, 10, 25]), dice),
@@ -165,6 +166,7 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Fleet | Scenario::Traffic => fleet::found(world),
         Scenario::Envelopes => envelopes::found(world),
+        Scenario::RecoveredOutcomes => tenants::next_owner::found(world),
         Scenario::SuddenHeat
         | Scenario::WeakMachines
         | Scenario::HotFlood
@@ -182,6 +184,8 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Backup => random(world),
         Scenario::Recover => return recovery::play(world),
         Scenario::RecoveredTenants => return tenants::recovered::play(world),
+        Scenario::NextOwner => return tenants::next_owner::play(world),
+        Scenario::RecoveredOutcomes => return tenants::next_owner::recovered_outcomes(world),
         Scenario::Restores => return rescues::restores(world),
         Scenario::StaleSurvivor => return rescues::stale_survivor(world),
         Scenario::ForgottenMember => return forgotten::play(world),

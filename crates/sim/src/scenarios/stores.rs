@@ -93,7 +93,7 @@ fn access(world: &World, service: &ServiceId, op: KeyValueOp) -> Access {
     Access { service: service.clone(), generation, call: KeyValueCall { store, op } }
 }
 
-fn write(world: &mut World, service: &ServiceId, value: &'static str) -> ControlRequest {
+pub(super) fn write(world: &mut World, service: &ServiceId, value: &'static str) -> ControlRequest {
     let access = access(world, service, KeyValueOp::Set(vec![(KEY.into(), value.into())]));
     ControlRequest::WriteKeys { access, quota_bytes: u64::MAX, key: Some(world.new_key()) }
 }

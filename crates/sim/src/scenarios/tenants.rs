@@ -1,5 +1,6 @@
 //! A tenant with a hot service is suspended, resumed and deleted, each time beside a fault. Its name is then given out again.
 
+pub mod next_owner;
 pub mod recovered;
 
 use std::time::Duration;
@@ -9,7 +10,7 @@ use torpor_core::control::{ControlReply, ControlRequest, TenantRequest};
 use torpor_core::wire::Lane;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Name, ServiceId};
-use torpor_state::map::Hash;
+use torpor_state::map::{Hash, NodeId};
 
 use super::load::{add_tenant, sent_in};
 use super::succeeded;
@@ -133,9 +134,13 @@ fn expect_in_force(world: &mut World, services: &[ServiceId], state: TenantState
 }
 
 pub(super) fn await_free_name(world: &mut World, tenant: &Name) -> Script {
+    await_free_name_at(world, None, tenant)
+}
+
+fn await_free_name_at(world: &mut World, entry: Option<NodeId>, tenant: &Name) -> Script {
     let status = ControlRequest::Tenant(TenantRequest::Status { tenant: tenant.clone() });
     world.persist(|world| {
-        Ok(match world.ask(None, &status)? {
+        Ok(match world.ask(entry, &status)? {
             Err(problem) if problem.code == Code::NotFound => Ok(()),
             other => Err(format!("the tenant is still {other:?}")),
         })

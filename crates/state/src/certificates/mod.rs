@@ -20,9 +20,10 @@ pub use self::orders::{CLAIM_TIME, ORDER_GAP, ORDERS_AT_ONCE, OrderClaim, OrderS
 pub use self::record::CertificateOutlook;
 use self::record::Record;
 use crate::map::Hash;
+use crate::once::Once;
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
-use crate::{GroupClock, ShardResponse, Standing, Token, audit, domains, once};
+use crate::{GroupClock, ShardResponse, Standing, Token, audit, domains};
 
 /// Where the cluster's one ACME account lies.
 const ACCOUNT_HASH: Hash = Hash(0);
@@ -125,14 +126,20 @@ impl CertificateChange {
         token: Token,
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
-        let name = (self.hash(), token);
+        let owner = match &self {
+            CertificateChange::Edit { name, .. } if !name.is_wildcard => {
+                domains::owner(rows, &name.host)?
+            }
+            _ => None,
+        };
+        let once = Once { hash: self.hash(), token, tenant: owner.as_ref().map(|it| &it.tenant) };
         let (deed, mut is_made) = (self.deed(), false);
         let make = |rows: &mut R| {
             Stop::settle(self.make(rows, token, planted)).inspect(|it| is_made = it.is_ok())
         };
-        let result = once::once_for_client(rows, clock, name, make, Result::is_ok)?;
+        let result = once.apply(rows, clock, make, Result::is_ok)?.flatten();
         if let Some((host, author, action)) = deed.filter(|_| is_made)
-            && let Some(service) = domains::owner(rows, &host)?
+            && let Some(service) = owner
         {
             audit::record_domain(rows, clock, (&service, &host), (author, token), action)?;
         }

@@ -10,15 +10,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use torpor_model::domain::{DomainSummary, Host};
 use torpor_model::tenant::{AuditAction, Author, TenantState, TokenId};
-use torpor_model::{Code, Digest, Generation, Name, ServiceId};
+use torpor_model::{Code, Digest, Generation, Name, Problem, ServiceId};
 
 use self::retirement::Retirement;
 use crate::certificates::{self, Certified};
 use crate::expiry::GroupClock;
 use crate::map::Hash;
-use crate::once::once_for_client;
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
-use crate::{ShardResponse, Standing, Token, audit};
+use crate::once::Once;
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
+use crate::{MissingStandings, ShardResponse, Standing, Token, audit};
 
 /// What a domain is charged to its tenant's storage, with room for a certificate.
 pub(crate) const DOMAIN_BYTES: u64 = 24 << 10;
@@ -59,7 +59,48 @@ pub enum DomainResponse {
     Seed(Digest),
     Opened(Generation),
     Listed(Vec<DomainSummary>),
-    Retired { shard: Hash, has_more: bool },
+    Retired {
+        shard: Hash,
+        has_more: bool,
+    },
+    /// The binding with this `since` is no repeat, and needs no more proof.
+    Bindable(Generation),
+}
+
+/// Comes before a `Bind` with a client's key. The attempt with a proof has the same receipt as the one without, and
+/// must not find its rejection there. Gets `Bindable`, or what the `Bind` would get.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BindQuery {
+    pub host: Host,
+    pub binding: Binding,
+    pub is_proven: bool,
+    /// The `Bind`'s own, and the one that version 0.4 gave it if it had no proof.
+    pub tokens: [Token; 2],
+}
+
+impl BindQuery {
+    pub(crate) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
+        let (host, tenant) = (&self.host, &self.binding.service.tenant);
+        for token in self.tokens {
+            if let Some(answer @ (Ok(Ok(_)) | Err(_))) =
+                receipt(host, tenant, token).replay(rows, Result::is_ok)?
+            {
+                return Ok(respond(answer.flatten()));
+            }
+        }
+        Ok(match Stop::settle(admit(rows, host, tenant, self.is_proven))? {
+            Ok(_) => ShardResponse::Domains(DomainResponse::Bindable(self.binding.since)),
+            Err(problem) => ShardResponse::Rejected(problem),
+        })
+    }
+}
+
+fn receipt<'a>(host: &Host, tenant: &'a Name, token: Token) -> Once<'a> {
+    Once { hash: Hash::of_host(host), token, tenant: Some(tenant) }
+}
+
+fn respond(result: Result<bool, Problem>) -> ShardResponse {
+    result.map_or_else(ShardResponse::Rejected, |created| ShardResponse::Stored { created })
 }
 
 fn key(host: &Host) -> Key {
@@ -98,6 +139,14 @@ pub(crate) fn replace(
 }
 
 impl NameRow {
+    pub(crate) fn query(rows: &impl Rows, host: &Host) -> Result<ShardResponse, DiskError> {
+        let name = NameRow::read(rows, host)?;
+        let refusal =
+            |it: &ServiceId| MissingStandings::refusal(rows, &it.tenant, Code::RouteUnavailable);
+        let refusal = name.service.as_ref().map_or(Ok(None), refusal)?;
+        Ok(refusal.map_or(ShardResponse::Name(name), ShardResponse::Rejected))
+    }
+
     pub(crate) fn read(rows: &impl Rows, host: &Host) -> Result<NameRow, DiskError> {
         let mut service = owner(rows, host)?;
         // So no lease on it outlasts the erasure, and meets the next tenant of that name.
@@ -162,14 +211,14 @@ impl DomainCommand {
         rows: &mut R,
         clock: &mut GroupClock,
     ) -> Result<ShardResponse, DiskError> {
-        let mut once = |rows: &mut R, host, (author, token), change: &dyn Fn(&mut R) -> Changed| {
-            let (name, earlier) = ((Hash::of_host(host), token), owner(rows, host)?);
-            // A receipt is stored, and so holds no `ShardResponse`.
-            let result = once_for_client(rows, clock, name, change, Result::is_ok)?;
-            record(rows, clock, (host, earlier), (author, token))?;
-            Ok(result
-                .map_or_else(ShardResponse::Rejected, |created| ShardResponse::Stored { created }))
-        };
+        let mut once =
+            |rows: &mut R, (host, tenant), (author, token), change: &dyn Fn(&mut R) -> Changed| {
+                let (once, earlier) = (receipt(host, tenant, token), owner(rows, host)?);
+                // A receipt is stored, and so holds no `ShardResponse`.
+                let result = once.apply(rows, clock, change, Result::is_ok)?;
+                record(rows, clock, (host, earlier), (author, token))?;
+                Ok(respond(result.flatten()))
+            };
         match &self {
             DomainCommand::Seed { tenant, seed } => {
                 if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
@@ -182,10 +231,14 @@ impl DomainCommand {
             DomainCommand::Open(service) => retirement::open(rows, service),
             DomainCommand::Bind { host, binding, is_proven, token, author } => {
                 let author = Author { token: *author, unix_ms: binding.created_unix_ms };
-                once(rows, host, (author, *token), &|rows| bind(rows, host, binding, *is_proven))
+                once(rows, (host, &binding.service.tenant), (author, *token), &|rows| {
+                    bind(rows, host, binding, *is_proven)
+                })
             }
             DomainCommand::Unbind { host, service, token, author } => {
-                once(rows, host, (*author, *token), &|rows| unbind(rows, host, service))
+                once(rows, (host, &service.tenant), (*author, *token), &|rows| {
+                    unbind(rows, host, service)
+                })
             }
             DomainCommand::Retire { retirement, shard } => retirement.advance(rows, *shard),
             DomainCommand::Close(it) => it.close(rows).map(|()| ShardResponse::Nothing),
@@ -216,20 +269,28 @@ fn record(
 }
 
 /// Whether the service has gained a domain.
-type Changed = Result<Result<bool, torpor_model::Problem>, DiskError>;
+type Changed = Result<Result<bool, Problem>, DiskError>;
+
+/// Whether the tenant may bind the name. Returns the binding that it has already.
+fn admit(
+    rows: &impl Rows,
+    host: &Host,
+    tenant: &Name,
+    is_proven: bool,
+) -> Result<Option<Binding>, Stop> {
+    Standing::load(rows, tenant)?.refusal(tenant).map_or(Ok(()), Err)?;
+    let own = binding(rows, host)?.filter(|it| it.service.tenant == *tenant);
+    if own.is_none() && !is_proven {
+        let detail = format_args!("{tenant} has not proved that it owns {host}");
+        return Err(Code::DomainUnproven.because(detail).into());
+    }
+    Ok(own)
+}
 
 fn bind(rows: &mut impl RowsMut, host: &Host, next: &Binding, is_proven: bool) -> Changed {
-    let tenant = &next.service.tenant;
-    if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
-        return Ok(Err(refusal));
-    }
-    let own = binding(rows, host)?.filter(|it| it.service.tenant == *tenant);
-    match own {
-        None if !is_proven => {
-            let detail = format_args!("{tenant} has not proved that it owns {host}");
-            Ok(Err(Code::DomainUnproven.because(detail)))
-        }
-        Some(own) if own.service == next.service => {
+    match Stop::settle(admit(rows, host, &next.service.tenant, is_proven))? {
+        Err(problem) => Ok(Err(problem)),
+        Ok(Some(own)) if own.service == next.service => {
             let renewed = Binding { since: own.since.max(next.since), ..own };
             replace(rows, host, Some(&renewed)).map(|()| Ok(false))
         }

@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Generation, Name};
 
-use super::Standing;
+use super::{Standing, erased};
 use crate::audit::StoredEntry;
 use crate::map::Hash;
+use crate::once::{self, Trace};
 use crate::rows::{DiskError, Key, Row, RowsMut, Space};
-use crate::{CallRecord, ShardResponse, catalog, expiry, home};
+use crate::{CallRecord, GroupClock, ShardResponse, catalog, change, domains, expiry, home};
 
 /// About a millisecond of work, where each read of the store counts as `READ_BYTES` more.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -68,7 +69,13 @@ pub struct Erasure {
 }
 
 impl Erasure {
-    pub(crate) fn apply(self, rows: &mut impl RowsMut) -> Result<ShardResponse, DiskError> {
+    /// An entry of store format 5 `leaves_traces` of nothing.
+    pub(crate) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        leaves_traces: bool,
+    ) -> Result<ShardResponse, DiskError> {
         let standing = Standing::load(rows, &self.tenant)?;
         if standing.deletion >= self.deletion {
             return Ok(ShardResponse::Erased { floor: standing.floor, next: None });
@@ -76,8 +83,18 @@ impl Erasure {
         if (standing.number, standing.state) != (self.number, TenantState::Deleting) {
             return Ok(ShardResponse::Rejected(Code::Conflict.because("the order is outdated")));
         }
+        if leaves_traces {
+            erased::begin(rows, &self.tenant, self.deletion)?;
+        }
         let spares_above = (self.deletion < self.number).then_some(self.floor);
-        let mut walk = Walk { tenant: &self.tenant, floor: standing.floor, spares_above, bytes: 0 };
+        let mut walk = Walk {
+            tenant: &self.tenant,
+            floor: standing.floor,
+            spares_above,
+            clock,
+            leaves_traces,
+            bytes: 0,
+        };
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
         let deletion = if from.is_none() { self.deletion } else { standing.deletion };
@@ -91,6 +108,8 @@ struct Walk<'a> {
     tenant: &'a Name,
     floor: Generation,
     spares_above: Option<Generation>,
+    clock: &'a mut GroupClock,
+    leaves_traces: bool,
     bytes: usize,
 }
 
@@ -99,6 +118,8 @@ impl Walk<'_> {
     fn go_on(&mut self, rows: &mut impl RowsMut, mut at: Key) -> Result<Option<Key>, DiskError> {
         for (space, layout) in SPACES {
             let all = match layout {
+                // Each goes with its expiry row, which says how long its trace must stay.
+                _ if matches!(space, Space::Receipt) && self.leaves_traces => continue,
                 Layout::ByService | Layout::ByExpiry => Key::new(space),
                 Layout::UnderName => Key::new(space).name(self.tenant.as_str()),
                 Layout::UnderHash => Key::of_tenant(space, self.tenant),
@@ -139,7 +160,7 @@ impl Walk<'_> {
             match layout {
                 Layout::ByExpiry if !self.owns_expiry(row) => {}
                 Layout::ByExpiry if self.spares(rows, expiry::kept_key(row))? => {}
-                Layout::ByExpiry => expiry::forget(rows, row)?,
+                Layout::ByExpiry => self.forget(rows, row)?,
                 _ if self.spares(rows, &row.key)? => {}
                 _ => self.erase(rows, row)?,
             }
@@ -157,6 +178,17 @@ impl Walk<'_> {
         let page = rows.scan(&at.0, &end.0, limit)?;
         self.bytes += page.iter().fold(READ_BYTES, |sum, it| sum + it.key.len() + it.value.len());
         Ok(page)
+    }
+
+    fn forget(&mut self, rows: &mut impl RowsMut, expiry: &Row) -> Result<(), DiskError> {
+        let kept = expiry::kept_key(expiry);
+        if self.leaves_traces && kept[0] == Space::Receipt as u8 {
+            self.bytes += READ_BYTES;
+            if change::may_be_operators(rows, kept)? {
+                Trace::of(kept).keep(rows, self.clock, expiry::kept_until(expiry))?;
+            }
+        }
+        expiry::forget(rows, expiry)
     }
 
     fn owns_expiry(&self, expiry: &Row) -> bool {
@@ -198,7 +230,11 @@ impl Walk<'_> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
             (Some(Space::DomainListing), _) => {
-                return crate::domains::replace(rows, &crate::rows::decode(&row.value)?, None);
+                let host = crate::rows::decode(&row.value)?;
+                if self.leaves_traces {
+                    once::void_all(rows, Hash::of_host(&host))?;
+                }
+                return domains::replace(rows, &host, None);
             }
             (Some(Space::Generation), Some(inverted)) => {
                 self.floor = self.floor.max(Generation(!u64::from_be_bytes(*inverted)));

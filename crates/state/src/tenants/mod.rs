@@ -1,9 +1,11 @@
 //! What a tenant's own shard keeps: that it exists, its tokens, its quotas and its usage.
 
 mod account;
+pub(super) mod erased;
 mod erasure;
 mod grant;
 pub(super) mod lifecycle;
+mod missing;
 mod reservations;
 pub(super) mod roster;
 mod standing;
@@ -18,6 +20,7 @@ pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX
 pub use self::erasure::Erasure;
 pub use self::grant::{Demand, QuotaGrant, Share};
 pub use self::lifecycle::{Lifecycle, PendingOrder, Progress, Stage};
+pub use self::missing::MissingStandings;
 pub use self::reservations::Reservation;
 pub use self::standing::{NewStanding, Standing};
 pub use self::tokens::TokenTerms;
@@ -25,7 +28,7 @@ pub(super) use self::tokens::{
     find as find_token, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
-use super::once::once_for_client;
+use super::once::Once;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{ShardResponse, Token, audit};
@@ -192,7 +195,14 @@ impl TenantCommand {
             self.act(rows, now, rules)
         };
         let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
-        let verdict = once_for_client(rows, clock, (self.hash(), self.token), act, was_done)?;
+        // Here the name is its last owner's until it is free, though this shard may be erased.
+        let is_deleting = Lifecycle::load(rows, &self.tenant)?.state() == TenantState::Deleting;
+        let once = Once {
+            hash: self.hash(),
+            token: self.token,
+            tenant: (!is_deleting).then_some(&self.tenant),
+        };
+        let verdict = once.apply(rows, clock, act, was_done)?.unwrap_or_else(Verdict::Rejected);
         if let TenantAction::Reserve(charge, reservation) = self.action.without_basis()
             && is_first
             && was_done(&verdict)
@@ -296,8 +306,7 @@ impl TenantCommand {
                 Ok(Verdict::Done { created: false })
             }
             TenantAction::Report { usage, oldest, growth, .. } => {
-                let floor = lifecycle.standing.floor;
-                if *oldest > floor || floor == Generation(0) {
+                if !lifecycle.standing.ownership().came_after(*oldest) {
                     usage::add(rows, tenant, usage)?;
                 }
                 QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
@@ -353,7 +362,7 @@ impl TenantQuery {
             }
             TenantQuery::Lifecycle => ShardResponse::Lifecycle(Lifecycle::load(rows, tenant)?),
             TenantQuery::Status => ShardResponse::Tenant {
-                state: Lifecycle::load(rows, tenant)?.state(),
+                lifecycle: Lifecycle::load(rows, tenant)?,
                 created: rows.get(&tenant_key(tenant).0)?.is_some(),
                 quotas: QuotaAccount::load(rows, tenant)?.quotas,
                 usage: usage::total(rows, tenant)?,

@@ -48,7 +48,12 @@ pub(crate) fn complete(rows: &mut impl RowsMut) -> Result<(), DiskError> {
 }
 
 fn place_of(tenant: &Row) -> Result<Key, DiskError> {
-    let name = tenant.key.get(1 + size_of::<Hash>()..tenant.key.len() - 1);
+    Ok(place(&tenant_of(tenant)?))
+}
+
+/// For a row whose key is a tenant's hash and its name.
+pub(crate) fn tenant_of(row: &Row) -> Result<Name, DiskError> {
+    let name = row.key.get(1 + size_of::<Hash>()..row.key.len() - 1);
     let name = name.and_then(|name| str::from_utf8(name).ok()?.parse().ok());
-    Ok(place(&name.ok_or_else(|| DiskError::Damaged("a tenant's row has no name".into()))?))
+    name.ok_or_else(|| DiskError::Damaged("a tenant's row has no name".into()))
 }

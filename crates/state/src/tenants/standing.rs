@@ -4,7 +4,7 @@
 //! that was never suspended or deleted has no row. Other rows stay for good, so that no late order brings back an earlier state.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::TenantState;
+use torpor_model::tenant::{Ownership, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -34,6 +34,10 @@ fn key(tenant: &Name) -> Key {
 }
 
 impl Standing {
+    pub fn ownership(self) -> Ownership {
+        Ownership { number: self.deletion, floor: self.floor }
+    }
+
     pub(crate) fn load(rows: &impl Rows, tenant: &Name) -> Result<Standing, DiskError> {
         Ok(key(tenant).get(rows)?.unwrap_or_default())
     }

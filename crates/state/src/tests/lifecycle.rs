@@ -1,6 +1,7 @@
 //! Suspending and erasing a tenant in one shard.
 
 use torpor_model::key_value::{KeyValueCall, KeyValueOp};
+use torpor_model::tenant::TenantState;
 
 use super::*;
 
@@ -45,16 +46,11 @@ impl Group {
                 let change = Change::Deploy { revision: revision.clone(), percent: 100 };
                 self.try_change(&name, change, key, None).unwrap();
             }
-            let op = KeyValueOp::Set(vec![("k".into(), "v".into())]);
-            let call = KeyValueCall { store: "default".into(), op };
-            let access = Access { service: service(&name), generation: Generation(5), call };
-            let token = Token { incarnation: Incarnation(1), number: self.index };
-            self.run(Command::KeyValue(KeyValueCommand {
-                access,
-                token,
-                quota_bytes: 999,
-                claim: None,
-            }));
+            self.run(put(
+                &name,
+                Generation(5),
+                Token { incarnation: Incarnation(1), number: self.index },
+            ));
             self.begin(&name, self.index, u64::MAX);
         }
         self.try_change("s0", Change::Delete, 9, None).unwrap();
@@ -95,8 +91,9 @@ fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
 
     group.stand(1, TenantState::Deleting);
     group.erase("t", 1).unwrap();
-    // The receipts of writes name nobody, and last seconds.
-    group.time = GroupTime(15_000);
+    // The receipts of writes and the traces of changes name nobody, and last no longer than they would have.
+    assert!(!group.rows.keys().any(|key| key.windows(3).any(|it| it == b"t\0s")));
+    group.time = GroupTime(60_000);
     group.run(Command::Sweep);
     let left: BTreeSet<u8> = group.rows.keys().map(|key| key[0]).collect();
     assert_eq!(left, [Space::Clock, Space::Timeline, Space::Standing].map(|it| it as u8).into());
@@ -158,4 +155,116 @@ fn a_shard_that_has_missed_a_deletion_erases_only_the_earlier_owner() {
     assert_eq!((named(&group, b"heir\0"), named(&group, b"t\0s")), (heirs, 0));
     group.run(ordered(4, 2));
     assert_eq!(group.try_change("heir", deploy("a", 100), 1, None), Ok(8));
+}
+
+impl Group {
+    /// Deletes the tenant by the order with `number`, as a leader does in this store format.
+    fn pass_name_on(&mut self, number: u64, format: u32) {
+        self.stand(number, TenantState::Deleting);
+        let (tenant, (floor, from)) = (service("s").tenant, Default::default());
+        let erasure = Erasure { tenant, number, deletion: number, floor, shard: Hash(0), from };
+        let erased = self.run(Command::Erase(erasure).lowered_to(format));
+        assert!(matches!(erased, ShardResponse::Erased { next: None, .. }));
+        self.stand(number + 1, TenantState::Active);
+        self.upload("s", "a", 0);
+        self.change(deploy("a", 100)).unwrap();
+    }
+
+    /// Sends the same requests each time, with the same keys. Returns why each was rejected.
+    fn send_keyed_requests(&mut self) -> [Option<Code>; 5] {
+        let (key, host) = ("key".parse().unwrap(), "a.example".parse::<Host>().unwrap());
+        let (token, since) =
+            (|name: &str| Token::of_client(&key, &name), self.history()[0].generation);
+        let binding = Binding { service: service("s"), since, created_unix_ms: 0 };
+        let name = torpor_model::certificate::CertificateName::exact(host.clone());
+        let renew = CertificateChange::Edit {
+            name,
+            by: None,
+            edit: certificates::Edit::Renew,
+            author: Default::default(),
+        };
+        let action = TenantAction::Put { quotas: Default::default(), unix_ms: 0 };
+        [
+            Command::Change(command("s", deploy("a", 100), u64::MAX)),
+            put("s", since, Token::of_owner(&key, &())),
+            Command::Tenant(TenantCommand {
+                tenant: service("s").tenant,
+                token: token("put"),
+                action,
+            }),
+            Command::Domain(
+                DomainCommand::Bind {
+                    host,
+                    binding,
+                    is_proven: true,
+                    token: token("bind"),
+                    author: None,
+                }
+                .into(),
+            ),
+            Command::Certificates(renew.into(), token("renew")),
+        ]
+        .map(|command| rejection(self.run(command)))
+    }
+}
+
+fn put(name: &str, generation: Generation, token: Token) -> Command {
+    let call = KeyValueCall {
+        store: "default".into(),
+        op: KeyValueOp::Set(vec![("k".into(), "v".into())]),
+    };
+    let access = Access { service: service(name), generation, call };
+    Command::KeyValue(KeyValueCommand { access, token, quota_bytes: 999, claim: None })
+}
+
+fn rejection(found: ShardResponse) -> Option<Code> {
+    if let ShardResponse::Rejected(problem) = found { Some(problem.code) } else { None }
+}
+
+#[test]
+fn a_receipt_is_replayed_only_to_the_owner_that_it_was_made_for() {
+    let mut group = Group::default();
+    // So this owner's receipts are as version 0.4 wrote them.
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    assert_eq!([(); 2].map(|()| group.send_keyed_requests()), [[None; 5]; 2]);
+    assert_eq!(group.history().len(), 2);
+    let author = Some(torpor_model::tenant::TokenId(7));
+    let tenants_own =
+        Command::Change(ChangeCommand { author, ..command("s", deploy("a", 100), 999) });
+    group.run(tenants_own.clone());
+    for number in [3, 5] {
+        group.pass_name_on(number, format::FORMAT);
+        assert_eq!(group.send_keyed_requests(), [Some(Code::KeyReused); 5]);
+    }
+    assert!(matches!(group.run(tenants_own), ShardResponse::Changed { replayed: false, .. }));
+    group.time = GroupTime(DAY_MS);
+    group.run(Command::Sweep);
+    assert_eq!([(); 2].map(|()| group.send_keyed_requests()), [[None; 5]; 2]);
+}
+
+#[test]
+fn a_late_claim_or_write_of_the_last_owners_leaves_nothing() {
+    let mut group = Group::default();
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    group.pass_name_on(1, format::FORMAT);
+    let write = put("s", Generation(1), Token { incarnation: Incarnation(1), number: 1 });
+    let late = [group.begin("key", 2, u64::MAX), group.run(write)];
+    assert_eq!(late.map(rejection), [Some(Code::TenantSuspended); 2]);
+}
+
+#[test]
+fn what_a_recovery_has_brought_back_is_absent_before_it_is_erased() {
+    let (mut group, service) = (Group::default(), service("s"));
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    group.begin("key", 1, u64::MAX);
+    let standing =
+        Standing { number: 2, state: TenantState::Active, floor: Generation(1), deletion: 1 };
+    group.run(Command::Standing(service.tenant.clone(), standing));
+    let lookup = Query::Call { service: service.clone(), key: "key".parse().unwrap() };
+    assert_eq!(query(&group, &lookup).unwrap(), ShardResponse::Nothing);
+    let history = Query::Generations { service, from: catalog::NEWEST, limit: 1 };
+    assert_eq!(query(&group, &history).unwrap(), ShardResponse::Generations(Vec::new()));
+    assert_eq!(rejection(group.begin("key", 2, u64::MAX)), Some(Code::OutcomeUnavailable));
 }

@@ -1,7 +1,7 @@
 use std::cell::Cell;
 
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
-use torpor_model::tenant::{AuditAction, Quota, TokenId};
+use torpor_model::tenant::{AuditAction, Quota, TenantState, TokenId};
 
 use super::*;
 use crate::map::RecoveryEpoch;
@@ -479,19 +479,6 @@ fn a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many
     assert_eq!(prune(&mut group, "s", 0), Ok(()));
     group.sweep_at(25 * 3_600_000);
     assert_eq!(prune(&mut group, "s", 2000), Ok(()));
-}
-
-#[test]
-fn an_order_that_comes_again_after_a_day_does_nothing() {
-    let mut group = Group::with_keys(0);
-    let token = Token::of_client(&"key".parse().unwrap(), &());
-    let prune = Command::Prune(AnonymousPrune(service("s"), 1, token).into());
-    group.run(prune.clone());
-    group.change(deploy("code", 100)).unwrap();
-    group.sweep_at(25 * 3_600_000);
-    group.run(prune);
-    let kept = group.history().len();
-    torpor_check::expect_failure("its receipt has ended", || assert_eq!(kept, 2));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod admission;
 mod gathering;
 mod order;
+mod refresh;
 mod requests;
 
 use std::time::Duration;
@@ -12,14 +13,15 @@ use torpor_model::{CallKey, Instant, Name, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    ChangeCommand, Command, Query, ShardResponse, Survey, TenantAction, TenantCommand, TenantQuery,
-    Token,
+    ChangeCommand, Command, MissingStandings, Query, ShardResponse, Survey, TenantAction,
+    TenantCommand, TenantQuery, Token,
 };
 
 use self::admission::Admission;
 pub(super) use self::admission::Subject;
 use self::gathering::Gathering;
 use self::order::Order;
+use self::refresh::Refresh;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
 use super::{ControlReply, ControlRequest, unanswered};
@@ -53,6 +55,7 @@ enum Work {
     Serving(Serving),
     Admission(Admission),
     Order(Order),
+    Refresh(Refresh),
     Releasing,
     /// Quotas have changed, and nodes may still refuse by the old ones.
     Outlasting {
@@ -135,6 +138,14 @@ impl Tasks {
         }
     }
 
+    /// The same.
+    pub fn refresh_standings(&mut self, shard: Hash, missing: MissingStandings, io: &mut Io) {
+        if !self.open.any(|task| matches!(&task.work, Work::Refresh(it) if it.shard == shard)) {
+            let (refresh, step) = Refresh::begin(shard, missing);
+            self.begin(RequestId(OWN_BIT | io.number()), Work::Refresh(refresh), step, io);
+        }
+    }
+
     pub fn release(&mut self, (tenant, id): Reserved, io: &mut Io) {
         let step = Step::Act(tenant, TenantAction::Release(id), None);
         self.begin(RequestId(OWN_BIT | io.number()), Work::Releasing, step, io);
@@ -147,7 +158,7 @@ impl Tasks {
     }
 
     fn take(&mut self, id: RequestId, mut task: Task, step: Step, io: &mut Io) -> Option<Ended> {
-        if let Work::Order(_) = task.work {
+        if let Work::Order(_) | Work::Refresh(_) = task.work {
             task.expires = io.now + CONTROL_TIMEOUT;
         }
         let map = &io.config.map;
@@ -177,7 +188,12 @@ impl Tasks {
             Step::Survey(survey) => {
                 task.gathering = Some(Gathering::new(survey.limit));
                 let op = Op::Query(Query::Survey(survey));
-                map.shards.iter().map(|shard| (shard.group, op.clone())).collect()
+                let mut groups: Vec<_> = map.shards.iter().map(|shard| shard.group).collect();
+                if let Work::Refresh(refresh) = &task.work {
+                    groups.retain(|group| refresh.asks(&map.range(*group)));
+                    task.expires = io.now + refresh::SILENT_AFTER;
+                }
+                groups.into_iter().map(|group| (group, op.clone())).collect()
             }
         };
         let rpc = |(group, op)| io.ask(group, op, RpcCaller::Control(id), task.expires);
@@ -216,6 +232,7 @@ impl Tasks {
             (_, Work::Outlasting { .. }) => unreachable!("it has no ask open"),
             (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
             (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
+            (heard, Work::Refresh(refresh)) => refresh.hear(heard),
             (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
             (heard, Work::Serving(serving)) => serving.hear(heard, io.recovery_epoch),
             (heard, Work::Admission(admission)) => admission.hear(heard, io.recovery_epoch),
@@ -236,7 +253,8 @@ impl Tasks {
         loop {
             let (id, mut task) = self.open.pop_due(io.now)?;
             let was_paused = task.rpcs.is_empty() && io.now < task.expires;
-            let was_sent = super::cancel(&task.rpcs, io);
+            let silent: Vec<_> = task.rpcs.iter().map(|rpc| io.rpcs.group(*rpc)).collect();
+            let was_sent = super::cancel(&std::mem::take(&mut task.rpcs), io);
             let step = match &mut task.work {
                 &mut Work::Outlasting { created } => {
                     Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())))
@@ -246,6 +264,9 @@ impl Tasks {
                 Work::Order(order) if was_paused => order.erase(io),
                 Work::Admission(it) => Step::End(Err(it.delay().unwrap_or(unanswered(false)))),
                 Work::Serving(it) => Step::End(Err(unanswered(it.may_change(was_sent)))),
+                Work::Refresh(refresh) => {
+                    refresh.go_on_without(&silent, task.gathering.take(), &io.config.map)
+                }
                 Work::Order(_) | Work::Releasing => Step::End(Ok(Ending::Own)),
             };
             if let Some(ended) = self.take(id, task, step, io) {

@@ -139,7 +139,7 @@ impl Serving {
             }
             (
                 TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
-                Heard::ShardResponse(ShardResponse::Tenant { created, state, quotas, usage }),
+                Heard::ShardResponse(ShardResponse::Tenant { created, lifecycle, quotas, usage }),
             ) => {
                 let (tenant, holdings) = (tenant.clone(), self.counted.unwrap_or_default());
                 if !created && holdings == Holdings::default() && usage.calls == 0 {
@@ -158,7 +158,15 @@ impl Serving {
                         key,
                     );
                 }
-                TenantReply::Status(TenantStatus { tenant, state, quotas, holdings, usage })
+                let (ownership, state) = (lifecycle.standing.ownership().number, lifecycle.state());
+                TenantReply::Status(TenantStatus {
+                    tenant,
+                    ownership,
+                    state,
+                    quotas,
+                    holdings,
+                    usage,
+                })
             }
             (TenantRequest::Tenants { limit, .. }, Heard::Gathered(all)) => tenants(all, *limit),
             (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => audit(all, *limit),

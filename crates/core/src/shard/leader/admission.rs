@@ -58,7 +58,12 @@ impl Leader {
             rpc.recovery_epoch < io.recovery_epoch && !io.planted(Bug::NoRecoveryEpochFence);
         // A holder that may still act sends its write again, with a later fence.
         let is_late = io.now >= rpc.expires.min(write_fence(&rpc));
-        if repeat || is_stranded || is_late || rpc.term != self.term {
+        if repeat
+            || self.standings.hold_back(&rpc.op)
+            || is_stranded
+            || is_late
+            || rpc.term != self.term
+        {
             return;
         }
         if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {
@@ -142,6 +147,7 @@ impl Leader {
                         io.rpcs.log_window.note(tenant, io.now);
                     }
                     let limit = self.storage.admit(&command, io);
+                    let command = command.lowered_to(io.store_format());
                     self.propose_within(&command, limit, Purpose::Request(requester), io);
                 }
                 Err(problem) => self.answer(requester, ShardResponse::Rejected(problem), io),

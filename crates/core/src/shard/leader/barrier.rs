@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use torpor_state::map::Hash;
-use torpor_state::{Command, DomainCommand, Query, ShardResponse, Survey, Topic};
+use torpor_state::{Command, DomainCommand, Query, RecoveryCommand, ShardResponse, Survey, Topic};
 
 use super::Requester;
 use crate::wire::Op;
@@ -39,6 +39,7 @@ impl Scope {
                 | Command::Tenant(_)
                 | Command::Code(_)
                 | Command::Erase(_)
+                | Command::Recovery(RecoveryCommand::StandingsRefreshed { .. })
                 | Command::Certificates(..)
                 | Command::Placement(_),
                 _,
@@ -75,6 +76,8 @@ impl Scope {
                 | Query::Code { .. }
                 | Query::Upload(_)
                 | Query::Name(_)
+                | Query::Bind(_)
+                | Query::Survey(Survey { topic: Topic::Standings, .. })
                 | Query::Certificates(_)
                 | Query::Domains { .. }
                 | Query::Map,

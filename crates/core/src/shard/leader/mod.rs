@@ -17,6 +17,7 @@ mod patient;
 mod reads;
 mod replays;
 mod requests;
+mod standings;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,7 @@ use self::patient::PatientRpcs;
 use self::reads::Reads;
 pub(crate) use self::requests::Requester;
 use self::requests::Requests;
+use self::standings::Standings;
 use self::storage::Storage;
 use self::turns::Turns;
 use crate::config::{LEASE, max_elapsed};
@@ -82,6 +84,7 @@ pub(crate) struct Leader {
     allowance: usize,
     patient: PatientRpcs,
     storage: Storage,
+    pub standings: Standings,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
     planner: Option<Planner>,
@@ -168,6 +171,7 @@ impl Leader {
             allowance: usize::MAX,
             patient: PatientRpcs::default(),
             storage: Storage::new(group),
+            standings: Standings::new(first.missing_standings.filter(|_| !group.is_root()), io),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
             handover: None,
@@ -207,6 +211,9 @@ impl Leader {
                 if attempt.term == self.term && !waits && !self.requests.is_open(requester) {
                     io.send(from, RpcMessage::Missing(attempt));
                 }
+            }
+            LeaderMessage::RenewLease { applied, .. } if self.standings.are_awaited() => {
+                self.grantor.confirm(from, applied)
             }
             LeaderMessage::RenewLease { asked, applied } => {
                 self.grantor.confirm(from, applied);
@@ -284,6 +291,7 @@ impl Leader {
         self.requests.tick(io.now);
         self.turns.tick(io.now);
         self.storage.tick(io.now);
+        self.standings.tick(self.group, io);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
@@ -501,6 +509,7 @@ impl Leader {
     pub fn applied(&mut self, position: LogPosition, applied: Applied, io: &mut Io) {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
         self.at.position = position;
+        applied.missing_standings.iter().for_each(|missing| self.standings.refreshed(missing));
         self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, self.proposed[&position.index].0, io);
         if applied.changes_routes() {

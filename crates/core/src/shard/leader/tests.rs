@@ -31,6 +31,7 @@ fn applied(work_bytes: usize) -> Applied {
         found: ShardResponse::Nothing,
         route: None,
         standing: None,
+        missing_standings: None,
         pending_orders: None,
         certificates: None,
         retirements: None,

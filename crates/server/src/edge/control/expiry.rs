@@ -2,17 +2,49 @@
 //!
 //! It counts from when the request's head reached the machine. Only time in which the node is seen to wait for the
 //! client's body puts it off. So a freeze counts wherever it falls: before the head, within the body, or between steps.
+//!
+//! A node cannot see how long a proxy has held a request. For that the client says when it sent it.
 
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use http::request::Parts;
 use torpor_cell::now;
 use torpor_core::control::too_late;
-use torpor_model::{Instant, Problem};
+use torpor_model::api::SENT_HEADER;
+use torpor_model::{Code, Instant, Problem};
+use torpor_state::Token;
+
+use super::route::Route;
+use super::unix_ms;
+use crate::edge::{headers, invalid};
 
 /// How often a request that waits for its body shows that its node is running.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// An earlier attempt's receipt may be this much older than a request, with the difference between the clocks.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(150);
+
+/// Refuses a change that may have outlasted the receipt of its key.
+pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
+    let Some(sent) = headers::single(&head.headers, http::HeaderName::from_static(SENT_HEADER))?
+    else {
+        return Ok(());
+    };
+    let sent =
+        sent.parse().map_err(|_| invalid("Torpor-Sent must be a number of seconds since 1970"))?;
+    let age = Duration::from_millis(unix_ms()).saturating_sub(Duration::from_secs(sent));
+    let retention =
+        if let Route::Store(..) = route { Token::OWNER_RETENTION } else { Token::CLIENT_RETENTION };
+    if age + RETRY_TIME_MAX < retention {
+        return Ok(());
+    }
+    Err(Code::Overloaded.because(format_args!(
+        "by this node's clock the request was sent {} s ago, so it may have been made already",
+        age.as_secs()
+    )))
+}
 
 pub(super) fn check(expires: Instant) -> Result<(), Problem> {
     if now() < expires { Ok(()) } else { Err(too_late()) }

@@ -39,7 +39,7 @@ use serde_json::json;
 use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
-use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody};
+use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody, SENT_HEADER};
 use torpor_model::files::Role;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
@@ -98,6 +98,7 @@ impl Edge for ControlEdge {
 
     fn refuse(&self, head: &Parts, problem: Problem) -> Answer {
         let mut answer = problem_answer(&problem, problem.code.is_transient());
+        answer.headers_mut().insert(SENT_HEADER, (unix_ms() / 1000).into());
         let (name, value) = match problem.code {
             Code::Unauthorized => (WWW_AUTHENTICATE, "Bearer".into()),
             Code::MethodNotAllowed => (ALLOW, route::methods_of(head.uri.path())),
@@ -178,6 +179,9 @@ impl ControlEdge {
         body: &mut Body,
     ) -> Result<Answer, Problem> {
         route.refuse_unread(head)?;
+        if !head.method.is_safe() {
+            expiry::refuse_held(head, &route)?;
+        }
         if !head.method.is_safe() && !route.reads_body() {
             let permit = self.uploads.open(seat.tenant());
             let reading = body.read(CHANGE_BYTES_MAX, JSON_TIME_MAX, permit);

@@ -36,11 +36,15 @@ fn undo_in_other_pool(world: &mut World, state: TenantState) -> Script {
     world.stop(pool[0], FOR_GOOD);
     order(world, &services, state)?;
     world.run_for(secs(8));
-    recover_from_first(world, &pool)?;
+    let (began, stream) = (world.now, world.stream(&services, "/echo", 50));
+    recover_from_first(world, &pool, |world| world.start_stream(stream, secs(10)))?;
+    if let Some(call) = sent_in(world, &(began..world.now)).into_iter().find(succeeded) {
+        return Err(failure("StaleStanding", format_args!("{state:?}, and yet {call:?}")));
+    }
     expect_in_force(world, &services, state)?;
     if state == TenantState::Deleting {
-        await_free_name(world, &services[0].tenant)?;
-        expect_no_rows(world, &services)?;
+        let freed = await_free_name(world, &services[0].tenant);
+        expect_no_rows(world, &services).and(freed)?;
     }
     Ok(())
 }
@@ -59,7 +63,7 @@ fn revive_in_own_pool(world: &mut World) -> Script {
     await_free_name(world, &services[0].tenant)?;
     let mut kept = add_tenant(world, TENANT, 12)?;
     kept.retain(|it| !world.map.replicas(world.shard_of(it)).contains(&pool[0]));
-    recover_from_first(world, &pool)?;
+    recover_from_first(world, &pool, |_| {})?;
     world.run_for(secs(10));
     let after = world.now..world.now + secs(2);
     world.start_stream(world.stream(&kept, "/echo", 50), secs(1));
@@ -71,12 +75,17 @@ fn revive_in_own_pool(world: &mut World) -> Script {
     lost.map_or(Ok(()), |it| Err(failure("NextOwnerErased", format_args!("{it:?}"))))
 }
 
-fn recover_from_first(world: &mut World, pool: &[NodeId]) -> Script {
+pub(super) fn recover_from_first(
+    world: &mut World,
+    pool: &[NodeId],
+    start_calls: impl FnOnce(&mut World),
+) -> Script {
     pool[1..].iter().for_each(|node| world.stop(*node, FOR_GOOD));
     world.shunned.extend(&pool[1..]);
     world.start(pool[0]);
     world.run_for(secs(3));
     recovery::begin(world);
+    start_calls(world);
     recovery::recover(world, Refill::Empty, None)?;
     world.wait_until_placed()?;
     world.run_for(secs(10));

@@ -1,0 +1,69 @@
+//! The tenants whose standings a shard may have lost in a recovery or a restore, and has not got again.
+//!
+//! At first that is all of them, and its leader serves nobody. The row that it then writes has the ranges of the shards
+//! that did not answer, whose tenants stay refused.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::{Code, Name, Problem};
+
+use crate::map::Hash;
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::segments::LogSegments;
+
+const ALL: RangeInclusive<Hash> = Hash(0)..=Hash(u64::MAX);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingStandings {
+    /// That of the shard's log, which each recovery or restore changes.
+    pub segment: u64,
+    /// Of the tenants' hashes.
+    pub ranges: Vec<RangeInclusive<Hash>>,
+}
+
+fn key() -> Key {
+    Key::new(Space::Clock).name("standings")
+}
+
+impl MissingStandings {
+    pub(crate) fn load(rows: &impl Rows) -> Result<MissingStandings, DiskError> {
+        let stored: MissingStandings = key().get(rows)?.unwrap_or_default();
+        let segment = LogSegments::load(rows)?.current;
+        Ok(if stored.segment == segment {
+            stored
+        } else {
+            MissingStandings { segment, ranges: vec![ALL] }
+        })
+    }
+
+    pub(crate) fn store(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
+        if self.segment == LogSegments::load(rows)?.current {
+            key().put(rows, self)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn are_all(&self) -> bool {
+        self.ranges == [ALL]
+    }
+
+    pub fn include(&self, tenant: Hash) -> bool {
+        self.ranges.iter().any(|range| range.contains(&tenant))
+    }
+
+    /// It goes by the row alone, so a shard of store format 5 refuses nobody.
+    pub(crate) fn refusal(
+        rows: &impl Rows,
+        tenant: &Name,
+        code: Code,
+    ) -> Result<Option<Problem>, DiskError> {
+        let stored: Option<MissingStandings> = key().get(rows)?;
+        Ok(stored.filter(|it| it.include(Hash::of_tenant(tenant))).map(|_| {
+            code.because(format_args!(
+                "since a recovery, the shard of {tenant} has not said whether that tenant may run"
+            ))
+        }))
+    }
+}
