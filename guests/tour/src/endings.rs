@@ -26,6 +26,37 @@ pub fn one_write(bytes: &str, out: ResponseOutparam) {
     OutgoingBody::finish(body, None).unwrap();
 }
 
+pub fn pieces(order: &str, out: ResponseOutparam) {
+    let response = OutgoingResponse::new(Fields::new());
+    let body = response.body().unwrap();
+    let mut set = Some(|| ResponseOutparam::set(out, Ok(response)));
+    set.take_if(|_| order == "first").into_iter().for_each(|set| set());
+    let (stream, piece) = (body.write().unwrap(), vec![b'x'; 256 << 10]);
+    for _ in 0..60 {
+        stream.subscribe().block();
+        stream.write(&piece).unwrap();
+    }
+    drop(stream);
+    OutgoingBody::finish(body, None).unwrap();
+    set.into_iter().for_each(|set| set());
+}
+
+/// Its status is 200 and the number of those that are ready.
+pub fn poll_both(request: &IncomingRequest, out: ResponseOutparam) {
+    let own = OutgoingRequest::new(Fields::new());
+    own.set_authority(Some("example.com")).unwrap();
+    own.set_path_with_query(Some("/")).unwrap();
+    let _unfinished = own.body().unwrap();
+    let _unanswered = wasip2::http::outgoing_handler::handle(own, None).unwrap();
+    let body = request.consume().unwrap();
+    let stream = body.stream().unwrap();
+    let timer = wasip2::clocks::monotonic_clock::subscribe_instant(0);
+    let ready = wasip2::io::poll::poll(&[&timer, &stream.subscribe()]);
+    let response = OutgoingResponse::new(Fields::new());
+    response.set_status_code(200 + ready.len() as u16).unwrap();
+    ResponseOutparam::set(out, Ok(response));
+}
+
 pub fn with_trailers(out: ResponseOutparam) {
     let response = OutgoingResponse::new(Fields::new());
     let body = response.body().unwrap();

@@ -7,6 +7,8 @@
 //! | `/hoard/KIND/N` | Makes its host hold N things |
 //! | `/misuse/WHAT` | Breaks a rule of the canonical ABI |
 //! | `/one-write/N` | Answers with N bytes in one write, whatever it was permitted |
+//! | `/pieces/first`, `/pieces/last` | Answers with 15 MiB from a small buffer, and sets its response before or after that |
+//! | `/poll-both` | Polls an elapsed timer and its request's body, while a request of its own is unanswered |
 //! | `/spin` | Never ends |
 //! | `/then/WORK` | Answers, and goes on |
 //! | Any other | The tour |
@@ -42,6 +44,8 @@ impl wasip2::exports::http::incoming_handler::Guest for Tour {
             ("frame", parts) => endings::frame(parts, out),
             ("one-write", bytes) => endings::one_write(bytes, out),
             ("outlive", mib) => endings::outlive(mib, out),
+            ("pieces", order) => endings::pieces(order, out),
+            ("poll-both", _) => endings::poll_both(&request, out),
             ("then", work) => endings::then(work, out),
             ("with-trailers", _) => endings::with_trailers(out),
             ("hoard", orders) => hoard::hoard(orders, out),

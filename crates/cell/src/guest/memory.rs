@@ -93,6 +93,7 @@ impl Budget {
             host_bytes,
             peak_bytes,
             spared_bytes: AtomicU64::new(0),
+            uncollected_bytes: AtomicU64::new(0),
             may_wait,
             denial,
             lent_bytes: Mutex::new((0, UNBUDGETED_STREAM_BYTES)),
@@ -179,6 +180,8 @@ pub(crate) struct Holding {
     host_bytes: AtomicI64,
     /// What the budget has been asked for, for those two together.
     peak_bytes: AtomicU64,
+    /// The sum of its [`Uncollected`].
+    uncollected_bytes: AtomicU64,
     /// What it has given back while it is parked.
     spared_bytes: AtomicU64,
     /// From when some growth has to wait until the guest's next turn.
@@ -312,7 +315,8 @@ impl Holding {
         let host = (self.host_bytes.load(Relaxed) + heap::weighed_so_far()).max(0) as u64;
         let total_over =
             |free| memory.saturating_add((host + more_host_bytes).saturating_sub(free));
-        if total_over(OVER_LIMIT_BYTES) > self.limit.0 {
+        let response_bytes = self.uncollected_bytes.load(Relaxed).min(BODY_BYTES_MAX as u64);
+        if total_over(OVER_LIMIT_BYTES + response_bytes) > self.limit.0 {
             return Err(self.deny(self.over_limit(host + more_host_bytes)));
         }
         let above_peak = total_over(UNBUDGETED_BYTES).saturating_sub(self.peak_bytes.load(Relaxed));
@@ -339,7 +343,7 @@ impl Holding {
     }
 
     /// What one write to a 0.2 body may hold. Some adapters miscount a body that needs several, so it is
-    /// generous. But its copy counts toward the limit until it is collected, and must leave the guest room.
+    /// generous. But a request's copy counts toward the limit, and must leave the guest room.
     pub fn write_bytes_max(&self) -> usize {
         (self.limit.0 / 8).clamp(OVER_LIMIT_BYTES, BODY_BYTES_MAX as u64) as usize
     }
@@ -365,6 +369,27 @@ impl Holding {
             detail += &format!(", with {mebibytes}MiB in its handles, requests and responses");
         }
         Code::MemoryExceeded.because(detail)
+    }
+}
+
+/// What a 0.2 guest has written of a response, and the collector has yet to take. The host's budget
+/// counts it, but the guest's limit leaves out up to one whole body.
+pub(super) struct Uncollected(Arc<Holding>, AtomicU64);
+
+impl Uncollected {
+    pub fn new(holding: &Arc<Holding>) -> Uncollected {
+        Uncollected(holding.clone(), AtomicU64::new(0))
+    }
+
+    pub fn set(&self, bytes: u64) {
+        let change = bytes.wrapping_sub(self.1.swap(bytes, Relaxed));
+        self.0.uncollected_bytes.fetch_add(change, Relaxed);
+    }
+}
+
+impl Drop for Uncollected {
+    fn drop(&mut self) {
+        self.set(0);
     }
 }
 

@@ -134,6 +134,12 @@ async fn a_request_goes_out_and_its_response_comes_back() {
 }
 
 #[tokio::test]
+async fn a_poll_reports_an_elapsed_timer_beside_what_else_is_ready() {
+    let mut node = Node::start(&[TOUR]).await;
+    assert_eq!(response(node.call(get(TOUR, "/poll-both")).await).status, 202);
+}
+
+#[tokio::test]
 async fn a_spinner_is_stopped() {
     let (mut node, mut call) = (Node::start(&[TOUR]).await, get(TOUR, "/spin"));
     call.limits.cpu = Span(Duration::from_millis(20));

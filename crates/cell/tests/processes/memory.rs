@@ -133,6 +133,14 @@ async fn a_large_value_is_no_trap_on_a_host_that_is_short() {
     }
 }
 
+#[tokio::test]
+async fn the_calls_own_response_does_not_count_toward_its_limit() {
+    let calls = ["/pieces/first", "/pieces/last"].map(|it| within(4, TOUR, it));
+    for (direct, whole) in both_ways(TOUR, calls.into()).await {
+        assert_eq!([direct, whole].map(|it| text(it).len() as u64), [15 * MIB; 2]);
+    }
+}
+
 /// Some adapters miscount a body that takes more than one write.
 #[tokio::test]
 async fn one_write_may_hold_a_whole_body_or_an_eighth_of_the_limit() {

@@ -14,6 +14,7 @@ use wasmtime::Result;
 use super::types::ErrorCode;
 use crate::guest::collector::Collecting;
 use crate::guest::inflow::Inflow;
+use crate::guest::memory::Uncollected;
 pub(super) use crate::guest::stream::Ending;
 use crate::guest::stream::Stream;
 use crate::guest::upload::{self, Pieces, Upload};
@@ -113,6 +114,8 @@ struct Progress {
     written: u64,
     /// Only of a request. The collector holds a response to its length.
     declared: Option<u64>,
+    /// Only of a response that is not sent yet.
+    uncollected: Option<Uncollected>,
 }
 
 /// The end that a message holds until it is sent. Dropping it closes the body.
@@ -120,11 +123,12 @@ pub(super) struct Outlet(Sink);
 
 impl Sink {
     pub fn new(to: Recipient, declared: Option<u64>) -> Sink {
-        Sink(Arc::new(Mutex::new(Progress { to, written: 0, declared })))
+        Sink(Arc::new(Mutex::new(Progress { to, written: 0, declared, uncollected: None })))
     }
 
-    pub fn undecided(declared: Option<u64>) -> (Sink, Outlet) {
+    pub fn undecided(declared: Option<u64>, uncollected: Option<Uncollected>) -> (Sink, Outlet) {
         let sink = Sink::new(Recipient::Undecided(Vec::new(), None), declared);
+        sink.progress().uncollected = uncollected;
         (sink.clone(), Outlet(sink))
     }
 
@@ -134,7 +138,7 @@ impl Sink {
     }
 
     pub fn write(&self, piece: impl Piece) -> Result<Result<(), Refusal>> {
-        let Progress { to, written, declared } = &mut *self.progress();
+        let Progress { to, written, declared, uncollected } = &mut *self.progress();
         if to.has_room().is_none() {
             return Ok(Err(Refusal::Closed));
         }
@@ -145,6 +149,7 @@ impl Sink {
         if declared.is_some_and(|declared| *written > declared) {
             return Ok(Err(Refusal::TooLong(*written)));
         }
+        uncollected.iter().for_each(|it| it.set(*written));
         to.push(piece).map(Ok)
     }
 
@@ -180,7 +185,9 @@ impl Outlet {
 
 impl Drop for Outlet {
     fn drop(&mut self) {
-        if let to @ Recipient::Undecided(..) = &mut self.0.progress().to {
+        let Progress { to, uncollected, .. } = &mut *self.0.progress();
+        *uncollected = None;
+        if let Recipient::Undecided(..) = to {
             *to = Recipient::Nobody;
         }
     }

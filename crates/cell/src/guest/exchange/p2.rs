@@ -17,6 +17,7 @@ use wasmtime_wasi_http::p2::bindings::http::types::{
 use super::{Body, NO_RESPONSE};
 use crate::guest::State;
 use crate::guest::collector::{Collector, error_code};
+use crate::guest::memory::Uncollected;
 
 pub(super) async fn run(
     store: &mut Store<State>,
@@ -88,7 +89,9 @@ fn open_body(
     state.table.get_mut(&response)?.headers = headers;
     if let Ok(Ok(body)) = &body {
         let frames = state.table.get_mut(&response)?.body.take();
-        state.table.get_mut(&response)?.body = frames.map(|it| super::pace::watch(state, body, it));
+        let uncollected = Some(Uncollected::new(&state.link.holding));
+        state.table.get_mut(&response)?.body =
+            frames.map(|it| super::pace::watch(state, body, it, uncollected));
     }
     body
 }

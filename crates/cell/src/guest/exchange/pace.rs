@@ -26,12 +26,16 @@ use wasmtime_wasi_http::p2::bindings::http::types::{
 use super::Body;
 use crate::guest::State;
 use crate::guest::host_link::HostLink;
+use crate::guest::memory::Uncollected;
 
 #[derive(Default)]
 pub(in crate::guest) struct Backlog {
     bytes: AtomicUsize,
     has_reader: AtomicBool,
     shrunk: Notify,
+    is_paced: bool,
+    /// Only of a response.
+    uncollected: Option<Uncollected>,
 }
 
 /// Replaces the functions that `linker` already has.
@@ -46,10 +50,17 @@ pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
 }
 
 /// For a `body` that was just opened. Returns the reading end that its message is to have.
-pub(super) fn watch(state: &mut State, body: &Resource<OutgoingBody>, frames: Body) -> Body {
-    let backlog = Arc::<Backlog>::default();
+pub(super) fn watch(
+    state: &mut State,
+    body: &Resource<OutgoingBody>,
+    frames: Body,
+    uncollected: Option<Uncollected>,
+) -> Body {
+    let is_paced = state.link.is_streaming;
+    let is_followed = is_paced || uncollected.is_some();
+    let backlog = Arc::new(Backlog { is_paced, uncollected, ..Backlog::default() });
     state.hooks.backlogs.insert(body.rep(), backlog.clone());
-    if state.link.is_streaming { Reading(frames, backlog).boxed_unsync() } else { frames }
+    if is_followed { Reading(frames, backlog).boxed_unsync() } else { frames }
 }
 
 fn open_upload(
@@ -59,7 +70,7 @@ fn open_upload(
     let body = state.http().body(Resource::<OutgoingRequest>::new_borrow(request.rep()))?;
     if let Ok(body) = &body {
         let frames = state.table.get_mut(&request)?.body.take();
-        state.table.get_mut(&request)?.body = frames.map(|it| watch(state, body, it));
+        state.table.get_mut(&request)?.body = frames.map(|it| watch(state, body, it, None));
     }
     Ok(body)
 }
@@ -79,7 +90,14 @@ fn writer(
 
 impl Backlog {
     fn is_full(&self) -> bool {
-        self.has_reader.load(Relaxed) && self.bytes.load(Relaxed) >= PIECE_BYTES_MAX
+        self.is_paced
+            && self.has_reader.load(Relaxed)
+            && self.bytes.load(Relaxed) >= PIECE_BYTES_MAX
+    }
+
+    fn change_by(&self, bytes: isize) {
+        let sum = self.bytes.fetch_add(bytes as usize, Relaxed).wrapping_add_signed(bytes);
+        self.uncollected.iter().for_each(|it| it.set(sum as u64));
     }
 }
 
@@ -96,9 +114,8 @@ impl http_body::Body for Reading {
         let Reading(frames, backlog) = self.get_mut();
         backlog.has_reader.store(true, Relaxed);
         let frame = ready!(Pin::new(frames).poll_frame(context)?);
-        backlog
-            .bytes
-            .fetch_sub(frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len), Relaxed);
+        let length = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
+        backlog.change_by(-(length as isize));
         backlog.shrunk.notify_one();
         Poll::Ready(frame.map(Ok))
     }
@@ -119,7 +136,7 @@ impl OutputStream for Writing {
         if length > 0 {
             self.2.answer.set_stopped(false);
         }
-        self.0.write(bytes).map(|()| _ = self.1.bytes.fetch_add(length, Relaxed))
+        self.0.write(bytes).map(|()| self.1.change_by(length as isize))
     }
 
     fn flush(&mut self) -> StreamResult<()> {

@@ -18,6 +18,7 @@ use crate::guest::direct::outbound::{self, Attempt, Head, Options, Reply};
 use crate::guest::direct::table::{Handle, Own};
 use crate::guest::direct::types::{ErrorCode, Method, Scheme};
 use crate::guest::exchange::NO_RESPONSE;
+use crate::guest::memory::Uncollected;
 
 pub(in crate::guest::direct) struct IncomingRequest {
     pub head: Head,
@@ -100,9 +101,13 @@ fn consume(body: &mut Option<Source>) -> Result<Own<IncomingBody>, ()> {
     body.take().map(|source| Own(IncomingBody { source, has_stream: true })).ok_or(())
 }
 
-fn open(body: &mut Option<Outlet>, declared: Option<u64>) -> Result<Own<OutgoingBody>, ()> {
+fn open(
+    body: &mut Option<Outlet>,
+    declared: Option<u64>,
+    uncollected: Option<Uncollected>,
+) -> Result<Own<OutgoingBody>, ()> {
     body.is_none().then_some(()).ok_or(())?;
-    let (sink, outlet) = Sink::undecided(declared);
+    let (sink, outlet) = Sink::undecided(declared, uncollected);
     *body = Some(outlet);
     Ok(Own(OutgoingBody { sink, has_stream: true }))
 }
@@ -243,7 +248,7 @@ pub(super) const IMPORTS: &[Import] = imports! {
         }
         fn body(wasi, this: Asking) -> Result<Own<OutgoingBody>, ()> {
             let OutgoingRequest { head, body } = &mut **wasi.table.get(this)?;
-            Ok(open(body, fields::declared_length(&head.headers)))
+            Ok(open(body, fields::declared_length(&head.headers), None))
         }
         fn drop(_, _this: Own<Box<OutgoingRequest>>) -> () { Ok(()) }
     }
@@ -261,7 +266,8 @@ pub(super) const IMPORTS: &[Import] = imports! {
         }
         fn body(wasi, this: Answering) -> Result<Own<OutgoingBody>, ()> {
             wasi.link.answer.open();
-            Ok(open(&mut wasi.table.get(this)?.body, None))
+            let uncollected = Uncollected::new(&wasi.link.holding);
+            Ok(open(&mut wasi.table.get(this)?.body, None, Some(uncollected)))
         }
         fn drop(_, _this: Own<OutgoingResponse>) -> () { Ok(()) }
     }

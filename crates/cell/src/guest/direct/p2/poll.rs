@@ -38,14 +38,21 @@ impl Wasi {
         })
     }
 
-    /// For a guest that waits if it is not.
-    fn ends_wait(&mut self, pollable: This) -> Result<bool> {
-        let is_ready = self.is_ready(pollable)?;
-        let Pollable::Timer(at) = *self.table.get(pollable)? else { return Ok(is_ready) };
-        if !is_ready {
-            self.set_alarm(at);
+    /// For a guest that waits unless one is ready. `found` gets the place of each that is.
+    fn ends_wait(&mut self, pollables: &[This], mut found: impl FnMut(u32)) -> Result<bool> {
+        let (mut has_timer, mut has_other) = (false, false);
+        for (place, &pollable) in (0..).zip(pollables) {
+            let is_ready = self.is_ready(pollable)?;
+            match *self.table.get(pollable)? {
+                Pollable::Timer(at) if !is_ready => self.set_alarm(at),
+                Pollable::Timer(_) => has_timer = true,
+                _ => has_other |= is_ready,
+            }
+            if is_ready {
+                found(place);
+            }
         }
-        Ok(is_ready && !self.gives_way())
+        Ok(has_other || (has_timer && !self.gives_way()))
     }
 }
 
@@ -54,16 +61,14 @@ pub(super) const IMPORTS: &[Import] = imports! {
         poll poll(wasi, pollables: Vec<This>) -> Vec<u32> {
             ensure!(!pollables.is_empty(), "the guest polled an empty list");
             let mut ready = Vec::new();
-            for (place, pollable) in (0..).zip(pollables) {
-                ready.extend(wasi.ends_wait(pollable)?.then_some(place));
-            }
-            Ok(if ready.is_empty() { Pending } else { Ready(ready) })
+            let has_ended = wasi.ends_wait(&pollables, |place| ready.push(place))?;
+            Ok(if has_ended { Ready(ready) } else { Pending })
         }
     }
     "wasi:io/poll@0.2.pollable" => {
         fn ready(wasi, this: This) -> bool { wasi.is_ready(this) }
         poll block(wasi, this: This) -> () {
-            Ok(if wasi.ends_wait(this)? { Ready(()) } else { Pending })
+            Ok(if wasi.ends_wait(&[this], drop)? { Ready(()) } else { Pending })
         }
         fn drop(_, _this: Own<Pollable>) -> () { Ok(()) }
     }
