@@ -21,6 +21,33 @@ A forwarded call needs no question, as its dispatch carries the entry's bound. F
 the wake and the run. One question is open at a time, and all that arrives meanwhile shares the next. If the answer takes
 twice the usual time, and at least 2 ms, the next pool mate is asked.
 
+## Two rules
+
+Later features each added a lease, and several got no second clock. So there are two rules, and a list to hold a new lease against.
+
+1. **What rests on a lease counts only once another machine has borne that lease out.** Either its receiver checks a fence, or it waits for a check of the clock that was asked after it came.
+   Only the core judges a lease. A driver compares a `MachineTime` that the core gave it, and treats all that it keeps itself as a hint.
+2. **Nothing leaves for a guest unless a fence is checked at the socket,** and that fence was asked for after the guest wrote it. A guest is stopped when one of its leases has ended for good.
+
+| Lease or cache | What rests on it | Its second clock |
+|---|---|---|
+| Route lease, sublease, and the routes cached under them | A result, a 404, a suspension, a stream's piece, a file | The entry's, by a fence. A check if the entry is the holder or a stranger. |
+| The same | A [claim](bugs/claim-on-stale-route.md), an outcome, a write | The leader's, by a fence. A check if the node leads. |
+| The same | A [replay](bugs/paused-node-replays-for-suspended-tenant.md) | As for a result |
+| A ledger's lease, at its replicas | A replay from the node's own rows | A check, before the lease is judged |
+| Call lease, deadline, a key's or a tick's claim | A write, or a callee without a key | The leader's or the callee's holder's, by a fence |
+| The same | A lookup, a connection, [bytes](bugs/bytes-leave-after-failure.md), a callee with a key | A check after the guest asked, and then a fence of 100 ms |
+| Name lease | A [call to a domain](bugs/paused-node-keeps-old-domain.md) | A check after the call came. Any doubt ends all of them. |
+| The edge's copies of name leases | Whose room a call takes, and whose record it gets | None: they are hints. The core judges the call again, and a doubt ends them and hides such records. |
+| Opened certificates | A handshake | That of the name lease, by asking the core. The operator's [spares](bugs/election-shows-former-certificate.md) have none. |
+| Token lease, and a change's expiry | A change | The leader's, by the RPC's expiry. A check if the node leads. |
+| None | A [read with a token](bugs/paused-node-reads-for-revoked-token.md) | The token's shard is asked again after the read |
+| None | A leader's read | A round of heartbeats that began after it came |
+| Quota grant | A 429 for a call | A check. With a key, the ledger's leader's, by a fence of 100 ms. |
+| An arrival time | A deadline | [The leaps](bugs/leap-misdates-calls.md) since then |
+| The claim of an ACME order | A step of that order | The shard's, when it applies the step |
+| Services' last timeouts, the gate's windows, idle connections | Only speed | None is needed |
+
 ## Options
 
 Only the chosen one was built. The others were weighed on paper.

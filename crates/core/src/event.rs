@@ -126,8 +126,6 @@ pub enum Event {
         id: HostCallId,
         result: HostResult,
     },
-    /// The request's fence had passed when it could have been written, so none of it was.
-    OutboundFenced(HostCallId),
 
     /// The process is to end. It may do so at any time, and costs no call once `Node::has_left`.
     Stop(Stop),
@@ -223,8 +221,8 @@ pub enum Effect {
         tenant: Name,
         result: HostResult,
     },
-    /// Gets one `Event::Outbound` or `Event::OutboundFenced`, unless it is aborted first. Read the
-    /// clock directly before writing the request, which may happen only before `valid_until`.
+    /// Gets one `Event::Outbound`, unless it is aborted first. Read the clock directly before each lookup, attempt to
+    /// connect and write. From `valid_until` on, those wait for the answer to a [`Frame::AskFence`].
     /// After the head of a stream, a second `Event::Outbound` follows its frames.
     SendOutbound {
         id: HostCallId,

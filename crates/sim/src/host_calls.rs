@@ -6,23 +6,28 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_core::event::Event;
+use torpor_core::event::{Event, Port};
 use torpor_model::activation::{Activation, HostId};
 use torpor_model::call::Response;
 use torpor_model::host_call::{
     Egress, HostCall, HostCallId, HostReply, HostResult, NetworkFailure,
 };
+use torpor_model::stream::Frame;
 use torpor_model::{Instant, OutcomeKind, ServiceId};
+use torpor_state::Incarnation;
 use torpor_state::map::NodeId;
 
 use crate::dice::{ms, secs, us};
 use crate::guests;
 use crate::observer::Actor;
+use crate::process::Input;
 use crate::world::{Then, World};
 
 #[derive(Default)]
 pub struct HostCalls {
     open: BTreeMap<(NodeId, HostCallId), Open>,
+    /// Requests that were ready only after their fences, and have asked for later ones.
+    pub fenced: BTreeMap<(Incarnation, HostCallId), Egress>,
     /// In place of a random time.
     pub connect_time: Option<Duration>,
 }
@@ -113,6 +118,21 @@ impl World {
 
     /// A request is written once it has a connection, unless its fence has passed by then.
     pub fn send_outbound(&mut self, node: NodeId, id: HostCallId, it: Egress, fence: Instant) {
+        self.connect_outbound((node, id), it, fence, self.clients.host_calls.connect_time);
+    }
+
+    /// It has a later fence, and has kept its connection.
+    pub fn resume_outbound(&mut self, node: NodeId, id: HostCallId, it: Egress, fence: Instant) {
+        self.connect_outbound((node, id), it, fence, Some(us(100)));
+    }
+
+    fn connect_outbound(
+        &mut self,
+        (node, id): (NodeId, HostCallId),
+        it: Egress,
+        fence: Instant,
+        takes: Option<Duration>,
+    ) {
         if let Some(upload) = self.upload_of(node, id.activation) {
             return self.connect_to_server((node, id), upload, it, fence);
         }
@@ -123,7 +143,7 @@ impl World {
         self.set_connecting(node, id, true);
         let longest = self.dice.weighted(&[(6, ms(1)), (3, ms(100)), (1, secs(4))]);
         let connecting = self.dice.scale(us(100), longest);
-        let connecting = self.clients.host_calls.connect_time.unwrap_or(connecting);
+        let connecting = takes.unwrap_or(connecting);
         self.after_on_clock(node, connecting, move |world| {
             if world.set_connecting(node, id, false) == Some(false) {
                 return;
@@ -133,10 +153,16 @@ impl World {
                 false => {
                     let open = world.clients.host_calls.open.entry((node, id));
                     open.and_modify(|open| open.taken = world.now);
-                    world.tell(node, Event::OutboundFenced(id));
+                    world.ask_for_fence(node, id, it);
                 }
             }
         });
+    }
+
+    pub fn ask_for_fence(&mut self, node: NodeId, id: HostCallId, it: Egress) {
+        let boot = self.process(node).node.incarnation();
+        self.clients.host_calls.fenced.insert((boot, id), it);
+        self.give(node, Input::Frame(Port::Server(id), Frame::AskFence));
     }
 
     /// Returns what it was before, while the guest is still followed.

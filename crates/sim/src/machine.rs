@@ -236,6 +236,7 @@ impl World {
                 | Scenario::HiddenPause
                 | Scenario::StaleReplay
                 | Scenario::RacingKeys
+                | Scenario::Connections
                 | Scenario::QuietPairs
                 | Scenario::RevokedToken
                 | Scenario::Streams

@@ -33,7 +33,9 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         | Bug::EndIsSuccess
         | Bug::EndlessUploadFence
         | Bug::CutUploadEnds => Scenario::Streams,
-        Bug::UnfencedConnection | Bug::SharedLookups => Scenario::Connections,
+        Bug::CheckCoversLaterWrites | Bug::UnfencedConnection | Bug::SharedLookups => {
+            Scenario::Connections
+        }
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt => Scenario::Stores,
         Bug::EndlessChange => Scenario::ThawedChange,

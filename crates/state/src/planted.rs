@@ -256,6 +256,8 @@ bugs! {
     RevivedDeletionRepeats,
     /// A TCP connection is opened however long after its fence the server accepts.
     UnfencedConnection,
+    /// A recent check of the clock covers what a guest writes to its connection afterwards.
+    CheckCoversLaterWrites,
     /// One call's lookup opens its addresses to other calls.
     SharedLookups,
     /// A node makes a change however long ago it got the request.

@@ -15,6 +15,7 @@
 //! | `/complain/N` | Sends N bytes, writes the request to standard error, flushes and finishes. Only in 0.2. |
 //! | `/pass/ok`, `/pass/error` | Hands the request's stream to the response, and at once ends that with the trailer `x-own`, or with an error. Only in 0.3. |
 //! | `/skip` | Drops the request's stream, and answers with how it ended. Only in 0.3. |
+//! | `/missing/N` | Answers 404, declares N bytes, pauses, and ends with none. Only in 0.2. |
 //! | `/wait/MS` | Answers after that time |
 //! | Any other | Echoes the body as it comes, as a gRPC service does, and then its trailers |
 
@@ -46,6 +47,8 @@ enum Behaviour {
         authority: String,
         target: String,
     },
+    #[cfg(not(feature = "p3"))]
+    Missing(Headers),
     Accept {
         answer: Script,
         pause_ns: u64,
@@ -114,6 +117,8 @@ fn behaviour(target: &str) -> Behaviour {
         "glance" => {
             return Behaviour::Glance { authority: first.into(), target: format!("/{rest}") };
         }
+        #[cfg(not(feature = "p3"))]
+        "missing" => return Behaviour::Missing(headers(&[("content-length", first)])),
         "accept" => return Behaviour::Accept { answer: plain(chunks), pause_ns },
         #[cfg(not(feature = "p3"))]
         "complain" => return Behaviour::Complain { bytes: count },

@@ -29,6 +29,12 @@ impl wasip2::exports::http::incoming_handler::Guest for Flow {
             }
             Behaviour::Complain { bytes } => complain(body, bytes, out),
             Behaviour::Glance { authority, target } => play(glance(&authority, &target), out),
+            Behaviour::Missing(headers) => {
+                let body = respond(404, headers, out);
+                subscribe_duration(50 * crate::NANOSECONDS_PER_MS).block();
+                // The wrong length is for the host to judge.
+                let _ = OutgoingBody::finish(body, None);
+            }
             Behaviour::Relay { authority, target } => relay(body, &authority, &target, out),
             Behaviour::Wait { span_ns } => {
                 subscribe_duration(span_ns).block();

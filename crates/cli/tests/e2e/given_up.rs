@@ -1,8 +1,13 @@
 //! Nothing acts after its call is given up, and a planned move gives none up.
 
+use std::io::{ErrorKind, Read};
+use std::net::TcpListener;
 use std::time::Duration;
 
-use crate::harness::{Answer, Cluster, Link, Network, wait_for, wait_until};
+use crate::harness::process::{self, Signal};
+use crate::harness::{
+    Answer, Cluster, Flow, Link, Network, OPEN_LOOPBACK, PATIENCE, wait_for, wait_until,
+};
 use crate::key_value::{CAPABLE, STORES, guest};
 use crate::members::{groups_of, invite, join};
 
@@ -133,4 +138,32 @@ fn a_drain_loses_no_firing() {
         });
         assert!(fired.iter().all(|firing| firing["status"] == 200), "{service}: {fired:?}");
     }
+}
+
+#[test]
+fn the_rest_of_a_failed_calls_upload_is_dropped_with_a_reset() {
+    let (cluster, server) =
+        (Cluster::start_with(1, &OPEN_LOOPBACK), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", server.local_addr().unwrap());
+    cluster.deploy("a", CAPABLE, &format!("capabilities.allowed_outbound_hosts = [{url:?}]\nlimits = {{ timeout = '2m', cpu = '1m' }}"));
+    // More than the sockets' buffers take.
+    let ask = cluster.call(0, "a", "/").post(format!("fetch {url}/\n{}", "x".repeat(14 << 20)));
+    let call = std::thread::spawn(move || ask.send());
+    server.set_nonblocking(true).unwrap();
+    let (mut socket, _) = wait_for("a connection", || server.accept().ok());
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.read_exact(&mut [0; 1000]).unwrap();
+    for host in process::children(cluster.pid(0), "cell-host") {
+        process::signal(host, Signal::KILL);
+    }
+    assert!(is_lost(&call.join().unwrap()));
+    assert_eq!(socket.read_to_end(&mut Vec::new()).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn an_empty_error_with_a_left_over_length_is_no_failure_after_a_wait() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("a", "guests/flow.wasm", "streaming = true");
+    let mut flow = Flow::admitted(&cluster.call(0, "a", "/missing/100"), Flow::finish);
+    assert_eq!(flow.read_to_end(), (Vec::new(), true));
 }

@@ -40,10 +40,16 @@ pub(crate) struct LastWord {
     pub(super) arrival: Arrival,
 }
 
+impl FencedResult {
+    /// That rests on a share of the quota, which lasts less long than a route lease.
+    pub(super) fn is_over_quota(&self) -> bool {
+        matches!(&self.reply.outcome, Outcome::Problem(it) if it.code == Code::QuotaExceeded)
+    }
+}
+
 impl LastWord {
     pub fn give(mut self, deadline: Deadline, io: &mut Io) {
-        // A share of a quota lasts less long than a route lease.
-        if self.is_over_quota() {
+        if self.fenced.is_over_quota() {
             self.arrival.route_ends = self.arrival.route_ends.min(Some(io.now));
         }
         let reply = &self.fenced.reply;
@@ -82,15 +88,11 @@ impl LastWord {
         self.arrival.route_ends.is_some()
             && match reply.ledger_status {
                 LedgerStatus::Unkeyed | LedgerStatus::Undecided => {
-                    !is_turned_away || self.is_over_quota()
+                    !is_turned_away || self.fenced.is_over_quota()
                 }
                 LedgerStatus::Replayed => !io.planted(Bug::UncheckedReplay),
                 LedgerStatus::Recorded | LedgerStatus::Streaming | LedgerStatus::Announced => false,
             }
-    }
-
-    fn is_over_quota(&self) -> bool {
-        matches!(&self.fenced.reply.outcome, Outcome::Problem(it) if it.code == Code::QuotaExceeded)
     }
 
     fn withhold(&mut self, io: &mut Io) {

@@ -58,6 +58,8 @@ pub struct Node {
     next_tick: Instant,
     /// Something has happened that any group, or this node's status, may depend on. No step of a call does.
     stirred: bool,
+    /// What waits for a check of the clock goes on only after the whole batch of events, as a later envelope in it may show a pause.
+    is_checked_further: bool,
     writes: Writes,
     groups: Groups,
     leases: RouteLeases,
@@ -98,6 +100,7 @@ impl Node {
             name,
             next_tick: now,
             stirred: true,
+            is_checked_further: false,
             writes: Writes::default(),
             groups: Groups::default(),
             leases: RouteLeases::new(now),
@@ -233,7 +236,6 @@ impl Node {
                 self.cells.screen_output(*output).into_iter().for_each(|it| self.logs.add(it, io))
             }
             Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
-            Event::OutboundFenced(id) => self.host_calls.refence(id, &mut self.cells, leases, io),
             Event::Stop(stop) => io.stopping.advance(stop, io.now),
             Event::Upgrade(event) => self.upgrade_event(event),
         }
@@ -250,6 +252,10 @@ impl Node {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick();
             self.stirred = true;
+        }
+        if std::mem::take(&mut self.is_checked_further) {
+            self.retry_waiters();
+            self.settle();
         }
         self.groups.touch_due(now);
         let mut has_polled = false;

@@ -1,7 +1,9 @@
 //! The reading half of a [`Duplex`](super::Duplex). It gives credit, and makes the last checks:
 //!
 //! - It gives out nothing of a guest's response or outbound request after the latest fence, and asks for a later one.
-//! - That response ends only with its call's success. Until then its trailers stay here, and so does the
+//! - A fence of an outbound request covers only what had come when it was asked for. A machine can be paused
+//!   with its clock beneath a fence, and what its guest writes afterwards must not pass that.
+//! - A guest's response ends only with its call's success. Until then its trailers stay here, and so does the
 //!   last byte of a declared length. So a failed stream never looks complete.
 
 use std::collections::VecDeque;
@@ -38,6 +40,9 @@ pub struct Reader {
     fence: Option<Instant>,
     /// It ends with its last frame, and that needs a fence too.
     is_outbound: bool,
+    /// Of such a body's last frames, so many have come since a fence was last asked for. So many before them wait for that one.
+    unasked: usize,
+    unanswered: usize,
     /// What is still to come of a declared length.
     missing_bytes: Option<u64>,
     trailers: Option<Headers>,
@@ -78,11 +83,11 @@ impl Reader {
     }
 
     pub(super) fn receive(&mut self, frame: Frame) {
-        let cost = frame.cost();
+        let (cost, held) = (frame.cost(), self.held_frames());
         match frame {
             Frame::Fence(MachineTime(until)) if !matches!(self.outcome, Some(Err(_))) => {
                 self.fence = self.fence.map(|it| it.max(until));
-                self.asked_for_fence = Said::No;
+                (self.asked_for_fence, self.unanswered) = (Said::No, 0);
             }
             _ if self.outcome.is_some() => {}
             Frame::Data(bytes) => self.add(bytes, cost),
@@ -99,6 +104,13 @@ impl Reader {
             Frame::Success(_) => self.fail(wrong_length()),
             Frame::Credit(_) | Frame::AskFence | Frame::Taken | Frame::Fence(_) => {}
         }
+        if self.is_outbound {
+            self.unasked += self.held_frames() - held;
+        }
+    }
+
+    fn held_frames(&self) -> usize {
+        self.pieces.len() + usize::from(self.trailers.is_some())
     }
 
     fn add(&mut self, bytes: Bytes, cost: usize) {
@@ -143,6 +155,10 @@ impl Reader {
         if self.fence.is_none_or(|fence| now < fence) {
             return Poll::Ready(Ok(()));
         }
+        self.await_fence()
+    }
+
+    fn await_fence(&mut self) -> Poll<Result<(), Problem>> {
         if let Some(Err(problem)) = &self.outcome {
             return Poll::Ready(Err(problem.clone()));
         }
@@ -178,6 +194,14 @@ impl Reader {
     ) -> Poll<Result<Piece, Problem>> {
         self.open(now, &mut reserve);
         self.check_success(now);
+        let uncovered = self.unasked + self.unanswered;
+        if uncovered > 0 {
+            // It asks at once, so that the answer comes while the earlier pieces are written.
+            let covered = self.await_fence();
+            if uncovered == self.held_frames() {
+                ready!(covered)?;
+            }
+        }
         let has_succeeded = matches!(self.outcome, Some(Ok(_)));
         if self.is_outbound && has_succeeded {
             ready!(self.check_fence(now))?;
@@ -258,6 +282,9 @@ impl Reader {
         let due = [(&mut self.asked_for_fence, Frame::AskFence), (&mut self.taken, Frame::Taken)];
         let (said, frame) = due.into_iter().find(|(said, _)| **said == Said::Soon)?;
         *said = Said::Yes;
+        if frame == Frame::AskFence {
+            self.unanswered = std::mem::take(&mut self.unasked);
+        }
         Some(frame)
     }
 }

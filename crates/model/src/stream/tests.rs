@@ -128,3 +128,22 @@ fn a_guest_may_read_late_what_has_come_in_time_and_nothing_else() {
         assert_eq!(caller.reader.read(FENCE, |_| true).map(|it| it.is_ok()), Poll::Ready(is_whole));
     }
 }
+
+#[test]
+fn a_fence_does_not_cover_what_its_guest_wrote_after_it_was_asked_for() {
+    let mut reader = Reader::default();
+    reader.begin_outbound("head".into(), None, FENCE);
+    let data = |text: &'static str| (Frame::Data(text.into()), Piece::Data(text.into()));
+    let end = (Frame::End(Headers::default()), Piece::End(Headers::default()));
+    let mut covered = Piece::Data("head".into());
+    for (frame, piece) in [data("BEGIN"), data("COMMIT"), end] {
+        reader.receive(frame);
+        reader.receive(Frame::Fence(MachineTime(FENCE)));
+        assert_eq!(reader.read(EARLY, |_| true), Poll::Ready(Ok(covered)));
+        assert!(reader.read(EARLY, |_| true).is_pending());
+        assert_eq!(std::iter::from_fn(|| reader.transmit()).last(), Some(Frame::AskFence));
+        covered = piece;
+    }
+    reader.receive(Frame::Fence(MachineTime(FENCE)));
+    assert_eq!(reader.read(EARLY, |_| true), Poll::Ready(Ok(covered)));
+}

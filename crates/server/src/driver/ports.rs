@@ -36,7 +36,7 @@ pub(crate) struct End {
 struct State {
     duplex: Duplex,
     /// In the order of [`Waiter`].
-    wakers: [Option<Waker>; 3],
+    wakers: [Option<Waker>; 4],
     is_closed: bool,
 }
 
@@ -45,6 +45,7 @@ enum Waiter {
     Reader,
     Writer,
     Outcome,
+    Fence,
 }
 
 /// Dropping it closes the end.
@@ -56,7 +57,10 @@ impl Ports {
         let Some(end) = lock(&self.0).get(&port).cloned() else { return };
         let concerned = match frame {
             Frame::Credit(_) => &[Waiter::Writer][..],
-            Frame::Success(_) | Frame::Reset(_) => &[Waiter::Reader, Waiter::Outcome],
+            Frame::Success(_) | Frame::Reset(_) => {
+                &[Waiter::Reader, Waiter::Outcome, Waiter::Fence]
+            }
+            Frame::Fence(_) => &[Waiter::Reader, Waiter::Fence],
             _ => &[Waiter::Reader],
         };
         let state = &mut *lock(&end.state);
@@ -105,6 +109,12 @@ impl End {
         work: impl FnOnce(&mut Reader) -> Poll<T>,
     ) -> Poll<Option<T>> {
         self.poll(Waiter::Reader, context, |it| work(&mut it.reader))
+    }
+
+    /// Whether what the reader has given out may be passed on just now. If not, it never may.
+    pub fn poll_fence(&self, context: &Context) -> Poll<bool> {
+        let checked = self.poll(Waiter::Fence, context, |it| it.reader.check_fence(now()));
+        checked.map(|it| it == Some(Ok(())))
     }
 
     /// Of a call's response: whether it has succeeded.

@@ -24,10 +24,11 @@ use torpor_model::stream::{Reader, Streams, WHOLE_BYTES_MAX};
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
+use super::fence::Fence;
 use super::idle::{Idle, Place, reusable_for};
 use super::socket;
 use super::stream::{Coupling, Download, Upload, both_ways};
-use super::transport::{GentleClose, Transport};
+use super::transport::GentleClose;
 use crate::budget::{no_room_for, tie};
 use crate::driver::Inputs;
 
@@ -55,32 +56,33 @@ impl Client {
         self.idle.lock().expect("a panic ends the process")
     }
 
-    /// None if `valid_until` has passed. A connection's frames go to the core on the way.
+    /// A connection's frames go to the core on the way.
     pub async fn use_socket(
         &self,
         guest: (HostCallId, &Inputs),
         tenant: Name,
         call: SocketCall,
         valid_until: Instant,
-    ) -> Failed<Option<HostReply>> {
+    ) -> Failed<HostReply> {
         let permit = self.admit(&tenant)?;
-        if now() >= valid_until {
-            return Ok(None);
-        }
-        Ok(Some(match call {
+        let end = guest.1.open_end(Port::Server(guest.0));
+        end.0.reader(|it| it.begin_outbound(Default::default(), None, valid_until));
+        let fence = Fence(end.0.clone());
+        Ok(match call {
             SocketCall::Lookup(name) => {
                 let host = Host::parse(&name).ok_or(NetworkFailure::NameUnknown)?;
-                HostReply::Addresses(self.dialer.open_addresses(&tenant, &host).await?)
+                HostReply::Addresses(self.dialer.open_addresses((&tenant, &fence), &host).await?)
             }
             SocketCall::Connect(to) => {
                 let host = Host::Address(to.ip());
-                let (transport, _) = self.dialer.connect(&tenant, &host, to.port()).await?;
+                let (transport, _) =
+                    self.dialer.connect((&tenant, &fence), &host, to.port()).await?;
                 let connection = (transport, permit.clone());
-                let relayed = socket::relay(connection, guest, (&tenant, &self.bytes), valid_until);
+                let relayed = socket::relay(connection, guest, (&tenant, &self.bytes), &end.0);
                 relayed.await.map_err(|error| NetworkFailure::RequestCut.because(&error))?;
                 HostReply::Closed
             }
-        }))
+        })
     }
 
     fn admit(&self, tenant: &Name) -> Result<Arc<Permit>, Problem> {
@@ -88,7 +90,6 @@ impl Client {
         claim.map(Arc::new).ok_or_else(|| no_room_for("outbound requests"))
     }
 
-    /// None if the connection was ready only after `valid_until`. It is then kept for the next try.
     /// The head of a stream and its frames go to the core on the way.
     pub async fn send(
         &self,
@@ -96,7 +97,7 @@ impl Client {
         tenant: Name,
         outbound: Outbound,
         valid_until: Instant,
-    ) -> Failed<Option<HostReply>> {
+    ) -> Failed<HostReply> {
         let permit = self.admit(&tenant)?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
@@ -111,27 +112,22 @@ impl Client {
             return Err(no_room_for("outbound bodies").into());
         }
         // The claim ends once the body is written, which leaves its memory to the answer.
-        let end = (streams >= Streams::Response).then(|| inputs.open_end(Port::Server(id)));
-        let upload = end.as_ref().filter(|_| streams == Streams::Both).map(|end| &end.0);
-        let mut request = head.map(|()| match upload {
-            None => Upload::whole(tie(body, sent)),
-            Some(end) => {
-                end.reader(|it| it.begin_outbound(body, declared, valid_until));
-                Upload::streamed(end.clone(), sent, declared)
-            }
-        });
+        let end = inputs.open_end(Port::Server(id));
+        let (fence, upload) =
+            (Fence(end.0.clone()), Some(&end.0).filter(|_| streams == Streams::Both));
+        let (first, rest) = match upload {
+            None => (Default::default(), Upload::whole(tie(body, sent))),
+            Some(end) => (body, Upload::streamed(end.clone(), sent, declared)),
+        };
+        end.0.reader(|it| it.begin_outbound(first, declared, valid_until));
+        let mut request = head.map(|()| rest);
 
         let (mut connection, transport, head, whole_at, first_byte_by) = loop {
-            let connecting = self.connection(&place);
+            let connecting = self.connection(&place, &fence);
             let connected_by = after(outbound.connect_timeout);
             let mut connection =
                 by(connected_by, NetworkFailure::ConnectTimeout, connecting).await??;
-            if now() >= valid_until {
-                self.keep(place, connection);
-                return Ok(None);
-            }
-            let transport = connection.socket.upgrade().map(Transport);
-            let whole_at = *connection.written.requests.borrow() + 1;
+            let (transport, whole_at) = connection.begin_request(&fence);
             request.body_mut().has_ended = Some(connection.written.has_ended.clone());
             let first_byte_by = after(outbound.first_byte_timeout);
             let head = connection.sender.try_send_request(request);
@@ -186,7 +182,7 @@ impl Client {
             false => HostFailure::from(NetworkFailure::RequestCut),
         };
         let (head, body) = split(head).map_err(cut)?;
-        let response = match end.as_ref().filter(|_| !is_small).map(|end| &*end.0) {
+        let response = match Some(&*end.0).filter(|_| streams >= Streams::Response && !is_small) {
             None => {
                 let claim = self.bytes.open(Some(tenant));
                 let response = collect(head, body, claim, first_byte_by, pause_max).await;
@@ -216,10 +212,10 @@ impl Client {
         // The answer is over, so the server has no more to say.
         close.into_iter().for_each(GentleClose::forgo);
         if *written.borrow() < whole_at {
-            return Ok(Some(HostReply::Early(response)));
+            return Ok(HostReply::Early(response));
         }
         self.keep(place, connection);
-        Ok(Some(HostReply::Outbound(response)))
+        Ok(HostReply::Outbound(response))
     }
 
     fn keep(&self, place: Place, connection: Connection) {
@@ -227,7 +223,7 @@ impl Client {
         self.idle().put(place, connection, expiry, now());
     }
 
-    async fn connection(&self, place: &Place) -> Failed<Connection> {
+    async fn connection(&self, place: &Place, fence: &Fence) -> Failed<Connection> {
         const READY_WAIT: Duration = Duration::from_millis(5);
         loop {
             let Some(mut kept) = self.idle().take(place, now()) else { break };
@@ -235,7 +231,7 @@ impl Client {
                 return Ok(kept);
             }
         }
-        self.dialer.dial(&place.0, &place.1).await
+        self.dialer.dial((&place.0, fence), &place.1).await
     }
 }
 

@@ -25,10 +25,11 @@ use torpor_model::host_call::{HostFailure, NetworkFailure};
 use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::{Instant, Name};
 
+use super::fence::Fence;
 use super::idle::IDLE_TIME_MAX;
 use super::listeners::Listeners;
 use super::stream::Upload;
-use super::transport::Transport;
+use super::transport::{Socket, Transport};
 use super::written::{Counting, Written};
 use super::{OutboundConfig, addresses};
 use crate::pool::Pool;
@@ -39,7 +40,7 @@ const LOOKUPS_MAX: usize = 64;
 const ATTEMPTS_MAX: usize = 3;
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-/// Dropping it closes the socket, whatever the server is doing.
+/// Dropping it closes the socket, whatever the server is doing. In mid-request it resets it.
 pub(super) struct Connection {
     pub sender: http1::SendRequest<Upload>,
     /// How long connecting took.
@@ -49,15 +50,33 @@ pub(super) struct Connection {
     pub has_answered: bool,
     pub written: Written,
     /// Hyper closes it, also while it is idle.
-    pub socket: Weak<TcpStream>,
+    socket: Weak<Socket>,
+    begun_requests: u64,
     task: AbortHandle,
+}
+
+impl Connection {
+    /// Returns the socket unless that is closed, and the count of written requests at which this one is whole.
+    pub fn begin_request(&mut self, fence: &Fence) -> (Option<Transport>, u64) {
+        let transport = self.socket.upgrade().map(Transport);
+        self.begun_requests = *self.written.requests.borrow() + 1;
+        (transport.inspect(|it| *it.fence() = fence.clone()), self.begun_requests)
+    }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        if *self.written.requests.borrow() < self.begun_requests
+            && let Some(socket) = self.socket.upgrade()
+        {
+            let _is_closed = Transport(socket).reset_at_close(true);
+        }
         self.task.abort();
     }
 }
+
+/// For whom a name is looked up, or a connection is made.
+type Guest<'a> = (&'a Name, &'a Fence);
 
 pub(super) struct Dialer {
     config: OutboundConfig,
@@ -83,8 +102,8 @@ impl Dialer {
         self.listeners.keep_resolving(&self.resolvers).await
     }
 
-    pub async fn dial(&self, tenant: &Name, origin: &Origin) -> Result<Connection, HostFailure> {
-        let (transport, round_trip) = self.connect(tenant, &origin.host, origin.port).await?;
+    pub async fn dial(&self, guest: Guest<'_>, origin: &Origin) -> Result<Connection, HostFailure> {
+        let (transport, round_trip) = self.connect(guest, &origin.host, origin.port).await?;
         if origin.scheme == Scheme::Http {
             return speak_http(transport.clone(), transport, round_trip).await;
         }
@@ -101,34 +120,42 @@ impl Dialer {
     /// With how long connecting took.
     pub async fn connect(
         &self,
-        tenant: &Name,
+        guest @ (_, fence): Guest<'_>,
         host: &Host,
         port: u16,
     ) -> Result<(Transport, Duration), HostFailure> {
+        let targets = self.targets(self.open_addresses(guest, host).await?, port).await?;
+        let start = now();
+        let socket = first_to_answer(targets, fence).await;
+        let socket = socket.map_err(|error| NetworkFailure::ConnectionRefused.because(&error))?;
+        Ok((Transport::new(socket, fence.clone()), now() - start))
+    }
+
+    async fn targets(
+        &self,
+        addresses: Vec<IpAddr>,
+        port: u16,
+    ) -> Result<Vec<SocketAddr>, HostFailure> {
         let mut targets = Vec::new();
-        for address in self.open_addresses(tenant, host).await? {
-            let target = SocketAddr::new(address, port);
-            if addresses::is_open(address, &[]) || !self.listeners.include(target).await {
+        for target in addresses.into_iter().map(|it| SocketAddr::new(it, port)) {
+            if !self.listeners.include(target).await {
                 targets.push(target);
             }
         }
-        if targets.is_empty() {
-            return Err(prohibited("it is one of the cluster's own listeners"));
+        match targets.is_empty() {
+            true => Err(prohibited("it is one of the cluster's own listeners")),
+            false => Ok(targets),
         }
-        let start = now();
-        let socket = first_to_answer(targets).await;
-        let socket = socket.map_err(|error| NetworkFailure::ConnectionRefused.because(&error))?;
-        Ok((Transport(socket.into()), now() - start))
     }
 
     pub async fn open_addresses(
         &self,
-        tenant: &Name,
+        guest @ (tenant, _): Guest<'_>,
         host: &Host,
     ) -> Result<Vec<IpAddr>, HostFailure> {
         let OutboundConfig { allowed_networks, tenant_networks, .. } = &self.config;
         let opened = || [allowed_networks].into_iter().chain(tenant_networks.get(tenant));
-        let mut found = self.resolve(tenant, host).await?;
+        let mut found = self.resolve(guest, host).await?;
         found.retain(|address| opened().any(|networks| addresses::is_open(*address, networks)));
         found.truncate(ADDRESSES_MAX);
         match found.is_empty() {
@@ -137,16 +164,21 @@ impl Dialer {
         }
     }
 
-    async fn resolve(&self, tenant: &Name, host: &Host) -> Result<Vec<IpAddr>, HostFailure> {
+    async fn resolve(
+        &self,
+        (tenant, fence): Guest<'_>,
+        host: &Host,
+    ) -> Result<Vec<IpAddr>, HostFailure> {
         let target = match host {
             Host::Address(address) => return Ok(vec![*address]),
             Host::Name(name) => (name.clone(), 0),
         };
         let claim = self.lookups.acquire(Some(tenant.clone()), 1, now()).await;
-        let lookup = self.resolvers.run(move || {
+        let look_up = move || {
             let _until_the_thread_is_free = claim;
             target.to_socket_addrs().map(|found| found.map(|it| it.ip()).collect())
-        });
+        };
+        let lookup = fence.guard(async { self.resolvers.run(look_up).await });
         lookup.await.map_err(|error| NetworkFailure::NameUnknown.because(&error))
     }
 }
@@ -156,14 +188,14 @@ fn prohibited(why: &str) -> HostFailure {
 }
 
 /// The second attempt is in the other address family, in case the first has no working route.
-async fn first_to_answer(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+async fn first_to_answer(mut addresses: Vec<SocketAddr>, fence: &Fence) -> io::Result<TcpStream> {
     if let Some(other) = addresses.iter().position(|it| it.is_ipv4() != addresses[0].is_ipv4()) {
         addresses.swap(1, other);
     }
     let mut rest = addresses.into_iter().take(ATTEMPTS_MAX);
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.extend(rest.next().map(TcpStream::connect));
+        attempts.extend(rest.next().map(|address| fence.guard(TcpStream::connect(address))));
         match tokio::time::timeout(ATTEMPT_DELAY, attempts.next()).await {
             Ok(Some(Ok(socket))) => return socket.set_nodelay(true).map(|()| socket),
             Ok(Some(Err(error))) if attempts.is_empty() && rest.len() == 0 => return Err(error),
@@ -192,6 +224,7 @@ async fn speak_http(
         has_answered: false,
         written,
         socket: Arc::downgrade(&transport.0),
+        begun_requests: 0,
         task,
     })
 }
@@ -202,4 +235,69 @@ fn tls_failure(error: io::Error) -> HostFailure {
         _ => NetworkFailure::Tls,
     };
     failure.because(&error)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+    use torpor_core::config::Bounds;
+    use torpor_core::event::Port;
+    use torpor_model::activation::ActivationId;
+    use torpor_model::host_call::HostCallId;
+    use torpor_state::map::{Member, NodeId};
+
+    use super::*;
+    use crate::driver::{OpenEnd, inputs};
+    use crate::responses::Room;
+
+    /// No core gives it a later one.
+    fn fence_at(until: Instant) -> (OpenEnd, Fence) {
+        let (inputs, _) = inputs(&Bounds::new(1, 1), 1, &Room::new(1 << 20, usize::MAX), 1 << 20);
+        let end =
+            inputs.open_end(Port::Server(HostCallId { activation: ActivationId(1), number: 0 }));
+        end.0.reader(|it| it.begin_outbound(Default::default(), None, until));
+        let fence = Fence(end.0.clone());
+        (end, fence)
+    }
+
+    #[tokio::test]
+    async fn nothing_is_dialled_written_or_ended_after_its_fence() {
+        let ((_open, open), (_passed, passed)) = (fence_at(Instant::NEVER), fence_at(now()));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let target = vec![listener.local_addr().unwrap()];
+        assert!(first_to_answer(target.clone(), &passed).now_or_never().is_none());
+
+        let mut transport = Transport::new(first_to_answer(target, &open).await.unwrap(), open);
+        transport.write_all(b"in time").await.unwrap();
+        *transport.fence() = passed;
+        assert!(transport.write_all(b", and late").now_or_never().is_none());
+        assert!(transport.shutdown().now_or_never().is_none());
+        drop(transport);
+        let mut first_connection = String::new();
+        listener.accept().unwrap().0.read_to_string(&mut first_connection).unwrap();
+        assert_eq!(first_connection, "in time");
+    }
+
+    /// It only chooses, and dials nothing.
+    #[tokio::test]
+    async fn a_members_listeners_are_closed_at_a_public_address_too() {
+        let config = OutboundConfig { own_ports: [3001].into(), ..OutboundConfig::default() };
+        let (dialer, public) = (Dialer::new(&config).unwrap(), IpAddr::from([11, 0, 0, 1]));
+        assert!(addresses::is_open(public, &[]));
+        let (name, peer) = ("n".parse().unwrap(), format!("{public}:3002"));
+        dialer.listeners.follow(&[Member { id: NodeId(1), name, zone: String::new(), peer }]);
+        let judge = async {
+            for (port, is_open) in [(3001, false), (3002, false), (443, true)] {
+                assert_eq!(dialer.targets(vec![public], port).await.is_ok(), is_open, "{port}");
+            }
+        };
+        tokio::select! {
+            () = dialer.watch_listeners() => unreachable!(),
+            () = judge => {}
+        }
+    }
 }

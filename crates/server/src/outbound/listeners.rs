@@ -1,11 +1,10 @@
-//! The cluster's own listeners, which stay closed to guests when a network around them is opened.
+//! The cluster's own listeners, which stay closed to guests at any address.
 //!
 //! They trust some clients by their addresses, and a guest's connection comes from its node's. The map
 //! has only peer addresses, so other members are taken to use this node's ports, or those of `closed_ports`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -62,9 +61,10 @@ impl Listeners {
     pub async fn include(&self, address: SocketAddr) -> bool {
         let (ip, port) = (destination(address.ip()), address.port());
         let is_closed = self.ports.contains(&port);
-        let is_here = is_local(ip);
         let mut resolved = self.resolved.subscribe();
         let peers = resolved.wait_for(Option::is_some).await.expect("its sender is here");
+        let may_listen = is_closed || peers.iter().flatten().any(|peer| peer.port() == port);
+        let is_here = may_listen && is_local(ip);
         let is_member = |peer: &SocketAddr| peer.ip() == ip || is_here && peer.ip().is_loopback();
         let mut members = peers.iter().flatten().filter(|peer| is_member(peer));
         is_closed && is_here || members.any(|peer| is_closed || peer.port() == port)
@@ -73,8 +73,10 @@ impl Listeners {
 
 /// Whether this machine has the address. In doubt, it has.
 fn is_local(ip: IpAddr) -> bool {
+    // A trial `bind` would not do: with `ip_nonlocal_bind`, every address takes one.
     ip.is_loopback()
-        || !UdpSocket::bind((ip, 0)).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable)
+        || ip.is_unspecified()
+        || if_addrs::get_if_addrs().ok().is_none_or(|own| own.iter().any(|it| it.ip() == ip))
 }
 
 #[cfg(test)]

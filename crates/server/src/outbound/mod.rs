@@ -5,6 +5,7 @@
 mod addresses;
 mod client;
 mod dial;
+mod fence;
 mod idle;
 mod listeners;
 mod socket;
@@ -89,10 +90,8 @@ impl Outbound {
                 swept.client.idle().sweep(torpor_cell::now());
             }
         });
-        if config.opens_networks() {
-            let shared = shared.clone();
-            runtime.spawn(async move { shared.client.dialer.watch_listeners().await });
-        }
+        let watched = shared.clone();
+        runtime.spawn(async move { watched.client.dialer.watch_listeners().await });
         Ok(Outbound { runtime: Some(runtime), shared })
     }
 
@@ -110,12 +109,8 @@ impl Outbound {
                 Egress::Request(it) => client.send(guest, tenant, it, valid_until).await,
                 Egress::Socket(it) => client.use_socket(guest, tenant, it, valid_until).await,
             };
-            let event = match result.transpose() {
-                Some(result) => Event::Outbound { id, result },
-                None => Event::OutboundFenced(id),
-            };
             shared.tasks().remove(&id);
-            shared.inputs.post(event);
+            shared.inputs.post(Event::Outbound { id, result });
         });
         tasks.insert(id, task.abort_handle());
     }

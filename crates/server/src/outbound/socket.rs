@@ -1,28 +1,23 @@
 //! A guest's TCP connection. The node holds the socket, and each direction is a stream.
 //!
-//! Each write to the socket is checked against a fence. A connection that its guest has not closed ends
-//! with a reset, so the kernel drops what it has not sent, and the server sees no clean end.
+//! A connection that its guest has not closed ends with a reset.
 
 use std::future::poll_fn;
 use std::io;
-use std::net::Shutdown;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use socket2::SockRef;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
 use torpor_cell::now;
-use torpor_core::event::{Event, Port};
+use torpor_core::event::Event;
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_model::call::Headers;
 use torpor_model::host_call::{HostCallId, HostReply};
-use torpor_model::stream::{PIECE_BYTES_MAX, Piece, Reader, Writer};
-use torpor_model::{Instant, Name, Problem};
+use torpor_model::stream::{Piece, Reader, Writer};
+use torpor_model::{Name, Problem};
 
 use super::stream::{Coupling, both_ways};
-use super::transport::{GentleClose, Transport, unless_blocked};
+use super::transport::{GentleClose, Transport};
 use crate::driver::{End, Inputs};
 
 /// Tells the guest that it is connected, and returns once both directions have ended.
@@ -30,25 +25,23 @@ pub(super) async fn relay(
     (transport, permit): (Transport, Arc<Permit>),
     (id, inputs): (HostCallId, &Inputs),
     (tenant, budget): (&Name, &Budget),
-    fence: Instant,
+    end: &End,
 ) -> io::Result<()> {
-    SockRef::from(&*transport.0).set_linger(Some(Duration::ZERO))?;
-    let end = inputs.open_end(Port::Server(id));
-    end.0.reader(|it| it.begin_outbound(Bytes::new(), None, fence));
+    transport.reset_at_close(true)?;
     inputs.post(Event::Outbound { id, result: Ok(HostReply::Connected) });
-    let (relay, mut _close) = (Relay { socket: &transport.0, end: &end.0, tenant, budget }, None);
+    let (relay, mut _close) = (Relay { transport: &transport, end, tenant, budget }, None);
     let upload = async {
         relay.upload().await?;
         transport.delivered(true).await?;
         _close = Some(GentleClose::new(transport.clone(), permit));
-        end.0.reader(Reader::confirm_end);
+        end.reader(Reader::confirm_end);
         Ok(())
     };
-    both_ways(&end.0, upload, relay.download(), Coupling::Apart).await
+    both_ways(end, upload, relay.download(), Coupling::Apart).await
 }
 
 struct Relay<'a> {
-    socket: &'a TcpStream,
+    transport: &'a Transport,
     end: &'a End,
     tenant: &'a Name,
     budget: &'a Budget,
@@ -59,32 +52,23 @@ impl Relay<'_> {
         let mut window = self.budget.open(Some(self.tenant.clone()));
         let mut read =
             |it: &mut Reader| it.read(now(), |bytes| window.try_grow_to(bytes, Limit::Share));
-        while let Piece::Data(mut bytes) = poll_fn(|it| self.poll_reader(it, &mut read)).await? {
-            while !bytes.is_empty() {
-                self.socket.writable().await?;
-                poll_fn(|context| self.poll_reader(context, |it| it.check_fence(now()))).await?;
-                bytes.advance(unless_blocked(self.socket.try_write(&bytes))?.unwrap_or(0));
-            }
+        let mut transport = self.transport.clone();
+        while let Piece::Data(bytes) = poll_fn(|it| self.poll_reader(it, &mut read)).await? {
+            transport.write_all(&bytes).await?;
         }
-        let socket = SockRef::from(self.socket);
-        socket.set_linger(None)?;
-        socket.shutdown(Shutdown::Write)
+        transport.shutdown().await?;
+        transport.reset_at_close(false)
     }
 
     /// Reads from the server only while the guest has given credit.
     async fn download(&self) -> io::Result<Headers> {
         loop {
             self.end.writer_is(Writer::has_credit).await;
-            self.socket.readable().await?;
-            let mut bytes = Vec::with_capacity(PIECE_BYTES_MAX);
-            match unless_blocked(self.socket.try_read_buf(&mut bytes))? {
-                None => {}
-                Some(0) => return Ok(Headers::default()),
-                Some(_) => {
-                    bytes.shrink_to_fit();
-                    self.end.write(bytes.into(), self.tenant, self.budget).await;
-                }
+            let bytes = self.transport.read_piece().await?;
+            if bytes.is_empty() {
+                return Ok(Headers::default());
             }
+            self.end.write(bytes.into(), self.tenant, self.budget).await;
         }
     }
 

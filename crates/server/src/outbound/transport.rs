@@ -1,4 +1,4 @@
-//! A TCP connection to a guest's server, under HTTP or by itself.
+//! A TCP connection to a guest's server, under HTTP or by itself. Each write to it, and its end, passes a fence here.
 //!
 //! The kernel takes megabytes that the server has yet to get, and drops them at a reset. So bytes count as
 //! delivered only once they are acknowledged.
@@ -7,7 +7,7 @@ use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -16,7 +16,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use torpor_fair::Permit;
-use torpor_model::stream::LINGER_MAX;
+use torpor_model::stream::{LINGER_MAX, PIECE_BYTES_MAX};
+
+use super::fence::Fence;
 
 /// The kernel wakes nobody at an acknowledgment, so it is asked after pauses that double.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
@@ -24,17 +26,56 @@ const PAUSE_MAX: Duration = Duration::from_millis(32);
 
 /// The socket is closed with the last clone.
 #[derive(Clone)]
-pub(super) struct Transport(pub Arc<TcpStream>);
+pub(super) struct Transport(pub Arc<Socket>);
+
+pub(super) struct Socket {
+    stream: TcpStream,
+    /// That of the last request which took it.
+    fence: Mutex<Fence>,
+}
 
 impl Transport {
+    pub fn new(stream: TcpStream, fence: Fence) -> Transport {
+        Transport(Arc::new(Socket { stream, fence: fence.into() }))
+    }
+
+    pub fn fence(&self) -> MutexGuard<'_, Fence> {
+        self.0.fence.lock().expect("a panic ends the process")
+    }
+
+    /// A check can take a turn of the core, so it holds no lock.
+    fn poll_fence(&self, context: &Context) -> Poll<io::Result<()>> {
+        let fence = self.fence().clone();
+        fence.poll_open(context)
+    }
+
+    /// With a reset the kernel drops what it has not sent, and the server sees no clean end.
+    pub fn reset_at_close(&self, resets: bool) -> io::Result<()> {
+        SockRef::from(&self.0.stream).set_linger(resets.then_some(Duration::ZERO))
+    }
+
+    /// Takes memory only once something has come. Empty at the end.
+    pub async fn read_piece(&self) -> io::Result<Vec<u8>> {
+        loop {
+            self.0.stream.readable().await?;
+            let mut bytes = Vec::with_capacity(PIECE_BYTES_MAX);
+            if unless_blocked(self.0.stream.try_read_buf(&mut bytes))?.is_some() {
+                bytes.shrink_to_fit();
+                return Ok(bytes);
+            }
+        }
+    }
+
     /// Waits until the server's machine has all that was written. Fails if it never will.
     pub async fn delivered(&self, is_shut_down: bool) -> io::Result<()> {
         let mut pause = FIRST_PAUSE;
         loop {
             // Linux reports a reset only once, and this leaves that report to the reader.
-            let peer = self.0.peer_addr();
+            let peer = self.0.stream.peer_addr();
             // A FIN counts as one byte, and a server that has closed need not acknowledge it.
-            if torpor_cell::unacknowledged_bytes(self.0.as_fd())? <= usize::from(is_shut_down) {
+            if torpor_cell::unacknowledged_bytes(self.0.stream.as_fd())?
+                <= usize::from(is_shut_down)
+            {
                 return Ok(());
             }
             peer.or(Err(io::ErrorKind::ConnectionReset))?;
@@ -63,7 +104,7 @@ impl GentleClose {
 impl Drop for GentleClose {
     fn drop(&mut self) {
         let Some((mut transport, permit)) = self.0.take() else { return };
-        let is_open = SockRef::from(&*transport.0).shutdown(Shutdown::Write).is_ok();
+        let is_open = SockRef::from(&transport.0.stream).shutdown(Shutdown::Write).is_ok();
         if let (true, Ok(runtime)) = (is_open, Handle::try_current()) {
             runtime.spawn(async move {
                 let (_until_closed, mut nowhere) = (permit, tokio::io::sink());
@@ -74,7 +115,7 @@ impl Drop for GentleClose {
     }
 }
 
-pub(super) fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
         result => result.map(Some),
@@ -88,8 +129,8 @@ impl AsyncRead for Transport {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.poll_read_ready(context))?;
-            if unless_blocked(self.0.try_read_buf(buffer))?.is_some() {
+            ready!(self.0.stream.poll_read_ready(context))?;
+            if unless_blocked(self.0.stream.try_read_buf(buffer))?.is_some() {
                 return Poll::Ready(Ok(()));
             }
         }
@@ -111,8 +152,9 @@ impl AsyncWrite for Transport {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            if let Some(bytes) = unless_blocked(self.0.try_write_vectored(slices))? {
+            ready!(self.0.stream.poll_write_ready(context))?;
+            ready!(self.poll_fence(context))?;
+            if let Some(bytes) = unless_blocked(self.0.stream.try_write_vectored(slices))? {
                 return Poll::Ready(Ok(bytes));
             }
         }
@@ -126,7 +168,8 @@ impl AsyncWrite for Transport {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(SockRef::from(&*self.0).shutdown(Shutdown::Write))
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_fence(context))?;
+        Poll::Ready(SockRef::from(&self.0.stream).shutdown(Shutdown::Write))
     }
 }

@@ -9,6 +9,7 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::tenant::{Quota, QuotaChanges};
 use torpor_model::{Code, Instant, Name, ServiceId};
 use torpor_state::TenantAction;
+use torpor_state::map::NodeId;
 
 use super::tenants::act;
 use crate::dice::{ms, secs};
@@ -163,7 +164,16 @@ impl World {
     }
 
     pub fn set_quotas(&mut self, tenant: Name, quotas: QuotaChanges) -> Script {
-        self.ask(None, &put(tenant, quotas))?.map(drop).map_err(|it| failure("NoProgress", it))
+        self.set_quotas_at(None, tenant, quotas)
+    }
+
+    pub fn set_quotas_at(
+        &mut self,
+        entry: Option<NodeId>,
+        tenant: Name,
+        quotas: QuotaChanges,
+    ) -> Script {
+        self.ask(entry, &put(tenant, quotas))?.map(drop).map_err(|it| failure("NoProgress", it))
     }
 
     /// The trail has the service's newest change, and no call is billed twice, or for a replay.

@@ -62,10 +62,16 @@ impl World {
     }
 
     /// Its node writes this to a server, which is an effect of its guest.
-    pub fn observe_uploaded_piece(&mut self, upload: u64, node: NodeId, piece: &Piece) {
+    pub fn observe_uploaded_piece(
+        &mut self,
+        upload: u64,
+        node: NodeId,
+        piece: &Piece,
+        came: Instant,
+    ) {
         self.observe_piece(upload, node, piece);
         let call = self.watched(upload).uploader.expect("it is an upload");
-        let checked = self.last_check(node, Instant(0), self.now - longest(CHECK_LASTS));
+        let checked = self.last_check(node, came, self.now - longest(CHECK_LASTS));
         if self.watched(call).is_broken && checked == self.now {
             self.fail("ActedAfterFailure", format_args!("stream {call} went on uploading"));
         }

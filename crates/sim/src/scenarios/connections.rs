@@ -10,7 +10,9 @@ use super::streams::{EVENTS, draft, give_uploads_up, lose_holders, settle};
 use super::{measure, succeeded};
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
-use crate::streams::Behaviour;
+use crate::faults::Fault;
+use crate::network::Barrier;
+use crate::streams::{Behaviour, Writing};
 use crate::world::{Script, World};
 
 pub fn play(world: &mut World) -> Script {
@@ -20,7 +22,30 @@ pub fn play(world: &mut World) -> Script {
     world.nodes().try_for_each(|node| world.call_until_success(node, &service))?;
     give_uploads_up(world, &service, Behaviour::Connects(EVENTS))?;
     dial_what_another_looked_up(world, &service)?;
-    give_up_while_dialling(world, &service)
+    give_up_while_dialling(world, &service)?;
+    write_after_pause(world, &service)
+}
+
+/// Guests write again after a pause that their holder's clock has missed, and in which their calls have failed.
+fn write_after_pause(world: &mut World, service: &ServiceId) -> Script {
+    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
+    let entry = world.nodes().find(|it| !replicas.contains(it)).expect("the cluster is large");
+    world.call_until_success(entry, service)?;
+    let talker = Behaviour::Connects(Writing { pause: ms(300), ..EVENTS });
+    let open = [(); 12].map(|()| {
+        world.run_for(ms(25));
+        (world.open_stream(entry, draft(service, talker.clone())), entry)
+    });
+    let lead_in = world.dice.between(secs(1), secs(2));
+    world.run_for(lead_in);
+    let holder = world.wait_for("a guest", LEASE, |it| it.holder_of_stream(open[0].0))?;
+    world.strike(Fault::HiddenPause, holder, 2 * LEASE);
+    let (from, to) = (world.nodes().collect(), [holder].into());
+    world.raise(
+        Barrier { from, to, both_ways: false, lane: None, holds: true },
+        2 * LEASE + ms(300),
+    );
+    settle(world, open.into())
 }
 
 fn dial(world: &mut World, entry: NodeId, service: &ServiceId, host: &str) -> u64 {

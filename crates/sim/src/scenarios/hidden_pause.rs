@@ -70,7 +70,13 @@ pub fn play(world: &mut World) -> Script {
         settle(world)?;
     }
     world.setup.workload.scheduled_percent = 0;
-    for scene in [keys::stale_claims, ages::fresh_calls, ages::calls_in_edge, keys::stale_replays] {
+    for scene in [
+        keys::stale_claims,
+        ages::fresh_calls,
+        ages::calls_in_edge,
+        keys::stale_replays,
+        keys::lifted_quota,
+    ] {
         scene(world, &service)?;
         settle(world)?;
     }

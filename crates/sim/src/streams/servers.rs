@@ -1,5 +1,6 @@
 //! A server that takes a guest's upload over HTTP or plain TCP, together with its node's outbound connection.
 
+use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ const READ_PAUSE: Duration = ms(220);
 pub(super) struct Server {
     upload: u64,
     duplex: Duplex,
+    /// When each frame came that has yet to be written.
+    arrivals: VecDeque<Instant>,
     is_resting: bool,
     is_socket: bool,
 }
@@ -40,7 +43,7 @@ impl World {
         fence: Instant,
     ) {
         if self.clock(node) >= fence {
-            return self.tell(node, Event::OutboundFenced(id));
+            return self.ask_for_fence(node, id, it);
         }
         let (is_socket, mut duplex) = (matches!(it, Egress::Socket(_)), Duplex::default());
         let mut answer = |reply| self.tell(node, Event::Outbound { id, result: Ok(reply) });
@@ -54,21 +57,33 @@ impl World {
                 Default::default()
             }
         };
+        let arrivals = VecDeque::from_iter((!first.is_empty()).then_some(Instant(0)));
         duplex.reader.begin_outbound(first, None, fence);
         let boot = self.process(node).node.incarnation();
         self.streaming
             .servers
-            .insert((boot, id), Server { upload, duplex, is_resting: false, is_socket });
+            .insert((boot, id), Server { upload, duplex, arrivals, is_resting: false, is_socket });
         self.serve(node, id, |_| {});
     }
 
     pub fn pass_to_server(&mut self, node: NodeId, id: HostCallId, frame: Frame) {
-        self.serve(node, id, |server| server.duplex.receive(frame));
+        let boot = self.process(node).node.incarnation();
+        if let Frame::Fence(until) = frame
+            && let Some(it) = self.clients.host_calls.fenced.remove(&(boot, id))
+        {
+            return self.resume_outbound(node, id, it, until.0);
+        }
+        let arrival = frame.is_ordered().then_some(self.now);
+        self.serve(node, id, |server| {
+            server.arrivals.extend(arrival);
+            server.duplex.receive(frame)
+        });
     }
 
     pub fn disconnect_server(&mut self, node: NodeId, id: HostCallId) {
         let boot = self.process(node).node.incarnation();
         self.streaming.servers.remove(&(boot, id));
+        self.clients.host_calls.fenced.remove(&(boot, id));
     }
 
     fn rest_server(&mut self, node: NodeId, id: HostCallId) {
@@ -92,7 +107,8 @@ impl World {
             self.give(node, Input::Frame(Port::Server(id), frame));
         }
         if let Poll::Ready(Ok(piece)) = &read {
-            self.observe_uploaded_piece(server.upload, node, piece);
+            let came = server.arrivals.pop_front().expect("it has come");
+            self.observe_uploaded_piece(server.upload, node, piece, came);
         }
         let result = match read {
             Poll::Pending => {

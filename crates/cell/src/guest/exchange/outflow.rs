@@ -86,6 +86,9 @@ impl Outflow {
                     headers.push(CONTENT_LENGTH.as_str(), bytes.to_string());
                 }
             }
+            Head::Held(Response { headers, .. }, _) if bytes == 0 => {
+                headers.retain(|name| name != CONTENT_LENGTH)
+            }
             _ => {}
         }
         self.stream.end(Ok(trailers));
@@ -111,11 +114,14 @@ impl Outflow {
     pub fn release(&self) -> Option<Response> {
         let head = &mut *self.head();
         let Head::Held(response, _) = head else { return None };
-        let body = self.stream.writer(|it| it.take(FREE_BYTES));
         // A redirect or an error may still end empty, whatever length it has declared.
-        if response.status >= 300 && body.is_empty() {
-            response.headers.retain(|name| name != CONTENT_LENGTH);
+        if response.status >= 300
+            && torpor_http::headers::declared_length(&response.headers) > Some(0)
+            && self.stream.writer(|it| it.unsent_bytes()) == 0
+        {
+            return None;
         }
+        let body = self.stream.writer(|it| it.take(FREE_BYTES));
         let response = Response { body, ..response.clone() };
         *head = Head::Sent;
         self.stream.connect(self.activation.into());

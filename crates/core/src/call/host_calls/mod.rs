@@ -61,8 +61,6 @@ struct Pending {
     tried: Option<Instant>,
     /// Its answer is a stream, and has begun.
     has_head: bool,
-    /// The head of its outbound request is written, so a later fence is for the body.
-    is_in_body: bool,
     credits: Credits,
 }
 
@@ -72,11 +70,8 @@ enum Work {
     Read,
     /// Holds the operation until it is sent.
     Write(Option<Box<Access>>),
-    /// Holds the request, lookup or connection until it is answered, as it may come back unsent.
-    Outbound {
-        outbound: Box<Egress>,
-        requested: Instant,
-    },
+    /// A request, a lookup or a connection.
+    Outbound(Box<Egress>),
     /// Holds the call until it is made. A callee with a key inherits no lease.
     Service {
         request: RequestId,
@@ -132,7 +127,6 @@ impl HostCalls {
                         waits: false,
                         tried: None,
                         has_head: false,
-                        is_in_body: false,
                         credits: Credits::default(),
                     },
                     cells,
@@ -167,11 +161,9 @@ impl HostCalls {
         Ok(match call {
             HostCall::Outbound(mut outbound) => {
                 service::pass_trace(&pinned.accepted.call.request, &mut outbound.request);
-                Work::Outbound { outbound: Box::new(Egress::Request(outbound)), requested: io.now }
+                Work::Outbound(Box::new(Egress::Request(outbound)))
             }
-            HostCall::Socket(call) => {
-                Work::Outbound { outbound: Box::new(Egress::Socket(call)), requested: io.now }
-            }
+            HostCall::Socket(call) => Work::Outbound(Box::new(Egress::Socket(call))),
             HostCall::Service(call) => {
                 let (request, mut call) = service::prepare(call, pinned, io)?;
                 self.nested.insert(request, id);
@@ -397,7 +389,7 @@ impl HostCalls {
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
         let Some(pending) = self.pending.get_mut(id) else { return };
         if let Ok(HostReply::Addresses(addresses)) = &result
-            && let Work::Outbound { outbound, .. } = &pending.work
+            && let Work::Outbound(outbound) = &pending.work
             && let Egress::Socket(SocketCall::Lookup(name)) = &**outbound
         {
             let first = (pending.host, Resolved::default());
@@ -440,7 +432,7 @@ impl HostCalls {
     pub fn abandon(&mut self, id: HostCallId, io: &mut Io) {
         let is_request = |it: &Pending| match &it.work {
             Work::Withheld(call) => !matches!(**call, HostCall::KeyValue(_)),
-            work => matches!(work, Work::Outbound { .. } | Work::Service { .. }),
+            work => matches!(work, Work::Outbound(_) | Work::Service { .. }),
         };
         if self.pending.get(id).is_some_and(is_request) {
             let mut pending = self.pending.remove(id).expect("just found");
@@ -470,7 +462,7 @@ impl HostCalls {
 
     fn call_off(&mut self, id: HostCallId, work: Work, io: &mut Io) {
         match work {
-            Work::Outbound { .. } => stream::abort(id, io),
+            Work::Outbound(_) => stream::abort(id, io),
             Work::Service { request, doubt, .. } => {
                 doubt.iter().for_each(|doubt| doubt.cancel(io));
                 self.nested.remove(&request);
@@ -497,15 +489,18 @@ impl Pending {
     /// a check of the clock.
     fn is_checked(&mut self, id: HostCallId, io: &mut Io) -> bool {
         use Work::{Outbound, Service};
-        !matches!(self.work, Outbound { .. } | Service { keyed: true, call: Some(_), .. })
-            || io.is_checked(*self.tried.get_or_insert(io.now), Waiter::HostCall(id))
+        let is_lax = self.fence > Instant(0) && io.planted(Bug::CheckCoversLaterWrites);
+        let asked = if is_lax { io.now - CHECK_LASTS } else { io.now };
+        !matches!(self.work, Outbound(_) | Service { keyed: true, call: Some(_), .. })
+            || io.is_checked(*self.tried.get_or_insert(asked), Waiter::HostCall(id))
             || io.planted(Bug::UncheckedRequest)
     }
 
     /// Sends the effect on its way, or lets the one that is under way go on until `fence`. Returns when
     /// to do that again. An outbound request and a callee say so themselves when they need it.
     fn act(&mut self, id: HostCallId, fence: Instant, pinned: &PinnedCall, io: &mut Io) -> Instant {
-        if std::mem::replace(&mut self.fence, fence) > Instant(0) {
+        let is_under_way = std::mem::replace(&mut self.fence, fence) > Instant(0);
+        if is_under_way {
             io.note(Note::EffectRefenced, None);
         }
         match &mut self.work {
@@ -520,10 +515,9 @@ impl Pending {
                 }
                 return fence;
             }
-            Work::Outbound { .. } if self.is_in_body => stream::fence_body(id, fence, io),
-            Work::Outbound { outbound, requested } => {
-                // A slow connection is kept for a second try. That gets longer, in case it must connect too.
-                let valid_until = fence.min(io.now + CHECK_LASTS.max(2 * (io.now - *requested)));
+            Work::Outbound(_) if is_under_way => stream::refence_outbound(id, fence, io),
+            Work::Outbound(outbound) => {
+                let valid_until = fence.min(io.now + CHECK_LASTS);
                 let is_unfenced =
                     matches!(**outbound, Egress::Socket(_)) && io.planted(Bug::UnfencedConnection);
                 let valid_until =
@@ -552,7 +546,7 @@ impl Pending {
             Work::Write(_) | Work::Service { keyed: false, .. } | Work::Abandoned => self.fence,
             Work::Withheld(_)
             | Work::Read
-            | Work::Outbound { .. }
+            | Work::Outbound(_)
             | Work::Service { keyed: true, .. } => Instant(0),
         }
     }

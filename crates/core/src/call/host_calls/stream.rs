@@ -11,7 +11,6 @@ use crate::call::{Cells, Entry, stream};
 use crate::config::CHECK_LASTS;
 use crate::event::{Effect, Port};
 use crate::io::Io;
-use crate::shard::lease::RouteLeases;
 
 impl HostCalls {
     pub fn pass_from_guest(
@@ -26,26 +25,10 @@ impl HostCalls {
             return cells.distrust(*host, io);
         }
         match work {
-            Work::Outbound { .. } => io.effects.push(Effect::Frame(Port::Server(id), frame)),
+            Work::Outbound(_) => io.effects.push(Effect::Frame(Port::Server(id), frame)),
             // A guest listens from the start, and so misses no last frame.
             Work::Service { request, .. } => _ = entry.pass_to_holder(*request, frame, io),
             _ => {}
-        }
-    }
-
-    /// The body of an outbound request waits for a later fence.
-    pub fn refence_body(
-        &mut self,
-        id: HostCallId,
-        cells: &mut Cells,
-        leases: &RouteLeases,
-        io: &mut Io,
-    ) {
-        if let Some(Pending { work: Work::Outbound { .. }, is_in_body, .. }) =
-            self.pending.get_mut(id)
-        {
-            *is_in_body = true;
-            self.refence(id, cells, leases, io);
         }
     }
 
@@ -58,7 +41,7 @@ impl HostCalls {
     }
 }
 
-pub(super) fn fence_body(id: HostCallId, fence: Instant, io: &mut Io) {
+pub(super) fn refence_outbound(id: HostCallId, fence: Instant, io: &mut Io) {
     let until = match io.planted(Bug::EndlessUploadFence) {
         false => fence.min(io.now + CHECK_LASTS),
         true => Instant::NEVER,

@@ -19,7 +19,7 @@ use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 use super::habits::{Habit, is_bulky};
 use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN, Stage, recorded_of, unavailable};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
-use crate::config::{Bounds, LEASE};
+use crate::config::{Bounds, CHECK_LASTS, LEASE};
 use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
@@ -151,12 +151,17 @@ impl Keyed {
         claimant.since = io.now;
         io.claims.hold(call.claim(), call.ledger, io.now + LEASE);
         let mut begin = claimant.begin.clone();
-        let fence = call.lease_ends(leases, io.now);
+        let mut fence = call.lease_ends(leases, io.now);
         if let (Run::Ended(ended), Some(_)) = (&claimant.run, fence)
             && !is_bulky(&ended.reply)
+            && !(ended.is_over_quota() && claimant.is_repeat)
             && !(call.doubts_callees(io)
                 && matches!(&ended.reply.outcome, Outcome::Problem(it) if it.executed == Executed::No))
         {
+            // If that is too short, the repeat goes without the refusal, and brings word of any pause.
+            if ended.is_over_quota() {
+                fence = fence.min(Some(io.now + CHECK_LASTS));
+            }
             begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
@@ -194,6 +199,12 @@ impl Keyed {
                 return self.finish(call, problem.into(), Guard::None, io);
             }
             (Run::Running, Some(_)) => io.signal(Signal::Confirm(call.id, call.answered_at)),
+            (Run::Ended(ended), _)
+                if ended.is_over_quota()
+                    && io.peers.clock.was_misled(call.arrival.received, call.arrival.received) =>
+            {
+                return self.finish(call, unavailable().into(), Guard::None, io);
+            }
             (Run::Ended(ended), Some(lease_ends)) => {
                 io.signal(Signal::Confirm(call.id, call.answered_at));
                 let valid_until = ended.valid_until.max(lease_ends);

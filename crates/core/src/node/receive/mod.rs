@@ -33,9 +33,7 @@ impl Node {
         if received.leaders_changed {
             self.io.resend_rpcs();
         }
-        if received.checked {
-            self.retry_waiters();
-        }
+        self.is_checked_further |= received.checked;
         self.io.compare_maps(from);
         if may_have_status {
             self.compare_orders(from);

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use torpor_check::history::Call;
 use torpor_core::config::LEASE;
 use torpor_core::control::{ControlRequest, TenantRequest};
-use torpor_model::ServiceId;
-use torpor_model::tenant::TenantState;
+use torpor_model::tenant::{Quota, TenantState};
+use torpor_model::{Code, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::{GUESTS, any_replica, call, pause, roll_out, to};
@@ -48,6 +49,33 @@ pub fn stale_replays(world: &mut World, service: &ServiceId) -> Script {
         return Err(failure("StaleStanding", format_args!("suspended, and yet {call:?}")));
     }
     order(world, TenantState::Active)
+}
+
+/// The node has used up its share of a quota that has been lifted.
+pub fn lifted_quota(world: &mut World, service: &ServiceId) -> Script {
+    let node = any_replica(world, service);
+    let limit = |world: &mut World, calls| {
+        let entry = Some(other_than(world, node));
+        world.set_quotas_at(entry, service.tenant.clone(), [(Quota::ConcurrentCalls, calls)].into())
+    };
+    limit(world, Some(1))?;
+    for _ in 0..GUESTS {
+        call(world, node, to(service, "/sleep/4000"));
+        world.run_for(ms(100));
+    }
+    let drafts = [vec![CallDraft::plain(service); GUESTS], keyed(world, service, "/echo")].concat();
+    send_at_thaw(world, node, &drafts, |world| limit(world, None))?;
+    let sent = world.now;
+    world.run_for(2 * LEASE);
+    let other = other_than(world, node);
+    drafts.into_iter().for_each(|draft| call(world, other, draft));
+    world.wait_for_answers()?;
+    let is_stale = |it: &&Call| {
+        it.start >= sent && it.answer().is_some_and(|it| it.code == Some(Code::QuotaExceeded))
+    };
+    calls(world)
+        .find(is_stale)
+        .map_or(Ok(()), |it| Err(failure("StaleQuota", format_args!("{it:?}"))))
 }
 
 fn keyed(world: &mut World, service: &ServiceId, target: &str) -> Vec<CallDraft> {

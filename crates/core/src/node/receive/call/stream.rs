@@ -21,7 +21,7 @@ impl Node {
                 }
             }
             Port::Server(id) if frame == Frame::AskFence => {
-                self.host_calls.refence_body(id, &mut self.cells, &self.leases, &mut self.io);
+                self.host_calls.refence(id, &mut self.cells, &self.leases, &mut self.io);
             }
             Port::Server(id) => self.host_calls.pass_to_guest(id, frame, &mut self.io.effects),
         }
