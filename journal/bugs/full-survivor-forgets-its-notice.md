@@ -6,7 +6,9 @@
 
 **Cause.** A failed write was logged, and never repeated.
 
-**Fix.** The data folder has a spare of 32 KiB, which is given up for the notice. A copy that still fails is written again each second.
+**Fix.** The data folder has a spare of 32 KiB, into which the notice is then written. A copy that still fails is written again each second.
+
+**First try.** The spare was deleted to make room. A new tester showed that a node which is not root then gets none, as ext4 refills root's reserve. Each retry also wrote the sound copy again.
 
 **Not taken.** Refusing to take part until the notice is stored would stop a recovery on a full disk, which works today.
 

@@ -5,6 +5,7 @@
 //! may have been replaced since.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -24,7 +25,7 @@ use crate::durable::{folder_of, sync_folder, write_durably};
 use crate::log::Throttle;
 
 const FILE: &str = "notices-1.json";
-/// It lies beside that file, and gives its room up to it on a full disk.
+/// It lies beside that file, and becomes it on a full disk.
 const SPARE_EXTENSION: &str = "spare";
 const SPARE_BYTES: usize = 32 << 10;
 /// One by each authority that a folder of secrets can hold.
@@ -187,10 +188,7 @@ fn store(cluster: &Name, known: &Known, paths: &[PathBuf]) -> bool {
     let stored = Stored { checksum: checksum(cluster, &notices), notices };
     let bytes = serde_json::to_vec_pretty(&stored).expect("it encodes");
     let fails = |path: &&PathBuf| {
-        let written = write_durably(path, &bytes).or_else(|cause| {
-            std::fs::remove_file(path.with_extension(SPARE_EXTENSION)).map_err(|_| cause)?;
-            sync_folder(folder_of(path)).and_then(|()| write_durably(path, &bytes))
-        });
+        let written = write_durably(path, &bytes).or_else(|it| use_spare(path, &bytes).or(Err(it)));
         if let Err(cause) = &written
             && FAILURES.passes()
         {
@@ -199,7 +197,19 @@ fn store(cluster: &Name, known: &Known, paths: &[PathBuf]) -> bool {
         }
         written.is_err()
     };
-    paths.iter().filter(fails).count() == 0
+    let is_old = |path: &&PathBuf| !std::fs::read(path).is_ok_and(|it| it == bytes);
+    paths.iter().filter(is_old).filter(fails).count() == 0
+}
+
+/// In place, as blocks that were freed could go to another writer, or to root's reserve.
+fn use_spare(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let spare = path.with_extension(SPARE_EXTENSION);
+    let file = std::fs::File::options().write(true).open(&spare)?;
+    file.write_all_at(bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()?;
+    std::fs::rename(spare, path)?;
+    sync_folder(folder_of(path))
 }
 
 #[cfg(test)]
