@@ -1,0 +1,14 @@
+# A guest's last writes were lost if the server replied to them
+
+**Found by** a tester of earlier reports. A guest wrote 512 KiB and returned. The server got a quarter and a reset. Redis ran 5,167 of 20,000 pipelined commands.
+
+**Cause.** The node confirmed the end once its kernel had the bytes, and closed the socket. The next reply made the kernel reset the connection and drop the rest.
+
+**Fix.** The end is confirmed once all is acknowledged (`outbound/transport.rs`), and replies are discarded meanwhile. After that the node alone keeps the socket until the server closes,
+for up to 5 s, since a server whose reply fails gives up what it has received and not read. A connection that ends sooner is logged.
+
+**Not taken.** Keeping the cell until the server closes would hold it 5 s for each server that does not, and log a loss where there is none.
+
+**Cost.** A cell is held for one more round trip after a last write. The response does not wait.
+
+**Tests.** `sockets::a_server_that_replies_to_each_piece_gets_all_after_the_guest_has_returned`.

@@ -1,0 +1,12 @@
+# A gRPC error to a call with a key came as a plain 200
+
+**Found by** a reviewer of the manual.
+
+**Cause.** Only a stream had a place for trailers. Calls with a key, and small requests with a length, travel whole even to a streaming service.
+
+**Fix.** A whole body's trailers travel among its headers, as `torpor-trailer` (`http/trailers.rs`). So the ledger records and replays them with no new format, and 0.4.0 drops them as it does any `Torpor-*` header.
+They are no part of a key's fingerprint, or a repeat would not match its record from 0.4.0.
+
+**Left as it is.** A service that does not stream sends no trailers, and its log says so.
+
+**Tests.** `trailers::a_call_with_a_key_keeps_its_trailers_both_ways_and_so_does_its_replay`, `a_small_request_with_a_length_keeps_its_trailers`.
