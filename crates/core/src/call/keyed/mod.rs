@@ -221,6 +221,9 @@ impl Keyed {
             expires,
             io,
         );
+        if is_unrun {
+            call.forgo_outcome(io);
+        }
         self.wait(call, io);
     }
 
@@ -260,7 +263,7 @@ impl Keyed {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if self.parked.answered(id, io) {
+        if self.parked.answered(id, &found, io) {
             return;
         }
         let call = self.calls.remove(id).expect("an RPC is cancelled with its call");
@@ -397,7 +400,7 @@ impl Keyed {
                     self.withdraw(call, unavailable(), io);
                     return self.discard_if_over(id, true, io);
                 }
-                io.rpcs.forgo_outcome(rpc);
+                call.forgo_outcome(io);
             }
             Stage::Looking(..) | Stage::Tentative(_) | Stage::Running | Stage::Recording { .. } => {
             }
@@ -448,7 +451,8 @@ impl Keyed {
                     if call.refence(rpc, leases, io) || !is_overdue {
                         self.wait(call, io);
                     } else if is_unrun {
-                        self.parked.insert(call.id, rpc, call.claim(), io);
+                        self.parked.insert(call, rpc, io);
+                        continue;
                     } else {
                         io.claims.release(call.claim());
                         call.cancel_rpc(io);
@@ -519,6 +523,13 @@ impl KeyedCall {
             RpcCaller::Keyed(self.id),
             expires,
         ));
+    }
+
+    /// No client reads the record. But only that can show that a carried result counts.
+    fn forgo_outcome(&self, io: &mut Io) {
+        if self.carried.is_none() {
+            io.rpcs.forgo_outcome(self.rpc.expect("it has asked"));
+        }
     }
 
     fn look(&mut self, io: &mut Io) {

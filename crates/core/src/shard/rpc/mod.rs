@@ -134,7 +134,7 @@ impl Rpcs {
         caller: RpcCaller,
         expires: Instant,
     ) {
-        let (attempts, unchecked, forgoes_outcome) = (None, None, withdrawn(&op).is_some());
+        let (attempts, unchecked, forgoes_outcome) = Default::default();
         self.pending.insert(
             id,
             Pending {

@@ -5,6 +5,7 @@ mod replays;
 use std::time::Duration;
 
 use torpor_check::history::Answer;
+use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::wire::Lane;
 use torpor_model::Executed;
 use torpor_state::map::Hash;
@@ -426,4 +427,29 @@ fn an_idle_cluster_is_not_overloaded_because_a_route_is_slow_to_read() {
         world.run_for(secs(10));
         Ok(())
     });
+}
+
+#[test]
+fn a_run_is_logged_if_its_claim_recorded_it_and_the_answer_was_lost() {
+    for (bytes, cut) in [4000, 12_000].into_iter().flat_map(|it| [(it, secs(4)), (it, STALL)]) {
+        run(10, |world| {
+            let (service, holder, ledger) = far_ledger(world)?;
+            let first = CallDraft { target: "/echo".into(), ..writer(world, &service, ledger) };
+            answer(world, holder, &first)?;
+            let (from, to) =
+                (world.map.replicas(ledger).iter().copied().collect(), [holder].into());
+            world.raise(Barrier { from, to, both_ways: false, lane: None, holds: false }, cut);
+            let target = format!("/bytes/{bytes}/logs");
+            let draft = CallDraft { target, ..writer(world, &service, ledger) };
+            assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Undecided);
+            world.run_for(cut + secs(10));
+            assert!(answer(world, holder, &draft)?.replayed);
+            let logs = ControlRequest::Logs { service, after: None, limit: 9, for_operator: true };
+            let Ok(ControlReply::Logs(page)) = world.ask(Some(holder), &logs)? else {
+                panic!("no logs")
+            };
+            assert_eq!(page.items.len(), 1, "{bytes} bytes, after {cut:?}");
+            Ok(())
+        });
+    }
 }
