@@ -250,3 +250,20 @@ fn a_write_to_a_request_that_is_denied_ends() {
         assert_eq!(answer.body, "Err(ErrorCode::HttpRequestDenied)", "{guest}");
     }
 }
+
+#[test]
+fn each_piece_gives_a_callee_the_whole_timeout_anew() {
+    let cluster = Cluster::start(1);
+    let settings = format!("streaming = true\nlimits.timeout = '24s'\n{CALLEES}");
+    for service in ["caller", "p3"] {
+        cluster.deploy(service, "guests/flow_p3.wasm", &settings);
+    }
+    let ask = cluster.call(0, "caller", "/relay/p3.torpor.internal/echo").method("POST");
+    let mut flow = Flow::admitted(&ask, |_| {});
+    // The first pause is under an eighth of the timeout, and the two together are over it.
+    for pause_ms in [2700, 21_700] {
+        std::thread::sleep(std::time::Duration::from_millis(pause_ms));
+        flow.write("word");
+        flow.expect("word");
+    }
+}

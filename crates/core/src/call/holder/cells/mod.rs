@@ -65,6 +65,8 @@ pub(crate) struct Cells {
     tentative: TentativeRuns,
     callers: Callers,
     open_streams: OpenStreams,
+    /// Streams whose deadlines have moved in this tick, while those of their callees have not.
+    pub unextended: BTreeSet<ActivationId>,
     files: FileCalls,
     pressure: Pressure,
     progress: Progress,
@@ -109,6 +111,7 @@ impl Cells {
             tentative: TentativeRuns::default(),
             callers: Callers::default(),
             open_streams: OpenStreams::new(bounds),
+            unextended: BTreeSet::new(),
             files: FileCalls::default(),
             pressure: Pressure::default(),
             progress: Progress::default(),

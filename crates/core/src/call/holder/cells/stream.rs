@@ -6,6 +6,7 @@
 //!
 //! An announced response takes the same way, but gets no more time, and only its result has a fence.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -27,7 +28,7 @@ use crate::io::{Io, Waiter};
 use crate::shard::lease::RouteLeases;
 use crate::tenancy::meter;
 
-/// Callees are given their caller's new deadline once it has moved by this part of its `timeout`.
+/// Callees are given their caller's new deadline once it has moved by this part of its `timeout`, or else at the next tick.
 const EXTENSION_PARTS: u32 = 8;
 
 #[derive(Default)]
@@ -127,7 +128,7 @@ impl Cells {
         }
         let admitted = self.jobs.get_mut(id)?;
         admitted.tell_entry(frame, io);
-        admitted.take_extension()
+        admitted.take_extension(&mut self.unextended)
     }
 
     /// Likewise for one from the call's entry.
@@ -145,7 +146,7 @@ impl Cells {
         let stream = admitted.stream(io)?;
         if frame == Frame::AskFence {
             self.give_fence(id, leases, io);
-            return self.jobs.get_mut(id)?.take_extension();
+            return self.jobs.get_mut(id)?.take_extension(&mut self.unextended);
         }
         if frame == Frame::Taken && stream.response == Progress::Ended {
             stream.response = Progress::Taken;
@@ -159,7 +160,7 @@ impl Cells {
             let (end, tenant) = (activation.into(), payer.0.tenant.clone());
             io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
         }
-        admitted.take_extension()
+        admitted.take_extension(&mut self.unextended)
     }
 
     /// Sends the reader a later fence, now or once the clock is checked, or else ends the call.
@@ -199,14 +200,17 @@ impl Admitted {
         self.pinned.accepted.tell_stream(StreamMessage::ToEntry(number, frame), io);
     }
 
-    fn take_extension(&mut self) -> Option<ActivationId> {
+    fn take_extension(&mut self, put_off: &mut BTreeSet<ActivationId>) -> Option<ActivationId> {
+        let may_call = !self.pinned.revision().capabilities.allowed_services.is_empty();
+        let activation = self.activation().filter(|_| may_call)?;
         let stream = self.stream.as_mut()?;
         let pause = self.pinned.revision().limits.timeout.0 / EXTENSION_PARTS;
         if stream.moved_at - stream.extended_callees_at < pause {
+            put_off.insert(activation);
             return None;
         }
         stream.extended_callees_at = stream.moved_at;
-        self.activation()
+        Some(activation)
     }
 
     /// Whether a response has begun that its reader has yet to take whole.
