@@ -370,6 +370,9 @@ impl Node {
         self.leases.sublessor.tick(io);
         self.leases.subleases.tick(io);
         self.cells.tick(io);
+        for activation in std::mem::take(&mut self.cells.unextended) {
+            self.host_calls.extend(activation, &mut self.cells, io);
+        }
         if !io.planted(Bug::OutliveTick) {
             io.former_firings.unclaimed(io).into_iter().for_each(|id| self.entry.lose(id, io));
         }
