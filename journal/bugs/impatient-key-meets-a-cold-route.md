@@ -9,3 +9,5 @@
 **Open.** No fix was tried. Either such a refusal needs another code, or the scenario should warm the route on every replica.
 
 **Test.** `an_idle_cluster_is_not_overloaded_because_a_route_is_slow_to_read` in the simulator is expected to fail.
+
+**Later.** The scenario passed 3,000 seeds of 0.4.0 and 4,900 of a later build. The cause is unchanged. A fix to try: answer `route_unavailable` if the call's own deadline ends the wait while few routes are being read.

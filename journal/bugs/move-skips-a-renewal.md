@@ -13,3 +13,6 @@ after 300 ms, which leaves 370 ms. Moves caused that in each of six seeds, in th
 
 **Still open.** We kept none of these, as they are three rules for one cause. The simpler way is to ask again after a round trip and a tick.
 A fixed 350 ms did much the same, and made slow networks [send more](../quiet-network.md#figures), so it needs the counts on large clusters again.
+
+**Later.** The scenario passed 300 seeds of 0.4.0 and 400 of a later build, so the refusal is much rarer than one in 30. The cause is unchanged.
+Another fix to try needs no timer: ask again once the replica has echoed the renewal's envelope with no grant, which a slow network does not bring about.

@@ -14,9 +14,15 @@ impl Command {
     pub fn lowered_to(self, format: u32) -> Command {
         match self {
             Command::Erase(erasure) if format < 6 => Command::EraseWithoutTraces(erasure),
+            Command::Schedules(it) if format < 6 => Command::Schedules(it.in_format_5()),
             command => command,
         }
     }
+}
+
+/// Whether schedules can be taken back while ticks are claimed.
+pub fn rewinds_beside_claims(format: u32) -> bool {
+    format >= 6
 }
 
 /// Whether a log may hold [`StandingsRefreshed`](crate::RecoveryCommand::StandingsRefreshed), which has no earlier form.

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_state::format::rewinds_beside_claims;
 use torpor_state::map::GroupId;
 use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
 
@@ -189,7 +190,7 @@ impl Scheduler {
                 let next = first.or_else(|| self.expire(|| live(io.now)));
                 let command = next.or_else(|| self.advance(io))?;
                 self.has_just_expired = matches!(command, ScheduleCommand::Expire { .. });
-                Some(if io.store_format() < 6 { command.in_format_5() } else { command })
+                Some(command)
             }
             Step::Record => {
                 let ended = &self.firings.ended;
@@ -224,7 +225,7 @@ impl Scheduler {
             }
         }
         if self.outlook.rewinding || self.behind_ticks >= LASTING_TICKS {
-            if self.outlook.first_claim.is_some() && io.store_format() < 6 {
+            if self.outlook.first_claim.is_some() && !rewinds_beside_claims(io.store_format()) {
                 return None;
             }
             let to_ms = WallTime::agreed(self.group, io).ok()?.latest_ms;

@@ -289,7 +289,7 @@ pub(super) fn erase(rows: &mut impl RowsMut, schedule: &Row) -> Result<(), DiskE
 
 impl ScheduleCommand {
     /// The nearest command that store format 5 has.
-    pub fn in_format_5(self) -> ScheduleCommand {
+    pub(crate) fn in_format_5(self) -> ScheduleCommand {
         match self {
             Self::Resume { reached_ms, latest_ms, .. } => Self::Resume5 { reached_ms, latest_ms },
             Self::ClaimDue { id, now_ms, limit, sated } => {

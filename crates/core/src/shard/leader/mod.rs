@@ -325,7 +325,8 @@ impl Leader {
                 && let Some(command) =
                     self.scheduler.command(step, |now| self.claims.live_ticks(now), io)
             {
-                self.start_chore(Chore::Schedules(step), &Command::Schedules(command), io);
+                let command = Command::Schedules(command).lowered_to(io.store_format());
+                self.start_chore(Chore::Schedules(step), &command, io);
             }
         }
     }
