@@ -15,6 +15,7 @@ use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
 use torpor_model::logs::CallOutput;
 use torpor_model::recovery::SignedNotice;
 use torpor_model::stream::{Frame, GuestEnd};
+use torpor_model::tenant::Owner;
 use torpor_model::{
     Code, Digest, Generation, Instant, MachineTime, Name, Outcome, Problem, ServiceId,
 };
@@ -226,7 +227,7 @@ pub enum Effect {
     /// After the head of a stream, a second `Event::Outbound` follows its frames.
     SendOutbound {
         id: HostCallId,
-        tenant: Name,
+        owner: Owner,
         outbound: Box<Egress>,
         valid_until: MachineTime,
     },

@@ -142,6 +142,35 @@ impl Ownership {
     }
 }
 
+/// A tenant by its name and the number of its [`Ownership`]: `acme` for the name's first owner, or else `acme@3`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Owner {
+    pub tenant: Name,
+    pub number: u64,
+}
+
+impl TryFrom<String> for Owner {
+    type Error = Invalid;
+
+    fn try_from(text: String) -> Result<Owner, Invalid> {
+        let (tenant, number) = text.split_once('@').unwrap_or((&text, "0"));
+        let number = number.parse().map_err(|_| {
+            Invalid(format!(
+                "{} needs a number after its @, as `torpor tenant show` gives it",
+                quote(&text)
+            ))
+        })?;
+        Ok(Owner { tenant: tenant.parse()?, number })
+    }
+}
+
+impl From<Owner> for String {
+    fn from(Owner { tenant, number }: Owner) -> String {
+        if number == 0 { tenant.to_string() } else { format!("{tenant}@{number}") }
+    }
+}
+
 /// The answer to `GET /v1/tenants/{tenant}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantStatus {

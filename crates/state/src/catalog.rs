@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::ServiceSummary;
 use torpor_model::limits::PAGE_BYTES_MAX;
-use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
+use torpor_model::tenant::Ownership;
+use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, ServiceId};
 
-use super::audit;
 use super::expiry::GroupClock;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
+use super::{MissingStandings, ShardResponse, Standing, audit};
 
 /// No generation is newer.
 pub(super) const NEWEST: Generation = Generation(u64::MAX);
@@ -24,6 +25,38 @@ pub struct StoredGeneration {
     pub record: Arc<GenerationRecord>,
     /// The log entry that made it.
     pub index: u64,
+}
+
+/// A service's newest generation, and whose it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub record: GenerationRecord,
+    pub ownership: Ownership,
+}
+
+impl std::ops::Deref for Route {
+    type Target = GenerationRecord;
+
+    fn deref(&self) -> &GenerationRecord {
+        &self.record
+    }
+}
+
+impl Route {
+    pub(super) fn new(record: Arc<GenerationRecord>, standing: Standing) -> Arc<Route> {
+        Arc::new(Route { record: Arc::unwrap_or_clone(record), ownership: standing.ownership() })
+    }
+
+    pub(super) fn query(rows: &impl Rows, service: &ServiceId) -> Result<ShardResponse, DiskError> {
+        let standing = Standing::load(rows, &service.tenant)?;
+        let unknown = MissingStandings::refusal(rows, &service.tenant, Code::RouteUnavailable)?;
+        Ok(match unknown.or(standing.refusal(&service.tenant)) {
+            Some(refusal) => ShardResponse::Rejected(refusal),
+            None => {
+                ShardResponse::Route(current(rows, service)?.map(|it| Route::new(it, standing)))
+            }
+        })
+    }
 }
 
 pub(super) fn code_key(service: &ServiceId, component: Digest) -> Key {

@@ -13,7 +13,7 @@ use torpor_model::{
     ServiceId, Size,
 };
 
-use super::catalog::{self, StoredGeneration, generation_key};
+use super::catalog::{self, Route, StoredGeneration, generation_key};
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
 use super::once::{Trace, used_by_earlier_owner};
@@ -76,7 +76,7 @@ struct StoredReceipt {
     index: u64,
 }
 
-type Changed = (ShardResponse, Option<(ServiceId, Arc<GenerationRecord>)>);
+type Changed = (ShardResponse, Option<(ServiceId, Arc<Route>)>);
 
 /// Whether the change with this receipt can be repeated once its tenant's tokens are void.
 pub(super) fn may_be_operators(rows: &impl Rows, receipt: &[u8]) -> Result<bool, DiskError> {
@@ -136,7 +136,8 @@ impl ChangeCommand {
             audit::record_change(rows, (service, &record, index), self.author, deed)?;
         }
         let found = ShardResponse::Changed { generation, replayed: false, missing_secrets };
-        Ok((found, Some((self.service, record))))
+        let route = Route::new(record, Standing::load(rows, &service.tenant)?);
+        Ok((found, Some((self.service, route))))
     }
 
     /// The answer to a change whose key has a receipt. Those of older versions name no author.

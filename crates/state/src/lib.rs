@@ -55,10 +55,10 @@ use torpor_model::domain::Host;
 use torpor_model::files::{Role, UploadKind};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
-use torpor_model::{CallKey, Code, Digest, Generation, GenerationRecord, Name, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Digest, Generation, Name, Problem, ServiceId};
 
-pub use self::catalog::StoredGeneration;
 pub use self::catalog::count_within;
+pub use self::catalog::{Route, StoredGeneration};
 use self::certificates::{
     CertificateChange, CertificateOutlook, CertificateQuery, CertificateReply,
 };
@@ -340,13 +340,15 @@ pub enum ShardResponse {
     Name(NameRow),
     Domains(DomainResponse),
     Certificates(Box<CertificateReply>),
+    /// None for a service that never existed.
+    Route(Option<Arc<Route>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
     pub found: ShardResponse,
     /// The service whose route this entry changed, and its new generation.
-    pub route: Option<(ServiceId, Arc<GenerationRecord>)>,
+    pub route: Option<(ServiceId, Arc<Route>)>,
     /// The longest `timeout` of the generation before that one.
     pub earlier_timeout: Option<Duration>,
     pub standing: Option<Box<NewStanding>>,
@@ -530,18 +532,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
             found.retain(|it| !ownership.came_after(it.record.generation));
             ShardResponse::Generations(found)
         }
-        Query::Route { service } => {
-            let unknown = MissingStandings::refusal(rows, &service.tenant, Code::RouteUnavailable)?;
-            match unknown.or(Standing::load(rows, &service.tenant)?.refusal(&service.tenant)) {
-                Some(refusal) => ShardResponse::Rejected(refusal),
-                None => ShardResponse::Generations(catalog::generations(
-                    rows,
-                    service,
-                    catalog::NEWEST,
-                    1,
-                )?),
-            }
-        }
+        Query::Route { service } => Route::query(rows, service)?,
         Query::Services { tenant, after, limit } => {
             ShardResponse::Services(catalog::services(rows, tenant, after.as_ref(), *limit)?)
         }

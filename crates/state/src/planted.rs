@@ -250,6 +250,10 @@ bugs! {
     ErasureWithoutTraces,
     /// A recovered shard serves before it has got the tenants' standings.
     ServeWithoutStandings,
+    /// A replica that learns late of a deletion takes it for that of the name's next owner.
+    DeletionByName,
+    /// A holder replays any outcome that it finds under its tenant's name.
+    ReplayByName,
     /// An order that was done is not spread again after a recovery.
     RecoveryUndoesOrders,
     /// A deletion that a recovery has revived is carried out again in shards that have finished it.

@@ -128,7 +128,7 @@ impl Group {
         self.try_change("s", change, self.index, None)
     }
 
-    fn history(&self) -> Vec<Arc<GenerationRecord>> {
+    fn history(&self) -> Vec<Arc<torpor_model::GenerationRecord>> {
         let stored = catalog::generations(self, &service("s"), Generation(u64::MAX), 99).unwrap();
         stored.into_iter().map(|stored| stored.record).collect()
     }

@@ -13,8 +13,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use torpor_model::ServiceId;
 use torpor_model::cluster_file::{ClusterFile, FILE_NAME};
-use torpor_model::{Name, ServiceId};
+use torpor_model::tenant::Owner;
 use torpor_server::backup::Restoring;
 use torpor_server::{CONFIG_FILE, Cluster, DEFAULT_DOMAIN, Founder, Founding, IpNet, NodeConfig};
 
@@ -72,15 +73,15 @@ pub struct Walls {
     /// Let guests reach this network, such as 127.0.0.1/32, where their manifests grant it. With
     /// TENANT=, only that tenant's. May be repeated, and replaces what the cluster had
     #[arg(long, value_name = "[TENANT=]CIDR", value_parser = opening)]
-    allow_network: Vec<(Option<Name>, IpNet)>,
+    allow_network: Vec<(Option<Owner>, IpNet)>,
     /// Run guests even if the kernel has no Landlock. The cluster keeps this
     #[arg(long)]
     unconfined: bool,
 }
 
-fn opening(text: &str) -> anyhow::Result<(Option<Name>, IpNet)> {
+fn opening(text: &str) -> anyhow::Result<(Option<Owner>, IpNet)> {
     Ok(match text.split_once('=') {
-        Some((tenant, network)) => (Some(tenant.parse()?), network.parse()?),
+        Some((tenant, network)) => (Some(tenant.to_owned().try_into()?), network.parse()?),
         None => (None, text.parse()?),
     })
 }

@@ -23,9 +23,9 @@ use std::time::Duration;
 use torpor_model::call::{Call, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
-use torpor_model::{Digest, GenerationRecord, Instant, Name, Outcome, Problem, Revision};
+use torpor_model::{Digest, Instant, Name, Outcome, Problem, Revision};
 use torpor_state::map::{Hash, NodeId};
-use torpor_state::{Incarnation, WriteClaim, Written, Wrote};
+use torpor_state::{Incarnation, Route, WriteClaim, Written, Wrote};
 
 use self::bodies::Parcel;
 pub(crate) use self::bodies::{Bodies, Sequel};
@@ -48,6 +48,7 @@ use crate::event::RequestId;
 use crate::io::Io;
 use crate::shard::lease::LeaseRun;
 use crate::shares::OfTenant;
+use crate::tenancy::meter::Payer;
 use crate::wire::{CallMessage, CallTiming, is_large};
 
 /// The longest that a call waits for a holder, or for its route to be read.
@@ -151,7 +152,7 @@ struct Arrival {
 pub(crate) struct PinnedCall {
     accepted: AcceptedCall,
     lease: LeaseRun,
-    record: Arc<GenerationRecord>,
+    record: Arc<Route>,
     /// Chooses the revision, which alone gives the call its code, settings and side.
     lot: u64,
     component: Digest,
@@ -170,6 +171,10 @@ pub(crate) struct PinnedCall {
 }
 
 impl PinnedCall {
+    fn payer(&self) -> Payer {
+        (self.accepted.call.service.clone(), self.record.generation, self.record.ownership)
+    }
+
     fn revision(&self) -> &Revision {
         self.record.release.as_ref().expect("a call has a release").revision(self.lot)
     }

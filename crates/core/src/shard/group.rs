@@ -232,17 +232,17 @@ impl Group {
         }
         let mut routes_changed = installed;
         for (position, mut applied) in applied {
-            if let Some(NewStanding { tenant, state, erases }) = applied.standing.as_deref() {
+            if let Some(NewStanding { tenant, state, next_owner }) = applied.standing.as_deref() {
                 if !io.planted(Bug::SuspensionKeepsRoutes) {
                     resolver.standing_changed(self.id, tenant, io);
                 }
                 if *state != TenantState::Active && !io.planted(Bug::SuspensionSparesSubleases) {
                     leases.sublessor.tenant_suspended(self.id, position.index, tenant);
                 }
-                if let Some(up_to) = *erases {
+                if let Some(next_owner) = *next_owner {
                     io.send(
                         io.config.node,
-                        TelemetryMessage::Forget { tenant: tenant.clone(), up_to },
+                        TelemetryMessage::Forget { tenant: tenant.clone(), next_owner },
                     );
                 }
                 routes_changed = true;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::{Ending, Finished};
-use torpor_model::tenant::{EarlyUsage, Usage};
+use torpor_model::tenant::{EarlyUsage, Ownership, Usage};
 use torpor_model::{Executed, Generation, Instant, Name, ServiceId};
 use torpor_state::map::Hash;
 use torpor_state::{Command, Growth, ShardResponse, TenantAction, TenantCommand, Token};
@@ -40,7 +40,7 @@ const USUAL_STEP_BYTES: usize = 64;
 const JOURNAL_FORMAT: u8 = 1;
 
 /// The generation tells a deleted tenant from the next one of its name.
-pub(crate) type Payer = (ServiceId, Generation);
+pub(crate) type Payer = (ServiceId, Generation, Ownership);
 
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -63,8 +63,10 @@ pub(crate) struct Meter {
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Tab {
     services: BTreeMap<Name, Usage>,
-    /// The oldest of the generations that have used any of that.
+    /// The oldest of the generations that have used any of that. All are one owner's.
     oldest: Option<Generation>,
+    /// The latest that this process has heard of while it had the tab.
+    ownership: Ownership,
     grown_bytes: i64,
     /// From the lowest point that `grown_bytes` has had.
     regrown_bytes: u64,
@@ -152,9 +154,26 @@ impl Meter {
         Some(UsageSteps { replaces: true, bytes })
     }
 
-    pub fn forget(&mut self, tenant: &Name, now: Instant) {
-        if self.tabs.contains_key(tenant) {
+    /// Drops what owners before `next_owner` have used. Returns the latest ownership that is known here.
+    pub fn forget(&mut self, tenant: &Name, next_owner: Ownership, now: Instant) -> Ownership {
+        let Some(tab) = self.tabs.get_mut(tenant) else { return next_owner };
+        if next_owner.floor <= tab.ownership.floor {
+            return tab.ownership;
+        }
+        tab.ownership = next_owner;
+        if tab.oldest.is_some_and(|oldest| next_owner.came_after(oldest)) {
             self.take(tenant, Step::Forget, now);
+        }
+        next_owner
+    }
+
+    fn record(&mut self, (service, generation, ownership): &Payer, usage: Usage, now: Instant) {
+        if !self.forget(&service.tenant, *ownership, now).came_after(*generation) {
+            self.take(&service.tenant, Step::Use(service.service.clone(), usage, *generation), now);
+            // That may have opened the tab.
+            if *ownership != Ownership::default() {
+                self.forget(&service.tenant, *ownership, now);
+            }
         }
     }
 
@@ -174,7 +193,15 @@ impl Meter {
                 let mut tab = self.tabs.swap_remove(tenant).unwrap_or_default();
                 if let Some(first_left) = tab.services.keys().nth(REPORT_SERVICES_MAX).cloned() {
                     let services = tab.services.split_off(&first_left);
-                    self.tabs.insert(tenant.clone(), Tab { services, ..Tab::default() });
+                    self.tabs.insert(
+                        tenant.clone(),
+                        Tab {
+                            services,
+                            oldest: tab.oldest,
+                            ownership: tab.ownership,
+                            ..Tab::default()
+                        },
+                    );
                 }
                 self.open.insert(tenant.clone(), (token, tab));
             }
@@ -247,10 +274,9 @@ pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usag
     })
 }
 
-pub(crate) fn record((service, generation): &Payer, usage: Usage, io: &mut Io) {
+pub(crate) fn record(payer: &Payer, usage: Usage, io: &mut Io) {
     if usage != Usage::default() {
-        let step = Step::Use(service.service.clone(), usage, *generation);
-        io.accounts.meter.take(&service.tenant, step, io.now);
+        io.accounts.meter.record(payer, usage, io.now);
     }
 }
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Generation, GenerationRecord, Instant, ServiceId};
-use torpor_state::GroupTime;
+use torpor_model::{Generation, Instant, ServiceId};
 use torpor_state::map::GroupId;
+use torpor_state::{GroupTime, Route};
 
 use super::Lane;
 use crate::shard::lease::Claim;
@@ -49,7 +49,7 @@ pub enum SubleaseMessage {
     /// `until` is on the receiver's clock.
     Grant {
         generation: Generation,
-        record: Option<Arc<GenerationRecord>>,
+        record: Option<Arc<Route>>,
         until: Instant,
     },
     /// The epoch is over, so no change need wait for its sublease.

@@ -1,7 +1,8 @@
 //! Gathering from all nodes what a reader wants to see, and which tenants have quotas.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Generation, Name};
+use torpor_model::Name;
+use torpor_model::tenant::Ownership;
 
 use crate::telemetry::calls::GatherMessage;
 use crate::telemetry::logs::LogMessage;
@@ -12,9 +13,9 @@ pub enum TelemetryMessage {
     Logs(LogMessage),
     Calls(GatherMessage),
     Limited(LimitedMessage),
-    /// The tenant that had the generations `up_to` this is deleted.
+    /// The name's owners before this one are deleted.
     Forget {
         tenant: Name,
-        up_to: Generation,
+        next_owner: Ownership,
     },
 }

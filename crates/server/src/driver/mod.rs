@@ -285,8 +285,8 @@ impl Driver {
                 let result = self.outputs.room.carry(&tenant, result);
                 hosts.answer(host, id, tenant, result);
             }
-            Effect::SendOutbound { id, tenant, outbound, valid_until } => {
-                self.outputs.outbound.send(id, tenant, *outbound, valid_until);
+            Effect::SendOutbound { id, owner, outbound, valid_until } => {
+                self.outputs.outbound.send(id, owner, *outbound, valid_until);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::ClockDoubted(span) => {

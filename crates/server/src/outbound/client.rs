@@ -21,6 +21,7 @@ use torpor_model::host_call::socket::SocketCall;
 use torpor_model::host_call::{HostCallId, HostFailure, HostReply, NetworkFailure, Outbound};
 use torpor_model::limits::{BODY_BYTES_MAX, HEADERS_MAX};
 use torpor_model::stream::{Reader, Streams, WHOLE_BYTES_MAX};
+use torpor_model::tenant::Owner;
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
 use super::dial::{Connection, Dialer};
@@ -60,10 +61,11 @@ impl Client {
     pub async fn use_socket(
         &self,
         guest: (HostCallId, &Inputs),
-        tenant: Name,
+        owner: Owner,
         call: SocketCall,
         valid_until: Instant,
     ) -> Failed<HostReply> {
+        let tenant = owner.tenant.clone();
         let permit = self.admit(&tenant)?;
         let end = guest.1.open_end(Port::Server(guest.0));
         end.0.reader(|it| it.begin_outbound(Default::default(), None, valid_until));
@@ -71,12 +73,12 @@ impl Client {
         Ok(match call {
             SocketCall::Lookup(name) => {
                 let host = Host::parse(&name).ok_or(NetworkFailure::NameUnknown)?;
-                HostReply::Addresses(self.dialer.open_addresses((&tenant, &fence), &host).await?)
+                HostReply::Addresses(self.dialer.open_addresses((&owner, &fence), &host).await?)
             }
             SocketCall::Connect(to) => {
                 let host = Host::Address(to.ip());
                 let (transport, _) =
-                    self.dialer.connect((&tenant, &fence), &host, to.port()).await?;
+                    self.dialer.connect((&owner, &fence), &host, to.port()).await?;
                 let connection = (transport, permit.clone());
                 let relayed = socket::relay(connection, guest, (&tenant, &self.bytes), &end.0);
                 relayed.await.map_err(|error| NetworkFailure::RequestCut.because(&error))?;
@@ -94,14 +96,15 @@ impl Client {
     pub async fn send(
         &self,
         (id, inputs): (HostCallId, &Inputs),
-        tenant: Name,
+        owner: Owner,
         outbound: Outbound,
         valid_until: Instant,
     ) -> Failed<HostReply> {
+        let tenant = owner.tenant.clone();
         let permit = self.admit(&tenant)?;
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
-        let place = (tenant.clone(), origin.ok_or_else(malformed)?);
+        let place = (owner, origin.ok_or_else(malformed)?);
         let (mut request, mut sent) = (outbound.request, self.bytes.open(Some(tenant.clone())));
         let body = std::mem::take(&mut request.body);
         let (streams, declared) = (request.streams, headers::declared_length(&request.headers));

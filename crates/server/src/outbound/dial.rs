@@ -18,12 +18,13 @@ use tokio_rustls::TlsConnector;
 use torpor_cell::now;
 use torpor_fair::Budget;
 use torpor_http::headers::HEADERS_PARSED_MAX;
+use torpor_model::Instant;
 use torpor_model::call::Scheme;
 use torpor_model::grants::{Host, Origin};
 use torpor_model::host_call::socket::ADDRESSES_MAX;
 use torpor_model::host_call::{HostFailure, NetworkFailure};
 use torpor_model::limits::HEADER_BYTES_MAX;
-use torpor_model::{Instant, Name};
+use torpor_model::tenant::Owner;
 
 use super::fence::Fence;
 use super::idle::IDLE_TIME_MAX;
@@ -76,7 +77,7 @@ impl Drop for Connection {
 }
 
 /// For whom a name is looked up, or a connection is made.
-type Guest<'a> = (&'a Name, &'a Fence);
+type Guest<'a> = (&'a Owner, &'a Fence);
 
 pub(super) struct Dialer {
     config: OutboundConfig,
@@ -150,36 +151,45 @@ impl Dialer {
 
     pub async fn open_addresses(
         &self,
-        guest @ (tenant, _): Guest<'_>,
+        guest @ (owner, _): Guest<'_>,
         host: &Host,
     ) -> Result<Vec<IpAddr>, HostFailure> {
-        let OutboundConfig { allowed_networks, tenant_networks, .. } = &self.config;
-        let opened = || [allowed_networks].into_iter().chain(tenant_networks.get(tenant));
-        let mut found = self.resolve(guest, host).await?;
-        found.retain(|address| opened().any(|networks| addresses::is_open(*address, networks)));
-        found.truncate(ADDRESSES_MAX);
-        match found.is_empty() {
-            true => Err(prohibited("only the operator can open its network")),
-            false => Ok(found),
-        }
+        keep_open(self.resolve(guest, host).await, host, owner, &self.config)
     }
 
-    async fn resolve(
-        &self,
-        (tenant, fence): Guest<'_>,
-        host: &Host,
-    ) -> Result<Vec<IpAddr>, HostFailure> {
+    async fn resolve(&self, (owner, fence): Guest<'_>, host: &Host) -> Vec<IpAddr> {
         let target = match host {
-            Host::Address(address) => return Ok(vec![*address]),
+            Host::Address(address) => return vec![*address],
             Host::Name(name) => (name.clone(), 0),
         };
-        let claim = self.lookups.acquire(Some(tenant.clone()), 1, now()).await;
+        let claim = self.lookups.acquire(Some(owner.tenant.clone()), 1, now()).await;
         let look_up = move || {
             let _until_the_thread_is_free = claim;
             target.to_socket_addrs().map(|found| found.map(|it| it.ip()).collect())
         };
         let lookup = fence.guard(async { self.resolvers.run(look_up).await });
-        lookup.await.map_err(|error| NetworkFailure::NameUnknown.because(&error))
+        lookup.await.unwrap_or_default()
+    }
+}
+
+/// The failure does not tell whether an internal name exists.
+fn keep_open(
+    mut found: Vec<IpAddr>,
+    host: &Host,
+    owner: &Owner,
+    config: &OutboundConfig,
+) -> Result<Vec<IpAddr>, HostFailure> {
+    let opened = || [&config.allowed_networks].into_iter().chain(config.tenant_networks.get(owner));
+    found.retain(|address| opened().any(|networks| addresses::is_open(*address, networks)));
+    found.truncate(ADDRESSES_MAX);
+    match host {
+        _ if !found.is_empty() => Ok(found),
+        Host::Name(name) if name != "localhost" => {
+            let why =
+                "it has no address, or only some in networks that the operator has not opened";
+            Err(HostFailure::Network(NetworkFailure::NameUnknown, why.into()))
+        }
+        _ => Err(prohibited("only the operator can open its network")),
     }
 }
 
@@ -253,6 +263,15 @@ mod tests {
     use super::*;
     use crate::driver::{OpenEnd, inputs};
     use crate::responses::Room;
+
+    #[test]
+    fn a_name_with_only_closed_addresses_fails_as_one_with_none_does() {
+        let (host, owner) =
+            (Host::Name("db.internal".into()), "acme".to_owned().try_into().unwrap());
+        let [closed, absent] = [vec![[10, 0, 0, 1].into()], Vec::new()]
+            .map(|found| keep_open(found, &host, &owner, &OutboundConfig::default()).unwrap_err());
+        assert_eq!(closed, absent);
+    }
 
     /// No core gives it a later one.
     fn fence_at(until: Instant) -> (OpenEnd, Fence) {

@@ -8,15 +8,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use http::HeaderMap;
+use torpor_model::Instant;
 use torpor_model::grants::Origin;
-use torpor_model::{Instant, Name};
+use torpor_model::tenant::Owner;
 
 /// What a server is taken to wait for a next request, unless it says. Few can be set to less.
 const SERVER_TIMEOUT_ASSUMED: Duration = Duration::from_secs(1);
 pub(super) const IDLE_TIME_MAX: Duration = Duration::from_secs(3);
 pub(super) const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) type Place = (Name, Origin);
+pub(super) type Place = (Owner, Origin);
 
 /// How long after the head of a response its connection may take another request.
 ///
@@ -81,11 +82,12 @@ mod tests {
     #[test]
     fn connections_are_one_tenants_few_and_young() {
         let origin = Origin::new(Scheme::Http, "a.test").unwrap();
-        let [ours, theirs] = ["a", "b"].map(|it| (it.parse().unwrap(), origin.clone()));
+        let [ours, theirs, next_owners] =
+            ["a", "b", "a@1"].map(|it| (it.to_owned().try_into().unwrap(), origin.clone()));
         let (mut idle, now) = (Idle::new(2), Instant(0));
         let (soon, late) = (now + IDLE_TIME_MAX / 2, now + IDLE_TIME_MAX);
         (1..=3).for_each(|connection| idle.put(ours.clone(), connection, late, now));
-        assert_eq!(idle.take(&theirs, now), None);
+        assert_eq!([theirs, next_owners].map(|it| idle.take(&it, now)), [None; 2]);
         assert_eq!([(); 3].map(|()| idle.take(&ours, now)), [Some(3), Some(2), None]);
         idle.put(ours.clone(), 4, late, now);
         idle.put(ours.clone(), 5, soon, now);

@@ -22,8 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
+use torpor_model::MachineTime;
 use torpor_model::host_call::{Egress, HostCallId};
-use torpor_model::{MachineTime, Name};
+use torpor_model::tenant::Owner;
 use torpor_state::map::ClusterMap;
 
 use self::client::Client;
@@ -37,9 +38,9 @@ use crate::setup::sizing::Sizing;
 pub struct OutboundConfig {
     /// The networks that are open to every tenant's guests, beside the public internet.
     pub allowed_networks: Vec<IpNet>,
-    /// Those that are open to one tenant's.
+    /// Those that are open to one tenant's, and to no later owner of its name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub tenant_networks: BTreeMap<Name, Vec<IpNet>>,
+    pub tenant_networks: BTreeMap<Owner, Vec<IpNet>>,
     /// In those networks, these ports of the members' machines stay closed, beside their peer
     /// listeners. Without it, `own_ports` do.
     pub closed_ports: Option<BTreeSet<u16>>,
@@ -99,15 +100,15 @@ impl Outbound {
         self.shared.client.dialer.listeners.follow(&map.members);
     }
 
-    pub fn send(&self, id: HostCallId, tenant: Name, outbound: Egress, fence: MachineTime) {
+    pub fn send(&self, id: HostCallId, owner: Owner, outbound: Egress, fence: MachineTime) {
         let (shared, valid_until) = (self.shared.clone(), fence.0);
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
             let (client, guest) = (&shared.client, (id, &shared.inputs));
             let result = match outbound {
-                Egress::Request(it) => client.send(guest, tenant, it, valid_until).await,
-                Egress::Socket(it) => client.use_socket(guest, tenant, it, valid_until).await,
+                Egress::Request(it) => client.send(guest, owner, it, valid_until).await,
+                Egress::Socket(it) => client.use_socket(guest, owner, it, valid_until).await,
             };
             shared.tasks().remove(&id);
             shared.inputs.post(Event::Outbound { id, result });

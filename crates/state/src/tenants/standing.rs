@@ -25,8 +25,8 @@ pub struct Standing {
 pub struct NewStanding {
     pub tenant: Name,
     pub state: TenantState,
-    /// Nothing may be left of the calls of generations up to this.
-    pub erases: Option<Generation>,
+    /// Nothing may be left of the calls of any owner before this one, who may have the name by now.
+    pub next_owner: Option<Ownership>,
 }
 
 fn key(tenant: &Name) -> Key {
@@ -70,11 +70,11 @@ impl Standing {
             deletion: earlier.deletion,
         };
         copy.store(rows, &tenant)?;
-        let erases = match (earlier.state, self.state) {
-            (_, TenantState::Deleting) => Some(Generation(u64::MAX)),
-            (TenantState::Deleting, _) => Some(copy.floor),
-            _ => is_undone.then_some(copy.floor),
+        let next_owner = match self.state {
+            TenantState::Deleting => Some(Ownership { number: self.number, floor: copy.floor }),
+            _ => (is_undone || earlier.state == TenantState::Deleting)
+                .then_some(Ownership { number: self.deletion, floor: copy.floor }),
         };
-        Ok((copy, Some(NewStanding { tenant, state: copy.state, erases })))
+        Ok((copy, Some(NewStanding { tenant, state: copy.state, next_owner })))
     }
 }

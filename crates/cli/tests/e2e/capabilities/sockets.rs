@@ -203,6 +203,24 @@ fn a_network_is_opened_to_one_tenant_without_the_clusters_listeners() {
 }
 
 #[test]
+fn a_network_that_was_opened_to_a_tenant_is_closed_to_the_next_owner_of_its_name() {
+    let (mut cluster, port) =
+        (Cluster::start_with(1, &["--allow-network", "acme=127.0.0.1/32"]), echo_port());
+    let echo = format!("connect 127.0.0.1:{port}; write a; read 1");
+    deploy(&cluster, "acme", &["tcp://*:*"]);
+    assert_eq!(run(&cluster, "whole.acme", &echo), "a");
+    cluster.cli(&["tenant", "delete", "acme"]).ok();
+    deploy(&cluster, "acme", &["tcp://*:*"]);
+    assert_eq!(run(&cluster, "whole.acme", &echo), DENIED);
+
+    let number = &cluster.cli(&["tenant", "show", "acme", "--json"]).json()["ownership"];
+    let outbound = format!("tenant_networks.'acme@{number}' = ['127.0.0.1/32']");
+    cluster.configure(0, "outbound", outbound.parse::<toml::Table>().unwrap());
+    cluster.power_cut();
+    assert_eq!(run(&cluster, "whole.acme", &echo), "a");
+}
+
+#[test]
 fn a_nodes_own_ports_are_closed_unless_its_file_names_others() {
     let (mut cluster, port) = (granted(1), echo_port());
     let node = cluster.file.nodes[0].clone();

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
-use torpor_model::{Code, Digest, GenerationRecord, Instant, Name, Problem, Release, ServiceId};
+use torpor_model::{Code, Digest, Instant, Name, Problem, Release, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
-use torpor_state::{self as state, ShardResponse};
+use torpor_state::{self as state, Route, ShardResponse};
 
 use super::lookups::Lookups;
-use super::route_cache::{Route, RouteCache};
+use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
@@ -89,7 +89,7 @@ impl Resolver {
     }
 
     /// The route, if it is in memory. Otherwise it is read, unless that takes room that calls need.
-    fn at_hand(&mut self, service: &ServiceId, io: &mut Io) -> Route {
+    fn at_hand(&mut self, service: &ServiceId, io: &mut Io) -> Option<Arc<Route>> {
         let route = self.cache.get(service);
         if route.is_none() && self.lookups.len() < io.config.bounds.calls.div_ceil(2) {
             self.lookups.join(service, io);
@@ -103,7 +103,7 @@ impl Resolver {
         service: &ServiceId,
         leases: &RouteLeases,
         io: &mut Io,
-    ) -> Option<(Arc<GenerationRecord>, Instant)> {
+    ) -> Option<(Arc<Route>, Instant)> {
         let lease_ends = leases.ends(leases.current(io.shard_of(service), io.now)?, io.now)?;
         Some((self.at_hand(service, io)?, lease_ends))
     }
@@ -141,9 +141,7 @@ impl Resolver {
     ) {
         match found {
             _ if self.lookups.get(service).is_none_or(|lookup| lookup.read != read) => {}
-            ShardResponse::Generations(mut newest) => {
-                self.learn(service, newest.pop().map(|stored| stored.record), leases, io)
-            }
+            ShardResponse::Route(route) => self.learn(service, route, leases, io),
             // A suspended tenant gets no room in the cache.
             ShardResponse::Rejected(refusal) => self.end_lookup(service, Err(refusal), leases, io),
             other => unreachable!("{other:?} is no route"),
@@ -160,7 +158,7 @@ impl Resolver {
     pub fn route_changed(
         &mut self,
         service: &ServiceId,
-        record: &Arc<GenerationRecord>,
+        record: &Arc<Route>,
         earlier_timeout: Option<Duration>,
         leases: &RouteLeases,
         io: &mut Io,
@@ -193,7 +191,13 @@ impl Resolver {
         self.lookups.read_again(|_, _| true, io);
     }
 
-    fn learn(&mut self, service: &ServiceId, route: Route, leases: &RouteLeases, io: &mut Io) {
+    fn learn(
+        &mut self,
+        service: &ServiceId,
+        route: Option<Arc<Route>>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
         self.cache.put(
             service,
             io.shard_of(service),
@@ -206,7 +210,7 @@ impl Resolver {
     fn end_lookup(
         &mut self,
         service: &ServiceId,
-        route: Result<Route, Problem>,
+        route: Result<Option<Arc<Route>>, Problem>,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
@@ -258,7 +262,7 @@ fn too_late(accepted: AcceptedCall, io: &mut Io) {
 
 fn pin(
     mut accepted: AcceptedCall,
-    route: Route,
+    route: Option<Arc<Route>>,
     (lease, leases): (LeaseRun, &RouteLeases),
     changes: &Changes,
     io: &mut Io,

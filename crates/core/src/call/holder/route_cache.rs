@@ -6,13 +6,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use torpor_model::{GenerationRecord, ServiceId};
+use torpor_model::ServiceId;
+use torpor_state::Route;
 use torpor_state::map::GroupId;
 
 use crate::timed::NameTable;
-
-/// None for a service that never existed.
-pub(in crate::call) type Route = Option<Arc<GenerationRecord>>;
 
 /// What a route takes in memory beyond its encoded size, roughly.
 const ROUTE_OVERHEAD_BYTES: usize = 768;
@@ -27,13 +25,14 @@ pub(in crate::call) struct RouteCache {
 }
 
 struct Slot {
-    route: Route,
+    /// None for a service that never existed.
+    route: Option<Arc<Route>>,
     /// The shard whose rows it is in step with.
     shard: GroupId,
     used: bool,
 }
 
-fn weight(route: &Route) -> usize {
+fn weight(route: &Option<Arc<Route>>) -> usize {
     let release = route.as_ref().and_then(|record| record.release.as_ref());
     let variables = release.map_or(0, |release| {
         let canary = release.canary.as_ref();
@@ -43,7 +42,7 @@ fn weight(route: &Route) -> usize {
 }
 
 impl RouteCache {
-    pub fn get(&mut self, service: &ServiceId) -> Option<Route> {
+    pub fn get(&mut self, service: &ServiceId) -> Option<Option<Arc<Route>>> {
         let slot = self.slots.get_mut(service)?;
         slot.used = true;
         Some(slot.route.clone())
@@ -60,8 +59,15 @@ impl RouteCache {
     }
 
     /// Keeps the newer of `route` and what is there: a read can be ahead of the reported writes.
-    pub fn put(&mut self, service: &ServiceId, shard: GroupId, route: Route, bytes_max: usize) {
-        let generation = |route: &Route| route.as_ref().map(|record| record.generation);
+    pub fn put(
+        &mut self,
+        service: &ServiceId,
+        shard: GroupId,
+        route: Option<Arc<Route>>,
+        bytes_max: usize,
+    ) {
+        let generation =
+            |route: &Option<Arc<Route>>| route.as_ref().map(|record| record.generation);
         match self.slots.get_mut(service) {
             Some(slot) if generation(&slot.route) >= generation(&route) => return,
             Some(slot) => {

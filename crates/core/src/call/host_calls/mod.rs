@@ -19,6 +19,7 @@ use torpor_model::host_call::{
     HostResult, OPEN_HOST_CALLS_MAX,
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
+use torpor_model::tenant::Owner;
 use torpor_model::{Code, Instant, MachineTime, Name, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
@@ -51,6 +52,8 @@ pub(crate) struct HostCalls {
 
 struct Pending {
     tenant: Name,
+    /// The number of its tenant's ownership of that name.
+    ownership: u64,
     host: HostId,
     work: Work,
     /// The latest that it was given.
@@ -114,6 +117,7 @@ impl HostCalls {
         }
         match self.check(id, call, pinned, io) {
             Ok(work) => {
+                let ownership = pinned.record.ownership.number;
                 let (tenant, fence) = (pinned.accepted.tenant().clone(), Instant(0));
                 self.ids.insert(id);
                 pinned.host_time.set(true, io.now);
@@ -121,6 +125,7 @@ impl HostCalls {
                     id,
                     Pending {
                         tenant,
+                        ownership,
                         host,
                         work,
                         fence,
@@ -522,8 +527,11 @@ impl Pending {
                     matches!(**outbound, Egress::Socket(_)) && io.planted(Bug::UnfencedConnection);
                 let valid_until =
                     if is_unfenced { MachineTime::NEVER } else { io.on_machine(valid_until) };
-                let (tenant, outbound) = (self.tenant.clone(), outbound.clone());
-                io.effects.push(Effect::SendOutbound { id, tenant, outbound, valid_until });
+                let (owner, outbound) = (
+                    Owner { tenant: self.tenant.clone(), number: self.ownership },
+                    outbound.clone(),
+                );
+                io.effects.push(Effect::SendOutbound { id, owner, outbound, valid_until });
             }
             Work::Service { request, call, .. } => match call.take() {
                 Some(mut call) => {

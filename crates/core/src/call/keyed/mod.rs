@@ -21,13 +21,11 @@ use std::time::Duration;
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::fingerprint::KeyedRequest;
 use torpor_model::overload::Overload;
-use torpor_model::{
-    Code, Executed, GenerationRecord, Instant, Name, Outcome, OutcomeKind, Problem,
-};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, Problem};
 use torpor_state::map::{Hash, NodeId, RecoveryEpoch};
 use torpor_state::planted::Bug;
 use torpor_state::{
-    CallRecord, Command, Finish, Point, Query, Recorded, ShardResponse, Token, Wrote,
+    CallRecord, Command, Finish, Point, Query, Recorded, Route, ShardResponse, Token, Wrote,
 };
 
 use self::claiming::Claimant;
@@ -94,7 +92,7 @@ struct KeyedCall {
     /// How long callees keep what they wrote for a key of its service. Zero if that has no callees.
     callees_keep_for: Duration,
     /// What its guest was admitted under. A sublease holder keeps a sublease while a call holds the record.
-    lease: Option<(LeaseRun, Arc<GenerationRecord>)>,
+    lease: Option<(LeaseRun, Arc<Route>)>,
     leaderless_ticks: u8,
     unanswered_ticks: u8,
 }
@@ -349,6 +347,9 @@ impl Keyed {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
+        if call.is_earlier_owners(&record, io) {
+            return call.give_up(torpor_state::not_erased_yet(), io);
+        }
         let (token, own) = (record.token, record.token == call.token);
         let (outcome, secret) =
             (record.recorded.as_ref().map(|it| &it.outcome), &io.config.secret_key);
@@ -477,6 +478,12 @@ impl OfTenant for KeyedCall {
 impl KeyedCall {
     fn claim(&self) -> Claim {
         Claim::Key(self.token)
+    }
+
+    /// This node's rows may be from before an erasure, and so may those of a leader that was recovered.
+    fn is_earlier_owners(&self, record: &CallRecord, io: &Io) -> bool {
+        self.lease.as_ref().is_some_and(|(_, route)| route.ownership.came_after(record.generation))
+            && !io.planted(Bug::ReplayByName)
     }
 
     /// Callees may have written for an earlier run, whose record a recovery lost. Only a run finds out,

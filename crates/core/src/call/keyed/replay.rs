@@ -53,7 +53,10 @@ impl Keyed {
         else {
             return;
         };
-        let may_replay = leases.may_replay(io.config.map.shard_of(call.ledger), found, io);
+        let is_erased = matches!(&**found, ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)
+            if call.is_earlier_owners(record, io));
+        let may_replay =
+            !is_erased && leases.may_replay(io.config.map.shard_of(call.ledger), found, io);
         let unchecked = match id.entry == io.config.node {
             true => Some(call.arrival.received),
             false => io.peers.stranger_since(id.entry),

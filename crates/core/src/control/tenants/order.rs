@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use torpor_model::Name;
-use torpor_model::tenant::TenantState;
+use torpor_model::tenant::{Ownership, TenantState};
 use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::planted::{Bug, Planted};
 use torpor_state::{
@@ -93,10 +93,11 @@ impl Order {
                 if self.is_undone {
                     return Step::End(Ok(Ending::Own));
                 }
+                let next_owner = Ownership { number: ordered.number, floor: up_to };
                 for member in &io.config.map.clone().members {
                     io.send_aside(
                         member.id,
-                        TelemetryMessage::Forget { tenant: self.tenant.clone(), up_to },
+                        TelemetryMessage::Forget { tenant: self.tenant.clone(), next_owner },
                     );
                 }
                 self.record(Progress::Erased(up_to))

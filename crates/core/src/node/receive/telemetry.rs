@@ -17,12 +17,16 @@ impl Node {
                     |shard| self.groups.get(&shard)?.leader.as_ref()?.limited_tenants();
                 limited::receive(from, message, limited_in, &mut self.io);
             }
-            TelemetryMessage::Forget { tenant, up_to } => {
+            TelemetryMessage::Forget { tenant, mut next_owner } => {
+                if io.planted(Bug::DeletionByName) {
+                    next_owner.number = u64::MAX;
+                }
+                let up_to = next_owner.floor;
                 if !io.planted(Bug::DeletionSparesCalls) {
-                    self.cells.end_calls_of(&tenant, up_to, io);
+                    self.cells.end_calls_of(&tenant, next_owner, io);
                 }
                 self.logs.forget(&tenant, up_to);
-                io.accounts.meter.forget(&tenant, io.now);
+                io.accounts.meter.forget(&tenant, next_owner, io.now);
                 io.effects.push(Effect::ForgetCalls { tenant, up_to });
             }
             TelemetryMessage::Logs(message) => self.logs.receive(from, message, io),

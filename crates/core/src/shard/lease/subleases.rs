@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_fair::Tally;
-use torpor_model::{Digest, Generation, GenerationRecord, Instant, Name, ServiceId};
+use torpor_model::{Digest, Generation, Instant, Name, ServiceId};
+use torpor_state::Route;
 use torpor_state::map::{Hash, home};
 
 use super::{LeaseRun, SUBLEASE};
@@ -53,11 +54,11 @@ struct HeldSublease {
     lacking: BTreeSet<Digest>,
     fetch_at: Instant,
     /// Earlier generations that calls still run on. Each call holds its record.
-    retired: Vec<Arc<GenerationRecord>>,
+    retired: Vec<Arc<Route>>,
 }
 
 struct Sublease {
-    record: Arc<GenerationRecord>,
+    record: Arc<Route>,
     until: Instant,
 }
 
@@ -67,11 +68,7 @@ impl HeldSubleases {
     }
 
     /// What a new call of `service` may be pinned to here.
-    pub fn route(
-        &self,
-        service: &ServiceId,
-        now: Instant,
-    ) -> Option<(LeaseRun, &Arc<GenerationRecord>)> {
+    pub fn route(&self, service: &ServiceId, now: Instant) -> Option<(LeaseRun, &Arc<Route>)> {
         let hosted = self.services.get(service).filter(|hosted| now < hosted.warm_until)?;
         let serving = hosted.serving.as_ref().filter(|serving| now < serving.until)?;
         serving.record.release.as_ref().and(Some((hosted.run?, &serving.record)))
@@ -107,7 +104,7 @@ impl HeldSubleases {
         service: &ServiceId,
         epoch: u64,
         generation: Generation,
-        record: Option<Arc<GenerationRecord>>,
+        record: Option<Arc<Route>>,
         until: Instant,
         io: &mut Io,
     ) {
@@ -190,7 +187,7 @@ fn is_pool_late(service: &ServiceId, io: &Io) -> bool {
     replicas.iter().filter(|it| io.peers.is_late(**it, io.now)).count() * 2 > replicas.len()
 }
 
-fn is_in_use(record: &Arc<GenerationRecord>) -> bool {
+fn is_in_use(record: &Arc<Route>) -> bool {
     Arc::strong_count(record) > 1
 }
 

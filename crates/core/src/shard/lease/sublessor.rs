@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use torpor_model::{Generation, GenerationRecord, Instant, Name, ServiceId};
-use torpor_state::Incarnation;
+use torpor_model::{Generation, Instant, Name, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
+use torpor_state::{Incarnation, Route};
 
 use super::SUBLEASE;
 use crate::config::max_elapsed;
@@ -79,7 +79,7 @@ impl Sublessor {
         service: ServiceId,
         epoch: SubleaseEpoch,
         known: Generation,
-        record: &Arc<GenerationRecord>,
+        record: &Arc<Route>,
         lease_ends: Instant,
         io: &mut Io,
     ) {
@@ -99,7 +99,7 @@ impl Sublessor {
         group: GroupId,
         index: u64,
         service: &ServiceId,
-        record: &Arc<GenerationRecord>,
+        record: &Arc<Route>,
         io: &mut Io,
     ) {
         let Some(epochs) = self.services.get(service) else { return };
@@ -169,7 +169,7 @@ fn send_grant(
     service: &ServiceId,
     epoch: SubleaseEpoch,
     known: Generation,
-    record: &Arc<GenerationRecord>,
+    record: &Arc<Route>,
     ends: Instant,
     io: &mut Io,
 ) {

@@ -37,3 +37,27 @@ fn the_next_process_has_the_same_sums_and_open_reports_whenever_the_last_one_end
     }
     assert!(replaced > 2 && journal.len() < 2 * JOURNAL_GROWTH_BYTES);
 }
+
+#[test]
+fn all_that_a_names_next_owner_has_used_is_reported_as_its_own() {
+    let (mut meter, tenant, now) = (Meter::default(), "t".parse::<Name>().unwrap(), Instant(0));
+    let next_owner = Ownership { number: 1, floor: Generation(4) };
+    let call = |meter: &mut Meter, service: usize, generation, ownership| {
+        let service =
+            ServiceId { tenant: tenant.clone(), service: format!("s{service}").parse().unwrap() };
+        let usage = Usage::of_call(Duration::ZERO, Duration::ZERO, 1);
+        meter.record(&(service, Generation(generation), ownership), usage, now);
+    };
+    for service in 0..2 * REPORT_SERVICES_MAX {
+        call(&mut meter, 0, 4, Ownership::default());
+        call(&mut meter, service, 5, next_owner);
+    }
+    meter.forget(&tenant, next_owner, now);
+    for number in 0..2 {
+        meter.take(&tenant, Step::Open(Token { incarnation: Incarnation(1), number }), now);
+        let (_, report) = &meter.open[&tenant];
+        let calls: u64 = report.services.values().map(|it| it.calls).sum();
+        assert_eq!((calls, report.oldest), (REPORT_SERVICES_MAX as u64, Some(Generation(5))));
+        meter.take(&tenant, Step::Close, now);
+    }
+}

@@ -42,7 +42,8 @@ fn meet_late_requests(world: &mut World) -> Script {
     let mut others: Vec<_> = world.nodes().filter(|it| *it != leader).collect();
     world.dice.shuffle(&mut others);
     let late = others[0];
-    let (from, to, lane) = ([others[1]].into(), [late].into(), Some(Lane::Log));
+    let (from, to, lane) =
+        ([others[1]].into(), [late].into(), world.dice.pick(&[None, Some(Lane::Log)]));
     let barrier = world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, FOR_GOOD);
     requests.push(delete(world, leader, &services[0])?);
     services.iter().try_for_each(|it| world.deploy(it, Some(leader)))?;

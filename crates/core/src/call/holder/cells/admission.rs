@@ -158,7 +158,7 @@ impl Cells {
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
         let call = &pinned.accepted.call;
-        let payer = (call.service.clone(), pinned.record.generation);
+        let payer = (call.service.clone(), pinned.record.generation, pinned.record.ownership);
         self.activations.insert(activation, (host, id, payer, call.ids));
         let stage = Stage::Running { host, activation, entered, since: io.now };
         self.jobs.insert(id, deadline, Admitted::new(pinned, stage, repairs));

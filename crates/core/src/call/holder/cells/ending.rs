@@ -5,7 +5,8 @@
 
 use torpor_model::call::{LedgerStatus, Reply, Response, Side, Timing, header};
 use torpor_model::logs::{CallOutput, Output, Stream, TraceId};
-use torpor_model::{Code, Generation, Instant, Name, Outcome, Problem};
+use torpor_model::tenant::Ownership;
+use torpor_model::{Code, Instant, Name, Outcome, Problem};
 use torpor_state::planted::Bug;
 
 use super::{Admitted, Answer, Cells, LAPSED, Stage};
@@ -15,10 +16,11 @@ use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 
 impl Cells {
-    /// The tenant that had the generations `up_to` this is deleted.
-    pub fn end_calls_of(&mut self, tenant: &Name, up_to: Generation, io: &mut Io) {
+    /// The name's owners before `next_owner` are deleted.
+    pub fn end_calls_of(&mut self, tenant: &Name, next_owner: Ownership, io: &mut Io) {
         let is_its = |it: &PinnedCall| {
-            it.accepted.call.service.tenant == *tenant && it.record.generation <= up_to
+            it.accepted.call.service.tenant == *tenant
+                && it.record.ownership.number < next_owner.number
         };
         for id in self.jobs.keys_where(|_, admitted| is_its(&admitted.pinned)) {
             let admitted = self.take(id, io).expect("just found");

@@ -81,7 +81,7 @@ impl Cells {
             request: Request { body: Default::default(), ..accepted.call.request.clone() },
         })));
         let (id, deadline) = (accepted.id, accepted.deadline.at());
-        let payer = (accepted.call.service.clone(), pinned.record.generation);
+        let payer = pinned.payer();
         self.activations.insert(activation, (host, id, payer, accepted.call.ids));
         let stage = Stage::Running { host, activation, entered: io.now, since: io.now };
         self.jobs.insert(id, deadline, Admitted::new(pinned, stage, 0));

@@ -271,7 +271,7 @@ impl Cells {
         if !lost.is_empty() {
             io.note(Note::HostLost, None);
         }
-        for (activation, (_, id, (service, _), _)) in lost {
+        for (activation, (_, id, (service, _, _), _)) in lost {
             self.callers.vacate(activation);
             self.open_streams.vacate(activation, &service);
             self.tentative.vacate(id);

@@ -57,7 +57,7 @@ impl Cells {
         (activation, named): (ActivationId, Option<&torpor_model::ServiceId>),
         io: &mut Io,
     ) -> bool {
-        let Some((on, _, (service, _), _)) = self.activations.get(&activation) else {
+        let Some((on, _, (service, _, _), _)) = self.activations.get(&activation) else {
             return false;
         };
         let is_true = *on == host && named.is_none_or(|named| named == service);

@@ -142,7 +142,7 @@ impl Cells {
         let admitted = self.jobs.get_mut(id)?;
         let Stage::Running { host, activation, .. } = admitted.stage else { return None };
         let pinned = &admitted.pinned;
-        let payer = (pinned.accepted.call.service.clone(), pinned.record.generation);
+        let payer = pinned.payer();
         let stream = admitted.stream(io)?;
         if frame == Frame::AskFence {
             self.give_fence(id, leases, io);
