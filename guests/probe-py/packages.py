@@ -48,7 +48,7 @@ def state() -> str:
     fresh = [str(bson.ObjectId())[8:], COPY.random(), os.getpid()]
     checks: list[Callable[[], object]] = [
         lambda: hooks,
-        lambda: time.monotonic() >= STARTED,
+        lambda: copy.deepcopy(time.monotonic)() >= STARTED,
         pauses,
         threading.Event().wait,
         lambda: MOMENT.astimezone(tz.gettz("America/New_York")).hour,
@@ -97,4 +97,6 @@ app = bottle.Bottle()
 app.get("/")(lambda: "warm")
 app.get("/state")(state)
 app.get("/clients")(clients)
+app.post("/file")(lambda: str(len(bottle.request.files["a"].file.read())))
+app.get("/deep")(lambda: outcome(lambda: json.loads("[" * 1_000_000)))
 app.post("/length")(lambda: str(len(bottle.request.body.read())))

@@ -8,6 +8,7 @@
 |---|---|
 | `RegExp.$1` | `undefined` |
 | Several `next()` at once on an asynchronous generator that ends | Promises that never settle |
+| `error.stack` | No message. Once it was set, `JSON.stringify(error)` showed it. |
 | `{ ...text }` | An empty object |
 | A parameter that a default value changes or captures | A stale copy in the body |
 | `sort((a, b) => a.x > b.x ? 1 : -1)` | Another order of ties than Node's |
@@ -25,8 +26,11 @@
 
 **Tried, and wrong guesses.** Two differences were Node's: it matches `\B` inside an emoji, and closes a plain iterator whose `next` throws under `for await`. The generators avoid both.
 The standard's tests still differ from Node in corners that were left: `caller` and functions in blocks in sloppy code, which no module is; early syntax errors, which the bundler reports;
-buffers that shrink in mid-call; and the order of traps in some built-in functions. Around a direct `eval`, a parameter is still copied. Two labels on one loop are a `SyntaxError`.
+buffers that shrink in mid-call; and the order of traps in some built-in functions. Around a direct `eval`, a parameter is still copied, and one that `var` declares again starts as its argument.
+A decimal of over 38 digits that lies all but halfway between two numbers may round the other way. Two labels on one loop are a `SyntaxError`.
 
 **Cost.** A successful match stores two references. A parameter of a function with default values is checked as a `let` is. The rare languages now throw.
 
 **Test.** `cases/patches.txt` and the generators of guests/web-cases, in `javascript_answers_as_node_does_or_throws`.
+
+**Still open.** One of 15,000 programs of the last fresh run does not compile: it has a `yield` in the pattern of a `for…of`, inside `try` with `finally`. `gaps.txt` lists it.

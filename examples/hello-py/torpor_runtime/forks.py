@@ -9,8 +9,9 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
-from functools import wraps
 from typing import Any
+
+from .stand_ins import replace
 
 Hook = Callable[[], object]
 
@@ -39,7 +40,6 @@ def continued(clock: Callable[[], Any]) -> Callable[[], Any]:
     """A call's monotonic clock starts at 0, so this adds the build's last reading to it."""
     last = 0
 
-    @wraps(clock)
     def read() -> Any:
         nonlocal last
         if pid != BUILD_PID:
@@ -60,7 +60,9 @@ def enter_child() -> None:
             traceback.print_exc()
 
 
-# Like the functions that they replace, these must not become methods when a class holds them.
-vars(os).update(getpid=staticmethod(lambda: pid), __getattr__=missing_from_os)
-for name in ["monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns"]:
-    setattr(time, name, staticmethod(continued(getattr(time, name))))
+vars(os).update(__getattr__=missing_from_os)
+replace(os, "getpid", lambda: pid)
+for unit in ["", "_ns"]:
+    clock = continued(getattr(time, f"monotonic{unit}"))
+    for name in ["monotonic", "perf_counter", "process_time"]:
+        replace(time, name + unit, clock)

@@ -2,8 +2,10 @@
 
 import re
 import time
-from functools import partial, wraps
+from functools import partial
 from typing import Any
+
+from .stand_ins import replace
 
 PORTABLE = re.compile(r"(?:[^%]|%[aAbBcdHIjmMpSUwWxXyYzZ%])*+")
 DIRECTIVE = re.compile(r"%([-_0^#]*)(\d*)[EO]?(.?)", re.DOTALL)
@@ -31,7 +33,6 @@ def filled(moment: Any, directive: re.Match[str]) -> str:
     return text.rjust(width, "0" if padding == "0" else " ")
 
 
-@wraps(plain)
 def strftime(form: str, moment: Any = None, /) -> str:
     moment = time.localtime() if moment is None else moment
     if PORTABLE.fullmatch(form):
@@ -40,4 +41,4 @@ def strftime(form: str, moment: Any = None, /) -> str:
 
 
 def adapt(module: Any) -> None:
-    module.strftime = staticmethod(strftime)
+    replace(module, "strftime", strftime)

@@ -4,8 +4,14 @@ import io
 from typing import IO, Any
 
 
-class File(io.BytesIO):
+class File(io.BufferedRandom):
+    """It is no `BytesIO`, as Bottle holds those to a small limit."""
+
     name = "<a temporary file in memory>"
+
+    def __init__(self) -> None:
+        content: Any = io.BytesIO()
+        super().__init__(content)
 
     @property
     def file(self) -> "File":

@@ -65,6 +65,7 @@ const PYTHON: &[(&str, &str)] = &python!(
     "torpor_runtime/locks.py",
     "torpor_runtime/messages.py",
     "torpor_runtime/sockets.py",
+    "torpor_runtime/stand_ins.py",
     "torpor_runtime/strftime.py",
     "torpor_runtime/temporary.py",
     "torpor_runtime/top_level.py",

@@ -29,7 +29,7 @@ function inspectObject(value: object, around: unknown[]): string {
   const fields = () => Object.entries(value).map(([name, inner]) => `${name}: ${show(inner)}`);
   if (value instanceof Error) {
     const cause = "cause" in value ? `Caused by: ${show(value.cause)}` : "";
-    return `${[`${value.name}: ${value.message}`, ...fields()].join(", ")}\n${value.stack ?? ""}${cause}`.trimEnd();
+    return `${[`${value.name}: ${value.message}`, ...fields()].join(", ")}${callsOf(value)}\n${cause}`.trimEnd();
   }
   if (value instanceof RegExp || value instanceof Date || kind === "URL") {
     return String(value instanceof Date ? (value.toJSON() ?? value) : value);
@@ -68,7 +68,7 @@ export const console = {
   error,
   warn: error,
   assert: (holds: unknown, ...given: unknown[]) => void (holds || error("Assertion failed", ...given)),
-  trace: (...given: unknown[]) => error(`Trace: ${format(given)}\n${new Error().stack}`),
+  trace: (...given: unknown[]) => error(`Trace: ${format(given)}${callsOf(new Error())}`),
   count: (label = "default") => log(`${label}: ${counts.set(label, (counts.get(label) ?? 0) + 1).get(label)}`),
   countReset: (label = "default") => void counts.delete(label),
   time: (label = "default") => void starts.set(label, native.elapsed()),
@@ -76,3 +76,8 @@ export const console = {
   timeEnd: timeLog,
   groupEnd() {},
 };
+
+/** Its stack without the heading, which lacks a name or a message that was set later. */
+function callsOf(thrown: Error): string {
+  return /\n +at [^]*/.exec(`${thrown.stack}`)?.[0] ?? "";
+}

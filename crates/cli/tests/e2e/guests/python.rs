@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use torpor_check::expect_failure;
 use torpor_snapshot::Rehearsal;
 
 use super::{Streamed, assert_first_piece_arrives};
@@ -71,6 +72,16 @@ fn packages_find_what_a_forking_server_gives_them() {
     for bytes in [0, 100, 50_000, 3_000_000] {
         assert_eq!(post_chunked(&cluster, bytes), bytes.to_string());
     }
+    let part = "--b\r\ncontent-disposition: form-data; name=a; filename=a\r\n\r\n";
+    let upload =
+        cluster.call(0, "app", "/file").header("content-type", "multipart/form-data; boundary=b");
+    let upload = upload.post(format!("{part}{}\r\n--b--\r\n", "x".repeat(200_000)));
+    assert_eq!(upload.send().whole(), "200000");
+
+    let deep = cluster.call(0, "app", "/deep").send();
+    expect_failure("deep recursion in Python's C code traps", || {
+        assert_eq!(deep.text(), "RecursionError");
+    });
 }
 
 #[test]

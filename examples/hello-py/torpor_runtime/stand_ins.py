@@ -1,0 +1,23 @@
+"""Replaces functions that the interpreter has built in."""
+
+from collections.abc import Callable
+from functools import update_wrapper
+from typing import Any
+
+
+class StandIn:
+    """Like a built-in function, it becomes no method in a class, and is copied and pickled by name."""
+
+    def __init__(self, name: str, function: Callable[..., Any]) -> None:
+        self.name, self.function = name, function
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self.function(*arguments)
+
+    def __reduce__(self) -> str:
+        return self.name
+
+
+def replace(module: object, name: str, function: Callable[..., Any]) -> None:
+    stand_in = update_wrapper(StandIn(name, function), getattr(module, name))
+    setattr(module, name, stand_in)
