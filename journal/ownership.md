@@ -14,7 +14,7 @@ Testers found fourteen bugs of two kinds, most beside an earlier fix of the same
 | What is left | Carries | Is compared |
 |---|---|---|
 | Receipts of quotas, tokens, orders, prunes, key-value writes, domains and certificates | The number | When a repeat finds one (`state/once.rs`) |
-| Receipts under an erased domain's host name | | The erasure voids them, as a certificate's may name no tenant |
+| Receipts of an erased domain's certificate | | The erasure voids them, as they may name no tenant |
 | Receipts of the operator's changes | | They are charged to the tenant, so the erasure leaves a trace of each that names nobody |
 | Late claims and key-value writes | Their generation | When they are applied (`tenants/erased.rs`) |
 | What a key's writes leave for a recovery | The number, in the row's key | |

@@ -23,6 +23,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::tenants::erased;
 use crate::Incarnation;
+use crate::certificates::CertificateReply;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
 
@@ -74,7 +75,7 @@ pub(super) fn used_by_earlier_owner() -> Problem {
 /// Names the receipt of a command.
 ///
 /// Its value is the command's result, and then the [`erased::number`] of its tenant's name, unless that is zero.
-/// An erasure that [voids](void_all) it leaves it empty.
+/// An erasure that [voids](void_certificates) it leaves it empty.
 #[derive(Clone, Copy)]
 pub(super) struct Once<'a> {
     pub hash: Hash,
@@ -139,10 +140,17 @@ impl Once<'_> {
     }
 }
 
-/// For the host name of an erased domain, whose receipts may have been made for no tenant or for any.
-pub(super) fn void_all(rows: &mut impl RowsMut, hash: Hash) -> Result<(), DiskError> {
-    let all = receipts_of(hash, CLIENTS);
-    rows.scan(&all.0, &all.end().0, VOIDED_MAX)?.iter().try_for_each(|row| rows.put(&row.key, &[]))
+/// Voids the receipts of an erased domain's certificate, which may have been made while it had no tenant.
+pub(super) fn void_certificates(rows: &mut impl RowsMut, host: Hash) -> Result<(), DiskError> {
+    let all = receipts_of(host, CLIENTS);
+    for row in rows.scan(&all.0, &all.end().0, VOIDED_MAX)? {
+        // A domain's own receipt is too short to be read as one.
+        let result = rows::decode::<Result<CertificateReply, Problem>>(&row.value);
+        if let Ok(Ok(CertificateReply::Status(_))) = result {
+            rows.put(&row.key, &[])?;
+        }
+    }
+    Ok(())
 }
 
 /// What stays of an erased tenant's receipt. It names nobody and is charged to nobody.

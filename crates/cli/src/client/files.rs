@@ -38,7 +38,7 @@ impl Client {
     /// In doubt it is false, and the upload tells what is wrong.
     pub async fn has_part(&self, id: &ServiceId, digest: Digest) -> bool {
         let ask = Ask::new(Method::HEAD, format!("{}/parts/{digest}", service_path(id)));
-        self.attempt(&ask).await.is_ok()
+        self.attempt(&ask, super::unix_seconds()).await.is_ok()
     }
 
     pub async fn upload_part(

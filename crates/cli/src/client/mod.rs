@@ -254,9 +254,10 @@ impl Client {
             ask.headers.insert(IDEMPOTENCY_KEY, key.parse().expect("it is digits"));
         }
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
-        let mut attempts = Attempts::default();
+        // All attempts have the first one's date, as they share its receipt.
+        let (mut attempts, began) = (Attempts::default(), unix_seconds());
         let last = loop {
-            let stop = match self.attempt(&ask).await {
+            let stop = match self.attempt(&ask, began).await {
                 Ok(answer) => {
                     if let Some(step) = ask.next_step {
                         exit::took_effect(format_args!(
@@ -284,7 +285,7 @@ impl Client {
         Err(attempts.give_up(last, ask.next_step.as_deref()))
     }
 
-    async fn attempt(&self, ask: &Ask) -> Result<Response<Bytes>, Stop> {
+    async fn attempt(&self, ask: &Ask, began: u64) -> Result<Response<Bytes>, Stop> {
         let server = self.pick().await?;
         let request =
             Request::builder().method(&ask.method).uri(&ask.path).extension(ask.meter.clone());
@@ -292,7 +293,7 @@ impl Client {
         *request.headers_mut() = ask.headers.clone();
         request.headers_mut().extend(self.authorization.clone().map(|it| (AUTHORIZATION, it)));
         if ask.next_step.is_some() {
-            let sent = unix_seconds().saturating_add(self.seconds_behind.load(Relaxed));
+            let sent = began.saturating_add(self.seconds_behind.load(Relaxed));
             request.headers_mut().insert(SENT_HEADER, sent.into());
         }
         let answer = tokio::select! {

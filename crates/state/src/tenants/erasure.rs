@@ -232,7 +232,7 @@ impl Walk<'_> {
             (Some(Space::DomainListing), _) => {
                 let host = crate::rows::decode(&row.value)?;
                 if self.leaves_traces {
-                    once::void_all(rows, Hash::of_host(&host))?;
+                    once::void_certificates(rows, Hash::of_host(&host))?;
                 }
                 return domains::replace(rows, &host, None);
             }

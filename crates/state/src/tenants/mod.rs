@@ -28,7 +28,7 @@ pub(super) use self::tokens::{
     find as find_token, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
-use super::once::Once;
+use super::once::{Once, used_by_earlier_owner};
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
 use super::{ShardResponse, Token, audit};
@@ -209,7 +209,13 @@ impl TenantCommand {
         {
             reservation.keep(rows, clock, &self.tenant, charge.growth)?;
         }
+        let is_deletion =
+            matches!(self.action, TenantAction::Order { state: TenantState::Deleting, .. });
         Ok(match verdict {
+            // What its receipt tells of is being erased, and the request may be meant for the next owner.
+            Verdict::Done { .. } if is_deleting && !is_deletion && self.token.is_a_clients() => {
+                ShardResponse::Rejected(used_by_earlier_owner())
+            }
             Verdict::Done { .. } if self.shows_no_token(rows)? => {
                 let detail = "this key has made a token already, and a token is shown only once";
                 ShardResponse::Rejected(Code::KeyReused.because(detail))

@@ -268,3 +268,68 @@ fn what_a_recovery_has_brought_back_is_absent_before_it_is_erased() {
     assert_eq!(query(&group, &history).unwrap(), ShardResponse::Generations(Vec::new()));
     assert_eq!(rejection(group.begin("key", 2, u64::MAX)), Some(Code::OutcomeUnavailable));
 }
+
+fn with_keyed_requests() -> Group {
+    let mut group = Group::default();
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    assert_eq!(group.send_keyed_requests(), [None; 5]);
+    group
+}
+
+#[test]
+fn during_a_deletion_only_its_own_repeat_is_acknowledged() {
+    let mut group = with_keyed_requests();
+    let (state, token) = (TenantState::Deleting, Token::of_client(&"key".parse().unwrap(), &()));
+    let action = TenantAction::Order { state, unix_ms: 0, recovery_epoch: Default::default() };
+    let delete = Command::Tenant(TenantCommand { tenant: service("s").tenant, token, action });
+    assert_eq!([(); 2].map(|()| rejection(group.run(delete.clone()))), [None; 2]);
+    let [_, _, put_tenant, ..] = group.send_keyed_requests();
+    assert_eq!(put_tenant, Some(Code::KeyReused));
+}
+
+#[test]
+fn a_domains_receipts_outlast_the_deletion_of_another_tenant_that_took_it() {
+    let mut group = with_keyed_requests();
+    let other = ServiceId { tenant: "other".parse().unwrap(), ..service("s") };
+    let binding = Binding { service: other.clone(), since: Generation(1), created_unix_ms: 0 };
+    let (host, token) =
+        ("a.example".parse().unwrap(), Token { incarnation: Incarnation(1), number: 1 });
+    group.run(Command::Domain(
+        DomainCommand::Bind { host, binding, is_proven: true, token, author: None }.into(),
+    ));
+    let deleting = Standing { number: 1, state: TenantState::Deleting, ..Standing::default() };
+    group.run(Command::Standing(other.tenant, deleting));
+    group.erase("other", 1).unwrap();
+    let [.., bind, _] = group.send_keyed_requests();
+    assert_eq!(bind, None);
+}
+
+#[test]
+fn a_deletion_before_the_format_is_confirmed_ends_the_tenants_receipts() {
+    let mut group = with_keyed_requests();
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    let answers = group.send_keyed_requests();
+    torpor_check::expect_failure(
+        "that erasure may leave nothing that version 0.4 would not",
+        || {
+            assert_eq!(answers, [Some(Code::KeyReused); 5]);
+        },
+    );
+}
+
+#[test]
+fn a_deletion_ends_the_receipts_of_a_certificate_whose_domain_was_removed_before() {
+    let mut group = with_keyed_requests();
+    let (host, token) =
+        ("a.example".parse().unwrap(), Token { incarnation: Incarnation(1), number: 1 });
+    group.run(Command::Domain(
+        DomainCommand::Unbind { host, service: service("s"), token, author: Default::default() }
+            .into(),
+    ));
+    group.pass_name_on(1, format::FORMAT);
+    let [.., certificate] = group.send_keyed_requests();
+    torpor_check::expect_failure("nothing ties the host name to the tenant any more", || {
+        assert_eq!(certificate, Some(Code::KeyReused));
+    });
+}
