@@ -6,7 +6,7 @@ use torpor_model::ServiceId;
 use torpor_state::map::NodeId;
 
 use super::load::add_tenant;
-use super::streams::{EVENTS, draft, give_uploads_up, lose_holders, settle};
+use super::streams::{BACKLOG, EVENTS, draft, give_uploads_up, lose_holders, settle};
 use super::{measure, succeeded};
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
@@ -21,6 +21,7 @@ pub fn play(world: &mut World) -> Script {
     let service = add_tenant(world, "app", 1)?.remove(0);
     world.nodes().try_for_each(|node| world.call_until_success(node, &service))?;
     give_uploads_up(world, &service, Behaviour::Connects(EVENTS))?;
+    give_uploads_up(world, &service, Behaviour::Connects(BACKLOG))?;
     dial_what_another_looked_up(world, &service)?;
     give_up_while_dialling(world, &service)?;
     write_after_pause(world, &service)

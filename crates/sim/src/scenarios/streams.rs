@@ -26,6 +26,8 @@ pub(super) const EVENTS: Writing = Writing {
     declares_length: false,
     disowns: false,
 };
+/// All of it soon lies at its connection, where only the end of a fence holds it back.
+pub(super) const BACKLOG: Writing = Writing { pause: ms(1), ..EVENTS };
 
 pub fn setup(mut setup: Setup) -> Setup {
     setup.bounds.iter_mut().for_each(|bounds| bounds.stream_time = STREAM_TIME);
@@ -44,6 +46,7 @@ pub fn play(world: &mut World) -> Script {
     outlast_a_rollout(world, &services)?;
     end_in_time(world, &services[0])?;
     give_uploads_up(world, &services[0], Behaviour::Uploads(EVENTS))?;
+    give_uploads_up(world, &services[0], Behaviour::Uploads(BACKLOG))?;
     let others = [
         Fault::Crash,
         Fault::KillHost,

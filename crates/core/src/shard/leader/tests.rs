@@ -75,12 +75,14 @@ impl Lone {
     fn ask(&mut self, command: Command, lasts: Duration) {
         self.io.wall_clocks.set(self.io.config.node, Duration::ZERO, self.io.now);
         let (id, expires) = (RpcId(self.io.number()), self.io.now + lasts);
+        let guard =
+            if matches!(command, Command::Begin(_)) { Guard::Fence(expires) } else { Guard::None };
         let rpc = Rpc {
             id,
             term: 1,
             recovery_epoch: self.io.recovery_epoch,
             expires,
-            op: Op::Command(command, Guard::None),
+            op: Op::Command(command, guard),
         };
         self.leader.receive(self.io.config.node, LeaderMessage::Rpc(rpc.into()), &mut self.io);
     }
