@@ -52,11 +52,13 @@ fn a_guests_large_call_with_a_key_reaches_the_canary_and_keeps_its_side() {
                 format!("fetch http://split.torpor.internal/ idempotency-key={key} {header}");
             let answer =
                 cluster.call(0, "caller", "/").post(format!("{fetch}\nenv side\n{body}")).send();
-            answer.text().chars().last().filter(|_| !answer.text().starts_with("503"))
+            let revision = answer.text().lines().find(|it| it.starts_with("torpor-revision"))?;
+            answer.text().starts_with("200").then(|| revision.to_owned())
         })
     };
     for user in (0..30).map(|it| format!("x-user={it}")) {
         assert_eq!(side(&user, 400_000), side(&user, 1), "{user}");
     }
-    assert!((0..40).any(|_| side("x-nobody=", 400_000) == '1'));
+    let first = side("x-nobody=", 400_000);
+    assert!((0..40).any(|_| side("x-nobody=", 400_000) != first));
 }

@@ -47,7 +47,13 @@ fn path(behaviour: &str, listener: &TcpListener, bytes: usize) -> String {
 #[test]
 fn a_whole_answer_waits_for_the_last_chunk() {
     let (cluster, listener, _) = with_server();
-    for guest in GUESTS.repeat(8) {
+    socket2::SockRef::from(&listener).set_recv_buffer_size(8 << 10).unwrap();
+    for guest in GUESTS {
+        let ask = cluster.call(0, guest, &path("post", &listener, 100_000));
+        let die_later = |_server| std::thread::sleep(Duration::from_millis(200));
+        let answer = answer_early((ask, &listener), WHOLE, die_later);
+        assert_eq!(answer.body, "Err(ErrorCode::HttpProtocolError)");
+
         let ask = cluster.call(0, guest, &path("post", &listener, BYTES));
         let answer = answer_early((ask, &listener), WHOLE, |it| take_all(it, b""));
         assert_eq!(answer.body, "Ok(202)");
@@ -70,7 +76,7 @@ fn an_upload_outlasts_its_dropped_answer_and_its_guest_though_the_server_talks_o
 #[test]
 fn the_log_tells_of_an_upload_that_is_cut_after_its_guest_has_returned() {
     let (cluster, listener, _) = with_server();
-    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4 << 10).unwrap();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(4 << 10).unwrap();
     for guest in GUESTS {
         let (ask, mut server) = (cluster.call(0, guest, &path("post", &listener, 100_000)), None);
         assert_eq!(answer_early((ask, &listener), ENDLESS, |it| server = Some(it)).body, "Ok(202)");

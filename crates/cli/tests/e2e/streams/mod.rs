@@ -227,8 +227,8 @@ fn a_client_that_reads_less_than_a_piece_in_each_timeout_is_not_cut_off() {
         let status = std::io::read_to_string((&socket).take(12)).unwrap();
         (status == "HTTP/1.1 200").then_some(socket)
     });
-    for _ in 0..90 {
-        socket.read_exact(&mut [0; 2000]).unwrap();
+    for _ in 0..120 {
+        socket.read_exact(&mut [0; 1300]).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(100));
     }
     socket.read_exact(&mut vec![0; 8_000_000]).unwrap();
