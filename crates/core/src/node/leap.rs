@@ -51,8 +51,8 @@ impl Node {
     }
 
     /// Each goes on, or waits for the next check.
-    pub(super) fn retry_waiters(&mut self) {
-        for waiter in std::mem::take(&mut self.io.waiters) {
+    pub(super) fn retry_waiters(&mut self, is_due: impl Fn(&Waiter) -> bool) {
+        for waiter in Vec::from_iter(self.io.waiters.extract_if(.., is_due)) {
             let io = &mut self.io;
             match waiter {
                 Waiter::Result(number) => retry_result(number, io),

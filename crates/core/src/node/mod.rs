@@ -58,7 +58,7 @@ pub struct Node {
     next_tick: Instant,
     /// Something has happened that any group, or this node's status, may depend on. No step of a call does.
     stirred: bool,
-    /// What waits for a check of the clock goes on only after the whole batch of events, as a later envelope in it may show a pause.
+    /// An effect that waits for a check of the clock goes on only after the whole batch of events, as a later envelope in it may show a pause.
     is_checked_further: bool,
     writes: Writes,
     groups: Groups,
@@ -254,7 +254,7 @@ impl Node {
             self.stirred = true;
         }
         if std::mem::take(&mut self.is_checked_further) {
-            self.retry_waiters();
+            self.retry_waiters(|_| true);
             self.settle();
         }
         self.groups.touch_due(now);
@@ -355,7 +355,7 @@ impl Node {
     fn tick(&mut self) {
         self.disowned.clear();
         let stalled = self.writes.tick() || self.recovery.is_shut_out;
-        self.retry_waiters();
+        self.retry_waiters(|_| true);
         self.tick_map();
         self.tick_recovery();
         self.tell_short_timeouts();

@@ -10,6 +10,7 @@ mod telemetry;
 use torpor_state::map::NodeId;
 
 use super::Node;
+use crate::io::Waiter;
 use crate::telemetry::note::Note;
 use crate::wire::{Envelope, Lane, Message};
 
@@ -33,7 +34,10 @@ impl Node {
         if received.leaders_changed {
             self.io.resend_rpcs();
         }
-        self.is_checked_further |= received.checked;
+        if received.checked {
+            self.is_checked_further = true;
+            self.retry_waiters(|it| !matches!(it, Waiter::HostCall(_)));
+        }
         self.io.compare_maps(from);
         if may_have_status {
             self.compare_orders(from);
