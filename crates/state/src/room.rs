@@ -35,14 +35,14 @@ pub struct Room {
     unneeded_bytes: u64,
     light_bytes: u64,
     is_short: bool,
-    refuses_code: bool,
+    refuses_copy: bool,
     hangs: bool,
 }
 
 impl Room {
-    /// With whether the node wants code that its disk refuses. A large component is refused early.
-    pub fn refusing_code(self, refuses_code: bool) -> Room {
-        Room { refuses_code, ..self }
+    /// With whether the node wants code or a snapshot that does not fit. Its disk need not be short for that.
+    pub fn refusing_copy(self, refuses_copy: bool) -> Room {
+        Room { refuses_copy, ..self }
     }
 
     /// With whether one of the node's writes has been under way for seconds.
@@ -52,7 +52,7 @@ impl Room {
 
     /// Whether a copy of a group would not fit.
     pub fn is_crowded(self) -> bool {
-        self.is_short || self.refuses_code
+        self.is_short || self.refuses_copy
     }
 
     pub fn hangs(self) -> bool {
@@ -108,7 +108,7 @@ impl DiskSpace {
             unneeded_bytes: self.unneeded_bytes() / shards,
             light_bytes: usable_bytes / LIGHT_PARTS / shards,
             is_short: self.is_short(),
-            refuses_code: false,
+            refuses_copy: false,
             hangs: false,
         }
     }

@@ -56,6 +56,8 @@ impl Node {
         let leads = |(id, group): (&GroupId, &Group)| Some((*id, group.leader.as_ref()?.term));
         let serves = |id: &GroupId| self.cells.can_run() && self.leases.current(*id, now).is_some();
         let shards = self.groups.keys().filter(|id| !id.is_root()).count();
+        let lacks_room = self.repair.lacks_room()
+            || self.groups.values().any(|group| group.replica.learns_without_room());
         PeerStatus {
             leads: self.groups.iter().filter_map(leads).collect(),
             serves: self.groups.keys().copied().filter(serves).collect(),
@@ -78,11 +80,7 @@ impl Node {
             program: self.io.upgrade.status.clone(),
             sync_time: self.writes.syncs.announced,
             room: Some(
-                self.io
-                    .disk
-                    .room(shards)
-                    .refusing_code(self.repair.lacks_room())
-                    .hanging(self.writes.hangs()),
+                self.io.disk.room(shards).refusing_copy(lacks_room).hanging(self.writes.hangs()),
             ),
         }
     }

@@ -71,6 +71,8 @@ pub(crate) struct Replica {
     deadlock: Deadlock,
     vacancy: Option<Vacancy>,
     pull: Option<Pull>,
+    /// A pull did not fit, and none has since. Its rows were dropped, so the disk does not show that.
+    pull_lacked_room: bool,
     offers: Offers,
     /// The last entry that all live followers have, as the leader last said.
     held_by_live: u64,
@@ -147,6 +149,7 @@ impl Replica {
             deadlock: Deadlock::default(),
             vacancy: None,
             pull: None,
+            pull_lacked_room: false,
             offers: Offers::default(),
             held_by_live: 0,
             may_stretch: true,
@@ -204,6 +207,11 @@ impl Replica {
         !self.is_level(io) && (self.leader().is_some() || self.lag.is_informed(io.now))
     }
 
+    /// Then its move should be given up.
+    pub fn learns_without_room(&self) -> bool {
+        self.learns && self.pull_lacked_room
+    }
+
     pub fn last(&self) -> LogPosition {
         let log = &self.raft.raft.raft_log;
         LogPosition { term: log.last_term(), index: log.last_index() }
@@ -242,6 +250,7 @@ impl Replica {
 
         let term = self.term();
         self.end_finished_pull();
+        self.pull_lacked_room |= self.pull.as_ref().is_some_and(|pull| pull.lacks_room);
         self.pull.take_if(|pull| !pull.tick(term, io));
         if self.pull.is_none() && !self.is_restoring() {
             self.writer.drop_staged();
@@ -370,7 +379,9 @@ impl Replica {
     /// Ends a pull whose snapshot Raft has installed, or has found outdated.
     fn end_finished_pull(&mut self) {
         let is_restoring = self.is_restoring();
-        self.pull.take_if(|pull| pull.is_installing() && !is_restoring);
+        if self.pull.take_if(|pull| pull.is_installing() && !is_restoring).is_some() {
+            self.pull_lacked_room = false;
+        }
     }
 
     /// From when Raft takes a snapshot until that is installed. Until then the staged rows must stay,

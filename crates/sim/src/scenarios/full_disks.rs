@@ -197,6 +197,26 @@ mod tests {
     }
 
     #[test]
+    fn a_member_with_too_little_room_for_the_rows_holds_up_no_removal() {
+        use crate::churn;
+        use crate::scenarios::placement::change_members;
+
+        let mut world = World::new(Default::default(), setup(Setup::calm(3)), Dice::new(0), None);
+        world.setup.workload.key_retention = secs(3600);
+        world.nodes().for_each(|node| world.start(node));
+        let services = prepare(&mut world).unwrap();
+        flood(&mut world, &services[0], &services[1]).unwrap();
+        change_members(&mut world, churn::join(4)).unwrap();
+        world.wait_for("the join", secs(10), |it| it.map.member(NodeId(4)).map(drop)).unwrap();
+        world.machines[NodeId(4)].disk.contents().small_bytes = Some(DISK_BYTES / 3);
+        world.run_for(secs(10));
+        change_members(&mut world, churn::join(5)).unwrap();
+        change_members(&mut world, churn::remove(NodeId(3))).unwrap();
+        let is_removed = |it: &mut World| it.map.is_removed(NodeId(3)).then_some(());
+        world.wait_for("the removal", secs(100), is_removed).unwrap();
+    }
+
+    #[test]
     fn a_light_tenant_has_room_beside_long_calls_of_its_own() {
         let mut world = World::new(Default::default(), setup(Setup::calm(1)), Dice::new(0), None);
         let node = world.nodes().next().unwrap();

@@ -31,6 +31,8 @@ pub(in crate::raft) struct Pull {
     staged_bytes: u64,
     /// What the disk had left after the last piece.
     space: Option<DiskSpace>,
+    /// That is why it has failed.
+    pub lacks_room: bool,
 }
 
 #[derive(PartialEq)]
@@ -60,6 +62,7 @@ impl Pull {
             silent_ticks,
             staged_bytes,
             space: None,
+            lacks_room: false,
         };
         pull.ask(io);
         pull
@@ -133,9 +136,9 @@ impl Pull {
         // Rows that filled the disk would hold up the write that drops them.
         let piece_bytes = torpor_state::size_of(&rows) as u64;
         let needed_bytes = self.staged_bytes + PIECE_ROOM_FACTOR * piece_bytes;
-        let lacks_room = self.space.iter().chain([&io.disk]).any(|it| it.stops_copy(needed_bytes));
+        self.lacks_room = self.space.iter().chain([&io.disk]).any(|it| it.stops_copy(needed_bytes));
         let is_other_state = *self.position.get_or_insert(position) != position;
-        if lacks_room || is_other_state || position.term > self.offer.term {
+        if self.lacks_room || is_other_state || position.term > self.offer.term {
             self.phase = Phase::Failed;
             return None;
         }

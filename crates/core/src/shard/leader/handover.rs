@@ -49,6 +49,8 @@ pub(super) struct Handover {
     reports: BTreeMap<NodeId, (SuccessorReport, Instant)>,
     ticks: u32,
     absent_ticks: u32,
+    /// Never reset: a copy that fills a disk is dropped, and then begins again.
+    crowded_ticks: u32,
     /// The replica that is to be offered the lead.
     next_leader: Option<NodeId>,
     /// What the leader had applied one and two periods of `CLOSE_TICKS` ago.
@@ -139,6 +141,7 @@ impl Leader {
             reports: BTreeMap::new(),
             ticks: 0,
             absent_ticks: 0,
+            crowded_ticks: 0,
             next_leader: None,
             marks: [applied; 2],
             pause: PAUSE_FIRST,
@@ -164,12 +167,15 @@ impl Leader {
             && !is_cut_off
             && !copiers(planned, &map).any(|node| io.takes_no_copy(node));
         handover.absent_ticks = if able { 0 } else { handover.absent_ticks + 1 };
+        handover.crowded_ticks += u32::from(copiers(planned, &map).any(|node| io.is_crowded(node)));
         if is_cut_off && handover.absent_ticks.is_multiple_of(CUT_OFF_TICKS) {
             let mut others = replicas.iter().copied().filter(|node| *node != io.config.node);
             handover.next_leader = others.find(|node| handover.hears_move(*node, io.now));
         }
         let unwanted = |node| map.membership(node) != Some(Membership::Active);
-        if handover.absent_ticks > ABSENT_TICKS_MAX || map.learners(self.group).any(unwanted) {
+        if handover.absent_ticks.max(handover.crowded_ticks) > ABSENT_TICKS_MAX
+            || map.learners(self.group).any(unwanted)
+        {
             handover.phase = Phase::Copying { until: Instant::NEVER };
             let command = Command::Placement(PlacementCommand::GiveUp(planned.attempt()));
             self.start_chore(Chore::GiveUp, &command, io);

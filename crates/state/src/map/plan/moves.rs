@@ -245,12 +245,26 @@ impl Board<'_> {
         };
         let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
         let chosen = self.choose(part, nodes, i64::MAX / 2);
+        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes));
         let chosen = chosen.or_else(|| may_shrink.then(without_absent)?)?;
         if self.have_waited.contains(&part.shard.group) && chosen.len() > replicas.len() {
             let added = chosen.iter().filter(|node| !replicas.contains(node));
             return Some(vec![replicas.iter().chain(added).take(chosen.len()).copied().collect()]);
         }
         Some(vec![chosen])
+    }
+
+    /// A disk may stay short for good. So if one of `preferred` is, a group that lacks replicas takes those
+    /// that it can get from all members.
+    fn choose_beside_crowded(&self, part: &Part, preferred: &[NodeId]) -> Option<Vec<NodeId>> {
+        let replicas = &part.shard.replicas;
+        let takes_no_copy = |node| self.crowded.contains(&node) && !replicas.contains(&node);
+        preferred.iter().copied().find(|node| takes_no_copy(*node))?;
+        let spread = Spread::without(self.map, Planted::default(), takes_no_copy)?;
+        let nodes: Vec<_> = spread.sites.keys().copied().collect();
+        let chosen = self.choose_within(&spread, part, &nodes, i64::MAX / 2)?;
+        let staying = replicas.iter().filter(|node| spread.sites.contains_key(node)).count();
+        (chosen.len() > staying && chosen.len() >= replicas.len()).then_some(chosen)
     }
 
     fn change_pool(&self, part: &Part) -> Option<Sets> {

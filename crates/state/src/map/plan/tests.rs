@@ -22,9 +22,13 @@ fn set(map: &mut ClusterMap, node: u16, membership: Membership) {
 
 /// Carries out every move until there is none. Returns how many replicas were copied.
 fn run(map: &mut ClusterMap) -> usize {
+    run_beside(map, &Unfit::default())
+}
+
+fn run_beside(map: &mut ClusterMap, unfit: &Unfit) -> usize {
     let mut copies = 0;
     for _ in 0..1000 {
-        plan(map, &Unfit::default(), Planted::default());
+        plan(map, unfit, Planted::default());
         if map.moves.is_empty() {
             return copies;
         }
@@ -284,4 +288,27 @@ fn a_cluster_with_every_group_on_every_node_of_uneven_zones_is_mended() {
         run(&mut map);
         assert_outlives(&map, |it| &it.zone);
     }
+}
+
+fn crowded(node: u16) -> Unfit {
+    Unfit { crowded: [NodeId(node)].into(), ..Unfit::default() }
+}
+
+#[test]
+fn a_dead_member_is_replaced_whichever_other_has_no_room() {
+    for short in 2..=12 {
+        let mut map = map_of(12);
+        set(&mut map, 1, Membership::Dead);
+        run_beside(&mut map, &crowded(short));
+        let is_mended = |it: &Shard| it.replicas.len() == 5 && !it.replicas.contains(&NodeId(1));
+        assert!(map.all().all(is_mended), "beside n{short}");
+    }
+}
+
+#[test]
+fn a_newcomer_without_room_keeps_no_other_from_getting_replicas() {
+    let mut map = map_of(3);
+    (4..=5).for_each(|number| join(&mut map, number, number));
+    run_beside(&mut map, &crowded(4));
+    assert!(map.all().all(|it| it.replicas.len() == 4 && it.replicas.contains(&NodeId(5))));
 }
