@@ -80,6 +80,10 @@ impl<K: Copy + Ord + Hash, V> Timed<K, V> {
         Some((key, self.remove(key).expect("the first deadline has its entry")))
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.entries.values().map(|(_, value)| &**value)
+    }
+
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         self.entries.values_mut().map(|(_, value)| &mut **value)
     }

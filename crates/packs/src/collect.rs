@@ -71,21 +71,19 @@ impl Packs {
         })
     }
 
-    /// Visits each component that a collection may drop, and of which a cell host may have loaded only a part.
-    pub fn each_unmarked_in_pieces(
-        &self,
-        marks: &mut Marks,
-        mut visit: impl FnMut(Digest),
-    ) -> io::Result<()> {
+    /// The components that a collection may drop, and of which a cell host may have loaded only a part.
+    pub fn unmarked_in_pieces(&self, marks: &mut Marks) -> io::Result<Vec<Digest>> {
         marks.sort();
+        let mut names = Vec::new();
         let others = Slot::SHAPE | Slot::SHARED | Slot::NEEDS | Slot::SUPPLEMENT;
         self.index().walk(|slots| {
             let unmarked =
                 slots.iter().filter(|slot| !slot.is(others) && !marks.has(slot.key.high));
             let headers = unmarked.filter_map(|slot| self.header(*slot));
-            headers.filter(|it| it.first_read_bytes.is_some()).for_each(|it| visit(it.name));
+            names.extend(headers.filter(|it| it.first_read_bytes.is_some()).map(|it| it.name));
             Ok(())
-        })
+        })?;
+        Ok(names)
     }
 
     pub fn collect(&self, marks: Marks) -> io::Result<Collected> {

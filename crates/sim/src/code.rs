@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use torpor_core::code::in_use::InUse;
 use torpor_core::code::repair::{CodeEffect, CodeEvent};
 use torpor_core::event::{Event, RequestId};
 use torpor_core::wire::Lane;
@@ -87,7 +88,15 @@ impl World {
                     }
                 })
             }
-            CodeEffect::Collect => self.after_in(node, before, move |world| world.mark(node)),
+            CodeEffect::Mark => self.after_in(node, before, move |world| {
+                let Some(named) = world.named_code(node) else { return };
+                let mut contents = world.machines[node].disk.contents();
+                contents.code.marked = named.iter().map(|it| it.component).collect();
+                let lacks_named = !named.iter().all(|it| contents.code.has(it.component));
+                drop(contents);
+                world.tell_after(node, after, Event::Code(CodeEvent::Marked { lacks_named }));
+            }),
+            CodeEffect::Sweep(in_use) => self.sweep(node, *in_use),
         }
     }
 
@@ -98,21 +107,19 @@ impl World {
         read.inspect_err(|error| self.disk_failed(node, error)).ok().map(|()| named)
     }
 
-    fn mark(&mut self, node: NodeId) {
-        let Some(named) = self.named_code(node) else { return };
+    fn sweep(&mut self, node: NodeId, InUse { components: mut kept, listings }: InUse) {
+        kept.extend(listings.iter().flat_map(|it| self.components.sites.parts_of(*it)));
+        kept.extend(listings);
         let delay = self.dice.scale(us(100), ms(500));
         self.after_in(node, delay, move |world| {
-            let marked: BTreeSet<_> = named.iter().map(|it| it.component).collect();
-            let dropped = world.machines[node].disk.contents().code.sweep(&marked);
+            let dropped = world.machines[node].disk.contents().code.sweep(&kept);
             let freed = !dropped.is_empty();
             for component in dropped {
                 trace!(world, "n{} collects {component:?}", node.0);
                 world.reach(Rare::CodeCollected);
                 world.observe_collection(node, component);
             }
-            let has = |it: &Naming| world.machines[node].disk.contents().code.has(it.component);
-            let lacks_named = !named.iter().all(has);
-            world.tell(node, Event::Code(CodeEvent::Collected { lacks_named, freed }));
+            world.tell(node, Event::Code(CodeEvent::Collected { freed }));
         });
     }
 

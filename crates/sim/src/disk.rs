@@ -50,6 +50,8 @@ pub struct Code {
     pub spoiled: BTreeSet<Digest>,
     /// Stored or asked about since a collection began.
     pub claimed: BTreeSet<Digest>,
+    /// What rows named when a collection last read them.
+    pub marked: BTreeSet<Digest>,
     /// The disk has room for the store, but for no more code.
     pub no_room: bool,
     /// As in the packs: it has been compared with some store's rows since it was made or got its engine.
@@ -222,9 +224,11 @@ impl Code {
         self.present.retain(|it| !self.spoiled.contains(it));
     }
 
-    /// Drops and returns all that is neither marked nor claimed.
-    pub fn sweep(&mut self, marked: &BTreeSet<Digest>) -> Vec<Digest> {
-        let unused = |it: &Digest| !marked.contains(it) && !self.claimed.contains(it);
+    /// Drops and returns all that is neither marked, claimed nor in use.
+    pub fn sweep(&mut self, in_use: &BTreeSet<Digest>) -> Vec<Digest> {
+        let unused = |it: &Digest| {
+            ![&self.marked, &self.claimed, in_use].iter().any(|kept| kept.contains(it))
+        };
         self.present.extract_if(.., unused).collect()
     }
 }

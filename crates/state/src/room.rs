@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 /// The reserve is one part in this many of a small disk.
 const RESERVE_PARTS: u64 = 8;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
+/// Room for what running downloads may yet fetch: the largest site, or as much again as a small disk's reserve.
+const CACHED_BYTES_MAX: u64 = 4 << 30;
 /// A log takes at most this part of what is free.
 const LOG_PARTS: u64 = 32;
 /// Alone, a tenant gets four fifths of the room for its code, or four ninths for its rows.
@@ -89,6 +91,12 @@ impl DiskSpace {
     /// Whether the reserve is in use.
     pub fn is_short(self) -> bool {
         self.free_bytes < self.reserve_bytes()
+    }
+
+    /// Whether the files of a site that the node is no replica of would leave its reserve alone.
+    pub fn may_cache_files(self) -> bool {
+        self.free_bytes
+            >= self.reserve_bytes() + (self.total_bytes / RESERVE_PARTS).min(CACHED_BYTES_MAX)
     }
 
     /// Whether a copy of rows that has taken `bytes` must stop, to leave room for commits.

@@ -16,7 +16,7 @@ use torpor_fair::Table;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, Responded};
 use torpor_model::call::Response;
 use torpor_model::overload::Overload;
-use torpor_model::{Instant, MachineTime, Name};
+use torpor_model::{Digest, Instant, MachineTime, Name};
 use torpor_sched::{Decision, Scheduler};
 
 use super::bell::Bell;
@@ -132,6 +132,10 @@ impl Calls {
         let (now, handler) = (now(), self.host.code.loaded(activation.component));
         self.scheduler.arrive(now, &activation.service, &activation.lease, handler.is_none());
         self.waiting.insert(activation.lease.id, (activation, now, handler));
+    }
+
+    pub fn forget_code(&self, components: &[Digest]) {
+        self.host.code.forget(components);
     }
 
     /// For a call that never arrived.

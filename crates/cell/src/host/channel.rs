@@ -141,8 +141,8 @@ impl Channel {
             while !outbox.has_backlog()
                 && let Some(mut order) = taken.pop_front()
             {
-                if !outbox.try_push(Some(order.activation().0), &mut order) {
-                    let (activation, tenant) = order.activation();
+                if !outbox.try_push(order.activation().map(|it| it.0), &mut order) {
+                    let (activation, tenant) = order.activation().expect("other orders are small");
                     outbox.wait(activation, tenant.cloned(), order);
                 }
             }

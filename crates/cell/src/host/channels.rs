@@ -7,12 +7,17 @@ use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
+use torpor_model::Digest;
 use torpor_model::activation::HostId;
 
 use super::channel::Channel;
 use super::{HostEvent, Missed, Order};
 use crate::wire::{EVENT_FDS_MAX, EventFd, EventFdListener};
+
+const FORGOTTEN_PER_ORDER: usize = 256;
+const FORGET_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct HostChannels {
     hosts: Vec<Channel>,
@@ -56,6 +61,17 @@ impl HostChannels {
     pub fn send(&self, event_fd: Option<usize>) {
         std::iter::from_fn(|| self.unsent().pop())
             .for_each(|host| self.channel(host).send(event_fd));
+    }
+
+    /// Takes components out of every host's cache. It blocks, so that a long list fills no host's queue.
+    pub fn forget_code(&self, components: &[Digest]) {
+        for some in components.chunks(FORGOTTEN_PER_ORDER) {
+            for channel in &self.hosts {
+                channel.push(Order::Forget(some.to_vec()));
+                channel.send(None);
+            }
+            std::thread::sleep(FORGET_PAUSE);
+        }
     }
 
     /// Gives `deliver`, which must empty it, each host's new events. `events` is a buffer for them.

@@ -199,6 +199,11 @@ impl CodeCache {
         Some(stem.engine.with_start(service.start(&stem.base)?))
     }
 
+    pub fn forget(&self, components: &[Digest]) {
+        let loaded = &mut self.entries().loaded;
+        components.iter().for_each(|component| loaded.remove(*component));
+    }
+
     /// Makes the service its own file, or its base a spare one, if either is due.
     ///
     /// Calls go on meanwhile. If another is being made, a later call tries again.

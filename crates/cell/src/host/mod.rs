@@ -28,10 +28,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
-use torpor_model::Name;
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCallId, HostResult};
 use torpor_model::stream::{Frame, GuestEnd};
+use torpor_model::{Digest, Name};
 
 pub use self::channels::HostChannels;
 pub use self::code_file::Missed;
@@ -132,17 +132,20 @@ enum Order {
     Cancel(ActivationId),
     Answer(HostCallId, Box<Answer>, #[serde(skip)] Option<Name>),
     Frame(GuestEnd, Frame, #[serde(skip)] Option<Name>),
+    /// No later call may use what is loaded of these components.
+    Forget(Vec<Digest>),
 }
 
 impl Order {
     /// With its tenant, for an order that can be large.
-    fn activation(&self) -> (ActivationId, Option<&Name>) {
-        match self {
+    fn activation(&self) -> Option<(ActivationId, Option<&Name>)> {
+        Some(match self {
             Order::Run(activation) => (activation.lease.id, Some(&activation.service.tenant)),
             Order::Refuse(id) | Order::Cancel(id) => (*id, None),
             Order::Answer(id, _, tenant) => (id.activation, tenant.as_ref()),
             Order::Frame(end, _, tenant) => (end.activation, tenant.as_ref()),
-        }
+            Order::Forget(_) => return None,
+        })
     }
 }
 

@@ -118,6 +118,7 @@ impl Host {
             match order {
                 Order::Run(activation) => calls.arrive(activation),
                 Order::Refuse(id) => calls.refuse(id),
+                Order::Forget(components) => calls.forget_code(&components),
                 Order::Cancel(id) => calls.cancel(id),
                 Order::Frame(end, frame, _) => router.streams.receive(end, frame),
                 Order::Answer(id, result, _) => router.answer(id, *result),

@@ -161,3 +161,13 @@ async fn a_guest_whose_code_was_replaced_by_other_pieces_fails_and_the_next_call
     assert!(finished.wake.is_some());
     text(finished.ending);
 }
+
+#[tokio::test]
+async fn code_that_a_host_was_told_to_forget_may_come_back_in_other_pieces() {
+    let mut node = Node::start(&[PROBE]).await;
+    text(node.call(get(PROBE, "/counter")).await);
+    node.hosts.channels().forget_code(&[Digest::of(PROBE)]);
+    damage(&node, PROBE);
+    store(node.code_dir(), PROBE, &compiled(PROBE).await.artifact);
+    text(node.call(get(PROBE, RARE)).await);
+}

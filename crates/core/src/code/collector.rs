@@ -5,6 +5,9 @@
 //! After a wait, the node commits `Collect` in each of its groups, which refuses all older uploads
 //! from then on. Once it has applied those entries, its rows name all older code that matters.
 //!
+//! What runs is kept too, though a prune or a move has taken its rows. That is listed after the rows were read,
+//! so a call that begins meanwhile is in one or the other.
+//!
 //! No timing is assumed: a shorter wait only refuses more uploads.
 
 use std::collections::BTreeMap;
@@ -16,6 +19,7 @@ use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
 use torpor_state::{CodeCommand, Command, Retention, ShardResponse, room};
 
+use crate::code::in_use::InUse;
 use crate::code::repair::CodeEffect;
 use crate::config::{CONTROL_TIMEOUT, min_elapsed};
 use crate::event::Effect;
@@ -37,6 +41,7 @@ pub(crate) enum Collector {
     Pausing { until: Instant },
     Beginning,
     Fencing { began: Instant, groups: BTreeMap<GroupId, Fence> },
+    Marking { since: Instant },
     Sweeping { since: Instant },
 }
 
@@ -86,8 +91,8 @@ impl Collector {
                 }
                 earlier.into_values().for_each(|gone| gone.cancel(io));
                 if fenced {
-                    io.effects.push(Effect::Code(CodeEffect::Collect));
-                    *self = Collector::Sweeping { since: io.now };
+                    io.effects.push(Effect::Code(CodeEffect::Mark));
+                    *self = Collector::Marking { since: io.now };
                 }
             }
             _ => {}
@@ -109,6 +114,12 @@ impl Collector {
             _ => Fence::Due(Bytes::new()),
         };
         groups.insert(group, fence).expect("the RPC of a group that is gone is cancelled");
+    }
+
+    pub fn marked(&mut self, in_use: InUse, io: &mut Io) {
+        let Collector::Marking { since } = *self else { unreachable!("one step follows another") };
+        io.effects.push(Effect::Code(CodeEffect::Sweep(Box::new(in_use))));
+        *self = Collector::Sweeping { since };
     }
 
     pub fn swept(&mut self, freed: bool, io: &Io) {

@@ -3,4 +3,5 @@
 pub mod audit;
 pub(crate) mod backlog;
 pub(crate) mod collector;
+pub mod in_use;
 pub mod repair;

@@ -208,7 +208,7 @@ impl Node {
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),
             Event::CodeFetched { component, synced } => self.repair.fetched(component, synced, io),
-            Event::Code(event) => self.repair.handle(event, io),
+            Event::Code(event) => self.repair.handle(event, &self.cells, leases, io),
             Event::HostUp(host) => self.cells.host_up(host),
             Event::HostBeat(host) => self.cells.host_beat(host),
             Event::HostDown(host) => {

@@ -1,9 +1,10 @@
 //! To the holder of a route lease, a sublease or a claim.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Generation, Instant, ServiceId};
+use torpor_model::{Digest, Generation, Instant, ServiceId};
 use torpor_state::map::GroupId;
 use torpor_state::{GroupTime, Route};
 
@@ -42,6 +43,8 @@ pub enum SubleaseMessage {
     Renew {
         floor: Generation,
         known: Generation,
+        /// Its calls may yet fetch any part of these, so the replica keeps them.
+        listings: BTreeSet<Digest>,
     },
     Confirm {
         floor: Generation,

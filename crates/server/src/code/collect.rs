@@ -1,13 +1,16 @@
 //! Carries out the core's effects on code in bulk, and tells it what the disk has found.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Context;
+use torpor_cell::HostChannels;
 use torpor_core::code::audit::Count;
+use torpor_core::code::in_use::InUse;
 use torpor_core::code::repair::{CodeEffect, CodeEvent};
 use torpor_core::event::Event;
+use torpor_packs::Marks;
 use torpor_store::Store;
 
 use super::{CodeService, lock};
@@ -18,7 +21,12 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 const COUNT_RETRY: Duration = Duration::from_secs(5);
 
 impl CodeService {
-    pub async fn carry_out(self: Arc<Self>, effect: CodeEffect, store: Arc<Store>) -> Event {
+    pub async fn carry_out(
+        self: Arc<Self>,
+        effect: CodeEffect,
+        store: Arc<Store>,
+        hosts: Arc<HostChannels>,
+    ) -> Event {
         let code = self.clone();
         Event::Code(match effect {
             CodeEffect::Fetch { batch, components, from } => {
@@ -29,9 +37,8 @@ impl CodeService {
                 CodeEvent::Fetched { batch, obtained, lacks_rest, runnable }
             }
             CodeEffect::BeginCollection => {
-                self.pool
-                    .run(move || *lock(&code.marks) = Some(code.files.begin_collection()))
-                    .await;
+                let marks = self.pool.run(move || code.files.begin_collection()).await;
+                *lock(&self.marks) = Some(marks);
                 CodeEvent::CollectionBegun
             }
             CodeEffect::Count(count) => CodeEvent::Counted(self.count(count, store).await),
@@ -39,17 +46,20 @@ impl CodeService {
                 self.read_back(store).await;
                 CodeEvent::ReadBack
             }
-            CodeEffect::Collect => {
-                let mut lacks_named = false;
-                let collect = move || {
-                    let freed = code.collect(&store, &mut lacks_named).unwrap_or_else(|error| {
-                        let cause = format!("{error:#}");
-                        tracing::warn!(event = "CollectionFailed", cause, "cannot collect code");
+            CodeEffect::Mark => {
+                CodeEvent::Marked { lacks_named: self.pool.run(move || code.mark(&store)).await }
+            }
+            CodeEffect::Sweep(in_use) => {
+                let sweep = move || {
+                    let marks = lock(&code.marks).take().expect("it has begun");
+                    let swept = marks.and_then(|marks| code.sweep(marks, &in_use, &store, &hosts));
+                    let freed = swept.unwrap_or_else(|cause| {
+                        tracing::warn!(event = "CollectionFailed", %cause, "cannot collect code");
                         false
                     });
-                    CodeEvent::Collected { lacks_named, freed }
+                    CodeEvent::Collected { freed }
                 };
-                self.pool.run(collect).await
+                self.pool.run(sweep).await
             }
         })
     }
@@ -80,13 +90,35 @@ impl CodeService {
         self.pool.run(compare).await
     }
 
-    /// Says whether the disk got room back.
-    fn collect(&self, store: &Store, lacks_named: &mut bool) -> anyhow::Result<bool> {
-        let mut marks = lock(&self.marks).take().context("none was begun")??;
-        store.each_code(|naming| {
+    /// Says whether rows name code that is not here.
+    fn mark(&self, store: &Store) -> bool {
+        let Some(Ok(marks)) = &mut *lock(&self.marks) else { return false };
+        let mut lacks_named = false;
+        let marked = store.each_code(|naming| {
             marks.add(naming.component);
-            *lacks_named |= !self.files.has(naming.component);
-        })?;
+            lacks_named = lacks_named || !self.files.has(naming.component);
+        });
+        or_exit("read", marked);
+        lacks_named
+    }
+
+    /// Says whether the disk got room back.
+    fn sweep(
+        &self,
+        mut marks: Marks,
+        in_use: &InUse,
+        store: &Store,
+        hosts: &HostChannels,
+    ) -> io::Result<bool> {
+        let parts = in_use.listings.iter().flat_map(|listing| self.parts_of(*listing));
+        in_use
+            .components
+            .union(&in_use.listings)
+            .copied()
+            .chain(parts)
+            .for_each(|it| marks.add(it));
+        // The same component may come back in other pieces, which a host could not add to those that it has.
+        hosts.forget_code(&self.files.unmarked_in_pieces(&mut marks)?);
         let collected = self.files.collect_with(marks, &|bytes| store.lend_spare(bytes))?;
         if collected != Default::default() {
             let (records, freed_mib) = (collected.records, collected.freed_bytes >> 20);
@@ -103,6 +135,9 @@ impl CodeService {
             }
             if self.unanswered.swap(false, Ordering::Relaxed) {
                 inputs.complete(Event::Code(CodeEvent::Unanswered)).await;
+            }
+            for component in self.files.take_awaited() {
+                inputs.complete(Event::Code(CodeEvent::Awaited(component))).await;
             }
             if self.files.take_damage() {
                 inputs.complete(Event::Code(CodeEvent::Damaged)).await;

@@ -2,6 +2,7 @@
 //!
 //! Everything here blocks.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,8 @@ use crate::driver::disk::disk_bytes;
 /// Code may be gone for good, so searches for it take at most one part in this many of the time.
 const SEARCH_PAUSE_FACTOR: u32 = 100;
 const SEARCH_PAUSE_MIN: Duration = Duration::from_secs(5);
+/// A guest that finds no room here reports its wait again.
+const AWAITED_MAX: usize = 1024;
 
 type Lacks = Box<dyn FnMut(&Packs, Digest) -> bool + Send>;
 
@@ -32,13 +35,22 @@ pub(crate) struct CodeFiles {
     next_search: Mutex<Instant>,
     /// As of the last search that did not find what it was for.
     strays: Mutex<Arc<Strays>>,
+    /// What running guests wait for, since the core was last told.
+    awaited: Mutex<BTreeSet<Digest>>,
 }
 
 impl CodeFiles {
     pub fn new(data: &Path) -> CodeFiles {
         let (packs, check, next_search) =
             (OnceLock::new(), Mutex::default(), Instant::now().into());
-        CodeFiles { dir: data.join("code"), packs, check, next_search, strays: Mutex::default() }
+        CodeFiles {
+            dir: data.join("code"),
+            packs,
+            check,
+            next_search,
+            strays: Mutex::default(),
+            awaited: Mutex::default(),
+        }
     }
 
     pub fn dir(&self) -> &Path {
@@ -73,6 +85,17 @@ impl CodeFiles {
     pub fn checked(&self) {
         *lock(&self.check) = None;
         self.set_complete();
+    }
+
+    pub(super) fn await_repair(&self, component: Digest) {
+        let mut awaited = lock(&self.awaited);
+        if awaited.len() < AWAITED_MAX {
+            awaited.insert(component);
+        }
+    }
+
+    pub(super) fn take_awaited(&self) -> BTreeSet<Digest> {
+        std::mem::take(&mut lock(&self.awaited))
     }
 
     /// The last resort for code that no peer gave: if the index lacks part of it, the packs may not.

@@ -30,19 +30,17 @@ pub(crate) fn start(files: Weak<CodeFiles>, reports: Receiver<Missed>) -> io::Re
             if first.is_some() {
                 gathered = Instant::now() + GATHERING;
             }
-            let (files, mut unreadable) = (files.upgrade()?, BTreeSet::new());
+            let files = files.upgrade()?;
             let mut count: usize = waiting.values().map(BTreeSet::len).sum();
             for missed in first.into_iter().chain(reports.try_iter()) {
-                if missed.is_unreadable && files.has(missed.component) {
-                    unreadable.insert(missed.component);
+                if missed.is_unreadable {
+                    files.await_repair(missed.component);
                 }
                 if count < WAITING_OFFSETS_MAX && !missed.offsets.is_empty() {
                     count += missed.offsets.len();
                     waiting.entry(missed.component).or_default().extend(missed.offsets);
                 }
             }
-            // Reading a damaged record starts its repair.
-            unreadable.into_iter().for_each(|name| _ = files.get(name));
             if Instant::now() >= gathered {
                 keep_some(&files, &mut waiting);
             }

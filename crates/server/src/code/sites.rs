@@ -116,4 +116,13 @@ impl CodeService {
         let Some((record, _)) = self.pool.run(seal).await else { return Ok(false) };
         self.store(vec![record]).await.map(|()| true)
     }
+
+    /// The names of a listing's parts. Blocks.
+    pub(super) fn parts_of(&self, listing: Digest) -> Vec<Digest> {
+        let upload = self.files.salvage(listing).and_then(|it| FileUpload::Listing.read(&it));
+        match upload.and_then(|it| Listing::parse(&it).ok()).map(|it| it.role()) {
+            Some(Role::Listing { parts }) => parts.into_iter().map(|it| part_name(it.0)).collect(),
+            _ => Vec::new(),
+        }
+    }
 }

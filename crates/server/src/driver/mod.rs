@@ -273,7 +273,9 @@ impl Driver {
                 let fetch = code.clone().fetch(from, component);
                 self.report(async move { Event::CodeFetched { component, synced: fetch.await } });
             }
-            Effect::Code(effect) => self.report(code.clone().carry_out(effect, disk.store.clone())),
+            Effect::Code(effect) => {
+                self.report(code.clone().carry_out(effect, disk.store.clone(), hosts.channels()))
+            }
             Effect::ReadCodeAhead(components) => self.outputs.read_ahead.ask(components),
             Effect::Run { host, activation } => {
                 self.outputs.metrics.activations.inc();

@@ -17,12 +17,15 @@ use torpor_state::map::{GroupId, Hash, NodeId};
 
 use self::lost::Lost;
 use self::read_back::ReadBack;
+use crate::call::Cells;
 use crate::code::audit::{CodeAudit, Count, own_ranges};
 use crate::code::backlog::{self, CodeBacklog};
 use crate::code::collector::Collector;
+use crate::code::in_use::InUse;
 use crate::event::Effect;
 use crate::io::{Io, Reader, Signal};
 use crate::membership::peers::Peers;
+use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 
 const URGENT_FETCHES_MAX: usize = 16;
@@ -39,11 +42,13 @@ pub enum CodeEffect {
     /// Like `Effect::FetchCode`, but at a bounded rate, and it trusts a copy that seems to be here.
     /// Where the peer has only the upload and no native code, that is stored. Gets one `CodeEvent::Fetched`.
     Fetch { batch: u64, components: Vec<Digest>, from: NodeId },
-    /// From now until the next `Collect` is done, the driver keeps each component that is pushed or
+    /// From now until the next `Sweep` is done, the driver keeps each component that is pushed or
     /// fetched, or that the store asks about. Gets `CodeEvent::CollectionBegun`.
     BeginCollection,
-    /// Drops all other code that no row names. Gets `CodeEvent::Collected`.
-    Collect,
+    /// Notes what the rows name. Gets `CodeEvent::Marked`.
+    Mark,
+    /// Drops all code that is neither kept, marked nor in use. Gets `CodeEvent::Collected`.
+    Sweep(Box<InUse>),
     /// Looks for code that rows name and that is not here. Gets `CodeEvent::Counted`.
     Count(Box<Count>),
     /// Reads all rows and all code, so that any damage is found. Gets `CodeEvent::ReadBack`.
@@ -61,9 +66,11 @@ pub enum CodeEvent {
         runnable: Vec<Digest>,
     },
     CollectionBegun,
-    Collected {
+    Marked {
         /// Rows name some code that is not here.
         lacks_named: bool,
+    },
+    Collected {
         /// The disk got room back.
         freed: bool,
     },
@@ -71,6 +78,8 @@ pub enum CodeEvent {
     ReadBack,
     /// A scrub or a read found that some code is not usable.
     Damaged,
+    /// A running guest waits, as a function of this component cannot be read.
+    Awaited(Digest),
     /// The disk has just refused some code.
     Refused,
     /// A peer has just failed to say whether it has some, as when its disk hangs.
@@ -278,7 +287,7 @@ impl Repair {
         self.start_batch(group, of_group.take(COMPILED_COMPONENTS).collect(), io);
     }
 
-    pub fn handle(&mut self, event: CodeEvent, io: &mut Io) {
+    pub fn handle(&mut self, event: CodeEvent, cells: &Cells, leases: &RouteLeases, io: &mut Io) {
         match event {
             CodeEvent::Fetched { batch, obtained, lacks_rest, runnable } => {
                 if let Some(failures) = &mut self.failures {
@@ -287,12 +296,22 @@ impl Repair {
                 self.batch_fetched(batch, obtained, lacks_rest, io);
             }
             CodeEvent::CollectionBegun => self.collector.begun(io.now),
-            CodeEvent::Collected { lacks_named, freed } => {
-                self.collector.swept(freed, io);
+            CodeEvent::Marked { lacks_named } => {
                 if lacks_named {
                     self.audit.recheck();
                 }
+                let mut in_use = InUse::default();
+                cells.list_code(&mut in_use);
+                leases.subleases.list_code(&mut in_use);
+                in_use.listings.extend(leases.sublessor.listings());
+                self.collector.marked(in_use, io);
             }
+            CodeEvent::Awaited(component) => {
+                if let Some(service) = cells.service_running(component) {
+                    self.hurry(component, io.shard_of(service), io);
+                }
+            }
+            CodeEvent::Collected { freed } => self.collector.swept(freed, io),
             CodeEvent::Counted(count) => {
                 self.missing = self.audit.counted(*count, io.now);
                 self.lost.all_denied().for_each(|component| self.audit.denied(component));

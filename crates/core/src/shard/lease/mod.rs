@@ -57,7 +57,8 @@ pub(crate) fn receive_sublease(
         leases.confirm(group, leader, io);
     }
     match message {
-        SubleaseMessage::Renew { known, .. } => {
+        SubleaseMessage::Renew { known, listings, .. } => {
+            leases.sublessor.keep_listings(listings, io.now);
             if let Some((record, lease_ends)) = resolver.current(&service, leases, io) {
                 leases.sublessor.grant(service, epoch, known, &record, lease_ends, io);
             }

@@ -14,6 +14,7 @@ use torpor_state::Route;
 use torpor_state::map::{Hash, home};
 
 use super::{LeaseRun, SUBLEASE};
+use crate::code::in_use::InUse;
 use crate::config::TICK;
 use crate::io::{Io, Signal};
 use crate::telemetry::note::Note;
@@ -29,8 +30,6 @@ const COOLING: Duration = Duration::from_secs(2);
 /// Sublease holders that cannot serve yet. Overload makes much look hot, and each one fetches code. A tenant
 /// gets another only while it has fewer than are free.
 const OPENING_MAX: usize = 8;
-/// Code that no replica here needs is kept only for some minutes after it was last asked for.
-const KEEP_CODE_AFTER: Duration = Duration::from_secs(60);
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -40,6 +39,8 @@ pub(crate) struct HeldSubleases {
     /// The end of each run.
     runs: BTreeMap<LeaseRun, Instant>,
     renew_at: Instant,
+    /// A file can be served only from the disk, and is fetched only once its call has begun.
+    lacks_room_for_files: bool,
 }
 
 struct HeldSublease {
@@ -71,6 +72,9 @@ impl HeldSubleases {
     pub fn route(&self, service: &ServiceId, now: Instant) -> Option<(LeaseRun, &Arc<Route>)> {
         let hosted = self.services.get(service).filter(|hosted| now < hosted.warm_until)?;
         let serving = hosted.serving.as_ref().filter(|serving| now < serving.until)?;
+        if self.lacks_room_for_files && routes(&serving.record).any(|route| route.files.is_some()) {
+            return None;
+        }
         serving.record.release.as_ref().and(Some((hosted.run?, &serving.record)))
     }
 
@@ -138,6 +142,14 @@ impl HeldSubleases {
         }
     }
 
+    /// No row of this node need name it.
+    pub fn list_code(&self, in_use: &mut InUse) {
+        let held = self.services.values().flat_map(|it| it.serving.iter().chain(&it.next));
+        for route in held.flat_map(|sublease| routes(&sublease.record)) {
+            in_use.add(route.component, route.files.is_some());
+        }
+    }
+
     /// Forgets the services whose hashes are `void`, and ends their calls. Returns whether there were any.
     pub fn revoke(&mut self, void: impl Fn(Hash) -> bool, io: &mut Io) -> bool {
         let before = self.len();
@@ -152,6 +164,7 @@ impl HeldSubleases {
     }
 
     pub fn tick(&mut self, io: &mut Io) {
+        self.lacks_room_for_files = !io.disk.may_cache_files();
         let is_due = io.now >= self.renew_at;
         if is_due {
             self.renew_at = io.now + RENEW_AFTER;
@@ -191,12 +204,13 @@ fn is_in_use(record: &Arc<Route>) -> bool {
     Arc::strong_count(record) > 1
 }
 
+fn routes(record: &Route) -> impl Iterator<Item = &torpor_model::Route> {
+    record.release.iter().flat_map(|it| it.revisions()).flat_map(|revision| &revision.routes)
+}
+
 impl Sublease {
     fn components(&self) -> impl Iterator<Item = Digest> {
-        let release = self.record.release.iter();
-        let revisions =
-            release.flat_map(|it| it.canary.iter().map(|it| &it.revision).chain([&it.stable]));
-        revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
+        routes(&self.record).map(|route| route.component)
     }
 }
 
@@ -243,9 +257,8 @@ impl HeldSublease {
             self.serving = self.next.take_if(|_| ready).or(self.serving.take());
         }
         if io.now >= self.fetch_at {
-            self.fetch_at = io.now + KEEP_CODE_AFTER;
-            let kept = self.serving.iter().flat_map(Sublease::components);
-            for component in kept.chain(self.lacking.iter().copied()) {
+            self.fetch_at = Instant::NEVER;
+            for &component in &self.lacking {
                 io.signal(Signal::CodeUnusable(component, group));
             }
         }
@@ -298,7 +311,10 @@ impl HeldSublease {
     }
 
     fn renewal(&self, service: &ServiceId) -> Message {
-        let renew = SubleaseMessage::Renew { floor: self.floor(), known: self.newest() };
+        let records = self.serving.iter().map(|it| &it.record).chain(&self.retired);
+        let sites = records.flat_map(|it| routes(it)).filter(|route| route.files.is_some());
+        let listings = sites.map(|route| route.component).collect();
+        let renew = SubleaseMessage::Renew { floor: self.floor(), known: self.newest(), listings };
         LeaseMessage::Sublease(service.clone(), self.epoch, renew).into()
     }
 }

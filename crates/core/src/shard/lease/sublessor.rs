@@ -3,10 +3,10 @@
 //! A sublease ends no later than the route lease under which it was given. So the leader need not
 //! know of it: it is enough that this replica confirms no change which a sublease holder may still miss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use torpor_model::{Generation, Instant, Name, ServiceId};
+use torpor_model::{Digest, Generation, Instant, Name, ServiceId};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{Incarnation, Route};
 
@@ -35,6 +35,8 @@ pub(crate) struct Sublessor {
     count: usize,
     /// Each lasts at most one sublease.
     holdups: Vec<Holdup>,
+    /// The listings that sublease holders serve files of, and until when each is kept for that.
+    listings: BTreeMap<Digest, Instant>,
 }
 
 /// A change that this replica has applied, and may not confirm yet.
@@ -54,6 +56,7 @@ impl Sublessor {
             services: BTreeMap::new(),
             count: 0,
             holdups: Vec::new(),
+            listings: BTreeMap::new(),
         }
     }
 
@@ -64,6 +67,15 @@ impl Sublessor {
     /// Those whose subleases may still run.
     pub fn services(&self) -> impl Iterator<Item = &ServiceId> {
         self.services.keys()
+    }
+
+    pub fn listings(&self) -> impl Iterator<Item = Digest> {
+        self.listings.keys().copied()
+    }
+
+    pub fn keep_listings(&mut self, listings: BTreeSet<Digest>, now: Instant) {
+        let room = SUBLEASES_MAX.saturating_sub(self.listings.len());
+        self.listings.extend(listings.into_iter().take(room).map(|it| (it, now + 2 * SUBLEASE)));
     }
 
     /// The last entry of `group` that this replica may confirm.
@@ -157,6 +169,7 @@ impl Sublessor {
             epochs.retain(|_, ends| now < *ends);
             !epochs.is_empty()
         };
+        self.listings.retain(|_, until| now < *until);
         self.services.retain(|_, epochs| expire(epochs));
         self.count = self.services.values().map(BTreeMap::len).sum();
         for holdup in self.holdups.extract_if(.., |holdup| !expire(&mut holdup.stale)) {

@@ -9,10 +9,11 @@ use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::Request;
 use torpor_model::files::{FileOrder, Files};
 use torpor_model::overload::Overload;
-use torpor_model::{Digest, Name};
+use torpor_model::{Digest, Name, ServiceId};
 
 use super::{Admitted, Cells, Stage, refuse};
 use crate::call::PinnedCall;
+use crate::code::in_use::InUse;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
 use crate::shares::OfTenant;
@@ -52,6 +53,17 @@ impl PinnedCall {
 }
 
 impl Cells {
+    pub fn list_code(&self, in_use: &mut InUse) {
+        self.jobs
+            .values()
+            .for_each(|it| in_use.add(it.pinned.component, it.pinned.files().is_some()));
+    }
+
+    pub fn service_running(&self, component: Digest) -> Option<&ServiceId> {
+        let admitted = self.jobs.values().find(|it| it.pinned.component == component)?;
+        Some(&admitted.pinned.accepted.call.service)
+    }
+
     pub fn file_calls(&self) -> usize {
         self.files.tenants.total()
     }
