@@ -62,6 +62,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastConfirm => Scenario::Switch,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
+        Bug::ReadyAfterWait | Bug::TrustCodeFolder | Bug::SilenceDenies => Scenario::SlowRebuilds,
         Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,

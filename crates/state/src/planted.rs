@@ -258,6 +258,12 @@ bugs! {
     RecoveryUndoesOrders,
     /// A deletion that a recovery has revived is carried out again in shards that have finished it.
     RevivedDeletionRepeats,
+    /// A node stops waiting for its uploads after some seconds.
+    ReadyAfterWait,
+    /// A node starts without comparing its code with its rows.
+    TrustCodeFolder,
+    /// A replica that cannot be asked for an upload counts as having denied it.
+    SilenceDenies,
     /// A TCP connection is opened however long after its fence the server accepts.
     UnfencedConnection,
     /// A recent check of the clock covers what a guest writes to its connection afterwards.

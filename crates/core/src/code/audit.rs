@@ -16,6 +16,7 @@ use torpor_model::{Digest, Instant};
 use torpor_state::Row;
 use torpor_state::disk::Naming;
 use torpor_state::map::{GroupId, Hash};
+use torpor_state::planted::Bug;
 
 use crate::code::repair::CodeEffect;
 use crate::config::TICK;
@@ -91,7 +92,9 @@ impl CodeAudit {
     /// The code may be older than the rows, whatever either says of itself.
     pub fn new(io: &Io) -> CodeAudit {
         let mut audit = CodeAudit { doubt: Doubt::Open, ..CodeAudit::default() };
-        audit.suspect(io.now);
+        if !io.planted(Bug::TrustCodeFolder) {
+            audit.suspect(io.now);
+        }
         audit
     }
 
@@ -145,6 +148,9 @@ impl CodeAudit {
     pub fn tick(&mut self, may_want: bool, is_catching_up: bool, io: &mut Io) {
         if !may_want {
             (self.doubt, self.owed, self.owes_more, self.denied) = Default::default();
+        }
+        if io.planted(Bug::ReadyAfterWait) && self.pause == OWING_PAUSE_MAX {
+            self.denied.extend(std::mem::take(&mut self.owed).into_keys());
         }
         if is_catching_up {
             self.doubt();

@@ -50,8 +50,6 @@ pub fn play(world: &mut World) -> Script {
         switch_beside(world, &service, fault)?;
     }
     collect(world, &service, first)?;
-    prune_beside_downloads(world, &service)?;
-    fill_other_disks(world, &service)?;
     repair(world, &service)?;
     split_and_move(world, &service)
 }
@@ -174,49 +172,6 @@ fn collect(world: &mut World, service: &ServiceId, first: Digest) -> Script {
     })?;
     roll_back(world, service, None)?;
     call_everywhere(world, service, "after a collection")
-}
-
-/// Downloads through every node outlast their generation by several collections.
-fn prune_beside_downloads(world: &mut World, service: &ServiceId) -> Script {
-    let first = publish(world, service, None)?;
-    keep_calling(world, service, secs(2));
-    world.run_for(secs(1));
-    let slow =
-        || StreamDraft { read_pause: secs(2), ..draft(service, Behaviour::Downloads(LARGE_FILE)) };
-    let downloads: Vec<_> = world.nodes().map(|it| world.open_stream(it, slow())).collect();
-    world.run_for(ms(300));
-    while publish(world, service, None)? == first {}
-    let (service, (key, author, unix_ms)) = (service.clone(), Default::default());
-    let prune = ControlRequest::Prune { service: service.clone(), keep: 1, key, author, unix_ms };
-    world.observer.uploads.retain(|(hash, _)| *hash != Hash::of_service(&service));
-    world.ask(None, &prune)?.map_err(|it| failure("NoProgress", it))?;
-    for download in downloads {
-        if ending(world, download, secs(60))? != StreamEnding::Complete {
-            world.fail("CollectedInUse", format_args!("download {download} was cut"));
-        }
-    }
-    // Later steps roll back.
-    publish(world, &service, None).map(drop)
-}
-
-/// The nodes that are no replicas have room for a new listing, and then for none of its parts.
-fn fill_other_disks(world: &mut World, service: &ServiceId) -> Script {
-    keep_calling(world, service, secs(8));
-    publish(world, service, None)?;
-    world.run_for(secs(1));
-    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
-    let others = Vec::from_iter(world.nodes().filter(|node| !replicas.contains(node)));
-    for &node in &others {
-        world.machines[node].disk.contents().fill();
-    }
-    world.run_for(secs(2));
-    others.iter().for_each(|node| world.machines[*node].disk.contents().code.no_room = true);
-    call_everywhere(world, service, "beside full disks")?;
-    for node in others {
-        let mut contents = world.machines[node].disk.contents();
-        (contents.filled_bytes, contents.code.no_room) = (0, false);
-    }
-    Ok(())
 }
 
 /// A replica's records are damaged, and only its calls find that.

@@ -14,6 +14,7 @@ use torpor_model::api::LostCode;
 use torpor_model::{Digest, Instant};
 use torpor_state::disk::{Naming, Read, Wanted, Write};
 use torpor_state::map::{GroupId, Hash, NodeId};
+use torpor_state::planted::Bug;
 
 use self::lost::Lost;
 use self::read_back::ReadBack;
@@ -422,7 +423,7 @@ impl Repair {
             if may_exist && !batch.is_denied && !batch.is_learned(io) {
                 self.code_backlog.failed_some();
             }
-            self.give_back(batch.components, batch.is_denied);
+            self.give_back(batch.components, batch.is_denied || io.planted(Bug::SilenceDenies));
         }
     }
 
