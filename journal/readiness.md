@@ -29,6 +29,8 @@ A node is ready only once it has every upload that its shards name, or all repli
 | A change of engine, a restore for another engine, damaged native code | The record holds its upload, so nothing is owed |
 | A peer that has the upload and no native code | Gives that record. It used to say that it lacked the code, which would now be a denial. |
 | The verdict on lost code | Needs the replicas to answer, and to know no newer map. They need not be ready. |
+| A read that gives an error | Is no denial, at a peer or at the node itself |
+| A replica that was given up returns | Ends all denials |
 | The search for lost code every 10 s | Leaves the denial standing. Otherwise one replica's outage would make all others unready. |
 | Owed uploads behind a long pass of compiles | Get a batch of their own |
 | A full disk | The core takes it for full until a fetch brings something, or nothing is awaited |

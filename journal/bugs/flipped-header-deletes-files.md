@@ -12,3 +12,5 @@ The repair seals parts and listings again from their uploaded bytes, after check
 **Cost.** Such a pack keeps its room until the record is replaced or pruned.
 
 **Tests.** `no_collection_deletes_what_lies_behind_a_damaged_header` in the packs, and `the_only_copy_of_a_part_is_made_whole_after_a_bit_of_its_header_flips`.
+
+**Open.** A header with more than one flipped bit is not made again from the only copy. Its pack is kept.

@@ -247,6 +247,7 @@ impl Packs {
             false => Ok(false),
         };
         let news = !slot.is(Slot::DAMAGED)
+            && slot != Slot::of_absent(slot.key)
             && self.write(condemn).unwrap_or(false)
             && !slot.is(Slot::SUPPLEMENT);
         self.found_damage.fetch_or(news, Ordering::Relaxed);

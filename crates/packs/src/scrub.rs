@@ -1,6 +1,6 @@
 //! Reading every record from the disk again, a little at a time, to find damage before a call does.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::num::NonZero;
 
@@ -86,6 +86,7 @@ impl Packs {
 
     /// The same, for a caller that cannot keep the packs borrowed.
     pub fn detached_lacking(&self) -> io::Result<impl FnMut(&Packs, Digest) -> bool + use<>> {
+        self.condemn_beyond_ends()?;
         let (index, mut shared) = (self.index(), HashSet::new());
         index.walk(|slots| {
             let unusable = slots.iter().filter(|it| it.is(Slot::SHARED) && it.is(Slot::UNUSABLE));
@@ -99,6 +100,28 @@ impl Packs {
             let picked = needs.iter().filter(|it| shared.remove(&index.table.key(**it))).count();
             (picked > 0 && packs.condemn(slot)) || slot.is(Slot::UNUSABLE)
         })
+    }
+
+    /// An index that is newer than its packs has slots where no scrub ever comes.
+    fn condemn_beyond_ends(&self) -> io::Result<()> {
+        let lengths = || self.write(|writer| Ok(writer.packs.clone()));
+        let is_beyond = |slot: &Slot, lengths: &BTreeMap<u32, u64>| {
+            let end = u64::from(slot.offset) + u64::from(slot.record_bytes);
+            !slot.is(Slot::SHAPE | Slot::DAMAGED)
+                && end > lengths.get(&slot.pack).copied().unwrap_or(0)
+        };
+        let (before, mut beyond) = (lengths()?, Vec::<Slot>::new());
+        self.index().walk(|slots| {
+            beyond.extend(slots.iter().filter(|slot| is_beyond(slot, &before)));
+            Ok(())
+        })?;
+        // Records may have been stored meanwhile.
+        let after = lengths()?;
+        beyond
+            .into_iter()
+            .filter(|slot| is_beyond(slot, &after))
+            .for_each(|it| _ = self.condemn(it));
+        Ok(())
     }
 
     fn window(&self, pack: u32, ahead_to: u64) -> Option<Window> {

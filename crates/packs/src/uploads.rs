@@ -2,11 +2,15 @@
 //! them even if its native code is damaged or for another engine.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
+use std::io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
+use std::os::unix::fs::FileExt;
 
 use torpor_model::Digest;
 
-use crate::index::Slot;
+use crate::index::{self, Slot};
+use crate::layout;
 use crate::packs::Packs;
 use crate::record::Record;
 
@@ -42,6 +46,18 @@ impl Packs {
             self.condemn(slot);
         }
         record
+    }
+
+    /// Whether reading the record gives an error that may pass, so that nobody knows what it holds.
+    pub fn fails_to_read(&self, name: Digest) -> bool {
+        let read = || {
+            let index = self.index();
+            let key = index.table.key(name);
+            let Some((_, slot)) = index::find(&index.bucket(key.high)?, key) else { return Ok(()) };
+            let pack = File::open(layout::pack_path(&self.dir, slot.pack))?;
+            pack.read_exact_at(&mut vec![0; slot.record_bytes as usize], slot.offset.into())
+        };
+        read().is_err_and(|error| !matches!(error.kind(), NotFound | NotADirectory | UnexpectedEof))
     }
 
     /// Keeps another node's records [with uploads](Packs::with_upload), where those here are worse.

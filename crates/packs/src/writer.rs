@@ -33,7 +33,7 @@ pub(crate) struct Writer {
     /// A checkpoint failed. Linux may have dropped the slots that it could not write, and a later sync
     /// would not say so.
     pub doubts_index: bool,
-    /// A pack was found deleted.
+    /// A pack or the index was found deleted or cut short.
     pub lacks_pack: bool,
     /// Packs with records behind a damaged header. A new index would miss those, so they must move.
     pub broken: BTreeSet<u32>,
@@ -49,9 +49,16 @@ impl Writer {
     }
 
     pub fn look_for_packs(&mut self) {
-        let is_gone =
-            |pack: &u32| layout::pack_path(&self.dir, *pack).try_exists().is_ok_and(|it| !it);
-        self.lacks_pack = self.packs.keys().any(is_gone);
+        let is_shorter = |path: PathBuf, length: u64| match path.metadata() {
+            Ok(found) => found.len() < length,
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        let index_bytes = self.index.table.bucket_offset(u64::MAX) + PAGE_BYTES as u64;
+        self.lacks_pack = is_shorter(layout::index_path(&self.dir), index_bytes)
+            || self
+                .packs
+                .iter()
+                .any(|(pack, end)| is_shorter(layout::pack_path(&self.dir, *pack), *end));
     }
 
     /// Stores all the records with one sync.

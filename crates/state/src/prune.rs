@@ -1,5 +1,6 @@
 //! Giving up a service's history, and the uploads that nothing names then, to make room at once.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
@@ -63,12 +64,24 @@ impl PruneCommand {
             let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
             return Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(detail)));
         }
+        // A receipt does not keep it, so a repeat of an old prune never goes on.
+        let mut walk = Walk::default();
         let prune = |rows: &mut _| {
-            Ok(Stop::settle(self.prune(rows, &mut inner, rules))?.unwrap_or_else(Verdict::Rejected))
+            Ok(Stop::settle(self.prune(rows, &mut inner, rules, &mut walk))?
+                .unwrap_or_else(Verdict::Rejected))
         };
         let verdict = once.apply(rows, clock, prune, |it| *it == Verdict::Done)?;
         clock.due = clock.due.into_iter().chain(inner.due).min();
         Ok(match verdict.unwrap_or_else(Verdict::Rejected) {
+            Verdict::Done if walk.next.is_some() && walk.gone > 0 => {
+                ShardResponse::Collected { index: 0, next: walk.next }
+            }
+            Verdict::Done if walk.next.is_some() => {
+                ShardResponse::Rejected(Code::QuotaExceeded.because(format_args!(
+                    "{} still names over {UPLOADS_MAX} uploads, so some unused ones may stay until they expire",
+                    self.service
+                )))
+            }
             Verdict::Done => ShardResponse::Stored { created: false },
             Verdict::Missing => ShardResponse::Rejected(super::not_found(&self.service)),
             Verdict::Rejected(problem) => ShardResponse::Rejected(problem),
@@ -80,6 +93,7 @@ impl PruneCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         rules: Rules,
+        walk: &mut Walk,
     ) -> Result<Verdict, Stop> {
         let (service, keep) = (&self.service, self.keep as usize);
         let standing = Standing::load(rows, &service.tenant)?;
@@ -91,7 +105,8 @@ impl PruneCommand {
             key_value::protect(rows, service, "keeping only one generation")?;
         }
         let generations = code::drop_history(rows, service, keep, clock, rules)?;
-        let (seen, uploads) = forget_unnamed(rows, service, clock.now)?;
+        *walk = forget_unnamed(rows, service, clock.now)?;
+        let Walk { seen, gone: uploads, .. } = *walk;
         if generations + uploads > 0 && rules == Rules::Current {
             let detail = format!("generations={generations} uploads={uploads}");
             audit::record_prune(rows, clock, self, detail)?;
@@ -100,12 +115,20 @@ impl PruneCommand {
     }
 }
 
-/// Returns how many uploads it has seen, and how many have gone.
+/// What one entry has done to a service's uploads.
+#[derive(Default)]
+struct Walk {
+    seen: usize,
+    gone: usize,
+    /// The first row that it may have left unreviewed. The node that asked then prunes again.
+    next: Option<Bytes>,
+}
+
 fn forget_unnamed(
     rows: &mut impl RowsMut,
     service: &ServiceId,
     now: GroupTime,
-) -> Result<(usize, usize), DiskError> {
+) -> Result<Walk, DiskError> {
     let named = code::Named::read(rows, service)?.components;
     let mut start = Key::of_service(Space::Code, service);
     let (end, mut seen, mut gone, mut releases) = (start.end(), 0, 0, 0);
@@ -126,9 +149,9 @@ fn forget_unnamed(
                 due.extend(parts);
             }
             if releases >= RELEASES_MAX {
-                return Ok((seen, gone));
+                return Ok(Walk { seen, gone, next: Some(page[0].key.clone()) });
             }
         }
     }
-    Ok((seen, gone))
+    Ok(Walk { seen, gone, next: rows.scan(&start.0, &end.0, 1)?.pop().map(|row| row.key) })
 }

@@ -141,6 +141,11 @@ impl CodeAudit {
         self.denied.extend(self.owed.remove(&component).map(|_| component));
     }
 
+    pub fn forget_denials(&mut self) {
+        self.denied.clear();
+        self.doubt();
+    }
+
     pub fn was_denied(&self, component: Digest) -> bool {
         self.denied.contains(&component)
     }

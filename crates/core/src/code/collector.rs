@@ -149,8 +149,11 @@ fn wait(io: &Io) -> Duration {
     if is_urgent { usual.min(URGENT_SPAN) } else { usual }
 }
 
+/// A replica that this node does not hear may have room.
 fn takes_uploads(shard: GroupId, io: &Io) -> bool {
-    room::has_quorum(rooms(shard, io), io.config.map.quorum(shard))
+    let map = &io.config.map;
+    let unheard = map.replicas(shard).len() - rooms(shard, io).count();
+    room::has_quorum(rooms(shard, io), map.quorum(shard).saturating_sub(unheard))
 }
 
 /// A sweep that freed room was no idle work. Its time grows with the garbage, so a longer pause

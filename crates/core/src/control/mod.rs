@@ -371,6 +371,15 @@ impl Control {
                 self.asking.get_mut(id).expect("just asked").began = began;
                 return;
             }
+            (ControlRequest::Prune { .. }, ShardResponse::Collected { .. }) => {
+                let mut request = self.asking.remove(id).expect("just found").request;
+                // With its key, the next entry would only find the receipt of the first.
+                if let ControlRequest::Prune { key, .. } = &mut request {
+                    *key = None;
+                }
+                let ops = translate::ops(&request, io);
+                return self.ask(id, request, ops, Instant::NEVER, io);
+            }
             // None has changed anything, and all were made for shards that are gone.
             (
                 ControlRequest::List { .. }

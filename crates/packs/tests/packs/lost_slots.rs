@@ -265,3 +265,46 @@ fn a_reader_finds_new_records_although_a_copy_links_to_the_old_index() {
     put(&packs, 1..900);
     reader.record(name(899)).unwrap();
 }
+
+#[test]
+fn what_only_a_newer_index_has_counts_as_lacking() {
+    let (dir, old) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    filled(dir.path());
+    fs::create_dir(old.path().join("packs")).unwrap();
+    let copy =
+        |path: &Path| fs::copy(path, old.path().join(path.strip_prefix(&dir).unwrap())).unwrap();
+    pack_files(dir.path()).iter().for_each(|pack| _ = copy(pack));
+    copy(&dir.path().join("checkpoint"));
+    put(&open(dir.path()), 300..301);
+    copy(&dir.path().join("index"));
+    let packs = open(old.path());
+    assert_eq!([200, 300].map(name).map(packs.lacking().unwrap()), [false, true]);
+    assert!(!packs.holds_upload(name(300)));
+}
+
+#[test]
+fn a_pack_or_an_index_that_is_cut_short_is_noticed() {
+    for is_index in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        filled(dir.path());
+        let packs = open(dir.path());
+        let path =
+            if is_index { dir.path().join("index") } else { pack_files(dir.path()).remove(0) };
+        fs::File::options().write(true).open(path).unwrap().set_len(PAGE_BYTES as u64).unwrap();
+        packs.checkpoint().unwrap();
+        assert!(packs.take_damage());
+        assert_eq!(packs.has(name(259)), is_index);
+    }
+}
+
+#[test]
+fn a_pack_that_cannot_be_read_is_told_from_one_that_is_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    filled(dir.path());
+    let (packs, pack) = (open(dir.path()), pack_files(dir.path()).remove(0));
+    assert!(!packs.fails_to_read(name(ENGINE_RECORD)));
+    fs::remove_file(&pack).unwrap();
+    assert!(!packs.fails_to_read(name(ENGINE_RECORD)));
+    fs::create_dir(&pack).unwrap();
+    assert!(packs.fails_to_read(name(ENGINE_RECORD)));
+}

@@ -54,6 +54,7 @@ impl CodeService {
                     let marks = lock(&code.marks).take().expect("it has begun");
                     let swept = marks.and_then(|marks| code.sweep(marks, &in_use, &store, &hosts));
                     let freed = swept.unwrap_or_else(|cause| {
+                        super::exit_if_disk_failed(&cause);
                         tracing::warn!(event = "CollectionFailed", %cause, "cannot collect code");
                         false
                     });

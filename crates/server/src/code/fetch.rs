@@ -49,11 +49,12 @@ impl CodeService {
         let (mut here, mut lacking) = self.sort_out(components.to_vec()).await;
         if from == self.node {
             let one = async |name| self.clone().fetch(from, name).await.then_some(name);
-            let compiles: Vec<_> = lacking.into_iter().map(one).collect();
+            let compiles: Vec<_> = lacking.iter().copied().map(one).collect();
             let done = futures_util::stream::iter(compiles)
                 .buffer_unordered(self.compiles.capacity.processes);
             here.extend(done.collect::<Vec<_>>().await.into_iter().flatten());
-            return (here, true);
+            lacking.retain(|name| !here.contains(name));
+            return (here, !self.fails_to_read_any(lacking).await);
         }
         let Some((client, first)) = self.client(from).zip(lacking.first().copied()) else {
             return (here, lacking.is_empty());

@@ -251,11 +251,8 @@ impl CodeService {
         stored
     }
 
-    /// A disk that fails stops the node, as it does below the store.
     fn note_refusal(&self, error: &io::Error) {
-        if Errno::from_io_error(error) == Some(Errno::IO) {
-            or_exit("store code", Err(DiskError::Failed(error.to_string())))
-        }
+        exit_if_disk_failed(error);
         self.refused.store(true, Ordering::Relaxed);
     }
 
@@ -275,6 +272,13 @@ async fn deliver(code: Weak<CodeService>, to: NodeId, records: Vec<Record>) -> b
         Ok(true)
     })
     .await
+}
+
+/// A disk that fails stops the node, as it does below the store.
+fn exit_if_disk_failed(error: &io::Error) {
+    if Errno::from_io_error(error) == Some(Errno::IO) {
+        or_exit("keep code", Err(DiskError::Failed(error.to_string())))
+    }
 }
 
 fn check_digest(actual: Digest, claimed: Digest, size_bytes: usize) -> Result<(), Problem> {

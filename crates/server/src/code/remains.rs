@@ -36,6 +36,12 @@ impl CodeService {
         true
     }
 
+    /// Then this node cannot deny that it has them.
+    pub(super) async fn fails_to_read_any(&self, names: Vec<Digest>) -> bool {
+        let files = self.files.clone();
+        self.readers.run(move || names.into_iter().any(|name| files.fails_to_read(name))).await
+    }
+
     async fn without_upload(&self, mut names: Vec<Digest>) -> Vec<Digest> {
         let files = self.files.clone();
         let sort_out = move || {

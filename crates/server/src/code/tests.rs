@@ -144,3 +144,16 @@ async fn a_record_for_another_engine_counts_as_an_upload_and_can_be_passed_on() 
     assert_eq!(other.files.original(name).unwrap(), &b"component"[..]);
     assert!(!other.files.has(name));
 }
+
+#[tokio::test]
+async fn an_upload_is_read_from_behind_a_header_with_two_flipped_bits() {
+    let ((_dir, code), name) = (start(), Digest::of(b"component"));
+    code.store(vec![record(b"component")]).await.unwrap();
+    let mut pack = std::fs::read(code.reader.pack_path(1)).unwrap();
+    pack[20] ^= 3;
+    std::fs::write(code.reader.pack_path(1), pack).unwrap();
+    let upload = code.original(name, &[NODE]).await;
+    torpor_check::expect_failure("only one flipped bit of a header is corrected", || {
+        assert!(upload.is_some());
+    });
+}

@@ -27,6 +27,7 @@ use torpor_model::Digest;
 use torpor_packs::{PutError, Record};
 use torpor_state::map::NodeId;
 
+use super::fetch::after;
 use super::loads::Copies;
 use super::{CodeService, lock};
 use crate::budget::tie;
@@ -146,8 +147,16 @@ impl CodeService {
         body: Incoming,
         copies: Copies,
     ) -> anyhow::Result<(StatusCode, Bytes)> {
-        let loaded = self.load_for_peer(receive_names(body).await?, copies).await;
-        Ok((StatusCode::OK, join_records(loaded.context("this node's disk does not answer")?)))
+        let names = receive_names(body).await?;
+        let loaded = self.load_for_peer(names.clone(), copies).await;
+        let loaded = loaded.context("this node's disk does not answer")?;
+        if copies == Copies::Uploads {
+            let unread = after(&names, loaded.last().map(Record::name)).len();
+            let mut denied = names[..names.len() - unread].to_vec();
+            denied.retain(|name| loaded.iter().all(|record| record.name() != *name));
+            ensure!(!self.fails_to_read_any(denied).await, "this node cannot read some code");
+        }
+        Ok((StatusCode::OK, join_records(loaded)))
     }
 }
 

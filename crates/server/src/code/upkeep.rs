@@ -54,5 +54,6 @@ pub(super) fn log_damage(Scrubbed { damaged: records, .. }: Scrubbed) {
 }
 
 pub(super) fn log_failure(error: &io::Error) {
+    super::exit_if_disk_failed(error);
     tracing::warn!(event = "CodeUpkeepFailed", cause = %error, "cannot look after code");
 }

@@ -121,3 +121,18 @@ fn counts_stay_right_when_a_recovery_forgets_a_part_or_a_listing() {
     group.keep_one_generation();
     assert_eq!(group.parts(), "a");
 }
+
+#[test]
+fn a_prune_is_not_done_while_old_listings_are_left() {
+    let (mut group, names) = (Group::default(), Vec::from_iter((0..700).map(|it| it.to_string())));
+    let parts = Vec::from_iter(names.iter().map(String::as_str).chain(["a"]));
+    group.upload_parts(&parts);
+    (0..60).for_each(|number| group.publish(&format!("old {number}"), &parts));
+    group.publish("new", &parts[..1]);
+    let prune = |number| {
+        let token = Token { incarnation: Incarnation(1), number };
+        let found = group.run(Command::Prune(AnonymousPrune(service("s"), 1, token).into()));
+        (matches!(found, ShardResponse::Stored { .. }), group.parts())
+    };
+    assert_eq!([9001, 9002].map(prune), [(false, "a".into()), (true, String::new())]);
+}

@@ -105,6 +105,8 @@ pub(crate) struct Repair {
     pub passes: u64,
     code_backlog: CodeBacklog,
     lost: Lost,
+    /// The replicas that were given up, and without which some code was searched for.
+    unasked: BTreeSet<NodeId>,
     /// Kept only during a recovery.
     pub failures: Option<Failures>,
     /// From when the disk refuses code, until a batch brings some or none is awaited.
@@ -178,6 +180,7 @@ impl Repair {
             passes: 0,
             code_backlog: CodeBacklog::new(io.now),
             lost: Lost::default(),
+            unasked: BTreeSet::new(),
             failures: None,
             full: false,
             met: (false, false),
@@ -253,6 +256,10 @@ impl Repair {
 
     /// Starts a pass. What the last one could not get is tried again.
     pub fn tick(&mut self, is_catching_up: bool, io: &mut Io) {
+        if self.unasked.iter().any(|node| io.peers.is_linked(*node, io.now)) {
+            (self.unasked, self.lost) = Default::default();
+            self.audit.forget_denials();
+        }
         self.audit.tick(self.may_want(), is_catching_up, io);
         self.full &= self.awaited() > 0;
         self.read_back.tick(io);
@@ -404,7 +411,9 @@ impl Repair {
     fn start_batch(&mut self, group: GroupId, components: Vec<Digest>, io: &mut Io) {
         // Passing over a peer that is merely slow could cost a batch of compiles.
         let sources = sources(components[0], group, Peers::is_linked, io);
-        let is_denied = lost::can_judge(&holders(group, io), io);
+        let holders = holders(group, io);
+        let is_denied = lost::can_judge(&holders, io);
+        self.unasked.extend(holders.iter().filter(|node| is_denied && !sources.contains(node)));
         self.try_batch(Batch { group, components, sources, is_denied }, io);
     }
 
