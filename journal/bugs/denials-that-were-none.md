@@ -8,6 +8,6 @@
 | A dead replica returned with the only copy | The denials that were made without it still stood | They end when it has a link again | None |
 | The index was newer than its packs | A count believed the index, and no scrub reads beyond a pack's end | A count condemns slots beyond their packs' ends | `what_only_a_newer_index_has_counts_as_lacking` |
 
-A pack or an index that is cut short under a running node now counts as deleted. Before, the node stayed ready and refused all calls. `a_pack_or_an_index_that_is_cut_short_is_noticed` shows it.
+A pack or an index that is cut short under a running node is now noticed within 2 s. Before, the node stayed ready and refused all calls. `a_pack_or_an_index_that_is_cut_short_is_noticed` shows it.
 
 **Cost.** If the only copy of an upload lies in a sector that can never be read, its replicas stay unready until it is uploaded again or pruned.

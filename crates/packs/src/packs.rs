@@ -157,10 +157,10 @@ impl Packs {
     }
 
     /// Syncs the index, so that the next start has less to read. Writes nothing if nothing changed.
-    /// It also notices a pack that is gone.
+    /// It also notices a pack that is gone or cut short.
     pub fn checkpoint(&self) -> io::Result<()> {
         let mut stored_notes = lock(&self.stored_notes);
-        lock(&self.writer).look_for_packs();
+        let is_any_cut = lock(&self.writer).look_for_packs();
         let (checkpoint, index, changed) = self.write(|writer| {
             if writer.doubts_index {
                 open::index_again(writer)?;
@@ -179,7 +179,7 @@ impl Packs {
             })?;
             *stored_notes = checkpoint.notes;
         }
-        Ok(())
+        if is_any_cut { self.condemn_beyond_ends() } else { Ok(()) }
     }
 
     /// Brings the index into the page cache, which leaves a wake with one read from the disk.

@@ -103,25 +103,23 @@ impl Packs {
     }
 
     /// An index that is newer than its packs has slots where no scrub ever comes.
-    fn condemn_beyond_ends(&self) -> io::Result<()> {
-        let lengths = || self.write(|writer| Ok(writer.packs.clone()));
-        let is_beyond = |slot: &Slot, lengths: &BTreeMap<u32, u64>| {
-            let end = u64::from(slot.offset) + u64::from(slot.record_bytes);
-            !slot.is(Slot::SHAPE | Slot::DAMAGED)
-                && end > lengths.get(&slot.pack).copied().unwrap_or(0)
-        };
-        let (before, mut beyond) = (lengths()?, Vec::<Slot>::new());
+    pub(crate) fn condemn_beyond_ends(&self) -> io::Result<()> {
+        let length = |pack| layout::pack_path(&self.dir, pack).metadata().map_or(0, |it| it.len());
+        let mut lengths = BTreeMap::<u32, u64>::new();
         self.index().walk(|slots| {
-            beyond.extend(slots.iter().filter(|slot| is_beyond(slot, &before)));
+            for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE | Slot::DAMAGED)) {
+                let end = u64::from(slot.offset) + u64::from(slot.record_bytes);
+                let known = lengths.entry(slot.pack).or_default();
+                // The pack may have grown since.
+                if end > *known {
+                    *known = length(slot.pack);
+                }
+                if end > *known {
+                    self.condemn(*slot);
+                }
+            }
             Ok(())
-        })?;
-        // Records may have been stored meanwhile.
-        let after = lengths()?;
-        beyond
-            .into_iter()
-            .filter(|slot| is_beyond(slot, &after))
-            .for_each(|it| _ = self.condemn(it));
-        Ok(())
+        })
     }
 
     fn window(&self, pack: u32, ahead_to: u64) -> Option<Window> {

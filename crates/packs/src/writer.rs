@@ -33,7 +33,7 @@ pub(crate) struct Writer {
     /// A checkpoint failed. Linux may have dropped the slots that it could not write, and a later sync
     /// would not say so.
     pub doubts_index: bool,
-    /// A pack or the index was found deleted or cut short.
+    /// A pack was found deleted, or the index cut short.
     pub lacks_pack: bool,
     /// Packs with records behind a damaged header. A new index would miss those, so they must move.
     pub broken: BTreeSet<u32>,
@@ -48,17 +48,18 @@ impl Writer {
             || layout::is_deleted(&self.index.file, &layout::index_path(&self.dir))
     }
 
-    pub fn look_for_packs(&mut self) {
-        let is_shorter = |path: PathBuf, length: u64| match path.metadata() {
-            Ok(found) => found.len() < length,
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        };
+    /// Returns whether any is there, and shorter than it was.
+    pub fn look_for_packs(&mut self) -> bool {
         let index_bytes = self.index.table.bucket_offset(u64::MAX) + PAGE_BYTES as u64;
-        self.lacks_pack = is_shorter(layout::index_path(&self.dir), index_bytes)
-            || self
-                .packs
-                .iter()
-                .any(|(pack, end)| is_shorter(layout::pack_path(&self.dir, *pack), *end));
+        self.lacks_pack = self.index.file.metadata().is_ok_and(|it| it.len() < index_bytes);
+        let mut is_any_cut = false;
+        for (pack, length) in &self.packs {
+            match layout::pack_path(&self.dir, *pack).metadata() {
+                Ok(found) => is_any_cut |= found.len() < *length,
+                Err(error) => self.lacks_pack |= error.kind() == io::ErrorKind::NotFound,
+            }
+        }
+        is_any_cut
     }
 
     /// Stores all the records with one sync.
