@@ -66,7 +66,7 @@ fn a_failed_renewal_leaves_the_expiry_of_what_clients_are_shown() {
     for parts in [
         [&new, "", &old_key],
         [&new, "", ""],
-        [new.trim(), "", &key],
+        [&new[..new.len() / 2], "", &key],
         [""; 3],
         [&new, damaged, &key],
     ] {
@@ -85,7 +85,7 @@ fn a_failed_renewal_leaves_the_expiry_of_what_clients_are_shown() {
 
     fs::write(&file, format!("{new}{old}{key}")).unwrap();
     assert_eq!(certificate_readings(&cluster), [expiry, 0], "an issuer expires first");
-    fs::write(&file, format!("{new}{key}")).unwrap();
+    fs::write(&file, format!("{}{key}", new.trim())).unwrap();
     assert_eq!(certificate_readings(&cluster), [later, 0]);
     fs::remove_file(&file).unwrap();
     assert!(!metrics(&cluster).contains("certificate_expiry"));

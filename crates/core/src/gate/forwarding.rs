@@ -102,7 +102,13 @@ impl<T> Forwarding<T> {
         if is_excess && self.is_closed() {
             return self.refuse(call, now);
         }
-        let due = now + TICK.min((give_up - now) / 2);
+        // A surge may only be queueing at its holders. No result then makes room for as long as that takes.
+        let is_bystander = self.limit.as_ref().is_some_and(|it| {
+            it.trial.is_some()
+                && self.transits.unwanted_part().is_none()
+                && !it.delayed.holds_much(&account)
+        });
+        let due = if is_bystander { now } else { now + TICK.min((give_up - now) / 2) };
         self.waiting.push_until(&account, Waiting { call, is_excess }, 1, now, due);
     }
 
