@@ -19,3 +19,6 @@ A request that the kernel has taken whole is not reset, as a guest may send one 
 
 **Tests.** `nothing_is_dialled_written_or_ended_after_its_fence`, `a_fence_does_not_cover_what_its_guest_wrote_after_it_was_asked_for` and `given_up::the_rest_of_a_failed_calls_upload_is_dropped_with_a_reset`.
 The scene `write_after_pause` of `connections` catches `CheckCoversLaterWrites`. The observer used to excuse every write just after a pause.
+
+**What went wrong.** Each attempt to connect first waited for the fence by itself, and a fence wakes only one waiter. A tester found that a late fence lost a name's first address, and the request hung.
+The loop that starts the attempts waits now (`no_attempt_is_forgotten_while_a_fence_is_late`).

@@ -205,7 +205,11 @@ async fn first_to_answer(mut addresses: Vec<SocketAddr>, fence: &Fence) -> io::R
     let mut rest = addresses.into_iter().take(ATTEMPTS_MAX);
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.extend(rest.next().map(|address| fence.guard(TcpStream::connect(address))));
+        if let Some(address) = rest.next() {
+            // Not inside the attempts: each has a waker of its own, and a fence keeps only one.
+            fence.guard(async { Ok(()) }).await?;
+            attempts.push(TcpStream::connect(address));
+        }
         match tokio::time::timeout(ATTEMPT_DELAY, attempts.next()).await {
             Ok(Some(Ok(socket))) => return socket.set_nodelay(true).map(|()| socket),
             Ok(Some(Err(error))) if attempts.is_empty() && rest.len() == 0 => return Err(error),
@@ -299,6 +303,17 @@ mod tests {
         let mut first_connection = String::new();
         listener.accept().unwrap().0.read_to_string(&mut first_connection).unwrap();
         assert_eq!(first_connection, "in time");
+    }
+
+    #[tokio::test]
+    async fn no_attempt_is_forgotten_while_a_fence_is_late() {
+        let ((end, passed), listener) =
+            (fence_at(now()), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut dialling =
+            std::pin::pin!(first_to_answer(vec![listener.local_addr().unwrap(); 2], &passed));
+        assert!(tokio::time::timeout(2 * ATTEMPT_DELAY, &mut dialling).await.is_err());
+        drop(end);
+        assert!(dialling.now_or_never().is_some_and(|it| it.is_err()));
     }
 
     /// It only chooses, and dials nothing.
