@@ -20,3 +20,7 @@ and would fail a good request, so none is sent. One hang that looked like a lost
 **Cost.** Two system calls for each outbound request. A server that answers 2xx and closes with a body unread now gives an error even if that body fitted the kernel's buffer.
 
 **Tests.** `streams::early_answers`.
+
+**What a tester found in the fix.** A timeout in the wait for acknowledgments was told as sent in part, while the kernel sent the rest. It now resets (`uploads::a_request_that_is_told_as_sent_in_part_does_not_arrive_whole`).
+An upload that a JavaScript guest left unfinished at its return was cut with no line, since we took any broken body for the guest's wish. It is logged now, but still cut.
+A 2xx that ends by a half-close still cuts a streamed upload, with an error or a line.

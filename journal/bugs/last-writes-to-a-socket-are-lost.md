@@ -12,3 +12,6 @@ for up to 5 s, since a server whose reply fails gives up what it has received an
 **Cost.** A cell is held for one more round trip after a last write. The response does not wait.
 
 **Tests.** `sockets::a_server_that_replies_to_each_piece_gets_all_after_the_guest_has_returned`.
+
+**What the fix broke.** A tester found that the node read an endless download for those 5 s, and that such sockets used up their tenant's share. Now it discards at most 16 MiB, and only if the guest wrote
+something, or for HTTP if the answer came early (`sockets::a_download_that_its_guest_has_closed_is_not_read_on`).

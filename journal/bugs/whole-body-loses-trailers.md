@@ -10,3 +10,5 @@ They are no part of a key's fingerprint, or a repeat would not match its record 
 **Left as it is.** A service that does not stream sends no trailers, and its log says so.
 
 **Tests.** `trailers::a_call_with_a_key_keeps_its_trailers_both_ways_and_so_does_its_replay`, `a_small_request_with_a_length_keeps_its_trailers`.
+
+**What the fix broke.** A tester set that header in a guest, and got a trailer. The cell host removes it now (`trailers::no_header_of_a_guests_becomes_a_trailer`).

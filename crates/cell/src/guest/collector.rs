@@ -60,9 +60,10 @@ impl Collector {
         Some(self.outflow.as_ref().filter(|_| request.streams == Streams::Both)?.stream.clone())
     }
 
-    pub fn begin(mut self, status: u16, headers: Headers) -> Result<Collecting> {
+    pub fn begin(mut self, status: u16, mut headers: Headers) -> Result<Collecting> {
         ensure!(status >= 200, "the guest answered with the interim status {status}");
         check_fields(&headers)?;
+        let _forged = trailers::detach(&mut headers);
         let parse = |value| str::from_utf8(value).ok()?.parse().ok();
         let parse = |value| parse(value).context("the guest's content-length is not a number");
         let declared = headers.get(CONTENT_LENGTH.as_str()).map(parse).transpose()?;

@@ -75,6 +75,6 @@ impl Sending {
 /// Keeps `stream` open until `to` has all that the guest writes, or logs that it never will.
 pub(super) async fn deliver(link: &HostLink, stream: &Stream, to: impl std::fmt::Display) {
     if !stream.delivered().await && link.has_remarks_to_spare() {
-        link.remark(format_args!("the guest's last bytes may be lost: {to} did not take them"));
+        link.remark(format_args!("the guest's last bytes may be lost: {to} did not get them all"));
     }
 }

@@ -447,11 +447,10 @@ impl Stream {
         .await
     }
 
-    /// Waits until the reader has all up to the end, or never will. False if that loses what the guest
-    /// meant to send.
+    /// Waits until the reader has all up to the end, or never will. False if that cuts what the guest
+    /// has begun to send.
     pub(super) async fn delivered(&self) -> bool {
-        self.transmitted(Waiter::Owner).await.is_ok()
-            || self.with(|it| it.failure.is_some() || it.written_bytes == 0)
+        self.transmitted(Waiter::Owner).await.is_ok() || self.with(|it| it.written_bytes == 0)
     }
 }
 

@@ -3,9 +3,11 @@
 //! A request is sent at most once, and redirects are the guest's to follow. The core ends every wait here at
 //! the guest's deadline, by aborting the request.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
@@ -167,15 +169,22 @@ impl Client {
         let rest = async {
             let delivered = async {
                 connection.written.requests.wait_for(|it| *it == whole_at).await.ok()?;
-                let transport = transport?;
+                let transport = transport.clone()?;
                 transport.delivered(false).await.ok().and(Some(transport))
             };
             // A stream goes at its guest's pace.
             let limit = first_byte_by.filter(|_| upload.is_none());
-            let delivered = by(limit, NetworkFailure::RequestTimeout, delivered).await?;
+            let mut delivered = pin!(by(limit, NetworkFailure::RequestTimeout, delivered));
+            let (delivered, is_early) = match delivered.as_mut().now_or_never() {
+                Some(delivered) => (delivered, false),
+                None => (delivered.await, true),
+            };
+            // Otherwise the kernel would send the rest of a request that is told as sent in part.
+            let reset = |_: &_| _ = transport.as_ref().map(|it| it.reset_at_close(true));
+            let delivered = delivered.inspect_err(reset)?;
             let transport = delivered.ok_or(NetworkFailure::RequestCut)?;
             if let Some(end) = upload {
-                close = Some(GentleClose::new(transport, permit.clone()));
+                close = is_early.then(|| GentleClose::new(transport, permit.clone()));
                 end.reader(Reader::confirm_end);
             }
             Failed::Ok(())

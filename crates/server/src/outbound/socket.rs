@@ -31,9 +31,9 @@ pub(super) async fn relay(
     inputs.post(Event::Outbound { id, result: Ok(HostReply::Connected) });
     let (relay, mut _close) = (Relay { transport: &transport, end, tenant, budget }, None);
     let upload = async {
-        relay.upload().await?;
+        let has_written = relay.upload().await?;
         transport.delivered(true).await?;
-        _close = Some(GentleClose::new(transport.clone(), permit));
+        _close = has_written.then(|| GentleClose::new(transport.clone(), permit));
         end.reader(Reader::confirm_end);
         Ok(())
     };
@@ -48,16 +48,18 @@ struct Relay<'a> {
 }
 
 impl Relay<'_> {
-    async fn upload(&self) -> io::Result<()> {
+    /// Says whether there was anything.
+    async fn upload(&self) -> io::Result<bool> {
         let mut window = self.budget.open(Some(self.tenant.clone()));
         let mut read =
             |it: &mut Reader| it.read(now(), |bytes| window.try_grow_to(bytes, Limit::Share));
-        let mut transport = self.transport.clone();
+        let (mut transport, mut has_written) = (self.transport.clone(), false);
         while let Piece::Data(bytes) = poll_fn(|it| self.poll_reader(it, &mut read)).await? {
             transport.write_all(&bytes).await?;
+            has_written = true;
         }
         transport.shutdown().await?;
-        transport.reset_at_close(false)
+        transport.reset_at_close(false).map(|()| has_written)
     }
 
     /// Reads from the server only while the guest has given credit.

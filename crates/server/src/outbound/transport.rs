@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use torpor_fair::Permit;
@@ -23,6 +23,8 @@ use super::fence::Fence;
 /// The kernel wakes nobody at an acknowledgment, so it is asked after pauses that double.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(32);
+/// What a [`GentleClose`] discards at most. A server that says more is sending a download.
+const REPLY_BYTES_MAX: u64 = 16 << 20;
 
 /// The socket is closed with the last clone.
 #[derive(Clone)]
@@ -103,12 +105,13 @@ impl GentleClose {
 
 impl Drop for GentleClose {
     fn drop(&mut self) {
-        let Some((mut transport, permit)) = self.0.take() else { return };
+        let Some((transport, permit)) = self.0.take() else { return };
         let is_open = SockRef::from(&transport.0.stream).shutdown(Shutdown::Write).is_ok();
         if let (true, Ok(runtime)) = (is_open, Handle::try_current()) {
             runtime.spawn(async move {
                 let (_until_closed, mut nowhere) = (permit, tokio::io::sink());
-                let discarding = tokio::io::copy(&mut transport, &mut nowhere);
+                let mut replies = transport.take(REPLY_BYTES_MAX);
+                let discarding = tokio::io::copy(&mut replies, &mut nowhere);
                 _ = tokio::time::timeout(LINGER_MAX, discarding).await;
             });
         }

@@ -353,6 +353,17 @@ fn a_reset_in_mid_write_is_an_error_to_a_guest_that_reads_and_is_logged_for_one_
 }
 
 #[test]
+fn a_download_that_its_guest_has_closed_is_not_read_on() {
+    let (cluster, server) = (granted(1), Server::new());
+    for script in ["close", "write a; close"] {
+        let (mut socket, call) = server.meet(&cluster, "direct", script);
+        assert_eq!(text(call), "");
+        cluster.wait_busy(0, 0);
+        assert!(socket.write_all(&vec![0; 128 << 20]).is_err());
+    }
+}
+
+#[test]
 fn a_key_connects_once_and_a_node_that_dies_resets_its_connection() {
     let (cluster, server) = (granted(3), Server::new());
     let script = format!("connect 127.0.0.1:{}\ntick 10", server.port);

@@ -59,3 +59,13 @@ fn a_body_may_be_written_before_its_head_is_handed_over() {
     let echo = result(&cluster, "p2", &format!("fetch {}/ late=\n{body}", origin.url));
     assert!(echo.ends_with(&format!("\n\n{body}")));
 }
+
+#[test]
+fn a_request_that_is_told_as_sent_in_part_does_not_arrive_whole() {
+    let origin = Origin::start("http");
+    let cluster = granting(&[&origin]);
+    let command = format!("fetch {}/early/202/read wait=400\n{}", origin.url, "x".repeat(500_000));
+    let is_sent = result(&cluster, "p2", &command).starts_with("202");
+    wait_until("the connection's end", || !origin.has_open_connections());
+    assert_eq!(origin.requests().len(), usize::from(is_sent));
+}

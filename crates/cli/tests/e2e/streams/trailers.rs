@@ -71,3 +71,11 @@ fn a_guest_that_skips_a_body_learns_how_it_ended() {
         assert_eq!(ending, expected, "{guest}");
     }
 }
+
+#[test]
+fn no_header_of_a_guests_becomes_a_trailer() {
+    let cluster = crate::harness::Cluster::start(1);
+    cluster.deploy("probe", crate::harness::PROBE, "");
+    let ask = cluster.call(0, "probe", "/headers").header("te", "trailers");
+    assert_eq!(ask.post("torpor-trailer: a:b").send().header("trailer"), None);
+}

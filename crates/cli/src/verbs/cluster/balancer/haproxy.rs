@@ -84,8 +84,8 @@ impl Door {
         let mut text = format!(
             "
 frontend {name} from {name}
-    bind :{port}
-{ipv6}{first}    {rule} set-var(txn.host) {host},lower
+{first}    bind :{port}
+{ipv6}    {rule} set-var(txn.host) {host},lower
     # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
     {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
     # The position is the upper half of the hash. HAProxy's integers are signed.
