@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
+use torpor_check::expect_failure;
+
 use super::relays::{accept, read_through, with_server};
 use super::{GUESTS, has_logged};
 use crate::harness::{Answer, Ask, raw, wait_for, wait_until};
@@ -131,4 +133,40 @@ fn a_guest_that_reads_its_request_after_its_response_gets_an_error_and_a_line() 
         wait_until("its error", || has_logged(&cluster, guest, "0 bytes, cut"));
         assert!(has_logged(&cluster, guest, "lost the rest of the request"));
     }
+}
+
+/// Makes the call, and returns how much of its upload the server can read once it is answered.
+fn bytes_after_answer(call: (Ask, &TcpListener), then: impl FnOnce(&TcpStream)) -> usize {
+    let (mut server, mut rest) = (None, Vec::new());
+    answer_early(call, ENDLESS, |it| then(server.insert(it)));
+    let _may_be_reset = server.unwrap().take(BYTES as u64).read_to_end(&mut rest);
+    rest.len()
+}
+
+#[test]
+fn known_issue_a_2xx_that_ends_by_a_half_close_cuts_a_streamed_upload() {
+    let (cluster, listener, _) = with_server();
+    let ask = cluster.call(0, "p2", &path("post", &listener, BYTES));
+    let half_close = |it: &TcpStream| it.shutdown(std::net::Shutdown::Write).unwrap();
+    let bytes = bytes_after_answer((ask, &listener), half_close);
+    wait_until("its line", || has_logged(&cluster, "p2", "last bytes may be lost"));
+    expect_failure("the connection ends with its input", || assert_eq!(bytes, BYTES));
+}
+
+#[test]
+fn known_issue_javascript_returns_before_its_upload_is_written_and_only_the_log_tells() {
+    let (cluster, listener, _) = with_server();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let post = format!("fetch({url:?}, {{ method: 'POST', body: new Uint8Array({BYTES}) }})");
+    let script = format!(
+        "export default {{ fetch: async () => new Response(`${{(await {post}).status}}`) }};"
+    );
+    std::fs::write(cluster.path("app.js"), script).unwrap();
+    let rest = format!("streaming = true\ncapabilities.allowed_outbound_hosts = [{url:?}]");
+    let manifest = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
+    std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    cluster.change(&["deploy", "--build"]);
+    let bytes = bytes_after_answer((cluster.call(0, "js", "/"), &listener), |_| {});
+    wait_until("its line", || has_logged(&cluster, "js", "last bytes may be lost"));
+    expect_failure("the engine does not wait for it", || assert_eq!(bytes, BYTES));
 }
