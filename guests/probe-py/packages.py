@@ -100,3 +100,12 @@ app.get("/clients")(clients)
 app.post("/file")(lambda: str(len(bottle.request.files["a"].file.read())))
 app.get("/deep")(lambda: outcome(lambda: json.loads("[" * 1_000_000)))
 app.post("/length")(lambda: str(len(bottle.request.body.read())))
+
+
+class Nameless:
+    def __call__(self, owner: object) -> None:
+        pass
+
+
+# As a decorator that is a class makes it: a method with no name.
+type(app.get)(Nameless(), app)()

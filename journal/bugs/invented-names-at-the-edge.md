@@ -8,7 +8,7 @@
 
 **Fix.** A call that waits for its body gives its seat back. All such calls together get one tenant's share of the room, whatever their names. Beyond it the stalest give way, unless their tenant holds little (`edge/call/awaited.rs`). Spans without a generation have one share.
 
-**First try.** The edge remembered the tenants that it had seen, and asked a shard's leader about any other once the node was half full. That passed the script, and a new tester broke it in three ways within minutes. A dormant tenant's first call now needed a leader, a flood filled the queue of questions, and six real tenants' names shut the node as well as invented ones had. Whether a name exists was the wrong question.
+**First try.** The edge remembered the tenants that it had seen, and asked a shard's leader about any other once the node was half full. That passed the script, and a new tester broke it in three ways within minutes. A dormant tenant's first call now needed a leader, a flood filled the queue of questions, and six real tenants' names shut the node as well as invented ones had. Whether a name exists was the wrong question. The next tester filled the room with bare heads under one name, so those now get a quarter of it.
 
 **Cost.** A call whose body comes after its head takes a lock for each piece, and can be refused for lack of a seat once its body has come.
 

@@ -8,6 +8,8 @@
 
 **Fix.** All read through `text_file::decode_pem`. It puts each block on its own lines, and refuses a file with none, or with a certificate in another form.
 
+**First try.** It broke the line before every BEGIN. A new tester's file with a root that was commented out then stopped the node.
+
 **Cost.** A file with a `TRUSTED CERTIFICATE` block is refused, where that block was ignored.
 
 **Test.** `no_certificate_of_a_joined_file_is_passed_over`, `a_byte_order_mark_hides_no_root`.

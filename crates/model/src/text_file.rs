@@ -24,18 +24,18 @@ pub fn decode_ascii(bytes: &[u8]) -> Result<String, Invalid> {
 /// For PEM, whose readers pass over a block that does not begin its line, or that has a label they do not know.
 pub fn decode_pem(bytes: &[u8]) -> Result<String, Invalid> {
     const BEGIN: &str = "-----BEGIN ";
-    let text = decode_ascii(bytes)?;
-    if !text.contains(BEGIN) {
-        return Err(Invalid(
-            "it holds no certificate in PEM, which has a line BEGIN CERTIFICATE".into(),
-        ));
-    }
-    let mut labels = text.split(BEGIN).skip(1).filter_map(|it| it.split("-----").next());
-    if labels.any(|it| it.ends_with(" CERTIFICATE") || it == "PKCS7") {
-        return Err(Invalid("it has a block that is no plain CERTIFICATE: convert that".into()));
-    }
-    let parted = text.replace(BEGIN, &format!("\n{BEGIN}"));
-    Ok(parted.lines().flat_map(|line| [line.trim(), "\n"]).collect::<String>().trim_start().into())
+    let text = decode_ascii(bytes)?.replace(&format!("-----{BEGIN}"), &format!("-----\n{BEGIN}"));
+    let lines = || text.lines().map(str::trim);
+    let mut labels =
+        lines().filter_map(|it| it.strip_prefix(BEGIN)?.split("-----").next()).peekable();
+    let cause = if labels.peek().is_none() {
+        "it holds no certificate in PEM, which has a line BEGIN CERTIFICATE"
+    } else if labels.any(|it| it.ends_with(" CERTIFICATE") || it == "PKCS7") {
+        "it has a block that is no plain CERTIFICATE: convert that"
+    } else {
+        return Ok(lines().flat_map(|line| [line, "\n"]).collect());
+    };
+    Err(Invalid(cause.into()))
 }
 
 /// UTF-16 has a NUL beside each ASCII character, and may have a mark of two bytes before the first.

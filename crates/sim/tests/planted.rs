@@ -113,7 +113,12 @@ fn catches(plan: Plan) -> impl Iterator<Item = (Plan, Failure)> {
     let catch = move |seed| {
         let plan = Plan { seed, ..plan };
         let failures = run(&plan, None).unwrap().failures;
-        let found = failures.into_iter().find(|it| !NOT_CHECKERS.contains(&it.rule.as_str()))?;
+        // This bug also turns off the guard before it, which has a finding of its own.
+        let is_anothers =
+            |rule: &str| plan.planted.has(Bug::ActWithoutClaim) && rule == "OutlivedClaim";
+        let counts =
+            |it: &Failure| !NOT_CHECKERS.contains(&it.rule.as_str()) && !is_anothers(&it.rule);
+        let found = failures.into_iter().find(counts)?;
         Some((plan, found))
     };
     let cores = thread::available_parallelism().unwrap().get() as u64;

@@ -21,7 +21,8 @@ TOOL = 4
 
 
 def value_from(function: Any, first: object) -> str | None:
-    owner, name = getattr(function, "__self__", first), function.__name__
+    owner = getattr(function, "__self__", first)
+    name = getattr(function, "__name__", "")
     module = getattr(function, "__module__", None)
     if owner is os.environ and name == "get" or function is os.getenv:
         return "a variable, and the build has none"

@@ -305,3 +305,19 @@ fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
     std::thread::sleep(STALL);
     cluster.call(0, "probe", "/counter").send().text();
 }
+
+#[test]
+fn heads_without_bodies_take_little_of_the_room_for_bodies() {
+    let cluster = small_node();
+    let heads =
+        streams(100, "/echo", &[("content-length", "9"), ("torpor-timeout-ms", "900000")], 0);
+    let last = raw::head(201, "localhost", "/", &[], raw::END_STREAM);
+    let bytes = [raw::opening(), heads, last].concat();
+    let mut sockets = flood(&cluster.file.nodes[0].calls, 40, &bytes);
+    sockets
+        .iter_mut()
+        .for_each(|it| _ = it.set_nonblocking(false).and_then(|()| it.peek(&mut [0])));
+    let (began, room) = (Instant::now(), |measure| level(&cluster, "body_bytes", measure));
+    wait_until("the stalest to give way", || room("depth") < room("bound") / 3.0);
+    assert!(began.elapsed() < PATIENCE / 2, "they held it until they were given up");
+}

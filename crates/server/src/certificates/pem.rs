@@ -161,6 +161,8 @@ mod tests {
             let pem = format!("\u{feff}{}", parts.concat());
             assert_eq!(Identity::parse(pem.as_bytes()).unwrap().certified.cert.len(), 2);
         }
+        let retired = String::from_iter(one.lines().map(|it| format!("# {it}\n")));
+        assert_eq!(certificates((retired + &one).as_bytes()).unwrap().len(), 1);
         let trusted = one.replace("CERTIFICATE", "TRUSTED CERTIFICATE");
         assert!(certificates((one + &trusted).as_bytes()).is_err());
         assert!(text_file::decode_pem(made.cert.der()).is_err());

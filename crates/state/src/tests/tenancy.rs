@@ -482,6 +482,19 @@ fn a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many
 }
 
 #[test]
+fn an_undated_order_that_comes_again_after_a_day_does_nothing() {
+    let mut group = Group::with_keys(0);
+    let token = Token::of_client(&"key".parse().unwrap(), &());
+    let prune = Command::Prune(AnonymousPrune(service("s"), 1, token).into());
+    group.run(prune.clone());
+    group.change(deploy("code", 100)).unwrap();
+    group.sweep_at(25 * 3_600_000);
+    group.run(prune);
+    let kept = group.history().len();
+    torpor_check::expect_failure("its receipt has ended", || assert_eq!(kept, 2));
+}
+
+#[test]
 fn an_audit_entry_from_a_wrong_future_takes_no_later_one_with_it() {
     let times = |command_of: fn(TenantCommand) -> Command| {
         let (mut group, tenant) = (Group::default(), service("s").tenant);

@@ -14,6 +14,9 @@ use super::SEAT_BYTES;
 use crate::budget::no_room_for;
 use crate::edge::transfer::Transfer;
 
+/// A head costs its sender next to nothing, so heads get only this part of the room.
+const HEADS_PARTS: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct AwaitedBodies(Mutex<Line>);
 
@@ -44,6 +47,13 @@ impl AwaitedBodies {
 }
 
 impl Line {
+    fn is_too_long(&self, room: usize) -> bool {
+        let bytes = self.bytes.total();
+        // The budget itself keeps a single tenant to its share.
+        self.bytes.tenants() > 1 && !may_take(bytes, room.saturating_sub(bytes))
+            || self.uploads.len() * SEAT_BYTES > room / HEADS_PARTS
+    }
+
     fn remove(&mut self, place: u64) -> Option<Arc<Transfer>> {
         let (upload, bytes) = self.uploads.remove(&place)?;
         self.bytes.release(&upload.tenant, bytes);
@@ -64,10 +74,7 @@ impl Awaited<'_> {
         line.moves += 1;
         line.uploads.insert(*self.place.insert(line.moves), (upload.clone(), bytes));
         line.bytes.hold(&upload.tenant, bytes);
-        // The budget itself keeps a single tenant to its share.
-        while line.bytes.tenants() > 1
-            && !may_take(line.bytes.total(), self.room.bound().saturating_sub(line.bytes.total()))
-        {
+        while line.is_too_long(self.room.bound()) {
             let mut heavy = line.uploads.iter().filter(|it| line.bytes.holds_much(&it.1.0.tenant));
             let stalest = *heavy.next().expect("some tenant holds the average").0;
             line.remove(stalest).inspect(|it| it.cut());

@@ -1,10 +1,10 @@
 //! How one schedule follows the clocks back.
 //!
 //! If they go back to before it was added, nothing tells whether they were wrong then or are wrong now. So
-//! it has the ticks that they run through, but none that they leap over on their way back.
+//! it fires the ticks that they run through, but none that they leap over on their way back.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
+use torpor_model::schedule::{MissCause, ScheduleEvent, ScheduleStatus};
 
 use super::{Progress, Timeline, tick_after};
 use crate::catalog;
@@ -72,7 +72,8 @@ impl Progress {
     }
 
     /// Goes on from its start, if its next tick is from before that, and the clocks have leapt ahead by as
-    /// much as they were before it. Returns whether it did.
+    /// much as they were before it. Returns whether it did. An outage looks like such a leap, so the
+    /// ticks in between are reported.
     pub fn return_to_start(&mut self, now_ms: u64) -> bool {
         let Some(SetBack { to_ms, added_ms, .. }) = self.set_back else { return false };
         let seen_ms = self.status.recent.iter().find_map(|event| match event {
@@ -83,8 +84,8 @@ impl Progress {
         let leap_ms = now_ms.saturating_sub(seen_ms.unwrap_or_default().max(to_ms));
         let returns = self.due.due_ms <= added_ms && added_ms <= to_ms + leap_ms;
         if returns {
-            self.first_passed_ms = None;
-            self.go_on_after(added_ms);
+            self.note_passed();
+            self.miss(added_ms, MissCause::ClockSetBack);
         }
         returns
     }
@@ -107,13 +108,9 @@ impl Progress {
     /// Takes the next tick back to the first after `to_ms`, if it is later than that.
     pub fn rewind(&mut self, to_ms: u64) {
         if tick_after(&self.status.schedule, to_ms) < self.status.next_tick_unix_ms {
-            self.go_on_after(to_ms);
+            self.status.next_tick_unix_ms = tick_after(&self.status.schedule, to_ms);
+            self.status.rewinds += 1;
+            self.report(ScheduleEvent::Rewound { to_unix_ms: to_ms });
         }
-    }
-
-    fn go_on_after(&mut self, unix_ms: u64) {
-        self.status.next_tick_unix_ms = tick_after(&self.status.schedule, unix_ms);
-        self.status.rewinds += 1;
-        self.report(ScheduleEvent::Rewound { to_unix_ms: unix_ms });
     }
 }
