@@ -4,6 +4,7 @@ import { Blob, File } from "./blobs.js";
 import { CryptoKey } from "./crypto/key.js";
 
 const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
+const KINDS = [Map, Set, Date, RegExp, ArrayBuffer, Boolean, Number, String, WeakMap, WeakSet, Promise];
 
 export function structuredClone(value: unknown, options?: { transfer?: Iterable<unknown> }): unknown {
   const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer ? it : refuse(it)));
@@ -61,8 +62,8 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
   if (value instanceof Blob) {
     return value instanceof File ? new File([value], value.name, value) : new Blob([value], value);
   }
-  const tag = Object.prototype.toString.call(value).slice(8, -1);
   // A class of the service's own may have any tag.
+  const tag = KINDS.find((it) => value instanceof it)?.name ?? Object.prototype.toString.call(value).slice(8, -1);
   const isBuiltIn = /Generator$|Iterator/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
   switch (isBuiltIn ? tag : "Object") {
     case "Object":

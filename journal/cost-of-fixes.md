@@ -1,0 +1,16 @@
+# What the fixes of 0.5.0 cost
+
+These were added to the path of calls. None has been timed alone.
+
+- A round trip to a peer for a call at a custom domain, a handshake with a stored certificate, a local 429, and each write to a socket or a stream.
+- More reads of rows for each claim, write and replay.
+- Checks of the epoch after some calls in a guest's native code.
+- A `stat` of a path for each wake or request for a file, and two system calls for each outbound request.
+
+A tester found parsing ISO dates with microseconds in JavaScript about 17 times slower: 374 ms against 22 ms for 5,000, in one run on a busy machine.
+
+In availability:
+
+- A keyed call's guest is lost if its ledger has no leader for 2 s.
+- A recovered shard waits for up to 3 s.
+- A node that lacks an upload stays unready while a replica that may have it is down and not marked dead, or gives read errors.
