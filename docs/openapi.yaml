@@ -750,6 +750,7 @@ paths:
       operationId: stats
       summary: Count and time recent calls by revision and status
       parameters:
+        - {name: made_unix_ms, in: query, description: "In place of `seconds`: all calls of the `generation`, which was created then", schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/seconds"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/ofGeneration"
@@ -1656,7 +1657,7 @@ components:
         mean: {$ref: "#/components/schemas/TimeParts"}
     Stats:
       type: object
-      required: [calls, failed, times, revisions, silent, partial]
+      required: [calls, failed, times, revisions, silent, partial, at_worst]
       properties:
         calls: {type: integer, minimum: 0}
         failed: {type: integer, minimum: 0, description: With a status of 500 or above}
@@ -1664,6 +1665,14 @@ components:
         revisions: {type: array, description: Newest first, items: {$ref: "#/components/schemas/RevisionStats"}}
         silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
         partial: {type: boolean, description: Some calls may be missing}
+        at_worst:
+          description: With each call that was given up, or lost with no word of its revision, as failed and slow. Null if there is none.
+          type: [object, "null"]
+          required: [calls, failed, times]
+          properties:
+            calls: {type: integer, minimum: 0}
+            failed: {type: integer, minimum: 0}
+            times: {$ref: "#/components/schemas/Times"}
     RevisionStats:
       type: object
       required: [generation, revision, canary, calls, failed, times, statuses]

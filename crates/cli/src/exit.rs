@@ -5,7 +5,7 @@
 
 use std::fmt::Display;
 use std::process::ExitCode;
-use std::sync::OnceLock;
+use std::sync::Mutex;
 
 use torpor_model::{Code, Executed, Problem};
 
@@ -78,11 +78,19 @@ impl Attempts {
     }
 }
 
-static EFFECT: OnceLock<String> = OnceLock::new();
+fn effect() -> impl std::ops::DerefMut<Target = Option<String>> {
+    static EFFECT: Mutex<Option<String>> = Mutex::new(None);
+    EFFECT.lock().expect("no holder panics")
+}
 
 /// From now on a failure of this command is exit 5, with this `advice`. The first advice counts.
 pub fn took_effect(advice: impl Display) {
-    EFFECT.get_or_init(|| advice.to_string());
+    effect().get_or_insert_with(|| advice.to_string());
+}
+
+/// The same after each step of a command that makes several changes. It replaces all earlier advice.
+pub fn took_partial_effect(advice: impl Display) {
+    *effect() = Some(advice.to_string());
 }
 
 /// Whether the cluster answered with `code`.
@@ -94,7 +102,7 @@ pub fn is(error: &anyhow::Error, code: Code) -> bool {
 pub fn report(result: anyhow::Result<()>, serves: bool) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     output::progress(format_args!("error: {error:#}"));
-    if let Some(advice) = EFFECT.get().filter(|_| !serves) {
+    if let Some(advice) = effect().take().filter(|_| !serves) {
         output::progress(advice);
         return ExitCode::from(Exit::Unknown as u8);
     }

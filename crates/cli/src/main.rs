@@ -15,6 +15,7 @@ mod settings;
 mod site;
 mod timeline;
 mod verbs;
+mod words;
 
 use std::process::ExitCode;
 
@@ -110,7 +111,7 @@ enum Verb {
 }
 
 fn main() -> ExitCode {
-    let Arguments { verb, mut settings } = Arguments::parse();
+    let Arguments { verb, mut settings } = words::parse();
     // A context that is missing or damaged must not stand in the way of saving it again.
     settings.context.take_if(|_| matches!(verb, Verb::Context(_)));
     settings.before_ready = matches!(verb, Verb::Cluster(_) | Verb::Node(_));

@@ -48,7 +48,7 @@ pub(crate) enum Signal {
     /// Unless it is confirmed by now, it never will be.
     Discard(CallId),
     /// A keyed call has no route, but its key may still have an outcome.
-    Recall(Box<AcceptedCall>, torpor_model::Problem),
+    Recall(Box<AcceptedCall>, Box<torpor_model::call::Reply>),
     /// A forwarded call is held to a timeout that ends before its entry would miss this node.
     ShortTimeout(CallId),
     /// A call may run.

@@ -81,6 +81,14 @@ impl Tally {
         sum
     }
 
+    /// Adds calls that have failed after the longest time that a bucket stands for.
+    pub fn add_hung(&mut self, calls: u64) {
+        self.calls += calls;
+        self.mark(Mark::GuestError, calls);
+        self.mark(Mark::Total(bucket_of(u64::MAX)), calls);
+        self.max_us = self.max_us.max(u32::MAX.into());
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.marks.capacity() * size_of::<(Mark, u64)>()
     }

@@ -89,7 +89,7 @@ macro_rules! codes {
                 match self { $(Code::$variant => OutcomeKind::$kind,)* }
             }
 
-            fn executed(self) -> Executed {
+            pub fn executed(self) -> Executed {
                 match self { $(Code::$variant => Executed::$executed,)* }
             }
         }

@@ -11,8 +11,8 @@ use torpor_model::{Name, text_file};
 
 use crate::client::{escape, service_path};
 use crate::input::take_at_most;
-use crate::output;
 use crate::settings::{Naming, Settings};
+use crate::{exit, output};
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -107,10 +107,15 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let (store, mut export) = (store.path(settings)?, Vec::new());
             stdin().read_to_end(&mut export)?;
             let batches = batches(text_file::decode(&export)?)?;
+            let (mut set, all) = (0, batches.iter().map(Vec::len).sum());
             for batch in &batches {
                 client.set_entries(&store, batch).await?;
+                set += batch.len();
+                exit::took_partial_effect(format_args!(
+                    "The first {set} of {all} keys are set. Run this again to set them all."
+                ));
             }
-            done("set", batches.iter().map(Vec::len).sum())
+            done("set", all)
         }
     }
 }

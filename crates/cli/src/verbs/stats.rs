@@ -1,10 +1,9 @@
 //! `torpor stats`, which can also judge what it shows.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use torpor_model::activity::KEPT_SECONDS;
-use torpor_model::call::requests::{HUNG_UP, Stats, Summary};
+use anyhow::{Context, bail, ensure};
+use torpor_model::call::requests::{HUNG_UP, Stats, Summary, is_failed};
 use torpor_model::{Code, GenerationRecord};
 
 use super::requests::{Selection, revision, span, warn_of};
@@ -52,7 +51,8 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         let present: GenerationRecord = client.get(path.clone()).await?;
         present.release.and_then(|it| it.canary).with_context(|| format!("{id} has no canary"))?;
         query.push(format!("canary=true&generation={}", present.generation));
-        query.extend(arguments.selection.since.is_none().then(|| since(present.created_unix_ms)));
+        let made = format!("made_unix_ms={}", present.created_unix_ms);
+        query.extend(arguments.selection.since.is_none().then_some(made));
     }
     let stats: Stats = client.get(format!("{path}/stats?{}", query.join("&"))).await?;
     if stats.all.calls == 0 {
@@ -62,21 +62,11 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     warn_of(&stats.silent);
     if stats.partial && stats.silent.is_empty() {
         output::progress(
-            "warning: calls may be missing, as a node started, left or ran out of room in this time",
+            "warning: calls may be missing, as they are kept for an hour, or a node started, left or ran out of room",
         );
     }
     output::result(settings.json, &stats, table(&stats))?;
     arguments.demands.judge(&stats)
-}
-
-/// The cluster's own clock tells the time since a change, unless that nears what nodes keep.
-fn since(unix_ms: u64) -> String {
-    let age =
-        (SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)).elapsed().unwrap_or_default();
-    match age.as_secs() < KEPT_SECONDS * 9 / 10 {
-        true => format!("since_unix_ms={unix_ms}"),
-        false => format!("seconds={KEPT_SECONDS}"),
-    }
 }
 
 impl Demands {
@@ -84,12 +74,24 @@ impl Demands {
         if let Demands { max_failed: None, max_p99: None, min_calls: None } = self {
             return Ok(());
         }
-        let (Summary { calls, failed, times }, min_calls) =
-            (stats.all, self.min_calls.unwrap_or(1));
+        // A request that Torpor has turned down shows nothing of the service.
+        let statuses = stats.revisions.iter().flat_map(|it| &it.statuses);
+        let telling = statuses.filter(|it| it.code.is_none() || is_failed(it.status));
+        let (calls, min_calls) =
+            (telling.map(|it| it.all.calls).sum::<u64>(), self.min_calls.unwrap_or(1));
         ensure!(
             calls >= min_calls,
             undecided(format!("there were {calls} calls, and it takes {min_calls}"))
         );
+        self.check(stats.all)?;
+        if let Some(Err(breach)) = stats.at_worst.map(|it| self.check(it)) {
+            bail!(undecided(format!("calls were given up or lost, and at worst {breach}")));
+        }
+        ensure!(!stats.partial, undecided("some calls may be missing".into()));
+        Ok(())
+    }
+
+    fn check(&self, Summary { calls, failed, times }: Summary) -> anyhow::Result<()> {
         if let Some(max) = self.max_failed {
             ensure!(
                 100.0 * failed as f64 <= max * calls as f64,
@@ -103,7 +105,6 @@ impl Demands {
                 span(times.p99_us)
             );
         }
-        ensure!(!stats.partial, undecided("some calls may be missing".into()));
         Ok(())
     }
 }

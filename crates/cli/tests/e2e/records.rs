@@ -296,3 +296,57 @@ fn a_names_next_owner_sees_no_call_of_the_last_even_from_a_node_that_was_frozen(
         calls == shown.len() as u64
     });
 }
+
+#[test]
+fn a_canary_gets_no_verdict_while_calls_that_were_given_up_may_be_its_own() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("probe", PROBE, "limits.timeout = '10m'");
+    cluster.change(&["deploy", "--canary", "99"]);
+    (0..50).for_each(|_| _ = cluster.call(0, "probe", "/status/200").send());
+    let judge = |limit: &str| cluster.cli(&["stats", "--canary", limit]);
+    judge("--max-p99=10m").ok();
+    for _ in 0..10 {
+        drop(wait_for("a call to start", || cluster.hold_cell(0, None)));
+        cluster.wait_busy(0, 0);
+    }
+    wait_until("their records", || records(&cluster, "probe", "status=499").len() >= 10);
+    for limit in ["--max-failed=10", "--max-p99=10m"] {
+        assert_verdict(judge(limit), 5, "given up or lost");
+        assert_verdict(cluster.cli(&["stats", limit]), 5, "given up or lost");
+    }
+    judge("--max-failed=90").ok();
+}
+
+#[test]
+fn calls_that_no_route_takes_are_counted_for_their_side_and_prove_no_canary() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("shop", HELLO, "");
+    let routes = json!([{"prefix": "/api", "component": digest(HELLO)}]);
+    for body in [json!({"routes": routes}), json!({"routes": routes, "canary": 99})] {
+        let path = "/v1/tenants/default/services/shop/generations";
+        cluster.control(0, path).post(body.to_string()).send().json(201);
+    }
+    for number in 0..20 {
+        let ask = cluster.call(0, "shop", "/orders");
+        let answer = if number % 2 == 0 { ask.key(&number.to_string()) } else { ask }.send();
+        answer.problem(404, "service_not_found");
+        assert_eq!(record(&cluster, "shop", id(&answer))["generation"], 3);
+    }
+    assert_eq!(read(&cluster, "shop/stats?status=404")["calls"], 20);
+    assert_ne!(read(&cluster, "shop/stats?canary=true")["calls"], 0);
+    assert_verdict(cluster.cli(&["stats", "--canary", "--min-calls=1"]), 5, "there were 0 calls");
+}
+
+#[test]
+fn all_calls_of_a_generation_count_though_it_is_dated_after_them() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("shop", PROBE, "");
+    cluster.call(0, "shop", "/status/500").send();
+    let service = cluster.control(0, "/v1/tenants/default/services/shop").send().json(200);
+    let stats = |off_ms: i64| {
+        let made = service["created_unix_ms"].as_i64().unwrap() + off_ms;
+        let it = read(&cluster, &format!("shop/stats?status=500&generation=1&made_unix_ms={made}"));
+        json!([it["calls"], it["partial"]])
+    };
+    assert_eq!([30_000, -4_000_000].map(stats), [json!([1, false]), json!([1, true])]);
+}

@@ -322,7 +322,14 @@ impl AcceptedCall {
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {
-        let reply = rejection(problem, self.call.key.is_some(), self.deadline, io);
+        self.reply(self.rejection(problem, io), io);
+    }
+
+    fn rejection(&self, problem: Problem, io: &Io) -> Reply {
+        rejection(problem, self.call.key.is_some(), self.deadline, io)
+    }
+
+    fn reply(&self, reply: Reply, io: &mut Io) {
         self.id.reply(reply, Written::default(), self.arrival, self.deadline, io);
     }
 }

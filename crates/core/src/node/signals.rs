@@ -38,7 +38,7 @@ impl Node {
                     }
                 }
                 Signal::Discard(id) => self.cells.discard(id, io),
-                Signal::Recall(accepted, problem) => self.keyed.recall(*accepted, problem, io),
+                Signal::Recall(accepted, refusal) => self.keyed.recall(*accepted, refusal, io),
                 Signal::ShortTimeout(id) => self.resolver.short_timeouts.push(id),
                 Signal::Admit(pinned) => self.cells.admit(pinned, leases, io),
                 Signal::Record(id, fenced, wrote) => {

@@ -103,6 +103,13 @@ impl WallClocks {
         self.recall(node, now)
     }
 
+    /// Of all clocks that are heard, for what concerns no group. Of two it is the later.
+    pub fn median(&self, now: Instant) -> Option<Duration> {
+        let mut readings: Vec<_> = self.0.keys().filter_map(|it| self.read(*it, now)).collect();
+        readings.sort_unstable();
+        readings.get(readings.len() / 2).copied()
+    }
+
     /// What a node's clock would read if it had not been set since it was last heard.
     fn recall(&self, node: NodeId, now: Instant) -> Option<Duration> {
         self.0.get(&node).map(|it| it.unix + (now - it.arrived))

@@ -29,11 +29,21 @@ pub enum Origin {
 pub struct Selection {
     /// They ended within this time.
     pub age: Duration,
+    /// If a reader gives this, the core works out `age`.
+    pub start: Option<Start>,
     pub generation: Option<Generation>,
     pub revision: Option<Digest>,
     pub canary: Option<bool>,
     /// The lowest and the highest.
     pub statuses: Option<(u16, u16)>,
+}
+
+/// In milliseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    At(u64),
+    /// When the chosen generation was made. All its calls are wanted, so this only tells whether any may be missing.
+    Made(u64),
 }
 
 /// What only records can be chosen by, and counts cannot.
@@ -106,6 +116,9 @@ pub struct Stats {
     pub silent: Vec<Name>,
     /// Some calls may be missing, because a member is silent or has lost counts.
     pub partial: bool,
+    /// The figures if each call that was given up, or lost with no word of its revision, was one of these and had
+    /// failed after any time. None if there is no such call.
+    pub at_worst: Option<Summary>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -86,3 +86,26 @@ fn a_repeated_write_undoes_no_later_one_even_after_a_deploy() {
     }
     assert_eq!(cluster.cli(&["kv", "get", "a", "k"]).ok(), "second");
 }
+
+#[test]
+fn an_import_that_stops_midway_says_how_far_it_came() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["tenant", "create", "default", "--key-value", "20KiB"]).ok();
+    cluster.deploy("a", CAPABLE, STORES);
+    let line = |number| format!("{}\n", json!({"key": format!("k{number}"), "value": "v"}));
+    let seed = String::from_iter((0..1000).map(line));
+    with_input(&cluster, &["kv", "import", "a"], seed).fails(5, "first 256 of 1000 keys are set");
+}
+
+#[test]
+fn flags_may_stand_between_the_service_and_the_key() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("a", CAPABLE, STORES);
+    cluster.cli(&["kv", "put", "a", "--value", "v", "no/name"]).ok();
+    assert_eq!(cluster.cli(&["kv", "get", "a", "--store", "default", "no/name"]).ok(), "v");
+    assert_eq!(cluster.cli(&["kv", "get", "no/name", "--store", "default"]).ok(), "v");
+    cluster.cli(&["rollout", "a", "--json", "50"]).fails(4, "has no canary");
+    cluster.cli(&["rollout", "a", "--json", "500"]).fails(2, "500 is not in");
+    cluster.cli(&["tenant", "revoke", "default", "--json", &"0".repeat(16)]).fails(1, "no token");
+    cluster.cli(&["kv", "get"]).fails(2, "<KEY>");
+}

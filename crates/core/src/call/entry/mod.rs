@@ -324,7 +324,7 @@ impl Entry {
         let is_missing =
             matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::ServiceNotFound);
         if is_missing || reply.generation.is_some() {
-            self.gate.learn(&dispatched.service.tenant, !is_missing);
+            self.gate.learn(&dispatched.service.tenant, reply.generation.is_some());
         }
         if from == io.config.node {
             self.own_runs.observe(reply.timing);

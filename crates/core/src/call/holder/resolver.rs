@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_model::call::{Reply, Side};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
-use torpor_model::{Code, Digest, Instant, Name, Problem, Release, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, Release, ServiceId};
 use torpor_state::disk::ReadId;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
@@ -272,7 +273,7 @@ fn pin(
     let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
     else {
         let problem = state::not_found(service);
-        return unrouted(accepted, problem, io);
+        return unrouted(accepted, problem, None, io);
     };
     let (schedules, request) = (&release.stable.schedules, &accepted.call.request);
     let lot = match request.schedule() {
@@ -303,7 +304,9 @@ fn pin(
     }
     let Some(component) = route.map(|route| route.component) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
-        return unrouted(accepted, problem, io);
+        let canary = !std::ptr::eq(&release.stable, revision);
+        let side = revision.routes.first().map(|it| Side { canary, revision: it.component });
+        return unrouted(accepted, problem, side.map(|it| (record.generation, it)), io);
     };
     let (timeout, age) = (revision.limits.timeout.0, io.now - accepted.deadline.arrived);
     // Its claim would lose too much of that time. The way back brings its entry a new stamp.
@@ -349,9 +352,16 @@ fn pin(
     io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
 }
 
-fn unrouted(accepted: AcceptedCall, problem: Problem, io: &mut Io) {
+fn unrouted(
+    accepted: AcceptedCall,
+    problem: Problem,
+    chosen: Option<(Generation, Side)>,
+    io: &mut Io,
+) {
+    let (generation, side) = chosen.unzip();
+    let refusal = Reply { generation, side, ..accepted.rejection(problem, io) };
     match accepted.call.key {
-        Some(_) => io.signal(Signal::Recall(Box::new(accepted), problem)),
-        None => accepted.reject(problem, io),
+        Some(_) => io.signal(Signal::Recall(Box::new(accepted), Box::new(refusal))),
+        None => accepted.reply(refusal, io),
     }
 }

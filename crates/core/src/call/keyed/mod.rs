@@ -113,7 +113,7 @@ enum Stage {
     /// Another request holds the claim.
     Watching,
     /// The call has no route, which is the answer once the ledger says that the key has no record.
-    Recalling(Problem),
+    Recalling(Box<Reply>),
 }
 
 impl Keyed {
@@ -177,9 +177,9 @@ impl Keyed {
         })
     }
 
-    pub fn recall(&mut self, mut accepted: AcceptedCall, problem: Problem, io: &mut Io) {
+    pub fn recall(&mut self, mut accepted: AcceptedCall, refusal: Box<Reply>, io: &mut Io) {
         let Some(mut call) = self.open(&mut accepted, io) else { return };
-        call.stage = Stage::Recalling(problem);
+        call.stage = Stage::Recalling(refusal);
         call.look(io);
         self.calls.insert(call.id, call.deadline.refuse_by().min(io.now + RECALL_WAIT), call);
     }
@@ -330,8 +330,11 @@ impl Keyed {
                 claimant.is_repeat = true;
                 self.begin(call, claimant, leases, io);
             }
-            (ShardResponse::Nothing, Stage::Recalling(problem))
-            | (ShardResponse::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
+            (ShardResponse::Nothing, Stage::Recalling(refusal)) if !call.may_yet_count => {
+                call.cancel_rpc(io);
+                call.reply(*refusal, io);
+            }
+            (ShardResponse::Rejected(problem), Stage::Claiming(_)) => call.give_up(problem, io),
             (_, Stage::Recalling(_)) => call.give_up(unavailable(), io),
             (ShardResponse::Rejected(_), Stage::Watching) => call.give_up(in_progress(), io),
             _ => call.give_up(expired(), io),

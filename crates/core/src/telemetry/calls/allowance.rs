@@ -1,6 +1,7 @@
 //! How much of a node's history tenants may have summed up in a second.
 //!
 //! One thread makes all sums, so without this one tenant's reads could hold up those of all others.
+//! A tenant always leaves as much as it has spent, so there is room for whoever reads less.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,11 +37,38 @@ impl Allowance {
                 Question::Requests(.., filter) => filter.limit as u64,
             };
         let spent = self.spent.get(tenant).unwrap_or(&0) + cost;
-        let fits = spent <= TENANT_COST_MAX && self.total + cost <= COST_MAX;
+        let fits = spent <= TENANT_COST_MAX.min(COST_MAX.saturating_sub(self.total + cost));
         if fits {
             self.spent.insert(tenant.clone(), spent);
             self.total += cost;
         }
         fits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::ServiceId;
+    use torpor_model::activity::Window;
+    use torpor_model::call::requests::Selection;
+
+    use super::*;
+
+    #[test]
+    fn tenants_that_read_all_they_can_leave_room_for_a_modest_one() {
+        for crowd in [12, 50, 1000] {
+            let mut allowance = Allowance::default();
+            for points in [[120; 50], [10; 50]].concat() {
+                for number in 0..crowd {
+                    let window = Window { step_seconds: 30, points };
+                    let hour = Question::Activity(format!("t{number}").parse().ok(), window);
+                    allowance.take(&hour, Instant(0));
+                }
+            }
+            let service = ServiceId::from_host("shop.modest.d", "d").unwrap();
+            let recent = Selection { age: Duration::from_secs(300), ..Selection::default() };
+            let stats = Question::Stats(service, recent);
+            assert!((0..2).all(|_| allowance.take(&stats, Instant(0))), "beside {crowd}");
+        }
     }
 }

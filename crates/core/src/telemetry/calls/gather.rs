@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::api::NodeStatus;
+use torpor_model::call::requests::Start;
 use torpor_model::{Code, Generation, Instant};
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::Bug;
@@ -67,7 +68,19 @@ impl Gathering {
         self.readers.next_due()
     }
 
-    pub fn request(&mut self, id: RequestId, question: Question, floor: Generation, io: &mut Io) {
+    pub fn request(
+        &mut self,
+        id: RequestId,
+        mut question: Question,
+        floor: Generation,
+        io: &mut Io,
+    ) {
+        if let Question::Stats(_, selection) | Question::Requests(_, selection, _) = &mut question
+            && let Some(Start::At(unix_ms) | Start::Made(unix_ms)) = selection.start
+        {
+            let present = io.wall_clocks.median(io.now).unwrap_or_default();
+            selection.age = present.saturating_sub(Duration::from_millis(unix_ms));
+        }
         let floor = if io.planted(Bug::HeirSeesCalls) { Generation(0) } else { floor };
         let inquiry = Inquiry { question, floor, settled_seconds: settled_seconds(unix(io)) };
         let members = io.config.map.members.iter().map(|member| member.id);

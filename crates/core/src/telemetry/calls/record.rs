@@ -208,6 +208,15 @@ impl Record {
 }
 
 impl Kind {
+    /// Whether such a call may have hung or failed in the revision that is chosen, and its counts do not show that.
+    pub(super) fn is_in_doubt(&self, selection: &Selection) -> bool {
+        let is_lost = self.code.is_some_and(|it| it.executed() == Executed::Maybe);
+        let generation = selection.generation.filter(|_| self.generation.is_some());
+        self.side.is_none()
+            && (self.status == HUNG_UP || (is_lost && !self.is_in(selection)))
+            && self.is_in(&Selection { generation, revision: None, canary: None, ..*selection })
+    }
+
     pub(super) fn is_in(&self, selection: &Selection) -> bool {
         let Selection { generation, revision, canary, statuses, .. } = *selection;
         generation.is_none_or(|it| self.generation == Some(it))

@@ -147,7 +147,7 @@ impl Report {
                 self.nodes.sort_by(|a, b| a.name.cmp(&b.name));
                 Answer::Activity(self.into_activity(inquiry.starts(window), silent))
             }
-            Question::Stats(..) => Answer::Stats(self.into_stats(silent)),
+            Question::Stats(_, ref selection) => Answer::Stats(self.into_stats(selection, silent)),
             Question::Requests(..) => Answer::Requests(Requests { items: self.records, silent }),
         }
     }
@@ -172,7 +172,7 @@ impl Report {
         }
     }
 
-    fn into_stats(self, silent: Vec<Name>) -> Stats {
+    fn into_stats(self, selection: &Selection, silent: Vec<Name>) -> Stats {
         let sum =
             |rows: &[(Kind, Tally)]| Tally::sum(rows.iter().map(|(_, tally)| tally)).summary();
         let status = |(kind, tally): &(Kind, Tally)| StatusStats {
@@ -187,7 +187,12 @@ impl Report {
             all: sum(rows),
             statuses: rows.iter().map(status).collect(),
         };
-        let rows = Vec::from_iter(self.kinds);
+        let in_doubt = self.kinds.iter().filter(|(kind, _)| kind.is_in_doubt(selection));
+        let in_doubt: u64 = in_doubt.map(|(_, tally)| tally.calls).sum();
+        let rows = Vec::from_iter(self.kinds.into_iter().filter(|(kind, _)| kind.is_in(selection)));
+        let certain = rows.iter().filter(|(kind, _)| !kind.is_in_doubt(selection));
+        let mut worst = Tally::sum(certain.map(|(_, tally)| tally));
+        worst.add_hung(in_doubt);
         let by_revision =
             rows.chunk_by(|(a, _), (b, _)| (a.generation, a.side) == (b.generation, b.side));
         let partial = self.partial || !silent.is_empty();
@@ -196,6 +201,7 @@ impl Report {
             revisions: by_revision.rev().map(revision).collect(),
             silent,
             partial,
+            at_worst: (in_doubt > 0).then(|| worst.summary()),
         }
     }
 }

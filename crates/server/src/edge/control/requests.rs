@@ -6,7 +6,7 @@ use http::request::Parts;
 use torpor_core::control::ControlReply;
 use torpor_core::telemetry::calls::{Answer as Gathered, Question};
 use torpor_model::activity::KEPT_SECONDS;
-use torpor_model::call::requests::{RecordFilter, Selection};
+use torpor_model::call::requests::{RecordFilter, Selection, Start};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Generation, Problem, ServiceId};
 
@@ -23,9 +23,16 @@ const SELECTORS: &str = "seconds, since_unix_ms, generation, revision, canary an
 pub(super) fn stats(service: ServiceId, head: &Parts) -> Result<Question, Problem> {
     let mut selection = Selection { age: STATS_AGE_DEFAULT, ..Selection::default() };
     for (name, value) in parameters(head) {
-        if !select(&mut selection, &name, &value)? {
-            return Err(invalid(format!("this takes only the parameters {SELECTORS}")));
+        if name == "made_unix_ms" {
+            selection.start = Some(Start::Made(number(&name, &value, 0)?));
+        } else if !select(&mut selection, &name, &value)? {
+            return Err(invalid(format!(
+                "this takes only the parameters made_unix_ms, {SELECTORS}"
+            )));
         }
+    }
+    if matches!(selection.start, Some(Start::Made(_))) && selection.generation.is_none() {
+        return Err(invalid("\"made_unix_ms\" needs \"generation\""));
     }
     Ok(Question::Stats(service, selection))
 }
@@ -80,7 +87,9 @@ fn select(selection: &mut Selection, name: &str, value: &str) -> Result<bool, Pr
     match name {
         "seconds" => selection.age = Duration::from_secs(number(name, value, 1)?),
         "since_unix_ms" => {
-            selection.age = Duration::from_millis(unix_ms().saturating_sub(number(name, value, 0)?))
+            let since_ms = number(name, value, 0)?;
+            selection.start = Some(Start::At(since_ms));
+            selection.age = Duration::from_millis(unix_ms().saturating_sub(since_ms));
         }
         "generation" => selection.generation = Some(Generation(number(name, value, 1)?)),
         "revision" => selection.revision = Some(value.parse().map_err(invalid)?),

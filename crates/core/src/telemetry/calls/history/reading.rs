@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use torpor_model::activity::{NodeActivity, SLOT_SECONDS, Tally, Window};
+use torpor_model::activity::{KEPT_SECONDS, NodeActivity, SLOT_SECONDS, Tally, Window};
 use torpor_model::api::NodeStatus;
-use torpor_model::call::requests::{RecordFilter, Selection};
+use torpor_model::call::requests::{RecordFilter, Selection, Start};
 use torpor_model::{Name, ServiceId};
 
 use super::series::MINUTE;
@@ -42,21 +42,31 @@ impl History {
     }
 
     pub(super) fn stats(&self, id: &ServiceId, selection: &Selection, clock: Clock) -> Report {
-        let from = clock.unix.saturating_sub(selection.age);
-        let step =
-            if selection.age > Duration::from_secs(FINE_SECONDS) { MINUTE } else { SLOT_SECONDS };
+        let age = match selection.start {
+            Some(Start::Made(unix_ms)) => {
+                selection.age.max(clock.unix.saturating_sub(Duration::from_millis(unix_ms)))
+            }
+            _ => selection.age,
+        };
+        let from = clock.unix.saturating_sub(age);
+        let step = if age > Duration::from_secs(FINE_SECONDS) { MINUTE } else { SLOT_SECONDS };
         let whole_from = match (self.tenants.get(&id.tenant), self.service(id)) {
             (_, Some(service)) => service.counts.whole_from,
             (Some(tenant), None) => tenant.services_whole_from,
             (None, None) => self.absent_whole_from.1,
         };
-        let partial =
-            from < self.whole_from || from.as_secs() < whole_from.max(self.uncrowded_from);
+        let partial = from < self.whole_from
+            || from.as_secs() < whole_from.max(self.uncrowded_from)
+            || age.as_secs() > KEPT_SECONDS;
         let mut report = Report { partial, ..Report::default() };
-        let seconds = from.as_secs() / step * step..u64::MAX;
-        let steps = self.service(id).into_iter().flat_map(|it| it.counts.within(seconds.clone()));
-        steps
-            .filter(|(kind, _)| kind.is_in(selection))
+        let Some(Service { counts, .. }) = self.service(id) else { return report };
+        let first = from.as_secs() / step * step;
+        let wants_all = matches!(selection.start, Some(Start::Made(_)));
+        let earlier = counts.within(0..if wants_all { first } else { 0 });
+        counts
+            .within(first..u64::MAX)
+            .filter(|(kind, _)| kind.is_in(selection) || kind.is_in_doubt(selection))
+            .chain(earlier.filter(|(kind, _)| kind.is_in(selection)))
             .for_each(|(kind, tally)| report.count(kind, tally));
         report
     }

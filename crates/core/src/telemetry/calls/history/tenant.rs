@@ -64,7 +64,7 @@ impl Tenant {
         self.last_called = now;
         self.counts.add(Place { start, owner, key: () }, &row.tally);
         let is_new = !self.services.contains_key(&name);
-        if is_new && kind.code == Some(Code::ServiceNotFound) {
+        if is_new && kind.generation.is_none() && kind.code == Some(Code::ServiceNotFound) {
             return STEPS_BYTES;
         }
         let service =
