@@ -322,12 +322,16 @@ impl Packs {
             }
             self.write(|writer| {
                 let place = |slot: Slot| (slot.pack, slot.offset);
-                batch.retain(|(slot, _)| {
-                    writer.index.get(slot.key).map(place) == Some(place(*slot))
-                });
-                writer.append(&batch.iter().filter_map(|it| it.1.clone()).collect::<Vec<_>>())?;
+                let (mut current, mut records) = (Vec::new(), Vec::new());
+                for (slot, record) in batch {
+                    if writer.index.get(slot.key)?.map(place) == Some(place(slot)) {
+                        current.push(slot);
+                        records.extend(record);
+                    }
+                }
+                writer.append(&records)?;
                 // Those that are left are damaged supplements, or the shapes of dropped records.
-                batch.iter().try_for_each(|(slot, _)| writer.index.remove(*slot).map(drop))
+                current.into_iter().try_for_each(|slot| writer.index.remove(slot).map(drop))
             })?;
         }
         Ok(is_emptied)
@@ -343,5 +347,31 @@ fn with_room<T>(lend: Lender, bytes: u64, work: impl Fn() -> io::Result<T>) -> i
     match work() {
         Err(error) if layout::is_full(&error) && lend(bytes + MARGIN_BYTES) => work(),
         done => done,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::index::Index;
+    use crate::{Codec, Draft, Options};
+
+    #[test]
+    fn a_failed_read_of_the_index_deletes_no_pack() {
+        let (dir, name) = (tempfile::tempdir().unwrap(), Digest::of(b"live"));
+        let packs = Packs::open(dir.path(), Options::new(1)).unwrap();
+        let (needs, run, run_codec, rest) = (&[], b"run", Codec::Raw, b"rest");
+        let draft =
+            Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest };
+        packs.put(&[draft.seal()]).unwrap();
+        let (sound, slot) = (packs.index(), packs.slot(name).unwrap());
+        let file = fs::File::options().write(true).open(layout::index_path(dir.path())).unwrap();
+        let give = |index| packs.write(|writer| Ok(std::mem::replace(&mut writer.index, index)));
+        give(Arc::new(Index { file, table: sound.table })).unwrap();
+        let emptied = packs.empty(slot.pack, vec![slot], &|_| false);
+        give(sound).unwrap();
+        assert_eq!((emptied.ok(), packs.get(name)), (None, Some(draft.seal())));
     }
 }

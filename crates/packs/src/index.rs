@@ -215,8 +215,8 @@ impl Index {
         Ok(bucket)
     }
 
-    pub fn get(&self, key: Key) -> Option<Slot> {
-        find(&self.bucket(key.high).ok()?, key).map(|(_, slot)| slot)
+    pub fn get(&self, key: Key) -> io::Result<Option<Slot>> {
+        Ok(find(&self.bucket(key.high)?, key).map(|(_, slot)| slot))
     }
 
     /// False if the bucket is full.

@@ -153,9 +153,9 @@ fn replay(
         let end = offset + header.record_bytes() as u64;
         let read = || layout::read_record(&file, offset, header.record_bytes());
         let sound = end <= synced.end || read().is_some_and(|record| record.verify().is_ok());
-        let slots = writer.slots(&header, pack, offset, sound);
+        let slots = writer.slots(&header, pack, offset, sound)?;
         let usable = !slots[0].is(Slot::UNUSABLE);
-        let earlier = writer.index.get(slots[0].key);
+        let earlier = writer.index.get(slots[0].key)?;
         let elsewhere = |it: &Slot| (it.pack, it.offset) != (pack, slots[0].offset);
         if usable || earlier.filter(elsewhere).is_none_or(|it| sound && it.is(Slot::UNUSABLE)) {
             slots.into_iter().try_for_each(|slot| writer.set(slot))?;

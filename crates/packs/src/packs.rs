@@ -214,7 +214,12 @@ impl Packs {
         lock(&self.index).clone()
     }
 
+    /// A slot that cannot be read counts as none, so nothing may be replaced or deleted on this answer.
     pub(crate) fn slot(&self, name: Digest) -> Option<Slot> {
+        self.try_slot(name).ok()?
+    }
+
+    pub(crate) fn try_slot(&self, name: Digest) -> io::Result<Option<Slot>> {
         let index = self.index();
         index.get(index.table.key(name))
     }
@@ -242,7 +247,7 @@ impl Packs {
 
     /// Marks a record as unusable, unless it has been replaced. Returns whether code is newly lost.
     pub(crate) fn condemn(&self, slot: Slot) -> bool {
-        let condemn = |writer: &mut Writer| match writer.index.get(slot.key) == Some(slot) {
+        let condemn = |writer: &mut Writer| match writer.index.get(slot.key)? == Some(slot) {
             true => writer.set(slot.condemned()).map(|()| true),
             false => Ok(false),
         };

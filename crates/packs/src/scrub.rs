@@ -128,8 +128,7 @@ impl Packs {
 
     /// Whether it found new damage.
     fn scrub_record(&self, header: &Header, pack: u32, offset: u64, file: Option<&Window>) -> bool {
-        let index = self.index();
-        let slot = index.get(index.table.key(header.name));
+        let slot = self.slot(header.name);
         let here = slot.filter(|slot| (slot.pack, u64::from(slot.offset)) == (pack, offset));
         here.is_some_and(|slot| self.scrub_slot(slot, file))
     }

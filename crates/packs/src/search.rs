@@ -109,7 +109,7 @@ impl Packs {
         self.write(|writer| {
             let is_worse =
                 |it: Slot| (usable && it.is(Slot::UNUSABLE)) || self.header(it).is_none();
-            if !writer.index.get(slots[0].key).is_none_or(is_worse) {
+            if !writer.index.get(slots[0].key)?.is_none_or(is_worse) {
                 return Ok(false);
             }
             writer.note_absent(&header.needs)?;

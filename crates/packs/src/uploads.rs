@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use torpor_model::Digest;
 
-use crate::index::{self, Slot};
+use crate::index::Slot;
 use crate::layout;
 use crate::packs::Packs;
 use crate::record::Record;
@@ -51,9 +51,7 @@ impl Packs {
     /// Whether reading the record gives an error that may pass, so that nobody knows what it holds.
     pub fn fails_to_read(&self, name: Digest) -> bool {
         let read = || {
-            let index = self.index();
-            let key = index.table.key(name);
-            let Some((_, slot)) = index::find(&index.bucket(key.high)?, key) else { return Ok(()) };
+            let Some(slot) = self.try_slot(name)? else { return Ok(()) };
             let pack = File::open(layout::pack_path(&self.dir, slot.pack))?;
             pack.read_exact_at(&mut vec![0; slot.record_bytes as usize], slot.offset.into())
         };

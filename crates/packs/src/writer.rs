@@ -80,7 +80,7 @@ impl Writer {
             self.packs.insert(self.newest, end);
             for (record, &offset) in rest.iter().zip(&offsets) {
                 let slots =
-                    self.slots(record.header(), self.newest, offset, record.verify().is_ok());
+                    self.slots(record.header(), self.newest, offset, record.verify().is_ok())?;
                 slots.into_iter().try_for_each(|slot| self.set(slot))?;
             }
             rest = &rest[offsets.len()..];
@@ -89,14 +89,21 @@ impl Writer {
     }
 
     /// The slots for a record. It counts as damaged if one that it needs does.
-    pub fn slots(&self, header: &Header, pack: u32, offset: u64, is_sound: bool) -> Vec<Slot> {
+    pub fn slots(
+        &self,
+        header: &Header,
+        pack: u32,
+        offset: u64,
+        is_sound: bool,
+    ) -> io::Result<Vec<Slot>> {
         let (index, runs) = (&self.index, self.options.runs(header));
-        let mut needs = header.needs.iter().filter_map(|need| index.get(index.table.key(*need)));
+        let needs = header.needs.iter().map(|need| index.get(index.table.key(*need)));
+        let mut needs = needs.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();
         let mut slots = index.table.slots(header, pack, offset, runs);
         if runs && (!is_sound || needs.any(|need| need.is(Slot::DAMAGED))) {
             slots[0] = slots[0].condemned();
         }
-        slots
+        Ok(slots)
     }
 
     /// Writes as many records as the pack takes. Returns their offsets, and the pack's length.
@@ -151,7 +158,7 @@ impl Writer {
     pub fn note_absent(&mut self, needs: &[Digest]) -> io::Result<()> {
         for need in needs {
             let key = self.index.table.key(*need);
-            if self.index.get(key).is_none() {
+            if self.index.get(key)?.is_none() {
                 self.set(Slot::of_absent(key))?;
             }
         }

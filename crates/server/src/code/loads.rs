@@ -30,7 +30,8 @@ pub(super) enum Copies {
 impl CodeService {
     /// This node's sound copies of the first few of `names`, in order.
     pub(super) async fn load(&self, names: Vec<Digest>) -> Vec<Record> {
-        self.load_within(names, Copies::Whole, Duration::MAX).await.unwrap_or_default()
+        let load = |names| self.load_within(names, Copies::Whole, Duration::MAX);
+        first_sound(names, load).await.unwrap_or_default()
     }
 
     /// The same, unless the disk hangs. It may still wait for memory, which only transfers hold.
@@ -41,6 +42,10 @@ impl CodeService {
         names: Vec<Digest>,
         copies: Copies,
     ) -> Result<Vec<Record>, Elapsed> {
+        first_sound(names, |names| self.search_and_load(names, copies)).await
+    }
+
+    async fn search_and_load(self: &Arc<Self>, names: Vec<Digest>, copies: Copies) -> Loaded {
         let (files, asked) = (self.files.clone(), names.clone());
         let find = self.readers.run(move || {
             let mut total = 0;
@@ -61,30 +66,30 @@ impl CodeService {
         self.load_within(names, copies, WAIT_MAX).await
     }
 
-    async fn load_within(
-        &self,
-        names: Vec<Digest>,
-        copies: Copies,
-        wait_max: Duration,
-    ) -> Result<Vec<Record>, Elapsed> {
+    async fn load_within(&self, names: Vec<Digest>, copies: Copies, wait_max: Duration) -> Loaded {
         let (files, same_files) = (self.files.clone(), self.files.clone());
         let choose = move || {
             let (mut chosen, mut total) = (Vec::new(), 0);
-            let sizes = names.into_iter().filter_map(|name| Some((name, files.size_bytes(name)?)));
+            let mut names = names.into_iter();
             let will_do = |name| match copies {
                 Copies::Whole => false,
                 Copies::Remains => true,
                 Copies::Uploads => files.holds_upload(name),
             };
-            for (name, bytes) in sizes {
-                if total < LOAD_BYTES && (files.claim(name) || will_do(name)) {
+            while total < LOAD_BYTES
+                && let Some(name) = names.next()
+            {
+                if let Some(bytes) = files.size_bytes(name)
+                    && (files.claim(name) || will_do(name))
+                {
                     chosen.push(name);
                     total += bytes;
                 }
             }
-            (chosen, total)
+            (chosen, total, names.collect())
         };
-        let (chosen, bytes) = tokio::time::timeout(wait_max, self.readers.run(choose)).await?;
+        let (chosen, bytes, unread) =
+            tokio::time::timeout(wait_max, self.readers.run(choose)).await?;
         // A thread that hangs must not hold it.
         let claim = Arc::new(self.outgoing.acquire(None, bytes, now()).await);
         let reading = WAIT_PER_RECORD * chosen.len() as u32
@@ -96,6 +101,23 @@ impl CodeService {
         };
         let get = move || Vec::from_iter(chosen.into_iter().filter_map(read));
         let read = tokio::time::timeout(wait_max.saturating_add(reading), self.readers.run(get));
-        Ok(read.await?.into_iter().map(|record| held(record, claim.clone())).collect())
+        Ok((read.await?.into_iter().map(|record| held(record, claim.clone())).collect(), unread))
+    }
+}
+
+/// The sound ones of the records that one load has read, and the names that it has not looked at.
+type Loaded = Result<(Vec<Record>, Vec<Digest>), Elapsed>;
+
+/// Gives nothing only if none of `names` is sound, for that is how a peer takes it.
+async fn first_sound<F: Future<Output = Loaded>>(
+    mut names: Vec<Digest>,
+    load: impl Fn(Vec<Digest>) -> F,
+) -> Result<Vec<Record>, Elapsed> {
+    loop {
+        let (records, unread) = load(names).await?;
+        if !records.is_empty() || unread.is_empty() {
+            return Ok(records);
+        }
+        names = unread;
     }
 }

@@ -100,13 +100,24 @@ async fn a_peer_is_not_denied_code_whose_slot_is_lost() {
     code.store(vec![record.clone()]).await.unwrap();
     let index = std::fs::File::options().write(true).open(dir.path().join("code/index"));
     std::os::unix::fs::FileExt::write_all_at(&index.unwrap(), &[0; 4 * 4096], 4096).unwrap();
-    assert_eq!(given(&code, record.name()).await, [record]);
+    assert_eq!(given(&code, &[record.name()]).await, [record]);
 }
 
-async fn given(code: &Arc<CodeService>, name: Digest) -> Vec<Record> {
+#[tokio::test]
+async fn a_peer_is_not_denied_sound_code_that_comes_after_a_whole_load_of_damage() {
+    let (_dir, code) = start();
+    let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(9 << 20));
+    let (damaged, sound) = (record(&noise), record(b"component"));
+    code.store(vec![damaged.clone(), sound.clone()]).await.unwrap();
+    let pack = std::fs::File::options().write(true).open(code.reader.pack_path(1)).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&pack, &[0; 4096], 1 << 20).unwrap();
+    assert_eq!(given(&code, &[damaged.name(), sound.name()]).await, [sound]);
+}
+
+async fn given(code: &Arc<CodeService>, names: &[Digest]) -> Vec<Record> {
     loop {
         // A slow machine gives no answer at first, and a peer asks again.
-        if let Ok(given) = code.load_for_peer(vec![name], Copies::Whole).await {
+        if let Ok(given) = code.load_for_peer(names.to_vec(), Copies::Whole).await {
             return given;
         }
     }
@@ -129,7 +140,7 @@ async fn a_peer_is_not_denied_code_whose_engine_has_lost_its_slot() {
     let index = std::fs::File::options().write(true).open(index).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&index, &[with_engine[at] ^ 1], at as u64).unwrap();
     assert!(code.files.has(name) && !code.files.has(engine.name()));
-    assert_eq!(given(&code, name).await, [draft.seal()]);
+    assert_eq!(given(&code, &[name]).await, [draft.seal()]);
 }
 
 #[tokio::test]
