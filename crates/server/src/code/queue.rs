@@ -2,7 +2,7 @@
 //!
 //! One compiler and some memory are the *reserve*, for a job that finds no room elsewhere. A job
 //! there gives way to a tenant that has had far less time, and starts again later. So a small job
-//! never waits for a slow one. Elsewhere nothing gives way, so a slow job ends too.
+//! never waits for a slow one. Elsewhere tenants take turns and nothing gives way, so a slow job ends too.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -55,6 +55,8 @@ struct Job {
     tenant: Tenant,
     /// In its earlier turns.
     spent: Duration,
+    /// Its tenant's, in the line for compilers outside the reserve.
+    place: u64,
     stage: Stage,
 }
 
@@ -64,7 +66,7 @@ enum Stage {
     Between,
 }
 
-/// The time that a tenant's present jobs have had, and their number. The lightest goes first.
+/// The time that a tenant's present jobs have had, and their number. The lightest gets the reserve.
 type Weight = (Duration, usize);
 
 impl CompileQueue {
@@ -80,8 +82,12 @@ impl CompileQueue {
 
     pub fn join(&mut self, tenant: Tenant) -> u64 {
         self.next_id += 1;
-        self.jobs
-            .insert(self.next_id, Job { tenant, spent: Duration::ZERO, stage: Stage::Between });
+        let place =
+            self.jobs.values().find(|it| it.tenant == tenant).map_or(self.next_id, |it| it.place);
+        self.jobs.insert(
+            self.next_id,
+            Job { tenant, spent: Duration::ZERO, place, stage: Stage::Between },
+        );
         self.next_id
     }
 
@@ -89,6 +95,7 @@ impl CompileQueue {
     pub fn wait(&mut self, id: u64, bytes: usize, now: Instant) -> oneshot::Receiver<Turn> {
         assert!(bytes <= self.capacity.common_bytes);
         let (granted, turn) = oneshot::channel();
+        self.go_last_if_common(id);
         let job = self.jobs.get_mut(&id).expect("it has joined");
         (job.spent, job.stage) = (job.spent(now), Stage::Waiting { bytes, since: now, granted });
         self.serve(now);
@@ -96,8 +103,21 @@ impl CompileQueue {
     }
 
     pub fn leave(&mut self, id: u64, now: Instant) {
+        self.go_last_if_common(id);
         self.jobs.remove(&id);
         self.serve(now);
+    }
+
+    /// A tenant goes to the end of the line as its turn outside the reserve begins, and as that ends.
+    fn go_last_if_common(&mut self, id: u64) {
+        if self.jobs[&id].turn().is_some_and(|turn| !turn.is_reserve) {
+            self.next_id += 1;
+            let tenant = self.jobs[&id].tenant.clone();
+            self.jobs
+                .values_mut()
+                .filter(|it| it.tenant == tenant)
+                .for_each(|it| it.place = self.next_id);
+        }
     }
 
     /// It takes twice the time, so that two slow jobs that trade the reserve get ever longer turns.
@@ -130,6 +150,7 @@ impl CompileQueue {
             if let Stage::Waiting { granted, .. } = std::mem::replace(stage, Stage::Running(turn)) {
                 let _it_is_about_to_leave = granted.send(turn);
             }
+            self.go_last_if_common(id);
         }
     }
 
@@ -137,11 +158,6 @@ impl CompileQueue {
     fn next_turn(&self, now: Instant) -> Option<(u64, Turn)> {
         let Capacity { processes, cores, reserve_bytes, common_bytes, own_bytes, .. } =
             self.capacity;
-        let weights = self.weights(now);
-        let first = |bytes_max| {
-            let fitting = self.waiting().filter(|(.., bytes)| *bytes <= bytes_max);
-            fitting.min_by_key(|(id, tenant, _)| (weights[tenant], *id))
-        };
         let common = || self.turns().filter(|turn| !turn.is_reserve);
         let held: usize = common().map(|turn| turn.allowance.memory_bytes).sum();
         let threads = |spare_bytes: usize| {
@@ -149,7 +165,8 @@ impl CompileQueue {
             share.clamp(1, self.threads_max).min(1 + spare_bytes / THREAD_BYTES)
         };
         let in_common = |ceiling: usize| {
-            let (id, _, bytes) = first(common_bytes)?;
+            let (id, _, bytes) =
+                self.waiting().min_by_key(|(id, ..)| (self.jobs[id].place, *id))?;
             let threads = threads(ceiling.checked_sub(held + bytes)?);
             let memory_bytes = bytes + (threads - 1) * THREAD_BYTES;
             let (allowance, borrows) = (Allowance { memory_bytes, threads }, ceiling > own_bytes);
@@ -157,7 +174,9 @@ impl CompileQueue {
             (common().count() < processes - 1).then_some((id, turn))
         };
         let in_reserve = || {
-            let (id, _, bytes) = first(reserve_bytes)?;
+            let weights = self.weights(now);
+            let small = self.waiting().filter(|(.., bytes)| *bytes <= reserve_bytes);
+            let (id, _, bytes) = small.min_by_key(|(id, tenant, _)| (weights[tenant], *id))?;
             let allowance =
                 Allowance { memory_bytes: reserve_bytes, threads: threads(reserve_bytes - bytes) };
             let turn = Turn { allowance, is_reserve: true, borrows: false, since: now };
@@ -259,5 +278,26 @@ pub(crate) mod tests {
         queue.leave(first, START);
         assert_eq!(large.try_recv().unwrap().allowance.memory_bytes, 500 * MIB);
         assert!(next.try_recv().is_err());
+    }
+
+    #[test]
+    fn a_job_that_has_given_way_is_not_passed_by_every_newcomer() {
+        let (queue, later) = (&mut CompileQueue::new(capacity(1)), START + SLICE);
+        let [first, slow] = ["first", "slow"].map(|name| ask(queue, name, 50, START).0);
+        ask(queue, "quick", 50, later);
+        let mut again = queue.wait(slow, 50 * MIB, later);
+        ask(queue, "newcomer", 50, later);
+        queue.leave(first, later);
+        assert!(!again.try_recv().unwrap().is_reserve);
+    }
+
+    #[test]
+    fn tenants_take_turns_with_jobs_that_are_too_large_for_the_reserve() {
+        let queue = &mut CompileQueue::new(capacity(1));
+        let mut jobs = ["a", "a", "a", "b", "b", "c"].map(|name| ask(queue, name, 60, START));
+        for next in [0, 3, 5, 1, 4, 2] {
+            assert!(jobs[next].1.try_recv().is_ok(), "{next}");
+            queue.leave(jobs[next].0, START);
+        }
     }
 }
