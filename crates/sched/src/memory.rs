@@ -144,10 +144,10 @@ impl Memory {
             >= (self.budget_bytes / self.cell_bytes.max(1)).clamp(least, most);
         let cell_bytes = if is_counted { self.cell_bytes } else { 0 };
         let bytes = likely_bytes.saturating_add(cell_bytes);
-        // Beyond the common part, a tenant leaves as much free as it has, for those who come after it.
+        // Beyond the common part, a tenant leaves as much free as it then has, for smaller ones that come after it.
         let fits = bytes.saturating_add(self.waits.wanted_bytes()) <= likely.free_of(common_bytes)
             || (likely.is_within_share(tenant, bytes, common_bytes)
-                && likely.of(tenant) + bytes <= likely.free_of(self.budget_bytes))
+                && likely.of(tenant) + 2 * bytes <= likely.free_of(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
         if fits {
             let (service, (taken_bytes, spared_bytes, callees)) =
@@ -393,13 +393,7 @@ mod tests {
     }
 
     #[test]
-    fn a_few_hogs_do_not_shut_out_a_modest_tenant() {
-        assert!(admits_a_modest_tenant_beside(4));
-    }
-
-    #[test]
-    fn known_issue_many_hogs_shut_out_a_modest_tenant() {
-        let is_admitted = admits_a_modest_tenant_beside(50);
-        torpor_check::expect_failure("it is refused until they end", || assert!(is_admitted));
+    fn no_number_of_hogs_shuts_out_a_modest_tenant() {
+        assert!([4, 50, 500].into_iter().all(admits_a_modest_tenant_beside));
     }
 }
