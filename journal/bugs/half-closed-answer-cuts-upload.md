@@ -1,9 +1,13 @@
-# A 2xx that ends by a half-close cuts a streamed upload
+# A 2xx that ended by a half-close cut a streamed upload
 
 **Found by** a tester of the fixes for uploads. The server answered with no length, shut its sending side and read on. The guest got an error, or its log had a line.
 
-**Cause.** Not traced. Probably hyper ends the connection at the end of its input, and drops the unfinished body.
+**Cause.** Hyper ends a connection at the end of its input, and drops the unwritten body. An answer with a length and a half-close did the same.
 
-**Open.** No fix was tried. The end of input could be held back from hyper while a request that has a 2xx is unwritten.
+**Fix.** `outbound/written.rs` holds that end back while an accepted request is being written. It reads the status's first digit itself: hyper reads the head and the end in one poll, before the request's task could say what the status was.
 
-**Test.** `early_answers::known_issue_a_2xx_that_ends_by_a_half_close_cuts_a_streamed_upload`.
+**What would not do.** Holding the end until the upload is over. A half-close looks like a close until the next write, so a guest that waits for the answer with its upload open would never hear that its server is gone. So the end passes after 1 s without a write.
+
+**Cost.** Such a guest learns of a clean close 1 s later. One that pauses for longer has its upload cut, with an error.
+
+**Test.** `early_answers::a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it`, which failed without the fix.

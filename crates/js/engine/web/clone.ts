@@ -33,9 +33,9 @@ function copyOf(value: any, copies: Map<object, unknown>): any {
     Object.defineProperty(copy, name, { value: inner(value[name]), writable: true, configurable: true, enumerable });
   copies.set(value, copy);
   if (copy instanceof Map) {
-    value.forEach((entry: unknown, key: unknown) => copy.set(inner(key), inner(entry)));
+    Map.prototype.forEach.call(value, (entry: unknown, key: unknown) => copy.set(inner(key), inner(entry)));
   } else if (copy instanceof Set) {
-    value.forEach((entry: unknown) => copy.add(inner(entry)));
+    Set.prototype.forEach.call(value, (entry: unknown) => copy.add(inner(entry)));
   } else if (copy instanceof Error) {
     ["stack", "cause"].filter((name) => name in value).forEach((name) => copyField(name, false));
   } else if (Array.isArray(copy) || copy.constructor === Object) {
@@ -50,13 +50,13 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     return Object.assign([], { length: value.length });
   }
   if (ArrayBuffer.isView(value)) {
-    const View = Reflect.get(globalThis, Reflect.get(value, Symbol.toStringTag));
+    const View = Reflect.get(globalThis, Reflect.get(Uint8Array.prototype, Symbol.toStringTag, value) ?? "DataView");
     return new View(inner(value.buffer), value.byteOffset, Reflect.get(value, "length") ?? value.byteLength);
   }
   if (value instanceof DOMException) {
     return new DOMException(value.message, value.name);
   }
-  if (value instanceof Error) {
+  if (Error.isError(value)) {
     return new (ERRORS.find((it) => it.name === value.name) ?? Error)(value.message);
   }
   if (value instanceof Blob) {
@@ -64,7 +64,7 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
   }
   // A class of the service's own may have any tag.
   const tag = KINDS.find((it) => value instanceof it)?.name ?? Object.prototype.toString.call(value).slice(8, -1);
-  const isBuiltIn = /Generator$|Iterator/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
+  const isBuiltIn = /^(Async)?Generator$|^[\w ]+ Iterator$|^Iterator Helper$/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
   switch (isBuiltIn ? tag : "Object") {
     case "Object":
       return {};
@@ -73,17 +73,23 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     case "Set":
       return new Set();
     case "Date":
-      return new Date(value);
+      return new Date(Date.prototype.getTime.call(value));
     case "RegExp":
       return new RegExp(value);
     case "ArrayBuffer":
-      return value.slice();
+      return copyOfBuffer(value);
     case "BigInt":
     case "Boolean":
     case "Number":
     case "String":
-      return Object(value.valueOf());
+      return Object(Reflect.get(globalThis, tag).prototype.valueOf.call(value));
     default:
       return value instanceof CryptoKey ? value : refuse(value);
   }
+}
+
+function copyOfBuffer(buffer: ArrayBuffer): ArrayBuffer {
+  const copy = new ArrayBuffer(buffer.byteLength, buffer.resizable ? buffer : undefined);
+  new Uint8Array(copy).set(new Uint8Array(buffer));
+  return copy;
 }

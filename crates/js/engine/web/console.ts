@@ -4,6 +4,8 @@ import { native } from "./native.js";
 
 const DEPTH_MAX = 4;
 const ITEMS_MAX = 100;
+/** Any other iterator is the service's own code, which a log must not run. */
+const LISTS = ["Array", "Map", "Set", "Headers", "URLSearchParams", "FormData"];
 
 export function inspect(value: unknown, around: unknown[] = []): string {
   switch (typeof value) {
@@ -26,7 +28,8 @@ function inspectObject(value: object, around: unknown[]): string {
     return `[${kind}]`;
   }
   const show = (inner: unknown) => inspect(inner, around);
-  const fields = () => Object.entries(value).map(([name, inner]) => `${name}: ${show(inner)}`);
+  const showField = (field: PropertyDescriptor = {}) => (field.get ? "[Getter]" : show(field.value));
+  const fields = () => Object.keys(value).map((name) => `${name}: ${showField(Object.getOwnPropertyDescriptor(value, name))}`);
   if (value instanceof Error) {
     const cause = "cause" in value ? `Caused by: ${show(value.cause)}` : "";
     return `${[`${value.name}: ${value.message}`, ...fields()].join(", ")}${callsOf(value)}\n${cause}`.trimEnd();
@@ -34,9 +37,9 @@ function inspectObject(value: object, around: unknown[]): string {
   if (value instanceof RegExp || value instanceof Date || kind === "URL") {
     return String(value instanceof Date ? (value.toJSON() ?? value) : value);
   }
-  // To show an iterator would use it up.
-  if (Symbol.iterator in value && !("next" in value)) {
-    const items = Iterator.from(value as Iterable<unknown>).take(ITEMS_MAX + 1);
+  const List = ArrayBuffer.isView(value) && "length" in value ? Array : LISTS.map((it) => Reflect.get(globalThis, it)).find((it) => it?.prototype?.isPrototypeOf(value));
+  if (List?.prototype[Symbol.iterator]) {
+    const items = Iterator.from(List.prototype[Symbol.iterator].call(value)).take(ITEMS_MAX + 1);
     return `${kind === "Array" ? "" : `${kind} `}[${Array.from(items, (it, at) => (at < ITEMS_MAX ? show(it) : "…")).join(", ")}]`;
   }
   return `${kind === "Object" ? "" : `${kind} `}{${fields().join(", ")}}`;

@@ -4,7 +4,7 @@ import { Body, type Chunks, Incoming, transmit } from "./bodies.js";
 import { coded } from "./compression.js";
 import type { AbortSignal } from "./events.js";
 import { find, Headers, without } from "./headers.js";
-import { close, whenReady } from "./loop.js";
+import { close, finishUpload, whenReady } from "./loop.js";
 import { BODILESS, REDIRECTS, type RequestOptions, requestParts, Response, type ResponseParts, targetOf } from "./messages.js";
 import { native, type Pair } from "./native.js";
 import { withOnly } from "./pairs.js";
@@ -66,12 +66,15 @@ async function exchange({ method, url, headers, content = new Uint8Array() }: Ho
   try {
     [upload, awaited] = native.send(method, url.protocol === "https:", url.host, url.pathname + url.search, sent);
     // A server may answer without reading it all, so only the answer tells whether the request failed.
-    transmit(content, upload).catch((error) => (failure = error));
+    const transmitted = transmit(content, upload).catch((error) => (failure = error));
     for (;;) {
       await whenReady(awaited);
       const answer = native.answer(awaited);
       if (answer) {
         const [status, statusText, list, handle] = answer;
+        if (status < 300) {
+          finishUpload(transmitted);
+        }
         const hasBody = method !== "HEAD" && !BODILESS.includes(status);
         if (!hasBody) {
           close(handle);

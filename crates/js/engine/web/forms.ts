@@ -3,7 +3,7 @@
 import { Blob, File } from "./blobs.js";
 import { native } from "./native.js";
 import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
-import { exactText, INNER, joined, oneOf, textOf, utf8 } from "./values.js";
+import { exactText, INNER, joined, textOf, utf8 } from "./values.js";
 
 type Value = string | File;
 
@@ -100,9 +100,9 @@ function parametersOf(list: string): Map<string, string> {
   throw new TypeError("a part of the form has a content-disposition that cannot be read");
 }
 
-function decoded(content: Uint8Array, encoding = "binary"): Uint8Array {
-  const isBase64 = oneOf(encoding.toLowerCase(), ["7bit", "8bit", "base64", "binary"]) === "base64";
-  return isBase64 ? Uint8Array.fromBase64(native.decode(content)) : content;
+/** Node undoes no other encoding either. */
+function decoded(content: Uint8Array, encoding?: string): Uint8Array {
+  return encoding?.toLowerCase() === "base64" ? Uint8Array.fromBase64(native.decode(content)) : content;
 }
 
 function readPart(part: Uint8Array): [string, Value] {

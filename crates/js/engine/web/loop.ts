@@ -21,6 +21,7 @@ let ready: Handle[] = [];
 let polledMs = -1;
 let lastTimerId = 0;
 let pauses = 0;
+let uploads = 0;
 let work: "runs" | "done" | { error: unknown } = "done";
 
 /** The target of a new `WeakRef` must live until the end of the turn. QuickJS would free it at once. */
@@ -34,13 +35,19 @@ export const WeakRef = new Proxy(globalThis.WeakRef, {
 });
 WeakRef.prototype.constructor = WeakRef;
 
-/** The loop ends with this promise, whatever timers and requests are left. */
+/** The loop ends with this promise, whatever timers and unanswered requests are left. */
 export function runUntil(promise: Promise<unknown>): void {
   work = "runs";
   promise.then(
     () => (work = "done"),
     (error) => (work = { error }),
   );
+}
+
+/** The loop also goes on for an upload that its server has accepted, while anything could still end that. */
+export function finishUpload(upload: Promise<unknown>): void {
+  uploads++;
+  void upload.finally(() => uploads--);
 }
 
 /** Gives whether to go on, or throws the text of the work's failure. */
@@ -51,16 +58,17 @@ export function turn(): boolean {
   rejections.forEach((reason) => report(reason));
   rejections.clear();
   weaklyHeld.length = 0;
-  if (work === "done" && !pauses) {
+  const timer = timers.at(-1);
+  const canWait = timer || waiters.size;
+  if (work === "done" && !pauses && !(uploads && canWait)) {
     return false;
   }
-  const timer = timers.at(-1);
   if (ready.length) {
     wake(ready.shift()!);
   } else if (timer && timer.dueMs <= polledMs) {
     timers.pop();
     attempt(timer.run);
-  } else if (timer || waiters.size) {
+  } else if (canWait) {
     ready = native.wait([...waiters.keys()], timer && Math.max(0, timer.dueMs - native.elapsed()));
     polledMs = native.elapsed();
   } else {

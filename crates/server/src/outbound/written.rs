@@ -1,4 +1,7 @@
 //! Counts the requests that have wholly left a connection for the kernel, which hyper does not tell.
+//!
+//! Hyper drops an unwritten request at the end of its input. But a server that has accepted one may shut only
+//! its own side, and read on. So that end is held back while the request is being written.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -6,15 +9,58 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
+use tokio::time::{Sleep, sleep};
+
+/// Only a write shows whether a server still reads. A guest that makes none for so long is told of the end.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+const STATUS_AT: usize = "HTTP/1.1 ".len();
 
 /// A request counts at the first flush after its end, as hyper and TLS buffer it until then.
 pub(super) struct Counting<S> {
     stream: S,
     has_ended: Arc<AtomicBool>,
     requests: watch::Sender<u64>,
+    unwritten: Option<Unwritten>,
+}
+
+/// A request between its first write and its count.
+#[derive(Default)]
+struct Unwritten {
+    answer_bytes: usize,
+    is_accepted: bool,
+    is_blocked: bool,
+    /// From the end of the input, or from the last write after that.
+    silence: Option<Pin<Box<Sleep>>>,
+}
+
+impl Unwritten {
+    fn note_answer(&mut self, bytes: &[u8]) {
+        if let Some(digit) = STATUS_AT.checked_sub(self.answer_bytes).and_then(|at| bytes.get(at)) {
+            self.is_accepted = matches!(digit, b'1' | b'2');
+        }
+        self.answer_bytes += bytes.len();
+    }
+
+    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
+        self.is_blocked = written.is_pending();
+        if let Some(silence) = &mut self.silence {
+            silence.as_mut().reset(tokio::time::Instant::now() + SILENCE_MAX);
+        }
+        written
+    }
+
+    fn poll_end_of_input(&mut self, context: &mut Context) -> Poll<()> {
+        while self.is_accepted {
+            let silence = self.silence.get_or_insert_with(|| Box::pin(sleep(SILENCE_MAX)));
+            ready!(silence.as_mut().poll(context));
+            (self.is_accepted, self.silence) = (self.is_blocked, None);
+        }
+        Poll::Ready(())
+    }
 }
 
 pub(super) struct Written {
@@ -28,7 +74,7 @@ impl<S> Counting<S> {
     pub fn new(stream: S) -> (Counting<S>, Written) {
         let ((requests, receiver), has_ended) = (watch::channel(0), Arc::<AtomicBool>::default());
         let written = Written { has_ended: has_ended.clone(), requests: receiver };
-        (Counting { stream, has_ended, requests }, written)
+        (Counting { stream, has_ended, requests, unwritten: None }, written)
     }
 }
 
@@ -38,7 +84,20 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counting<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let start = buffer.filled().len();
+        let read = ready!(Pin::new(&mut self.stream).poll_read(context, buffer));
+        let bytes = &buffer.filled()[start..];
+        // TLS takes an end without its farewell for an error, and repeats that as TCP repeats an end.
+        let is_end = match &read {
+            Ok(()) => bytes.is_empty(),
+            Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
+        };
+        match &mut self.unwritten {
+            Some(request) if is_end => ready!(request.poll_end_of_input(context)),
+            Some(request) => request.note_answer(bytes),
+            None => {}
+        }
+        Poll::Ready(read)
     }
 }
 
@@ -56,7 +115,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.unwritten.get_or_insert_default().note_write(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -64,9 +124,16 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        let flushed = Pin::new(&mut self.stream).poll_flush(context);
+        if let Some(request) = &mut self.unwritten {
+            request.is_blocked = flushed.is_pending();
+        }
+        ready!(flushed)?;
         if self.has_ended.swap(false, Relaxed) {
             self.requests.send_modify(|count| *count += 1);
+            if self.unwritten.take().is_some_and(|it| it.silence.is_some()) {
+                context.waker().wake_by_ref();
+            }
         }
         Poll::Ready(Ok(()))
     }

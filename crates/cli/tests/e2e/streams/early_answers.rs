@@ -1,10 +1,8 @@
 //! An upload goes on after a 2xx, whatever its guest does with that answer.
 
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
-
-use torpor_check::expect_failure;
 
 use super::relays::{accept, read_through, with_server};
 use super::{GUESTS, has_logged};
@@ -135,38 +133,56 @@ fn a_guest_that_reads_its_request_after_its_response_gets_an_error_and_a_line() 
     }
 }
 
-/// Makes the call, and returns how much of its upload the server can read once it is answered.
-fn bytes_after_answer(call: (Ask, &TcpListener), then: impl FnOnce(&TcpStream)) -> usize {
-    let (mut server, mut rest) = (None, Vec::new());
-    answer_early(call, ENDLESS, |it| then(server.insert(it)));
-    let _may_be_reset = server.unwrap().take(BYTES as u64).read_to_end(&mut rest);
-    rest.len()
+fn half_closed(server: TcpStream) -> TcpStream {
+    server.shutdown(std::net::Shutdown::Write).unwrap();
+    server
 }
 
 #[test]
-fn known_issue_a_2xx_that_ends_by_a_half_close_cuts_a_streamed_upload() {
+fn a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it() {
     let (cluster, listener, _) = with_server();
-    let ask = cluster.call(0, "p2", &path("post", &listener, BYTES));
-    let half_close = |it: &TcpStream| it.shutdown(std::net::Shutdown::Write).unwrap();
-    let bytes = bytes_after_answer((ask, &listener), half_close);
-    wait_until("its line", || has_logged(&cluster, "p2", "last bytes may be lost"));
-    expect_failure("the connection ends with its input", || assert_eq!(bytes, BYTES));
+    for (guest, answer) in GUESTS.into_iter().flat_map(|it| [(it, WHOLE), (it, ENDLESS)]) {
+        let ask = cluster.call(0, guest, &path("post", &listener, BYTES));
+        let answer = answer_early((ask, &listener), answer, |it| take_all(half_closed(it), b""));
+        assert_eq!(answer.body, "Ok(202)", "{guest}");
+        cluster.wait_busy(0, 0);
+        assert!(!has_logged(&cluster, guest, "may be lost"), "{guest}");
+    }
 }
 
 #[test]
-fn known_issue_javascript_returns_before_its_upload_is_written_and_only_the_log_tells() {
+fn javascript_finishes_an_accepted_upload_after_it_has_answered() {
     let (cluster, listener, _) = with_server();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let post = format!("fetch({url:?}, {{ method: 'POST', body: new Uint8Array({BYTES}) }})");
     let script = format!(
-        "export default {{ fetch: async () => new Response(`${{(await {post}).status}}`) }};"
+        "const half = () => new Uint8Array({BYTES} / 2).fill(120);
+        const bodies = {{
+          '/whole': () => 'x'.repeat({BYTES}),
+          '/paced': async function* () {{
+            yield half();
+            await new Promise((wake) => setTimeout(wake, 50));
+            yield half();
+          }},
+          '/stuck': () => new ReadableStream({{ start: (it) => it.enqueue(half()) }}),
+        }};
+        export default {{ async fetch(request) {{
+          const body = bodies[new URL(request.url).pathname]();
+          const {{ status }} = await fetch({url:?}, {{ method: 'POST', body, duplex: 'half' }});
+          return new Response(`${{status}}`);
+        }} }};"
     );
     std::fs::write(cluster.path("app.js"), script).unwrap();
     let rest = format!("streaming = true\ncapabilities.allowed_outbound_hosts = [{url:?}]");
     let manifest = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
     std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.change(&["deploy", "--build"]);
-    let bytes = bytes_after_answer((cluster.call(0, "js", "/"), &listener), |_| {});
-    wait_until("its line", || has_logged(&cluster, "js", "last bytes may be lost"));
-    expect_failure("the engine does not wait for it", || assert_eq!(bytes, BYTES));
+    for path in ["/whole", "/paced", "/stuck"] {
+        let (ask, mut server) = (cluster.call(0, "js", path), None);
+        assert_eq!(answer_early((ask, &listener), ENDLESS, |it| server = Some(it)).body, "202");
+        let mut bytes = BufReader::new(server.unwrap()).bytes().map_while(Result::ok);
+        let is_whole = bytes.by_ref().filter(|it| *it == b'x').nth(BYTES - 1).is_some();
+        cluster.wait_busy(0, 0);
+        assert_eq!(is_whole, path != "/stuck", "{path}");
+        wait_until("a true log", || has_logged(&cluster, "js", "may be lost") != is_whole);
+    }
 }
