@@ -114,6 +114,7 @@ fn padded(mib: usize) -> Vec<u8> {
 #[test]
 fn a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays() {
     let (cluster, hello) = (small_node(), std::fs::read(repo(HELLO)).unwrap());
+    crate::harness::expect_refusals();
     let mut others = silent_upload(&cluster, "other", &hello);
     let large = vec![0; upload_bytes(&cluster, "bound") / 3 * 2 - 3 * MIB / 2];
     let mut silent = silent_upload(&cluster, "default", &large);

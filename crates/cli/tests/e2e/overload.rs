@@ -64,6 +64,7 @@ fn guests_yield_to_the_node_and_compilers_to_guests() {
 #[test]
 fn slow_readers_have_new_calls_refused_and_no_response_lost() {
     let cluster = Cluster::start(1);
+    crate::harness::expect_refusals();
     cluster.deploy("probe", PROBE, "");
     add_tenant(&cluster, "slow");
     let probe = std::fs::read(repo(PROBE)).unwrap();

@@ -103,6 +103,7 @@ fn assert_replayed(cluster: &Cluster, taken: &[u64], body: &Bytes) {
 #[test]
 fn outcomes_count_toward_the_quota_until_they_expire() {
     let (cluster, body) = (Cluster::start(3), noise(MB));
+    crate::harness::expect_refusals();
     deploy_greedy(&cluster, "probe", PROBE, "");
     cluster.cli(&["tenant", "quota", "--tenant", "greedy", "--storage", "10000000"]).ok();
     // The quota, two items for all shards together, two for each shard that was idle, and the running calls.

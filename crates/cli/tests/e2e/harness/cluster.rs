@@ -54,6 +54,7 @@ impl Cluster {
     pub fn start_with(nodes: usize, flags: &[&str]) -> Cluster {
         let mut cluster = Cluster::unfounded(nodes);
         cluster.up(&[&["--port", "0", "--nodes", &nodes.to_string()], flags].concat());
+        super::refusals::expect_no_refusals();
         cluster
     }
 
@@ -113,6 +114,7 @@ impl Cluster {
 
     /// Starts a node by its command, without waiting for it.
     pub fn restart(&mut self, node: usize) {
+        super::expect_refusals();
         let log = self.path(&format!("restarted-{node}.log"));
         let log = File::options().create(true).append(true).open(log).unwrap();
         let (program, arguments) = self.file.nodes[node].command.split_first().unwrap();

@@ -41,7 +41,10 @@ pub fn admitted(mut call: impl FnMut() -> Ran) -> Ran {
         ran.code == Some(3)
             && ["overloaded", "route_unavailable"].iter().any(|it| ran.stderr.contains(it))
     };
-    super::wait_for("a call to be admitted", || Some(call()).filter(|ran| !for_now(ran)))
+    super::refusals::until_admitted(|| match call() {
+        ran if for_now(&ran) => Err(ran.stderr),
+        ran => Ok(ran),
+    })
 }
 
 impl Ran {

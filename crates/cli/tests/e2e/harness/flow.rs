@@ -54,13 +54,17 @@ impl Flow {
 
     /// Opens one and lets `start` write, until the answer's head invites no retry.
     pub fn admitted(ask: &Ask, start: impl Fn(&mut Flow)) -> Flow {
-        super::wait_for("an answer without Retry-After", || {
+        super::refusals::until_admitted(|| {
             let mut flow = Flow::open(ask);
             start(&mut flow);
             // A refusal can close the connection in mid-upload.
-            let response = patiently(&flow.runtime, &mut flow.asked).unwrap().ok()?;
-            flow.response = Some(response).filter(|it| !it.headers().contains_key("retry-after"));
-            flow.response.is_some().then_some(flow)
+            let response =
+                patiently(&flow.runtime, &mut flow.asked).unwrap().map_err(|it| it.to_string())?;
+            if response.headers().contains_key("retry-after") {
+                return Err(format!("{response:?}"));
+            }
+            flow.response = Some(response);
+            Ok(flow)
         })
     }
 

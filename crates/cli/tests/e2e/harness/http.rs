@@ -8,7 +8,8 @@ use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
 
-use super::{PATIENCE, wait_for};
+use super::PATIENCE;
+use super::refusals::until_admitted;
 
 #[derive(Clone)]
 pub struct Ask {
@@ -65,16 +66,12 @@ impl Ask {
         self
     }
 
-    /// Sends again for as long as the answer invites it, as a well-behaved client does.
+    /// Sends again after a refusal, and fails if there was [no reason for one](super::refusals).
     #[track_caller]
     pub fn send(&self) -> Answer {
-        wait_for("an answer without Retry-After", || {
-            let answer = self.once().unwrap();
-            let again = answer.headers.contains_key("retry-after");
-            if again {
-                println!("sending again after {answer:?}");
-            }
-            (!again).then_some(answer)
+        until_admitted(|| match self.once().unwrap() {
+            answer if answer.headers.contains_key("retry-after") => Err(format!("{answer:?}")),
+            answer => Ok(answer),
         })
     }
 

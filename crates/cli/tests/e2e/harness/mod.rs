@@ -10,6 +10,7 @@ mod network;
 mod origin;
 pub mod process;
 pub mod raw;
+mod refusals;
 mod small_disks;
 
 use std::path::{Path, PathBuf};
@@ -23,6 +24,7 @@ pub use self::haproxy::Haproxy;
 pub use self::http::{Answer, Ask};
 pub use self::network::{Link, Network};
 pub use self::origin::{OPEN_LOOPBACK, Origin};
+pub use self::refusals::expect_refusals;
 pub use self::small_disks::SmallDisks;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -67,6 +67,7 @@ impl Network {
 
     /// Sets each link that has all of `nodes` as ends: those of one node, that of a pair, or all.
     pub fn set(&self, nodes: &[usize], link: Link) {
+        super::expect_refusals();
         let chosen = self.links.iter().filter(|(ends, _)| nodes.iter().all(|it| ends.contains(it)));
         chosen.for_each(|(_, state)| _ = state.send_replace(link));
     }

@@ -37,6 +37,7 @@ impl Drop for Owned {
 }
 
 pub fn signal(pid: u32, signal: Signal) {
+    super::expect_refusals();
     let pid = rustix::process::Pid::from_raw(pid as i32).unwrap();
     rustix::process::kill_process(pid, signal).unwrap();
 }

@@ -53,6 +53,7 @@ impl SmallDisks {
 
     /// Takes every block that is left, as a runaway log would.
     pub fn fill(&self, node: usize) {
+        super::expect_refusals();
         let filler = File::options().create(true).append(true).open(self.filler(node));
         std::io::copy(&mut std::io::repeat(1), &mut filler.unwrap()).unwrap_err();
     }
