@@ -23,8 +23,16 @@ as part of that harm, a few seconds ahead. So no copy was ever older than a grow
 
 **Cost.** If a lone node reboots between its release and the handover, its heirs need a roll call.
 
-**What remains.** Until such a node hears of the later map, it serves what it has, like any cluster of one. Its disk may not
-even know that there are others. Then all that it can see is the same as after a reboot of a cluster that never grew, which must serve. A wait at
-each start would only help where the others can reach it in time. `a_disk_from_a_time_of_one_member_serves_nothing_until_it_has_heard_the_later_ones` is an expected failure for that.
+**Found again** by a tester on real nodes, and by the random seed 3065785. Until such a node heard of the later map, it served what it had. With the other two frozen for 2 s,
+it gave 389 old answers and lost 387 confirmed writes, although its disk listed both of them.
 
-**Tests.** The scenario `lone-disk`, and the planted bug `TrustLoneDisk`.
+**Second fix.** A lone replica clears itself only after a *canvass*: each member that its map lists, and that could still get a group, has shown a map that is no newer. One member would not do, as
+it may have missed the growth itself. `trust-disks` and `recover` end the wait. The finding is stored as a group's trust is, or else each restart of the process would wait too.
+The simulator's random faults take no copy that may know nobody.
+
+**Its cost.** A lone node that reboots while an invited or drained member is down waits for that member, or for the operator.
+
+**What remains.** A disk that knows no other member sees just what a cluster that never grew sees after a reboot, and that must serve. No design can tell them apart.
+
+**Tests.** The scenario `lone-disk`, the planted bug `TrustLoneDisk`, `a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them` and
+`a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot`.

@@ -4,8 +4,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use torpor_state::disk::Trust;
 use torpor_state::map::{ClusterMap, GroupId, MapVersion, NodeId, RecoveryEpoch, Verdict};
 
+use super::canvass::Canvass;
 use crate::io::Io;
 use crate::wire::MembershipMessage;
 
@@ -25,12 +27,14 @@ pub(crate) struct Gossip {
     pulled: bool,
     chased: BTreeSet<GroupId>,
     served: u32,
+    pub canvass: Canvass,
 }
 
 impl Gossip {
     pub fn new(known: Arc<ClusterMap>) -> Gossip {
         let (version, chased) = (known.version(), BTreeSet::new());
-        Gossip { version, known, decided: None, pulled: false, chased, served: 0 }
+        let canvass = Canvass::new(Trust::Unwitnessed);
+        Gossip { version, known, decided: None, pulled: false, chased, served: 0, canvass }
     }
 
     pub fn known(&self) -> &Arc<ClusterMap> {

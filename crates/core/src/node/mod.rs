@@ -44,6 +44,7 @@ use crate::config::{Config, TICK};
 use crate::control::{Control, ControlReply, ControlRequest};
 use crate::event::{Effect, Event};
 use crate::io::{Io, Signal};
+use crate::membership::canvass::Canvass;
 use crate::names::Names;
 use crate::raft::Replica;
 use crate::schedule;
@@ -95,6 +96,8 @@ impl Node {
         config.map = map.clone();
         let mut io = Io::new(config, now);
         io.history.is_blank = is_blank;
+        io.gossip.canvass =
+            Canvass::new(recovered.groups.remove(&GroupId::CANVASS).unwrap_or_default().trust);
         io.effects.push(Effect::Map(map.clone()));
         let mut node = Node {
             name,

@@ -17,9 +17,9 @@
 //!   has entered the term before its own (`replica/rejoining.rs`).
 //! - The operator overrules the wait.
 //!
-//! The only replica of a group has nobody to ask, and goes on with what it has. That proves nothing: the
-//! group may have been handed over since the time of its disk. So its disk stays unwitnessed, and its
-//! successors inherit that, unless it releases the group itself (`replica/succession.rs`).
+//! The only replica of a group has nobody to call, and the group may have been handed over since the time of
+//! its disk. So it waits for the members that it knows (`membership/canvass.rs`). There may be others, so its disk
+//! stays unwitnessed, and its successors inherit that, unless it releases the group itself (`replica/succession.rs`).
 
 #[cfg(test)]
 mod tests;

@@ -35,11 +35,12 @@ pub(super) struct Step {
 type Answers = BTreeMap<NodeId, Remains>;
 
 /// Whether the group has a leader, or will get one by the rules of `raft/rejoin.rs`.
-fn is_alive(shard: &Shard, answers: &Answers) -> bool {
+fn is_alive(shard: &Shard, answers: &Answers, are_all_members_heard: bool) -> bool {
     let (all, quorum) = (shard.replicas.len(), shard.replicas.len() / 2 + 1);
     let count = |trust| answers.values().filter(|it| it.trust == trust).count();
     let clears = count(Trust::Whole) >= quorum
-        || roll_call_suffices(all, all - answers.len(), count(Trust::Lost));
+        || roll_call_suffices(all, all - answers.len(), count(Trust::Lost))
+            && (all > 1 || are_all_members_heard);
     let can_stand = answers.values().any(|it| it.trust != Trust::Lost && it.log.index > 0);
     answers.values().any(|it| it.leads) || (clears && can_stand)
 }
@@ -95,7 +96,7 @@ impl Plan {
             let present = || shard.replicas.iter().filter(|node| surveys.contains_key(node));
             let answer = |node: &NodeId| Some((*node, *surveys[node].replicas.get(&shard.group)?));
             let answers: Answers = present().filter_map(answer).collect();
-            if is_alive(shard, &answers) && !map.is_sealed(shard.group) {
+            if is_alive(shard, &answers, silent.is_empty()) && !map.is_sealed(shard.group) {
                 continue;
             }
             if answers.len() < present().count() {

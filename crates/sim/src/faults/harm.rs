@@ -9,6 +9,7 @@ use std::time::Duration;
 use torpor_core::code::repair::CodeEvent;
 use torpor_core::control::ControlRequest;
 use torpor_core::event::Event;
+use torpor_model::api::Membership;
 use torpor_state::map::{GroupId, NodeId};
 
 use super::{Fault, Faults};
@@ -47,10 +48,19 @@ impl World {
         })
     }
 
+    /// Whether a copy of its disk would make a cluster of one, whatever the map is when that comes back.
+    fn may_know_nobody(&self, node: NodeId) -> bool {
+        let mut others = self.map.seats.iter().filter(|(other, _)| **other != node);
+        self.map.all().any(|shard| shard.replicas == [node])
+            && others.all(|(_, seat)| seat.membership != Membership::Active)
+    }
+
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {
         let needs_copy = [Fault::OldDisk, Fault::OldVolume, Fault::OldMachine].contains(&fault);
         if needs_copy && !self.faults.copies.contains_key(&node) {
-            self.copy_disk(node);
+            if !self.may_know_nobody(node) {
+                self.copy_disk(node);
+            }
             // The copy is for this fault a little later, or for another that comes first.
             if self.faults.copies.contains_key(&node) {
                 let delay = self.dice.scale(ms(5), secs(6));

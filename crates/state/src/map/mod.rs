@@ -45,6 +45,8 @@ impl GroupId {
     pub const ROOT: GroupId = GroupId(0);
     /// No group. A store keeps its trust in the map under this ID, as it does that in a group.
     pub const MAP: GroupId = GroupId(u32::MAX as u128);
+    /// No group either. It is whole once no member was found to have a successor of a group that this node has alone.
+    pub const CANVASS: GroupId = GroupId(u32::MAX as u128 - 1);
     const ROOT_SUCCESSOR_BIT: u128 = 1 << 30;
 
     /// What operators know it by.

@@ -22,12 +22,16 @@ impl Replica {
         self.raft.raft.prs().is_singleton() && !self.learns
     }
 
-    /// The replicas that it must hear from before it votes, as there is no leader to clear it.
+    /// The members that it must hear from before it votes, as there is no leader to clear it.
     pub fn awaited(&self, io: &Io) -> Vec<NodeId> {
         let waits = self.leader().is_none() && !self.learns && !self.closed;
         let Some(rejoin) = self.rejoin.as_ref().filter(|_| waits) else { return Vec::new() };
-        let replicas = io.config.map.replicas(self.group).iter().copied();
-        replicas.filter(|node| *node != io.config.node && rejoin.misses(*node)).collect()
+        let mut asked = match self.is_alone() && !rejoin.is_lost() {
+            true => io.uncanvassed(),
+            false => io.config.map.replicas(self.group).to_vec(),
+        };
+        asked.retain(|node| *node != io.config.node && rejoin.misses(*node));
+        asked
     }
 
     /// Stops waiting for the replicas that are away, if the rest are a quorum. Returns whether it did.
@@ -79,6 +83,9 @@ impl Replica {
     }
 
     pub(super) fn try_clear(&mut self, vouched: Option<LogPosition>, io: &mut Io) {
+        if self.is_silent() && self.is_alone() && !io.canvass() {
+            return;
+        }
         if let Some((note, term)) = self.rejoin.as_mut().and_then(|it| it.clear(vouched)) {
             io.note(note, self.group);
             self.spend_vote(term);
@@ -106,6 +113,10 @@ impl Replica {
         if let Some(done) = self.rejoin.take_if(|it| it.is_done(self.applied, wanted == 0)) {
             self.self_cleared = self.is_alone() && !io.planted(Bug::TrustLoneDisk);
             self.writer.next.whole = !self.self_cleared;
+            if self.self_cleared {
+                // If the operator has overruled it, that holds until the next boot.
+                io.gossip.canvass.end();
+            }
             if done.trust() == Trust::Lost && !self.learns {
                 io.note(Note::Rebuilt, self.group);
             }

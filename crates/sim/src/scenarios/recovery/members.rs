@@ -232,6 +232,76 @@ fn a_disk_from_a_time_of_one_member_serves_its_old_state_only_until_it_hears_the
     });
 }
 
+/// The first node, alone, invites two others that it cannot reach. Returns its service, and how to let it reach them.
+fn invite_two(world: &mut World) -> Script<(ServiceId, impl FnOnce(&mut World) + use<>)> {
+    let service = prepare(world)?.remove(0);
+    let cut = world.raise(around_first(), FOR_GOOD);
+    [2, 3].into_iter().try_for_each(|number| {
+        let invited = world.ask(Some(NodeId(1)), &churn::join(number))?;
+        invited.map(drop).map_err(|it| failure("NoProgress", it))
+    })?;
+    world.run_for(secs(2));
+    Ok((service, move |world: &mut World| world.lift(cut)))
+}
+
+fn around_first() -> Barrier {
+    let (from, to) = ([NodeId(1)].into(), [NodeId(2), NodeId(3)].into());
+    Barrier { from, to, both_ways: true, lane: None, holds: false }
+}
+
+fn first_serves(world: &mut World, service: &ServiceId) -> Script<bool> {
+    let draft = CallDraft::plain(service);
+    let answer = world.wait_on(RECOVERY, |world, then| _ = world.call(NodeId(1), draft, then))?;
+    Ok(answer.is_some_and(|it| it.generation.is_some()))
+}
+
+#[test]
+fn a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them() {
+    for seed in 0..5 {
+        run(seed, 1, |world| {
+            let (lone, (service, connect)) = (NodeId(1), invite_two(world)?);
+            world.copy_disk(lone);
+            connect(world);
+            world.run_for(secs(5));
+            world.wait_until_placed()?;
+            world.deploy(&service, None)?;
+
+            let cut = world.raise(around_first(), FOR_GOOD);
+            world.strike(Fault::OldMachine, lone, ms(10));
+            world.run_for(secs(30));
+            assert!(!first_serves(world, &service)?);
+            assert!(world.status(lone).unwrap().replicas.iter().all(|it| !it.leads));
+            world.lift(cut);
+            world.run_for(secs(3));
+            expect_latest(world, lone, &service)
+        });
+    }
+}
+
+#[test]
+fn a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot() {
+    run(0, 1, |world| {
+        let (lone, (service, connect)) = (NodeId(1), invite_two(world)?);
+        let serves_after = |world: &mut World, fault: fn(&mut World, NodeId, Duration)| {
+            fault(world, lone, ms(10));
+            world.run_for(secs(5));
+            first_serves(world, &service)
+        };
+        assert!(serves_after(world, World::stop)?);
+        assert!(!serves_after(world, World::reboot)?);
+        let request = ControlRequest::Recover { body: RecoverBody::default(), unix_ms: 0 };
+        let plan = world.ask(Some(lone), &request)?;
+        assert!(matches!(plan, Ok(ControlReply::Recovery(it)) if !it.groups.is_empty()));
+        world.ask(Some(lone), &ControlRequest::TrustDisks(Default::default()))?.unwrap();
+        assert!(serves_after(world, World::stop)?);
+
+        assert!(!serves_after(world, World::reboot)?);
+        connect(world);
+        world.run_for(secs(5));
+        expect_latest(world, lone, &service)
+    });
+}
+
 /// Each of `missing` is reached in at least one seed of about eight.
 fn assert_reached(scenario: Scenario, nodes: u16, mut missing: Vec<&str>) {
     for seed in 0..100 {
