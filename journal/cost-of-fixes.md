@@ -13,5 +13,6 @@ In availability:
 
 - A keyed call's guest is lost if its ledger has no leader for 2 s.
 - A recovered shard waits for up to 3 s.
+- After a reboot, a lone replica waits for every other member, or for `trust-disks`.
 - A node that lacks an upload stays unready while a replica that may have it is down and not marked dead, or gives read errors.
 - A canary gets no verdict while the hang-ups of both sides together could break its limits.
