@@ -171,6 +171,7 @@ impl Cluster {
                 command: command.into(),
                 log: data.with_added_extension("log"),
                 process: Some(Process::adopt(pid, command)?),
+                latest_pid: Arc::new(pid.into()),
                 relayed_config: None,
                 snapshot: None,
                 faults: Vec::new(),

@@ -283,7 +283,13 @@ mod tests {
         let lost = |entry, start| (entry, start, start + 20, Some(Code::LeaseLost));
         let (plan, mut observed) =
             observed(&[lost(0, 10), lost(0, 90), lost(0, 130), lost(1, 150), lost(0, 300)]);
-        let fault = Fault { node: 1, kind: FaultKind::Frozen, start: at(100), end: at(200) };
+        let fault = Fault {
+            node: 1,
+            kind: FaultKind::Frozen,
+            start: at(100),
+            end: at(200),
+            in_force: None,
+        };
         observed.records.push(fault.into());
         let change = |node, end| Acknowledged { start: at(110), end: at(end), nodes: vec![node] };
         observed.acknowledged = vec![change(0, 150), change(1, 900)];

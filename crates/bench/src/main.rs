@@ -37,6 +37,7 @@ mod runtime;
 mod scale;
 mod scenario;
 mod stalls;
+mod starvation;
 mod streams;
 mod tenancy;
 mod timeline;

@@ -1,9 +1,11 @@
 //! One node on this machine, and the faults that are done to it.
 //!
 //! A kill or a freeze excuses calls, so its recorded interval covers all of it. A cut only ever
-//! accuses, so its interval lies inside it.
+//! accuses, so its interval lies inside it. A freeze does both, and so has both.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -35,6 +37,7 @@ pub struct Node {
     pub log: PathBuf,
     /// None while it is killed.
     pub process: Option<Process>,
+    pub latest_pid: Arc<AtomicU32>,
     /// Replaces the command's configuration while links go through relays.
     pub relayed_config: Option<NamedTempFile>,
     /// The data at time 0.
@@ -86,7 +89,8 @@ impl Node {
         if let Some(config) = &self.relayed_config {
             command[self.config_argument()?] = config.path().display().to_string();
         }
-        self.process = Some(Process::spawn(&command, &self.log)?);
+        let process = self.process.insert(Process::spawn(&command, &self.log)?);
+        self.latest_pid.store(process.pid, Ordering::Relaxed);
         Ok(())
     }
 
@@ -182,6 +186,7 @@ impl Node {
             FaultAction::Kill => {
                 around.entries.set_down(self.index, true);
                 self.begin(FaultKind::Down);
+                self.begin_thaw();
                 self.kill()?;
                 self.finish(FaultKind::Frozen);
             }
@@ -197,8 +202,11 @@ impl Node {
             FaultAction::Freeze if self.is_running() => {
                 self.begin(FaultKind::Frozen);
                 self.process.iter().try_for_each(Process::freeze)?;
+                let freeze = self.open(FaultKind::Frozen).expect("it has begun");
+                freeze.in_force.get_or_insert([clock::now(), Instant::NEVER]);
             }
             FaultAction::Thaw if self.open(FaultKind::Frozen).is_some() => {
+                self.begin_thaw();
                 self.process.iter().try_for_each(Process::thaw)?;
                 self.finish(FaultKind::Frozen);
             }
@@ -222,7 +230,19 @@ impl Node {
     fn begin(&mut self, kind: FaultKind) {
         if self.open(kind).is_none() {
             let node = self.index as u32;
-            self.faults.push(Fault { node, kind, start: clock::now(), end: Instant::NEVER });
+            self.faults.push(Fault {
+                node,
+                kind,
+                start: clock::now(),
+                end: Instant::NEVER,
+                in_force: None,
+            });
+        }
+    }
+
+    fn begin_thaw(&mut self) {
+        if let Some(Fault { in_force: Some([_, until]), .. }) = self.open(FaultKind::Frozen) {
+            *until = clock::now();
         }
     }
 

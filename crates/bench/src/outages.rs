@@ -94,6 +94,7 @@ impl Health {
                 kind: FaultKind::Slow,
                 start: self.well_at.unwrap_or(start),
                 end: Instant::NEVER,
+                in_force: None,
             }),
             _ => {}
         }

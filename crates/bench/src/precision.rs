@@ -4,19 +4,26 @@ use std::time::Duration;
 
 use torpor_check::Rules;
 
-/// A signal or a cut takes effect within this long of its recorded time.
-const FAULT_MARGIN: Duration = Duration::from_millis(100);
+use crate::node::Node;
+use crate::starvation::Starvation;
 
 #[derive(clap::Args)]
 pub struct Precision {
     /// What the way to a node and back may add to an answer before it is judged late
     #[arg(long, value_name = "MS", default_value_t = 10)]
     allowance_ms: u32,
+    /// Other work shares this machine: excuse each call for as long as its entry waited for a processor
+    #[arg(long)]
+    busy_machine: bool,
 }
 
 impl Precision {
     pub fn rules(&self) -> Rules {
-        let allowance = Duration::from_millis(self.allowance_ms.into());
-        Rules { allowance, fault_margin: allowance.max(FAULT_MARGIN), ..Rules::default() }
+        Rules { allowance: Duration::from_millis(self.allowance_ms.into()), ..Rules::default() }
+    }
+
+    pub fn watch(&self, nodes: &[Node]) -> Option<Starvation> {
+        let pids = || nodes.iter().map(|node| node.latest_pid.clone()).collect();
+        self.busy_machine.then(|| Starvation::watch(pids()))
     }
 }

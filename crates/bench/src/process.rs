@@ -8,13 +8,14 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use procfs::process::{Stat, all_processes};
+use procfs::process::{Stat, Task, all_processes};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use rustix::thread::CpuSet;
 
 /// A killed process may first have to finish a slow write.
 const EXIT_TIMEOUT_S: i64 = 60;
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Process {
     pub pid: u32,
@@ -82,8 +83,23 @@ impl Process {
         let _has_exited = pidfd_send_signal(&self.handle, Signal::TERM);
     }
 
+    /// Returns once no thread of the tree runs. One that sleeps in the kernel stops as it wakes.
     pub fn freeze(&self) -> Result<()> {
-        self.signal_tree(Signal::STOP).map(drop)
+        let give_up = std::time::Instant::now() + STOP_TIMEOUT;
+        for process in self.signal_tree(Signal::STOP)? {
+            while !process.has_stopped() && !process.has_exited() {
+                let pid = process.pid;
+                ensure!(std::time::Instant::now() < give_up, "the process {pid} will not stop");
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
+    }
+
+    fn has_stopped(&self) -> bool {
+        let states = threads(self.pid).filter_map(|thread| Some(thread.stat().ok()?.state));
+        let states: Vec<_> = states.collect();
+        states.contains(&'T') && !states.contains(&'R')
     }
 
     pub fn thaw(&self) -> Result<()> {
@@ -110,9 +126,8 @@ impl Process {
 
     /// As [`Process::cpu`], to the nanosecond, but only of the threads that still live.
     pub fn running_time(&self) -> Result<Duration> {
-        let threads = |stat: &Stat| procfs::process::Process::new(stat.pid)?.tasks();
         let tree = self.tree()?;
-        let times = tree.iter().flat_map(threads).flatten().flat_map(|thread| thread?.schedstat());
+        let times = tree.iter().flat_map(|it| threads(it.pid as u32)).flat_map(|it| it.schedstat());
         Ok(Duration::from_nanos(times.map(|it| it.sum_exec_runtime).sum()))
     }
 
@@ -125,6 +140,12 @@ impl Process {
         };
         self.tree()?.iter().map(share).sum()
     }
+}
+
+/// None once the process has exited.
+pub fn threads(pid: u32) -> impl Iterator<Item = Task> {
+    let threads = procfs::process::Process::new(pid as i32).and_then(|it| it.tasks());
+    threads.into_iter().flatten().flatten()
 }
 
 pub fn all() -> Result<Vec<Stat>> {

@@ -82,7 +82,7 @@ impl Log {
         let reading = leading(spans.rev().map(|it| (end - it.1, end - it.0)));
         let before = during[..during.len() - reading.count].iter();
         let sending = leading(before.map(|it| (it.0 - start, it.1 - start)));
-        Delay { sending: sending.time, reading: reading.time }
+        Delay { sending: sending.time, reading: reading.time, ..Delay::default() }
     }
 }
 
@@ -114,7 +114,7 @@ mod tests {
         let at = |ms| Instant(ms * 1_000_000);
         let mut log = Log { last_tick: at(0), spans: Vec::new() };
         stalls.iter().for_each(|(from, until)| log.add(at(*from), at(*until)));
-        let Delay { sending, reading } = log.delay(at(1000), at(2000));
+        let Delay { sending, reading, .. } = log.delay(at(1000), at(2000));
         (sending.as_millis(), reading.as_millis())
     }
 

@@ -51,7 +51,7 @@ fn apps_builds_and_calls_the_javascript_apps() {
 
 #[test]
 fn forwarded_compares_calls_that_entries_run_with_calls_that_they_pass_on() {
-    let size = ["--nodes=10", "--services=1000", "--own-code-every=1000", "--allowance-ms=5000"];
+    let size = ["--nodes=10", "--services=1000", "--own-code-every=1000", "--busy-machine"];
     let printed = printed_by(&[&["scenario", "forwarded"], &size[..]].concat());
     let percents_at_entries = |name: &str| -> Vec<u32> {
         let lines = printed.lines().filter(|line| line.trim_start().starts_with(name));

@@ -139,9 +139,7 @@ fn among_outside_faults_a_well_entry_is_blamed_for_late_answers() {
 fn among_outside_faults_a_frozen_entry_is_excused() {
     let cluster = Cluster::up();
     let mut replay = cluster.replay(SHORT_DEADLINE_MS);
-    // More than a busy machine adds to the calls after the freeze, and less than the freeze does.
-    let mut replay =
-        replay.args(["--outside-faults", "--hold", "--allowance-ms=5000"]).spawn().unwrap();
+    let mut replay = replay.args(["--outside-faults", "--hold"]).spawn().unwrap();
     let mut said = BufReader::new(replay.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(said.any(|line| line.starts_with("waiting for SIGUSR1")));
     kill_process(cluster.pid, Signal::STOP).unwrap();

@@ -1,7 +1,7 @@
 //! Replays traces against real node processes. Needs `torpor` beside `torpor-bench`, which
 //! `cargo test --workspace` builds.
 //!
-//! These assert safety and recovery. A busy machine may be slow, so deadlines get a wide allowance.
+//! These assert safety, recovery and deadlines. A busy machine excuses only the stalls that were measured.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -21,7 +21,7 @@ fn replay(lines: &[Value], arguments: &[&str]) -> (Output, Vec<Value>) {
         .unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_torpor-bench"));
     command.arg("replay").arg(&trace).arg("--history").arg(&history).args(arguments);
-    command.args(["--json", "--cores=1", "--cells=32", "--allowance-ms=5000"]);
+    command.args(["--json", "--cores=1", "--cells=32", "--busy-machine"]);
     let output = command.env("TMPDIR", scratch.path()).output().unwrap();
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
     assert_eq!(processes_in(scratch.path()), 0);
@@ -55,6 +55,10 @@ fn change(at_ms: u64, op: &str, service: &str) -> Value {
     json!({"at_us": at_ms * 1000, "op": op, "tenant": "t", "service": service})
 }
 
+fn fault(at_ms: u64, action: &str, node: u32) -> Value {
+    json!({"at_us": at_ms * 1000, "op": "fault", "action": action, "nodes": [node]})
+}
+
 #[test]
 fn every_promise_holds_through_every_fault() {
     let mut lines = services(BENIGN);
@@ -69,8 +73,7 @@ fn every_promise_holds_through_every_fault() {
         (13_500, "stale", 2),
         (16_000, "wipe", 2),
     ] {
-        lines
-            .push(json!({"at_us": at_ms * 1000, "op": "fault", "action": action, "nodes": [node]}));
+        lines.push(fault(at_ms, action, node));
     }
     let calls = 900;
     for index in 0..calls {
@@ -100,6 +103,27 @@ fn every_promise_holds_through_every_fault() {
     for kind in ["down", "frozen", "cut"] {
         assert!(history.iter().any(|it| it["op"] == "fault" && it["kind"] == kind), "{kind}");
     }
+}
+
+#[test]
+fn calls_that_outlast_their_deadlines_are_answered_in_time_also_beside_a_freeze_and_a_cut() {
+    let mut lines = services(BENIGN);
+    for (at_ms, action, node) in
+        [(500, "freeze", 0), (800, "thaw", 0), (1500, "cut", 1), (4000, "heal", 1)]
+    {
+        lines.push(fault(at_ms, action, node));
+    }
+    for index in 0..200 {
+        let mut line = call(index * 25, "sleep", 300);
+        line["work_us"] = 2_000_000.into();
+        if index % 3 == 0 {
+            line["call_id"] = format!("key/{index}").into();
+        }
+        lines.push(line);
+    }
+    let report = report(&replay(&lines, &["--nodes=3"]).0);
+    assert!(report["outcomes"]["deadline_exceeded"].as_u64() > Some(0), "{report}");
+    assert!(report["outcomes"]["success"].is_null(), "{report}");
 }
 
 #[test]

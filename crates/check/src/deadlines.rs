@@ -1,20 +1,24 @@
 //! Promise 3: every call is answered, a refusal by its deadline and anything else just after.
 //!
-//! Each call is judged by itself. It is excused only for the time that the observer held it up,
-//! or by a fault of its own entry. Being cut off from its peers is no excuse.
+//! Each call is judged by itself. It is excused only for the time that the observer held it up, and for
+//! the time in which its own entry stood still or was catching up. Being cut off from its peers is no excuse.
 
 use std::time::Duration;
 
 use torpor_model::OutcomeKind;
 
 use crate::faults::Faults;
-use crate::history::{Answer, Call, Ending, FaultKind};
+use crate::history::{Answer, Call, Ending, Fault, FaultKind};
 use crate::service::Service;
 use crate::verdict::{Findings, Rule};
 use crate::{Delays, Rules};
 
 /// How long after the deadline `deadline_exceeded` may come.
 const GRACE: Duration = Duration::from_millis(50);
+
+/// After a stall of at least this, a node has twice its time to catch up, but no more than the most.
+const STALL_MIN: Duration = Duration::from_millis(25);
+const CATCH_UP_MAX: Duration = Duration::from_secs(1);
 
 impl Call {
     /// How long after the last promised moment it ended, as the observer saw it.
@@ -38,19 +42,23 @@ pub fn check(
         if !is_late && !is_unanswered {
             continue;
         }
-        let delay = delays.get(&call.id).copied().unwrap_or_default().total();
+        let measured = delays.get(&call.id).copied().unwrap_or_default();
+        let (delay, stall) = (measured.of_observer(), measured.entry + stall_during(call, faults));
+        // A connection that ends before the deadline was broken, and not given up.
+        let is_explained =
+            is_late || overdue > rules.allowance || may_have_lost_connection(call, faults);
         if is_late && overdue <= rules.allowance {
             findings.excused().allowance += 1;
         } else if overdue > rules.allowance && overdue <= rules.allowance + delay {
             // An observer that wakes from a long stall may also give up before it reads.
             findings.excused().observer += 1;
-        } else if had_unwell_entry(call, faults, rules) {
+        } else if is_explained && overdue <= rules.allowance + delay + stall {
             findings.excused().entry += 1;
         } else if let Some(Answer { outcome, code, .. }) = call.answer() {
             let (took, timeout_ms) = (call.end - call.start, call.timeout_ms);
             let detail = format_args!(
-                "took {took:?} of {timeout_ms}ms, {delay:?} of it the observer's: \
-                 {outcome:?} {code:?}"
+                "took {took:?} of {timeout_ms}ms, {delay:?} of it the observer's and \
+                 {stall:?} a stall of its entry: {outcome:?} {code:?}"
             );
             findings.blame(Rule::LateAnswer, Some(call), detail);
         } else {
@@ -59,10 +67,31 @@ pub fn check(
     }
 }
 
-fn had_unwell_entry(call: &Call, faults: &Faults, rules: &Rules) -> bool {
-    // A node that has just come back first works through what piled up before this call.
-    let (start, end) = (call.start - rules.fault_margin, call.end + rules.fault_margin);
-    faults.of(call.entry).any(|fault| fault.kind != FaultKind::Cut && fault.touches(start, end))
+/// The faults that stopped the call's entry, each with the time to catch up.
+fn stalls(call: &Call, faults: &Faults) -> impl Iterator<Item = Fault> {
+    let stalls = faults.of(call.entry).filter(|fault| fault.kind != FaultKind::Cut);
+    let prolonged = stalls.map(|fault| match fault.end - fault.start {
+        span if span < STALL_MIN => *fault,
+        span => Fault { end: fault.end + CATCH_UP_MAX.min(2 * span), ..*fault },
+    });
+    prolonged.filter(|fault| fault.touches(call.start, call.end))
+}
+
+/// No time counts twice.
+fn stall_during(call: &Call, faults: &Faults) -> Duration {
+    let mut stalls: Vec<_> = stalls(call, faults).collect();
+    stalls.sort_by_key(|stall| stall.start);
+    let (mut total, mut counted_until) = (Duration::ZERO, call.start);
+    for Fault { start, end, .. } in stalls {
+        total += end.min(call.end) - start.max(counted_until);
+        counted_until = counted_until.max(end);
+    }
+    total
+}
+
+/// A freeze breaks no connection.
+fn may_have_lost_connection(call: &Call, faults: &Faults) -> bool {
+    stalls(call, faults).any(|fault| matches!(fault.kind, FaultKind::Down | FaultKind::Slow))
 }
 
 #[cfg(test)]
@@ -86,14 +115,47 @@ mod tests {
     }
 
     #[test]
-    fn only_a_dead_or_frozen_entry_is_an_excuse() {
+    fn only_an_entry_that_may_have_died_excuses_a_broken_connection() {
         let during = |node, kind, start| broken![call(1, 0, 50), fault(node, kind, start, 99)];
         assert_eq!(during(0, FaultKind::Down, 40), []);
-        assert_eq!(during(0, FaultKind::Frozen, 40), []);
+        assert_eq!(during(0, FaultKind::Frozen, 40), [Rule::NoAnswer]);
         assert_eq!(during(0, FaultKind::Slow, 40), []);
         assert_eq!(during(0, FaultKind::Down, 60), [Rule::NoAnswer]);
         assert_eq!(during(0, FaultKind::Cut, 40), [Rule::NoAnswer]);
         assert_eq!(during(1, FaultKind::Down, 40), [Rule::NoAnswer]);
+    }
+
+    #[test]
+    fn a_brief_fault_does_not_excuse_a_call_that_hangs() {
+        for kind in [FaultKind::Frozen, FaultKind::Slow] {
+            assert_eq!(broken![call(1, 0, 50_000), fault(0, kind, 40, 41)], [Rule::NoAnswer]);
+            assert_eq!(broken![call(1, 0, 50_000), fault(0, kind, 40, 60_000)], []);
+        }
+        let killed_later = fault(0, FaultKind::Down, 50_000, 60_000);
+        assert_eq!(broken![call(1, 0, 50_000), killed_later], [Rule::NoAnswer]);
+    }
+
+    #[test]
+    fn a_stall_excuses_its_overlap_and_the_time_to_catch_up() {
+        for (thaw, latest) in [(124, 1074), (125, 1125), (400, 1950), (5100, 7050)] {
+            let stalled = |kind| fault(0, kind, 100, thaw);
+            let judge = |end| {
+                let late = ended(end, Code::DeadlineExceeded);
+                broken![late, stalled(FaultKind::Frozen), stalled(FaultKind::ClockStopped)]
+            };
+            assert_eq!(judge(latest), []);
+            assert_eq!(judge(latest + 1), [Rule::LateAnswer]);
+        }
+    }
+
+    #[test]
+    fn an_entry_is_excused_for_as_long_as_it_had_no_processor() {
+        let delays = [(1, Delay { entry: Duration::from_millis(30), ..Delay::default() })].into();
+        let held = |end| {
+            let history = [ended(end, Code::DeadlineExceeded).into()];
+            crate::check_delayed(&history, &delays, &Rules::default()).held()
+        };
+        assert!(held(1080) && !held(1081));
     }
 
     /// With an allowance of 10 ms, and an observer that held up only the call with the ID 1.
@@ -101,7 +163,11 @@ mod tests {
         let [sending, reading, allowance] = [sending, reading, 10].map(Duration::from_millis);
         let history: Vec<_> = calls.iter().cloned().map(Into::into).collect();
         let rules = Rules { allowance, ..Rules::default() };
-        crate::check_delayed(&history, &[(1, Delay { sending, reading })].into(), &rules)
+        crate::check_delayed(
+            &history,
+            &[(1, Delay { sending, reading, ..Delay::default() })].into(),
+            &rules,
+        )
     }
 
     #[test]

@@ -35,9 +35,15 @@ impl Fault {
         self.kind == FaultKind::ClockStopped && self.start <= time && time <= self.end + span
     }
 
-    /// How much of the time from `start` to `end` this fault covers.
+    /// Only this part of it can count against a node.
+    pub(crate) fn certain(&self) -> [Instant; 2] {
+        self.in_force.unwrap_or([self.start, self.end])
+    }
+
+    /// For how much of the time from `start` to `end` it was certainly in force.
     pub(crate) fn overlap(&self, start: Instant, end: Instant) -> Duration {
-        end.min(self.end) - start.max(self.start)
+        let [from, until] = self.certain();
+        end.min(until) - start.max(from)
     }
 
     pub(crate) fn touches(&self, start: Instant, end: Instant) -> bool {

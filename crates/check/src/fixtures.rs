@@ -62,7 +62,7 @@ pub fn run(call: u64, start: u64, end: u64) -> Run {
 }
 
 pub fn fault(node: Node, kind: FaultKind, start: u64, end: u64) -> Record {
-    Record::Fault(Fault { node, kind, start: ms(start), end: ms(end) })
+    Record::Fault(Fault { node, kind, start: ms(start), end: ms(end), in_force: None })
 }
 
 pub fn guest(answer: &mut Answer) -> &mut GuestReply {

@@ -289,13 +289,16 @@ pub enum Effect {
     },
 }
 
-/// A time in which one node was unwell.
+/// A time in which one node was unwell. It was well just before `start` and just after `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fault {
     pub node: Node,
     pub kind: FaultKind,
     pub start: Instant,
     pub end: Instant,
+    /// If it took time to strike and to lift: from when it was seen to be in force, until its lifting began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub in_force: Option<[Instant; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

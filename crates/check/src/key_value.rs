@@ -67,8 +67,9 @@ pub fn check(
 fn stale_at(access: &Access, faults: &Faults, rules: &Rules) -> Instant {
     let outages = faults.of(access.holder).filter(|fault| fault.kind != FaultKind::Slow);
     let lapses = outages.filter_map(|fault| {
-        let lapse = fault.start.max(access.start) + rules.lease + rules.fault_margin;
-        (lapse < fault.end).then_some(lapse)
+        let [from, until] = fault.certain();
+        let lapse = from.max(access.start) + rules.lease;
+        (lapse < until).then_some(lapse)
     });
     lapses.fold(access.deadline, Instant::min)
 }

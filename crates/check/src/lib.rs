@@ -44,10 +44,6 @@ pub struct Rules {
     pub keep_deleted: Duration,
     /// The most that the way to a healthy entry and back can add to what the observer measures.
     pub allowance: Duration,
-    /// The most by which a fault's effect on a node can differ from its recorded start and end.
-    pub fault_margin: Duration,
-    /// How long after its caller's answer a guest may still start.
-    pub abandoned_after: Duration,
 }
 
 impl Default for Rules {
@@ -58,8 +54,6 @@ impl Default for Rules {
             key_retention: Duration::from_secs(3500),
             keep_deleted: Duration::from_secs(29 * 24 * 3600),
             allowance: Duration::ZERO,
-            fault_margin: Duration::ZERO,
-            abandoned_after: Duration::from_millis(2100),
         }
     }
 }

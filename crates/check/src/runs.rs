@@ -57,16 +57,14 @@ pub fn check(
         let is_refused = counts_by.is_some_and(|by| was_refused(call, by, service, rules));
         let floor = catalog.acknowledged.before(call.start);
         let ran_before = by_call.insert(call.id, run).is_some() || shares_key;
-        let abandoned = !run.unwarned
-            && call.answer().is_some()
-            && call.end + rules.abandoned_after < run.start;
+        let abandoned = !run.unwarned && last_start(call, rules) < run.start;
         let could_know =
             !faults.of(run.holder).any(|it| it.stopped_clock_within(rules.lease, run.start));
         let is_old = run.generation < floor;
         for (broken, rule, how) in [
             (ran_before, Rule::RanTwice, "again"),
             (is_refused, Rule::RunUnexplained, "though refused"),
-            (abandoned && could_know, Rule::RanAbandoned, "long after its answer"),
+            (abandoned && could_know, Rule::RanAbandoned, "after its answer"),
             (is_old && could_know, Rule::StaleGeneration, "behind an acknowledgment"),
         ] {
             if broken {
@@ -78,6 +76,15 @@ pub fn check(
         }
     }
     check_results(service, &by_nonce, findings);
+}
+
+/// A key that is left undecided is still wanted, though not by an entry that has been silent for a lease.
+fn last_start(call: &Call, rules: &Rules) -> Instant {
+    match call.answer().map(|answer| answer.outcome) {
+        None => Instant::NEVER,
+        Some(OutcomeKind::Undecided) => call.end + rules.lease,
+        Some(_) => call.end + rules.allowance,
+    }
 }
 
 fn was_refused(call: &Call, ran_by: Instant, service: &Service, rules: &Rules) -> bool {
@@ -152,8 +159,12 @@ mod tests {
 
     #[test]
     fn an_abandoned_call_does_not_start() {
-        assert_eq!(broken![lost(1), run(1, 1000, 1001)], []);
-        assert_eq!(broken![lost(1), run(1, 15_000, 15_001)], [Rule::RanAbandoned]);
+        assert_eq!(broken![lost(1), run(1, 20, 21)], []);
+        assert_eq!(broken![lost(1), run(1, 21, 22)], [Rule::RanAbandoned]);
+        assert_eq!(broken![lost(1), Run { unwarned: true, ..run(1, 21, 22) }], []);
+        let undecided = || call(1, 10, 20).key("k").problem(Code::OutcomeUnavailable);
+        assert_eq!(broken![undecided(), run(1, 1000, 1001)], []);
+        assert_eq!(broken![undecided(), run(1, 3000, 3001)], [Rule::RanAbandoned]);
     }
 
     #[test]

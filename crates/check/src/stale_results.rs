@@ -42,7 +42,7 @@ pub fn check(
             .and_then(|run| judge.gap_of_holder(&seen, run))
             .or_else(|| judge.hold_up(&seen, clock?))
             .or_else(|| judge.isolation_of_entry(&seen, clock));
-        if let Some(Fault { node, kind, start, end }) = fault {
+        if let Some(Fault { node, kind, start, end, .. }) = fault {
             let (start, end) = (At(*start), At(*end));
             let detail = format_args!(
                 "got a result that outlived a lease while node {node} was {kind:?} \
@@ -89,9 +89,8 @@ impl<'a> Judge<'a> {
         }
         let ready = clock.map_or(call.start, |clock| clock.finished);
         self.faults.of(call.entry).find(|fault| {
-            fault.kind == FaultKind::Cut
-                && fault.start + self.rules.lease + self.rules.fault_margin < ready
-                && call.end < fault.end
+            let [from, until] = fault.certain();
+            fault.kind == FaultKind::Cut && from + self.rules.lease < ready && call.end < until
         })
     }
 
@@ -101,7 +100,7 @@ impl<'a> Judge<'a> {
         since: Instant,
         until: impl Fn() -> Instant,
     ) -> Option<&'a Fault> {
-        let limit = self.rules.lease + self.rules.fault_margin;
+        let limit = self.rules.lease;
         let mut candidates = faults.filter(|fault| fault.overlap(since, Instant::NEVER) > limit);
         let first = candidates.next()?;
         let until = until();
@@ -114,7 +113,7 @@ impl<'a> Judge<'a> {
             Some(call @ Call { key: None, .. }) => {
                 let stalls = self.faults.of(call.entry).filter(|fault| match fault.kind {
                     // A freeze that began before the result was made also came before its fence.
-                    FaultKind::Frozen => ready <= fault.start + self.rules.fault_margin,
+                    FaultKind::Frozen => ready <= fault.certain()[0],
                     FaultKind::Slow => ready <= fault.end,
                     FaultKind::Down | FaultKind::Cut | FaultKind::ClockStopped => false,
                 });
@@ -195,6 +194,17 @@ mod tests {
         assert_eq!(seen(HOLDER, 15_001, 15_001), [], "a long sleep on a healthy node");
         assert_eq!(seen(ENTRY, 50, 50), [], "delayed on the last hop");
         assert_eq!(seen(ENTRY, 500, 500), STALE);
+    }
+
+    #[test]
+    fn a_fault_counts_only_while_it_was_certainly_in_force() {
+        let after = |from, until| {
+            let (kind, in_force) = (FaultKind::Frozen, Some([ms(from), ms(until)]));
+            let fault = Fault { node: HOLDER, kind, start: ms(100), end: ms(9000), in_force };
+            broken![deployed(), fault, answered(9001).clock(50, 50)]
+        };
+        assert_eq!(after(4000, 6100), []);
+        assert_eq!(after(4000, 6101), STALE);
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub enum Rule {
     RanTwice,
     /// A guest ran for a call that was refused or never made, or a result has no run.
     RunUnexplained,
-    /// A guest started long after its caller was answered.
+    /// A guest started after its caller was answered.
     RanAbandoned,
     /// A schedule's tick has no outcome and is not reported as missed, or is counted twice.
     TickUnaccounted,
@@ -102,7 +102,7 @@ pub struct Excused {
     pub allowance: u64,
     /// The observer held that very call up.
     pub observer: u64,
-    /// The call's entry was unwell.
+    /// The call's entry was unwell, or had no processor, for at least that long.
     pub entry: u64,
 }
 

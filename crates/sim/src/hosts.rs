@@ -130,8 +130,9 @@ impl World {
     }
 
     pub fn thaw_host(&mut self, node: NodeId, id: HostId) {
-        let backlog = self.host(node, id).frozen.take().map(|(_, backlog)| backlog);
-        backlog.into_iter().flatten().for_each(|happening| happening(self));
+        let Some((_, backlog)) = self.host(node, id).frozen.take() else { return };
+        self.observer.abandoned.thaws.insert(node, self.now);
+        backlog.into_iter().for_each(|happening| happening(self));
     }
 
     /// Has the host's present process act after `delay` on its machine's clock, or when it thaws.

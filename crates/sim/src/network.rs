@@ -154,7 +154,6 @@ impl World {
         }
         let Packet { from, to, bytes, heard, .. } = packet;
         let envelope = wire::decode(bytes).expect("a node's envelope decodes");
-        envelope.messages.iter().for_each(|message| self.observer.arrived(from, message));
         self.give(to, Input::Event(Event::Envelope { from, envelope }, Some(heard)));
     }
 

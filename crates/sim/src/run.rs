@@ -97,8 +97,6 @@ impl World {
             lease: longest(LEASE),
             key_retention: shortest(self.setup.keys_are_kept()),
             allowance: STEP_DELAY_MAX * 2,
-            fault_margin: STEP_DELAY_MAX * 2,
-            abandoned_after: longest(LEASE),
         }
     }
 

@@ -153,6 +153,7 @@ async fn observe(
 
     eprintln!("replaying {} calls over {:.1?}", plan.calls, plan.duration);
     let outages = options.outside_faults.then(|| Outages::watch(&entries));
+    let starvation = options.precision.watch(&cluster.nodes);
     let (start, cpu_before) = (load.start, cluster.cpu()?);
     control.expect_faults_until(start + plan.duration);
     let around = Surroundings { entries: &entries, control: &control, network: &network };
@@ -192,6 +193,7 @@ async fn observe(
     }
     records.append(&mut log.records);
     records.append(&mut audited);
+    starvation.into_iter().for_each(|it| it.finish(&records, &mut delays));
     for node in &mut cluster.nodes {
         if !node.is_running() {
             node.kill()?;

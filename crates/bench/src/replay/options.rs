@@ -94,7 +94,7 @@ pub struct Options {
     #[arg(long, default_value = "localhost", value_parser = domain, conflicts_with = "nodes")]
     pub(super) domain: String,
     #[command(flatten)]
-    precision: Precision,
+    pub(super) precision: Precision,
     /// Give only about one service in this many code of its own, which makes a large set-up quick
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) own_code_every: u32,

@@ -172,6 +172,7 @@ impl<'a> Stage<'a> {
         let (trace, streams) = phase.trace(self.phases, self.options.size_kb)?;
         let plan = Arc::new(Plan::read(&trace, 0)?);
         let (terms, cpu) = (self.terms().await?, self.cpu()?);
+        let starvation = self.options.precision.watch(&self.cluster.nodes);
         let start = clock::now() + LEAD_TIME;
         let load = Load {
             trace,
@@ -201,7 +202,8 @@ impl<'a> Stage<'a> {
         let (calls, (problems, uploading), struck) =
             tokio::join!(tokio::task::spawn_blocking(send), upload, strike);
         struck.context("injecting a fault")?;
-        let Calls { mut records, samples, delays } = calls???;
+        let Calls { mut records, samples, mut delays } = calls???;
+        starvation.into_iter().for_each(|it| it.finish(&records, &mut delays));
         records.extend(victim.faults.drain(..).map(Record::Fault));
         let (elections, cpu) = (self.terms().await? - terms, self.cpu()?.saturating_sub(cpu));
 

@@ -224,7 +224,9 @@ impl World {
         let open = self.clients.calls.iter();
         let on_node = open.filter(|(_, open)| open.record.entry == node_index(node));
         for id in on_node.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.end_call(id, Ending::Unanswered);
+            // A guest ends with its node, if it has not ended before.
+            let is_guests = self.clients.calls[&id].begun.is_none();
+            self.end_call(id, if is_guests { Ending::HungUp } else { Ending::Unanswered });
         }
         self.clients.doors.end_process(node);
     }

@@ -62,7 +62,7 @@ impl Heard {
         Heard(vec![Instant(0); nodes])
     }
 
-    fn of(&self, node: NodeId) -> Instant {
+    pub(super) fn of(&self, node: NodeId) -> Instant {
         self.0.get(node_index(node) as usize).copied().unwrap_or_default()
     }
 }
@@ -138,11 +138,8 @@ impl World {
         if self.now > self.lease_bound(holder, service) && !self.may_be_unaware(holder) {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
-        if let Record::Run(run) = &mut run
-            && let Some(&entry) = self.observer.abandoning.get(&run.call)
-            && self.process(holder).heard.of(entry) + longest(LEASE) > self.now
-        {
-            run.unwarned = true;
+        if let Record::Run(run) = &mut run {
+            run.unwarned = self.is_unwarned(holder, run.call);
         }
         self.observe_run(holder, activation.response_bytes_max, nonce, run)
     }
@@ -202,7 +199,12 @@ impl World {
             {
                 self.observe_host_call(node, *id, |world, it| world.lease_bound(node, it));
             }
-            Event::Envelope { envelope, .. } => {
+            Event::Envelope { from, envelope } => {
+                for message in &envelope.messages {
+                    if let Message::Call(CallMessage::Abandon { id }) = message {
+                        self.observer.abandoned.read(self.observer.call_of(*from, *id), self.now);
+                    }
+                }
                 for (ask, command, guard) in envelope.messages.iter().filter_map(command_in) {
                     // A peer's instants mean nothing to this node's next boot, which drops its messages.
                     if let (Command::KeyValue(write), Guard::Fence(fence)) = (command, guard)

@@ -1,5 +1,6 @@
 //! What only an observer who sees everything can check. It shares no logic with the core.
 
+mod abandoned;
 mod code;
 mod effects;
 mod envelopes;
@@ -96,8 +97,7 @@ pub struct Observer {
     pub secrets: BTreeSet<(ServiceId, Option<u64>)>,
     /// The calls of guests, by the IDs that their entries gave them. A client's has its own number.
     nested: BTreeMap<(NodeId, RequestId), u64>,
-    /// For each call: the entry that gave it up, until its holder is told.
-    abandoning: BTreeMap<u64, NodeId>,
+    pub abandoned: abandoned::Abandoned,
     /// The start of each fault that is still going on.
     unwell: BTreeMap<(NodeId, u8), Instant>,
     committed: BTreeMap<(GroupId, u64), LogEntry>,
@@ -123,13 +123,6 @@ fn is_check(message: &Message) -> bool {
 }
 
 impl Observer {
-    /// A message has reached its node, which may be too frozen to read it.
-    pub fn arrived(&mut self, from: NodeId, message: &Message) {
-        if let Message::Call(CallMessage::Abandon { id, .. }) = message {
-            self.abandoning.remove(&self.call_of(from, *id));
-        }
-    }
-
     fn call_of(&self, entry: NodeId, id: RequestId) -> u64 {
         self.nested.get(&(entry, id)).copied().unwrap_or(id.0)
     }
@@ -146,8 +139,18 @@ impl World {
         if going_on {
             self.observer.unwell.entry(key).or_insert(self.now);
         } else if let Some(start) = self.observer.unwell.remove(&key) {
-            let fault = history::Fault { node: node_index(node), kind, start, end: self.now };
+            let fault = history::Fault {
+                node: node_index(node),
+                kind,
+                start,
+                end: self.now,
+                in_force: None,
+            };
             self.history.push(fault.into());
+            self.observer
+                .abandoned
+                .thaws
+                .extend((kind == FaultKind::Frozen).then_some((node, self.now)));
         }
     }
 
@@ -296,7 +299,7 @@ impl World {
                 self.reach(Rare::BodyRefused)
             }
             Message::Call(CallMessage::Abandon { id, .. }) => {
-                self.observer.abandoning.insert(self.observer.call_of(from, *id), from);
+                self.observer.abandoned.sent(self.observer.call_of(from, *id), from);
             }
             Message::Membership(MembershipMessage::PeerStatus(peer_status)) => {
                 self.observe_offer(from, peer_status);
