@@ -9,7 +9,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use socket2::{Domain, Socket, Type};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::metrics::Level;
 use crate::pool::Pool;
@@ -20,16 +21,24 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Below the kernel's first retransmission, so that a healed network is found without its backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Binds in the current runtime. `setting` is the address's key in the node's file.
-pub(crate) fn listen(setting: &str, address: &str) -> anyhow::Result<TcpListener> {
+/// Connections are refused until [`listen`]. `setting` is the address's key in the node's file.
+pub(crate) fn bind(setting: &str, address: &str) -> anyhow::Result<Socket> {
     let bind = || {
         let address = address.to_socket_addrs()?.next().ok_or_else(no_address)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG_CONNECTIONS)
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into()).map(|()| socket)
     };
     torpor_store::patiently(bind).with_context(|| format!("cannot listen on {address} ({setting})"))
+}
+
+/// In the current runtime. Deadlines run from here on, so nothing may wait between this and accepting.
+pub(crate) fn listen(socket: Socket) -> anyhow::Result<TcpListener> {
+    let address = socket.local_addr()?.as_socket().ok_or_else(no_address)?;
+    let listening = socket.listen(BACKLOG_CONNECTIONS as i32);
+    listening.with_context(|| format!("cannot listen on {address}"))?;
+    Ok(TcpListener::from_std(socket.into())?)
 }
 
 /// A listener's connections that the kernel has completed, and that nobody has accepted yet.

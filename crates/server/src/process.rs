@@ -25,7 +25,6 @@ use crate::edge::{
     Timeouts, Watched,
 };
 use crate::links::{self, Links};
-use crate::log;
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::otlp::{Exporter, Paths};
@@ -42,6 +41,7 @@ use crate::setup::{secret_key, token};
 use crate::stop::{self, Killable, Serving, Signals};
 use crate::upgrade::{Follower, Found, Places, Sockets};
 use crate::workers::Workers;
+use crate::{log, net};
 
 /// Runs a node until SIGTERM or SIGINT, or until another program takes over. Call it inside [`crate::logged`]. It
 /// starts the current executable as `internal cell-host` and `internal compiler`.
@@ -133,10 +133,10 @@ fn serve(
     let heartbeats = runtime("heartbeats", 1)?;
     let control = runtime("control", 1)?;
     let mut sockets = Sockets::default();
-    let mut listen = |setting, address| sockets.listen(&inherited, setting, address);
-    let call_listener = inside(&accepting, || listen("calls_listen", &config.calls_listen))?;
-    let peer_listener = inside(&peers, || listen("peer_listen", &config.peer_listen))?;
-    let control_listener = inside(&control, || listen("control_listen", &config.control_listen))?;
+    let mut bind = |setting, address| sockets.bind(&inherited, setting, address);
+    let call_socket = bind("calls_listen", &config.calls_listen)?;
+    let peer_listener = inside(&peers, || net::listen(bind("peer_listen", &config.peer_listen)?))?;
+    let control_socket = bind("control_listen", &config.control_listen)?;
     let mut signals = inside(&control, Signals::listen)?;
     drop(killable);
 
@@ -208,7 +208,6 @@ fn serve(
         ((core_config, opened.recovered, inherited.logs.take()), (inputs.clone(), inbox));
     let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
-    let calls_port = call_listener.local_addr()?.port();
     let names = Names::new(inputs.clone());
     control.spawn(names.clone().forget_old());
     let orderer = Orderer::new(inputs.clone(), secret_key.clone());
@@ -223,7 +222,6 @@ fn serve(
         room: room.clone(),
         metrics: metrics.clone(),
     };
-    let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
     let stored =
         Stored::new(names.clone(), inputs.clone(), secret_key.clone(), sizing.memory.certificates);
     let certificates = Certificates::open(&config, keyring.clone(), stored, sizing.call_threads)?;
@@ -232,6 +230,10 @@ fn serve(
         let listener = Listener::new(socket, bound)?;
         anyhow::Ok(listener.with_tls(&certificates).behind(proxies.clone()))
     };
+    let call_listener = inside(&accepting, || net::listen(call_socket))?;
+    let control_listener = inside(&control, || net::listen(control_socket))?;
+    let calls_port = call_listener.local_addr()?.port();
+    let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
     let call_listener = listener(call_listener, sizing.call_connections)?;
     let control_listener = listener(control_listener, sizing.control_connections)?;
     let watched = Watched {

@@ -25,6 +25,8 @@ const REFUSING_PASS_MAX: Duration = Duration::from_millis(3);
 const PASS_PER_REFUSAL: Duration = Duration::from_micros(50);
 /// Spare threads work for this long after the last late read.
 const FLOOD_LASTS: Duration = Duration::from_secs(1);
+/// One turn in so many goes to a task that another thread has woken, such as a new connection.
+const TURNS_PER_WOKEN: u32 = 2;
 
 static FLOODED_UNTIL: AtomicU64 = AtomicU64::new(0);
 
@@ -132,7 +134,7 @@ impl Workers {
             let mut runtime = Builder::new_current_thread();
             runtimes.push(threads.add(
                 "calls",
-                runtime.on_thread_park(pause_if_refusing),
+                runtime.on_thread_park(pause_if_refusing).global_queue_interval(TURNS_PER_WOKEN),
                 move || {
                     INDEX.set(Some(index));
                     MAIN_INDEX.set(index % main);
@@ -212,5 +214,24 @@ mod tests {
         };
         assert_eq!((counts(0), counts(1)), (vec![6, 6, 0], vec![4, 4, 4]));
         assert_eq!(placed.iter().filter(|it| it.spare.is_some()).count(), 4);
+    }
+
+    #[test]
+    fn tasks_that_other_threads_wake_get_as_many_turns_as_a_threads_own() {
+        const WOKEN: u64 = 1000;
+        static OWN_TURNS: AtomicU64 = AtomicU64::new(0);
+        let (workers, _threads) = Workers::start(1, 1).unwrap();
+        let (runtime, (free, freed)) = (workers.runtime(0), std::sync::mpsc::channel::<()>());
+        runtime.spawn(std::future::poll_fn(move |context| {
+            let _all_are_woken = freed.recv();
+            OWN_TURNS.fetch_add(1, Relaxed);
+            context.waker().wake_by_ref();
+            std::task::Poll::<()>::Pending
+        }));
+        (0..WOKEN).for_each(|_| drop(runtime.spawn(async {})));
+        let last = runtime.spawn(async { OWN_TURNS.load(Relaxed) });
+        drop(free);
+        let own_turns = runtime.block_on(last).unwrap();
+        assert!(own_turns < 2 * WOKEN, "{own_turns}");
     }
 }

@@ -313,3 +313,19 @@ fn uploads_that_lay_unread_on_one_http2_connection_do_not_wait_for_each_other() 
     let bodies = raw::bodies_of_http2(&mut socket, 3);
     assert!(!bodies.concat().contains("behind with the connection"), "{bodies:?}");
 }
+
+#[test]
+fn a_node_that_starts_beside_a_silent_member_takes_no_connection_before_it_reads_them() {
+    let mut cluster = Cluster::start(3);
+    freeze(&cluster);
+    let node = &cluster.file.nodes[1];
+    for address in [node.calls.clone(), node.control.clone()] {
+        cluster.kill(1);
+        let began = Instant::now();
+        cluster.restart(1);
+        wait_until("it to listen", || std::net::TcpStream::connect(&address).is_ok());
+        // It reads nothing while it waits for that member's answer.
+        assert!(began.elapsed() >= Duration::from_millis(500), "{:?}", began.elapsed());
+    }
+    process::signal(cluster.pid(0), Signal::CONT);
+}

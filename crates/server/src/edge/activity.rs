@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use torpor_fair::Tenant;
 
 use super::arrival::{ArrivalTime, ArrivalTimes, StallDetector};
+use super::connection_table::Charge;
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
 use super::resets::Resets;
@@ -94,6 +95,7 @@ pub(super) struct Activity {
     backlog_since: Option<Instant>,
     /// What its listener has counted for it.
     pub charged_bytes: usize,
+    pub charge: Charge,
 
     pub polls: u64,
     /// Its task and that task's thread. None until its first poll.
@@ -152,6 +154,7 @@ impl Shared {
             input_growth: 0,
             output_growth: 0,
             charged_bytes: 0,
+            charge: Charge::Nobody,
             polls: 0,
             task: None,
             is_evicted: false,

@@ -7,6 +7,7 @@
 //!
 //! A connection also counts for the tenant of its latest request, so that one tenant's running calls
 //! cannot make others unwelcome. Where memory is the tighter bound, it counts by all the bytes that it holds.
+//! No request is refused for the places of idle connections.
 
 use std::cmp::Reverse;
 use std::future::poll_fn;
@@ -19,12 +20,13 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use torpor_fair::{Budget, Permit};
+use torpor_fair::{Budget, Permit, Tenant};
 use torpor_model::overload::Overload;
 use torpor_model::{Name, Problem};
 
-use super::activity::{CONNECTION_BYTES, Shared};
+use super::activity::{Activity, CONNECTION_BYTES, Shared};
 use super::closing::Closing;
+use super::eviction::Pace;
 use super::{Client, eviction};
 use crate::budget::no_room_for;
 use crate::metrics::Level;
@@ -35,6 +37,8 @@ use crate::responses::Wanted;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(5);
 /// Bytes are counted in these steps, so that a plain call changes nothing that threads share.
 const STEP_BYTES: usize = 8 << 10;
+/// Idle connections give up this part of all places at a time.
+const BATCH_PARTS: usize = 32;
 
 /// A number of connections, and the memory that they hold.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +93,8 @@ struct Register {
     /// When it last evicted, and whether those that had to stay left room.
     verdict: Option<(Instant, bool)>,
     reclaimed_at: Option<Instant>,
+    /// When it last took the places of all idle connections.
+    all_busy_at: Option<Instant>,
 }
 
 /// One connection's place in the table.
@@ -100,11 +106,11 @@ pub(crate) struct ConnectionSlot {
     pub(super) client: Client,
     number: u64,
     unwelcome: bool,
-    charge: Mutex<Charge>,
     _place: OwnedSemaphorePermit,
 }
 
-enum Charge {
+/// Whose share a connection counts for.
+pub(super) enum Charge {
     Nobody,
     Tenant(Permit),
     OverShare,
@@ -133,7 +139,7 @@ impl ConnectionTable {
         self.closing.begin();
     }
 
-    pub(super) fn all(&self, test: impl Fn(&super::activity::Activity) -> bool) -> bool {
+    pub(super) fn all(&self, test: impl Fn(&Activity) -> bool) -> bool {
         self.register().present.values().all(|activity| test(&activity.lock()))
     }
 
@@ -163,10 +169,9 @@ impl ConnectionTable {
         register.next_number += 1;
         register.present.insert(number, activity.clone());
         drop(register);
-        let (table, charge) = (self.clone(), Mutex::new(Charge::Nobody));
+        let table = self.clone();
         let (private, client) = Default::default();
-        let slot =
-            ConnectionSlot { table, activity, private, client, number, unwelcome, charge, _place };
+        let slot = ConnectionSlot { table, activity, private, client, number, unwelcome, _place };
         slot.settle();
         slot
     }
@@ -228,6 +233,52 @@ impl ConnectionTable {
         !staying.reaches(self.crowded)
     }
 
+    fn charge(&self, tenant: &Tenant, places: usize) -> Result<Charge, Problem> {
+        let few = self.crowded.sixteenths(1).bytes / self.place_bytes;
+        loop {
+            return match self.tenants.try_acquire(tenant.clone(), places) {
+                Some(claim) => Ok(Charge::Tenant(claim)),
+                None if self.tenants.held(tenant) <= few => Ok(Charge::Nobody),
+                None if self.free_idle_places(few) => continue,
+                None => Err(no_room_for("connections")),
+            };
+        }
+    }
+
+    /// Closes the connections that have been idle for the longest. One that has only just been used, or whose tenant
+    /// holds `few` places, stays open and counts for nobody. Says whether there was any.
+    fn free_idle_places(&self, few: usize) -> bool {
+        let (mut register, now) = (self.register(), Instant::now());
+        if register.all_busy_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
+            return false;
+        }
+        let rank = |activity: &Activity| {
+            let Charge::Tenant(permit) = &activity.charge else { return None };
+            let idle = activity.candidate(now).filter(|it| it.pace == Pace::Idle)?;
+            Some((
+                idle.is_young,
+                self.tenants.held(permit.tenant()) <= few,
+                Reverse(idle.stalled_for),
+            ))
+        };
+        let mut idle = Vec::from_iter(
+            register.present.values().filter_map(|it| Some((rank(&it.lock())?, it))),
+        );
+        idle.sort_unstable_by_key(|&((_, holds_few, since), _)| (holds_few, since));
+        let batch = self.tenants.bound().div_ceil(BATCH_PARTS);
+        for (_, shared) in idle.iter().take(batch) {
+            let mut activity = shared.lock();
+            let Some((is_young, holds_few, _)) = rank(&activity) else { continue };
+            activity.charge = Charge::Nobody;
+            if !is_young && !holds_few {
+                activity.evict();
+            }
+        }
+        let found = idle.len();
+        register.all_busy_at = (found < batch).then(Instant::now);
+        found > 0
+    }
+
     /// Gives up a tenant's stalled transfers to free what it wants. Never those of another tenant:
     /// the kernel takes bytes in large steps, so a slow and steady client can look stalled.
     pub(super) fn reclaim(&self, wanted: Wanted) {
@@ -271,23 +322,17 @@ impl ConnectionSlot {
         let mut activity = self.activity.lock();
         activity.tenant = tenant.cloned();
         let places = self.table.places_for(activity.bytes());
+        let is_counted =
+            matches!(&activity.charge, Charge::Tenant(it) if it.tenant().as_ref() == tenant);
         drop(activity);
         if self.unwelcome && !self.table.make_room() {
             return Err(Overload::Connections.into());
         }
-        let mut charge = self.charge();
-        let is_counted = matches!(&*charge, Charge::Tenant(it) if it.tenant().as_ref() == tenant);
         // Its tenant's connections may have grown beyond their share since.
         if !is_counted || self.is_memory_short() {
-            *charge = Charge::OverShare;
-            let ConnectionTable { tenants, crowded, place_bytes, .. } = &*self.table;
-            let (tenant, few) = (tenant.cloned(), crowded.sixteenths(1).bytes / place_bytes);
-            *charge = match tenants.try_acquire(tenant.clone(), places) {
-                Some(claim) => Charge::Tenant(claim),
-                // Others' idle connections fill the shares, and those make room.
-                None if tenants.held(&tenant) <= few => Charge::Nobody,
-                None => return Err(no_room_for("connections")),
-            };
+            self.activity.lock().charge = Charge::OverShare;
+            let charge = self.table.charge(&tenant.cloned(), places)?;
+            self.activity.lock().charge = charge;
         }
         Ok(())
     }
@@ -299,7 +344,7 @@ impl ConnectionSlot {
     pub(super) fn must_leave(&self) -> bool {
         self.unwelcome
             || self.table.closing.has_begun()
-            || matches!(*self.charge(), Charge::OverShare)
+            || matches!(self.activity.lock().charge, Charge::OverShare)
             || (self.is_memory_short() && self.activity.lock().has_large_buffers())
     }
 
@@ -332,26 +377,24 @@ impl ConnectionSlot {
         activity.note_backlog();
         let bytes = stepped(activity.bytes());
         let before = std::mem::replace(&mut activity.charged_bytes, bytes);
-        drop(activity);
         if bytes != before {
             self.table.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
-            if let Charge::Tenant(permit) = &mut *self.charge() {
+            if let Charge::Tenant(permit) = &mut activity.charge {
                 permit.resize(self.table.places_for(bytes));
             }
         }
+        drop(activity);
         if bytes > before || self.is_memory_full() {
             self.table.make_room();
         }
-    }
-
-    fn charge(&self) -> MutexGuard<'_, Charge> {
-        self.charge.lock().expect("a panic ends the process")
     }
 }
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         self.table.register().present.remove(&self.number);
-        self.table.bytes.fetch_sub(self.activity.lock().charged_bytes, Relaxed);
+        let mut activity = self.activity.lock();
+        activity.charge = Charge::Nobody;
+        self.table.bytes.fetch_sub(activity.charged_bytes, Relaxed);
     }
 }

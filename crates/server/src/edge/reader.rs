@@ -6,6 +6,7 @@
 //! the client wait.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -130,12 +131,41 @@ impl ConnectionReader {
             self.arrivals.pause();
             return Poll::Pending;
         }
-        let most = match (self.frames.is_http2(), slot.is_memory_short()) {
-            (true, _) => KEPT_BYTES_MAX,
-            (false, true) => BUFFER_BYTES - 1,
-            (false, false) => HTTP1_READ_BYTES_MAX,
-        };
         let (start, frames) = (buf.filled().len(), self.allowance.frames);
+        let passed = ready!(if self.frames.is_http2() {
+            // Early refusals never use up what is left of hyper's buffer, however little that is.
+            let mut space = [MaybeUninit::uninit(); KEPT_BYTES_MAX];
+            let own = &mut ReadBuf::uninit(&mut space);
+            self.poll_pass(socket, (activity, edge), KEPT_BYTES_MAX, context, own)
+        } else {
+            let most = if slot.is_memory_short() { BUFFER_BYTES - 1 } else { HTTP1_READ_BYTES_MAX };
+            self.poll_pass(socket, (activity, edge), most, context, buf)
+        })?;
+        if !self.frames.is_http2() {
+            activity.read_http1(passed);
+            return Poll::Ready(Ok(()));
+        }
+        self.weigh_http2(activity, passed, frames - self.allowance.frames);
+        buf.set_filled(start);
+        self.give_screened(activity, buf);
+        if passed > 0 && buf.filled().len() == start {
+            // Hyper would take an empty read for the end of the connection.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Adds to `buf` what this poll takes of the kept bytes, or else of the socket's, and says how much that is.
+    fn poll_pass(
+        &mut self,
+        socket: &mut impl Socket,
+        (activity, edge): (&mut Activity, Option<&impl Edge>),
+        most: usize,
+        context: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<usize>> {
+        let start = buf.filled().len();
         if self.kept.is_empty() {
             let polled = self.poll_socket(socket, (activity, edge), most, context, buf)?;
             if polled.is_pending() {
@@ -154,20 +184,7 @@ impl ConnectionReader {
             self.kept = kept.slice(passed..);
             self.source = Source::Kept;
         }
-        let passed = buf.filled().len() - start;
-        if !self.frames.is_http2() {
-            activity.read_http1(passed);
-            return Poll::Ready(Ok(()));
-        }
-        self.weigh_http2(activity, passed, frames - self.allowance.frames);
-        buf.set_filled(start);
-        self.give_screened(activity, buf);
-        if passed > 0 && buf.filled().len() == start {
-            // Hyper would take an empty read for the end of the connection.
-            context.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(buf.filled().len() - start))
     }
 
     /// An HTTP/2 connection that goes on serving one tenant reads in that tenant's turn.

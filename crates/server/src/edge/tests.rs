@@ -202,7 +202,8 @@ async fn a_tenant_cannot_keep_every_connection() {
     let mut kept = Vec::new();
     let refusal = loop {
         let mut stream = TcpStream::connect(address).await.unwrap();
-        stream.write_all(b"GET /flood HTTP/1.1\r\n\r\n").await.unwrap();
+        let requests = b"GET /flood HTTP/1.1\r\n\r\nGET /flood?forever HTTP/1.1\r\n\r\n";
+        stream.write_all(requests).await.unwrap();
         let mut answer = [0; 12];
         stream.read_exact(&mut answer).await.unwrap();
         if &answer != b"HTTP/1.1 200" {

@@ -18,7 +18,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{WaitOptions, wait};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
+use socket2::Socket;
 use torpor_cell::descriptors::inherit;
 use torpor_cell::stop_signals;
 use torpor_core::upgrade::PassedLogs;
@@ -103,20 +103,20 @@ impl Sockets {
         !self.listeners.is_empty()
     }
 
-    /// Like [`net::listen`], unless a listener at that address is `inherited`. It keeps a copy. Calls come first.
-    pub fn listen(
+    /// Like [`net::bind`], unless a listener at that address is `inherited`. It keeps a copy. Calls come first.
+    pub fn bind(
         &mut self,
         inherited: &Sockets,
         setting: &str,
         address: &str,
-    ) -> anyhow::Result<TcpListener> {
+    ) -> anyhow::Result<Socket> {
         let is_there = |listener: &&std::net::TcpListener| {
             let mut wanted = address.to_socket_addrs().into_iter().flatten();
             wanted.any(|wanted| listener.local_addr().is_ok_and(|it| it == wanted))
         };
         let listener = match inherited.listeners.iter().find(is_there) {
-            Some(listener) => TcpListener::from_std(listener.try_clone()?)?,
-            None => net::listen(setting, address)?,
+            Some(listener) => listener.try_clone()?.into(),
+            None => net::bind(setting, address)?,
         };
         self.listeners.push(listener.as_fd().try_clone_to_owned()?.into());
         Ok(listener)

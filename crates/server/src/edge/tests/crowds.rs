@@ -107,6 +107,40 @@ async fn one_tenants_large_open_requests_leave_connections_to_others() {
     assert!(answer.ends_with("got 1"), "{answer}");
 }
 
+async fn visit(address: SocketAddr, tenant: &str) -> TcpStream {
+    let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), [0; 1024]);
+    stream.write_all(format!("GET /{tenant} HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
+    let bytes = stream.read(&mut answer).await.unwrap();
+    assert!(answer[..bytes].ends_with(b"got 0"), "{}", answer[..bytes].escape_ascii());
+    stream
+}
+
+#[tokio::test]
+async fn a_tenants_idle_connections_give_way_to_its_new_visitors_and_anothers_stays() {
+    let address = start(64, &Budget::new(MIB)).await;
+    let (mut others, mut idle) = (visit(address, "other").await, Vec::new());
+    for _ in 0..100 {
+        idle.push(visit(address, "acme").await);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(idle[0].read(&mut [0]).await.unwrap(), 0);
+    others.write_all(b"GET /other HTTP/1.1\r\n\r\n").await.unwrap();
+    others.read_exact(&mut [0]).await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_connections_take_nothing_of_another_tenants_share() {
+    let (address, mut idle) = (start(64, &Budget::new(MIB)).await, Vec::new());
+    for _ in 0..48 {
+        idle.push(visit(address, "other").await);
+    }
+    let mut working = Vec::new();
+    for _ in 0..32 {
+        let stream = working.push_mut(visit(address, "acme").await);
+        stream.write_all(b"GET /acme?forever HTTP/1.1\r\n\r\n").await.unwrap();
+    }
+}
+
 /// Answers each request with how many came before it.
 struct Counting(AtomicUsize);
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use futures_util::{StreamExt, stream};
 use http_body_util::Full;
@@ -181,4 +182,31 @@ async fn answers_leave_while_more_requests_wait_to_be_read() {
         answered += usize::from(header.kind() == DATA);
     }
     assert!(answered >= 100, "{answered}");
+}
+
+/// Early refusals give hyper nothing, so whatever little is left of its buffer stays so.
+#[tokio::test]
+async fn refusals_come_in_batches_however_little_is_left_of_hypers_buffer() {
+    const REQUESTS: usize = 100;
+    const UNKNOWN_KIND: u8 = 0xff;
+    let (address, early) = start_refusing().await;
+    let mut proxy = settled_proxy(address).await;
+    for round in 1..=400 {
+        proxy.send(&frame(UNKNOWN_KIND, 0, 0, &[0; 50])).await;
+        assert_eq!(proxy.ask(&block(&POST)).await, got(1));
+        let streams = [(); REQUESTS].map(|()| proxy.next_stream());
+        proxy
+            .send(&streams.map(|it| frame(HEADERS, WHOLE, it, &post_to("full", "0"))).concat())
+            .await;
+        // The listener shares this thread, and gets one poll for each of this task's.
+        let mut counts = std::collections::BTreeSet::new();
+        std::future::poll_fn(|context| {
+            counts.insert(early.load(Relaxed));
+            context.waker().wake_by_ref();
+            if counts.contains(&(round * REQUESTS)) { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        assert!(counts.len() <= 3, "they took {} polls", counts.len() - 1);
+        assert!(is_refusal(proxy.end_of(streams[REQUESTS - 1]).await));
+    }
 }
