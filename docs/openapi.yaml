@@ -362,6 +362,17 @@ paths:
           description: Its calls are refused. Its name is free once reading it gives 404.
           content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/state:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: tenantState
+      summary: Read a tenant's state, without counting what it holds
+      responses:
+        "200":
+          description: As in the tenant itself
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantStanding"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/suspend:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1228,6 +1239,12 @@ components:
         next: {type: [string, "null"]}
     TenantState:
       enum: [active, suspended, deleting]
+    TenantStanding:
+      type: object
+      required: [ownership, state]
+      properties:
+        ownership: {type: integer, minimum: 0}
+        state: {$ref: "#/components/schemas/TenantState"}
     TenantOrder:
       type: object
       required: [tenant, state]

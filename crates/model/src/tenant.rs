@@ -184,6 +184,13 @@ pub struct TenantStatus {
     pub usage: Usage,
 }
 
+/// The answer to `GET /v1/tenants/{tenant}/state`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TenantStanding {
+    pub ownership: u64,
+    pub state: TenantState,
+}
+
 /// An item of `GET /v1/tenants`, which is ordered by name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantSummary {

@@ -1,6 +1,6 @@
 //! The store's formats: their numbers, and what a log may hold in each.
 
-use crate::Command;
+use crate::{Command, TenantAction, TenantCommand};
 
 /// Covers the store's files, and the rows and log entries of this crate. Formats 2 to 5 have the same
 /// layout, and fewer kinds of rows and entries.
@@ -15,7 +15,21 @@ impl Command {
         match self {
             Command::Erase(erasure) if format < 6 => Command::EraseWithoutTraces(erasure),
             Command::Schedules(it) if format < 6 => Command::Schedules(it.in_format_5()),
+            Command::Tenant(it @ TenantCommand { action: TenantAction::Refund(id), .. })
+                if format < 6 =>
+            {
+                Command::Tenant(TenantCommand { action: TenantAction::Release(id), ..it })
+            }
             command => command,
+        }
+    }
+
+    /// Whether its entry has [`Terms`](crate::Terms). Those that calls make have no use for them.
+    pub fn takes_terms(&self, format: u32) -> bool {
+        match self {
+            Command::Begin(_) | Command::Finish(_) => false,
+            Command::KeyValue(write) if !write.token.is_from_a_key() => false,
+            _ => format >= 6,
         }
     }
 }
@@ -27,5 +41,10 @@ pub fn rewinds_beside_claims(format: u32) -> bool {
 
 /// Whether a log may hold [`StandingsRefreshed`](crate::RecoveryCommand::StandingsRefreshed), which has no earlier form.
 pub fn records_refreshes(format: u32) -> bool {
+    format >= 6
+}
+
+/// Whether only the last entry of a prune leaves its client's receipt, and not the first.
+pub fn resumes_prunes(format: u32) -> bool {
     format >= 6
 }

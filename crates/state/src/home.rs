@@ -69,7 +69,7 @@ impl Query {
             }
             Query::KeyValue { access, .. } => access.hash(),
             Query::Holds { home, .. } => *home,
-            Query::Name(host) => Hash::of_host(host),
+            Query::Name(host) | Query::Challenge { host, .. } => Hash::of_host(host),
             Query::Bind(query) => Hash::of_host(&query.host),
             Query::Certificates(query) => query.hash(),
             Query::Page(cursor) => cursor.start,
@@ -136,6 +136,7 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         | Space::Metered
         | Space::Lifecycle
         | Space::Domain
+        | Space::LostDomain
         | Space::HasDomains
         | Space::Retirement
         | Space::ChallengeSeed

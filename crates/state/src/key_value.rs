@@ -19,7 +19,7 @@ use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::tenants::erased;
-use super::{ShardResponse, Token, WriteClaim, catalog};
+use super::{ShardResponse, Terms, Token, WriteClaim, catalog};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -179,13 +179,14 @@ impl KeyValueCommand {
         &self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
+        terms: Option<&Terms>,
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
         let mut has_written = false;
         let mut write =
             |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
         let tenant = Some(&self.access.service.tenant);
-        let once = Once { hash: self.access.hash(), token: self.token, tenant };
+        let once = Once { hash: self.access.hash(), token: self.token, tenant, terms };
         let was_done = |it: &Result<_, _>| it.is_ok() && !planted.has(Bug::ShortOwnersReceipt);
         let result = match planted.has(Bug::WriteWithoutReceipt) {
             false => once.apply(rows, clock, write, was_done)?.flatten(),
@@ -194,7 +195,9 @@ impl KeyValueCommand {
         if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {
             claim.leave(rows, clock, &self.access.service)?;
         }
-        Ok(found(result))
+        // Whoever gets the answer reports the growth, and each of a client's repeats gets one.
+        let is_reported = self.token.is_from_a_key() && !has_written;
+        Ok(found(result.map(|it| if is_reported { Accessed { grown_bytes: 0, ..it } } else { it })))
     }
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.

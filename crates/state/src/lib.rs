@@ -13,6 +13,7 @@ mod change;
 mod code;
 pub mod disk;
 mod domains;
+mod entry;
 mod expiry;
 mod files;
 pub mod format;
@@ -66,6 +67,7 @@ pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
 pub use self::code::{CodeCommand, Retention};
 pub use self::domains::retirement::Retirement;
 pub use self::domains::{BindQuery, Binding, DomainCommand, DomainResponse, NameRow};
+pub use self::entry::{Premise, Terms, encode, encode_with};
 pub use self::expiry::{GroupClock, GroupTime};
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
@@ -273,6 +275,12 @@ pub enum Query {
     },
     Certificates(CertificateQuery),
     Bind(Box<BindQuery>),
+    /// The seed of the tenant's proof for this name, given that of all its proofs.
+    Challenge {
+        tenant: Name,
+        host: Host,
+        seed: Box<Digest>,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -380,28 +388,22 @@ impl Applied {
     }
 }
 
-/// The data of a log entry.
-pub fn encode(time: GroupTime, command: &Command) -> Bytes {
-    // A log keeps thousands of these, so none may keep spare room.
-    Bytes::copy_from_slice(&rows::encode(&(time, command)))
-}
-
 /// Applies one committed entry. `planted` is the default outside tests of the simulator.
 pub fn apply(
     rows: &mut impl RowsMut,
     entry: &LogEntry,
     planted: crate::planted::Planted,
 ) -> Result<Applied, DiskError> {
-    // Raft itself writes an empty entry for each new leader.
-    let ((time, command), limit): (_, Option<Limit>) = match entry.data.is_empty() {
-        true => ((GroupTime::default(), Command::Mark), None),
-        false => rows::decode_extended(&entry.data)?,
-    };
+    let (time, command, terms, limit) = entry::decode(&entry.data)?;
+    let terms = terms.as_ref();
     let mut command = command.updated();
     let mut measured = Measured::new(rows);
     let rows = &mut measured;
     let record_bytes_max = entry.data.len() + ledger::RECORD_BYTES_USUAL;
-    let held = limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?;
+    let held = match terms {
+        Some(terms) if !terms.premise.holds(&command, rows)? => Held::Refused(Premise::outdated()),
+        _ => limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?,
+    };
     let is_accounted = command.is_accounted_by_sender();
     if entry.data.is_empty() {
         storage::complete(rows)?;
@@ -434,8 +436,10 @@ pub fn apply(
     };
     let found = match command {
         _ if matches!(held, Held::Refused(_)) => ShardResponse::Nothing,
-        Command::Prune0_4(it) => PruneCommand::from(it).apply(rows, &mut clock, Rules::V0_4)?,
-        Command::Prune(command) => command.apply(rows, &mut clock, Rules::Current)?,
+        Command::Prune0_4(it) => {
+            PruneCommand::from(it).apply(rows, &mut clock, Rules::V0_4, None)?
+        }
+        Command::Prune(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Mark => {
             learned = Learned::load(rows)?;
             ShardResponse::Nothing
@@ -457,9 +461,9 @@ pub fn apply(
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
         Command::Change(command) => change(command, Rules::Current)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
-        Command::KeyValue(command) => command.apply(rows, &mut clock, planted)?,
-        Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4)?,
-        Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current)?,
+        Command::KeyValue(command) => command.apply(rows, &mut clock, terms, planted)?,
+        Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4, None)?,
+        Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Standing(tenant, ordered) => {
             let copy;
             (copy, standing) = ordered.adopt(rows, tenant)?;
@@ -469,8 +473,10 @@ pub fn apply(
         Command::Erase(erasure) => {
             erasure.apply(rows, &mut clock, !planted.has(Bug::ErasureWithoutTraces))?
         }
-        Command::Domain(command) => command.apply(rows, &mut clock)?,
-        Command::Certificates(change, token) => change.apply(rows, &mut clock, token, planted)?,
+        Command::Domain(command) => command.apply(rows, &mut clock, terms)?,
+        Command::Certificates(change, token) => {
+            change.apply(rows, &mut clock, (token, terms), planted)?
+        }
         Command::Recovery(command) => {
             command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
         }
@@ -573,6 +579,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         }
         Query::Certificates(query) => query.query(rows)?,
         Query::Bind(query) => query.query(rows)?,
+        Query::Challenge { tenant, host, seed } => domains::challenge(rows, tenant, host, **seed)?,
         Query::Survey(survey) => survey.query(rows)?,
         Query::Code { service, component } => files::find_upload(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,

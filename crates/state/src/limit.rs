@@ -3,20 +3,19 @@
 //! The leader only says how much that is. Whether a command would add anything is decided when it is
 //! applied, so a replay, a repeated RPC or a write that shrinks is never refused.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
 use torpor_model::domain::Host;
 use torpor_model::limits::CHANGE_BYTES_MAX;
-use torpor_model::tenant::Holdings;
+use torpor_model::tenant::{Holdings, Quota};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
 use super::certificates::{CertificateChange, Edit};
 use super::domains::{self, DOMAIN_BYTES, DomainCommand};
-use super::rows::{self, DiskError, Key, Rows, Space};
+use super::rows::{DiskError, Key, Rows, Space};
 use super::rules::Rules;
 use super::{
-    ChangeCommand, CodeCommand, Command, GroupTime, ShardResponse, Standing, audit, catalog,
+    ChangeCommand, CodeCommand, Command, Premise, ShardResponse, Standing, audit, catalog,
     key_value, storage,
 };
 
@@ -49,11 +48,6 @@ impl Limit {
     pub fn bytes(self) -> u64 {
         let (Limit::Quota(bytes) | Limit::Disks(bytes)) = self;
         bytes
-    }
-
-    /// The data of a log entry for a command that is held to this.
-    pub fn entry(self, time: GroupTime, command: &Command) -> Bytes {
-        Bytes::copy_from_slice(&rows::encode(&(time, command, self)))
     }
 
     fn left(self, rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
@@ -128,6 +122,31 @@ impl Limit {
                 _ => Held::Free,
             },
             _ => Held::Free,
+        })
+    }
+}
+
+impl Premise {
+    /// For a command that other changes have overtaken. Its sender has it admitted anew.
+    pub fn outdated() -> Problem {
+        Code::Overloaded.because("the service changed while the request was held to its quotas")
+    }
+
+    pub(super) fn holds(&self, command: &Command, rows: &impl Rows) -> Result<bool, DiskError> {
+        let Premise::Admitted { quotas, may_add } = self else { return Ok(true) };
+        let allows = |quota, added: u64| *may_add || added == 0 || !quotas.contains_key(&quota);
+        Ok(match command {
+            Command::Change(change) => match change.growth_within(rows, quotas)? {
+                ShardResponse::Growth { growth, .. } => allows(Quota::Services, growth.services),
+                found => {
+                    !matches!(found, ShardResponse::Rejected(it) if it.code == Code::QuotaExceeded)
+                }
+            },
+            Command::Code(CodeCommand::Record { service, component, .. }) => {
+                let is_new = rows.get(&catalog::code_key(service, *component).0)?.is_none();
+                allows(Quota::StorageBytes, is_new.into())
+            }
+            _ => true,
         })
     }
 }

@@ -7,6 +7,8 @@
 //! may lie in a proxy for hours. So those share a token that is made from the
 //! client's key, and its receipt stays much longer.
 //!
+//! Only what was done is the answer to all attempts. Any other result is kept for its own attempt alone.
+//!
 //! Writes of key-value data are too many for that. Their receipts outlast a client's retries.
 //!
 //! A client's receipt also outlasts its tenant. A request that finds one of the name's last owner may be a late repeat,
@@ -16,16 +18,16 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use torpor_model::{CallKey, Code, Digest, Name, Problem};
+use torpor_model::{CallKey, Code, Digest, Executed, Name, Problem};
 
 use super::Token;
 use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::tenants::erased;
-use crate::Incarnation;
 use crate::certificates::CertificateReply;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
+use crate::{Incarnation, Standing, Terms};
 
 /// Longer than any such command is asked for.
 const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
@@ -33,8 +35,12 @@ const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
 const CLIENTS: Incarnation = Incarnation(0x636c_6965_6e74_7321);
 /// The same for their writes of key-value data.
 const OWNERS: Incarnation = Incarnation(0x6f77_6e65_7273_2121);
+/// Stands for all single attempts of theirs.
+const ATTEMPTS: Incarnation = Incarnation(0x6174_7465_6d70_7473);
 const _: () = assert!(Token::OWNER_RETENTION.as_secs() > 10 * CHANGE_WITHIN.as_secs());
 
+/// The receipts under one hash beyond which no more are made that no quota counts.
+pub(super) const KEYS_MAX: usize = 2000;
 /// It bounds the work of one entry. A host name with more receipts keeps the rest as they are.
 const VOIDED_MAX: usize = 4096;
 
@@ -58,6 +64,10 @@ impl Token {
         Token { incarnation: OWNERS, ..Token::of_client(key, request) }
     }
 
+    pub(super) fn is_from_a_key(self) -> bool {
+        [CLIENTS, OWNERS].contains(&self.incarnation)
+    }
+
     pub(super) fn is_a_clients(self) -> bool {
         self.incarnation == CLIENTS
     }
@@ -74,14 +84,15 @@ pub(super) fn used_by_earlier_owner() -> Problem {
 
 /// Names the receipt of a command.
 ///
-/// Its value is the command's result, and then the [`erased::number`] of its tenant's name, unless that is zero.
-/// An erasure that [voids](void_certificates) it leaves it empty.
+/// Its value is the command's result, and then the number of its tenant's ownership, unless that is zero.
+/// One that is [voided](void_certificates) is empty.
 #[derive(Clone, Copy)]
 pub(super) struct Once<'a> {
     pub hash: Hash,
     pub token: Token,
     /// The one whom the command is about, if any.
     pub tenant: Option<&'a Name>,
+    pub terms: Option<&'a Terms>,
 }
 
 impl Once<'_> {
@@ -89,10 +100,21 @@ impl Once<'_> {
         receipts_of(self.hash, self.token.incarnation).number(self.token.number)
     }
 
-    /// None if any owner's receipt will do. No other request has a node's own token.
-    fn ownership(self, rows: &impl Rows) -> Result<Option<u64>, DiskError> {
-        let tenant = self.tenant.filter(|_| [CLIENTS, OWNERS].contains(&self.token.incarnation));
-        tenant.map(|tenant| erased::number(rows, tenant)).transpose()
+    /// Where a result is kept if the command was not done.
+    fn of_attempt(self) -> Self {
+        let Some(terms) = self.terms.filter(|_| self.token.is_from_a_key()) else { return self };
+        let number = Digest::of(&rows::encode(&(self.token, terms.attempt))).prefix();
+        Once { token: Token { incarnation: ATTEMPTS, number }, ..self }
+    }
+
+    /// The number of the last deletion that has left traces, and that of the last one. None if any owner's
+    /// receipt will do: no other request has a node's own token.
+    fn ownership(self, rows: &impl Rows) -> Result<Option<(u64, u64)>, DiskError> {
+        let Some(tenant) = self.tenant.filter(|_| self.token.is_from_a_key()) else {
+            return Ok(None);
+        };
+        let traced = erased::number(rows, tenant)?;
+        Ok(Some((traced, traced.max(Standing::load(rows, tenant)?.deletion))))
     }
 
     /// The answer to a repeat, if the command has a receipt.
@@ -103,14 +125,20 @@ impl Once<'_> {
     ) -> Result<Option<Result<T, Problem>>, DiskError> {
         let Some(stored) = rows.get(&self.key().0)? else { return Ok(None) };
         if stored.is_empty() {
-            return Ok(Some(Err(used_by_earlier_owner())));
+            let detail = "this key was used before a tenant lost the domain: use a new key";
+            return Ok(Some(Err(Code::KeyReused.because(detail))));
         }
         let (first, then): (T, Option<u64>) = rows::decode_extended(&stored)?;
-        let is_anothers = self.ownership(rows)?.is_some_and(|now| now != then.unwrap_or(0));
-        Ok(Some(if is_anothers && was_done(&first) {
-            Err(used_by_earlier_owner())
-        } else {
-            Ok(first)
+        Ok(Some(match (self.ownership(rows)?.filter(|_| was_done(&first)), then) {
+            (Some((0, 1..)), None) => Err(Problem {
+                executed: Executed::Maybe,
+                ..Code::KeyReused.because(
+                    "this key has been used, perhaps for a tenant that has since been deleted: \
+                     see whether the change is there, and if not, use a new key",
+                )
+            }),
+            (Some((_, now)), then) if now != then.unwrap_or(0) => Err(used_by_earlier_owner()),
+            _ => Ok(first),
         }))
     }
 
@@ -125,22 +153,30 @@ impl Once<'_> {
         if let Some(answer) = self.replay(rows, &was_done)? {
             return Ok(answer);
         }
+        let attempt = self.of_attempt();
+        if attempt.token != self.token
+            && let Some(answer) = attempt.replay(rows, &was_done)?
+        {
+            return Ok(answer);
+        }
         let result = apply(rows)?;
+        let receipt = if was_done(&result) { self } else { attempt };
         let until = clock.now
             + match (self.token.incarnation, was_done(&result)) {
                 (CLIENTS, true) => Token::CLIENT_RETENTION,
                 (OWNERS, true) => Token::OWNER_RETENTION,
                 _ => RETENTION,
             };
-        match self.ownership(rows)?.unwrap_or(0) {
-            0 => clock.keep(rows, self.key(), &result, until, None)?,
-            ownership => clock.keep(rows, self.key(), &(&result, ownership), until, None)?,
+        let (traced, last) = receipt.ownership(rows)?.unwrap_or_default();
+        match if self.terms.is_some() { last } else { traced } {
+            0 => clock.keep(rows, receipt.key(), &result, until, None)?,
+            ownership => clock.keep(rows, receipt.key(), &(&result, ownership), until, None)?,
         }
         Ok(Ok(result))
     }
 }
 
-/// Voids the receipts of an erased domain's certificate, which may have been made while it had no tenant.
+/// Voids the receipts of a certificate that has gone with its tenant's hold on the domain. They may name no tenant.
 pub(super) fn void_certificates(rows: &mut impl RowsMut, host: Hash) -> Result<(), DiskError> {
     let all = receipts_of(host, CLIENTS);
     for row in rows.scan(&all.0, &all.end().0, VOIDED_MAX)? {
@@ -177,14 +213,19 @@ impl Trace {
     }
 }
 
-/// Whether this is a new token of a client, and `most` others are kept under its hash already.
+/// Whether this is a new token of a client, and [`KEYS_MAX`] others are kept under its hash already.
 pub(super) fn is_one_too_many(
     rows: &impl Rows,
     Once { hash, token, .. }: Once,
-    most: usize,
 ) -> Result<bool, DiskError> {
     let all = receipts_of(hash, CLIENTS);
     Ok(token.is_a_clients()
         && rows.get(&all.clone().number(token.number).0)?.is_none()
-        && rows.scan(&all.0, &all.end().0, most)?.len() == most)
+        && rows.scan(&all.0, &all.end().0, KEYS_MAX)?.len() == KEYS_MAX)
+}
+
+/// Refuses one more keyed request about a name that would leave no audit entry, and so cost its tenant nothing.
+pub(super) fn refuse_uncharged(rows: &impl Rows, once: Once) -> Result<Option<Problem>, DiskError> {
+    let detail = format_args!("the domain has had {KEYS_MAX} requests with keys in 24 hours");
+    Ok(is_one_too_many(rows, once)?.then(|| Code::QuotaExceeded.because(detail)))
 }

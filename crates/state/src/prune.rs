@@ -6,10 +6,10 @@ use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::{GroupClock, GroupTime};
-use super::once::{Once, is_one_too_many};
+use super::once::{KEYS_MAX, Once, is_one_too_many};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::rules::Rules;
-use super::{ShardResponse, Standing, Token, audit, catalog, code, key_value};
+use super::{Premise, ShardResponse, Standing, Terms, Token, audit, catalog, code, key_value};
 use crate::map::Hash;
 
 /// For one entry. A service with more uploads than this takes several, as does one whose listings let go of more parts.
@@ -17,8 +17,6 @@ const UPLOADS_MAX: usize = 16_384;
 const RELEASES_MAX: usize = 32_768;
 /// A listing's row can be large.
 const PAGE_ROWS: usize = 64;
-/// The prunes of one service that are remembered by their keys. No quota counts those.
-const KEYS_MAX: usize = 2000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PruneCommand {
@@ -48,6 +46,8 @@ enum Verdict {
     Missing,
     Done,
     Rejected(Problem),
+    /// The next entry goes on from this row.
+    Unfinished(Bytes),
 }
 
 impl PruneCommand {
@@ -56,32 +56,33 @@ impl PruneCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         rules: Rules,
+        terms: Option<&Terms>,
     ) -> Result<ShardResponse, DiskError> {
         let mut inner = *clock;
         let (hash, tenant) = (Hash::of_service(&self.service), Some(&self.service.tenant));
-        let once = Once { hash, token: self.token, tenant };
-        if is_one_too_many(rows, once, KEYS_MAX)? {
+        let once = Once { hash, token: self.token, tenant, terms };
+        if is_one_too_many(rows, once)? {
             let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
             return Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(detail)));
         }
-        // A receipt does not keep it, so a repeat of an old prune never goes on.
-        let mut walk = Walk::default();
+        let from = match terms.map(|it| &it.premise) {
+            Some(Premise::PrunedTo(row)) => Some(row.clone()),
+            _ => None,
+        };
+        let mut unfinished = None;
         let prune = |rows: &mut _| {
-            Ok(Stop::settle(self.prune(rows, &mut inner, rules, &mut walk))?
-                .unwrap_or_else(Verdict::Rejected))
+            Ok(match Stop::settle(self.prune(rows, &mut inner, rules, from))? {
+                Ok(verdict @ Verdict::Unfinished(_)) if terms.is_none() => {
+                    unfinished = Some(verdict);
+                    Verdict::Done
+                }
+                verdict => verdict.unwrap_or_else(Verdict::Rejected),
+            })
         };
         let verdict = once.apply(rows, clock, prune, |it| *it == Verdict::Done)?;
         clock.due = clock.due.into_iter().chain(inner.due).min();
-        Ok(match verdict.unwrap_or_else(Verdict::Rejected) {
-            Verdict::Done if walk.next.is_some() && walk.gone > 0 => {
-                ShardResponse::Collected { index: 0, next: walk.next }
-            }
-            Verdict::Done if walk.next.is_some() => {
-                ShardResponse::Rejected(Code::QuotaExceeded.because(format_args!(
-                    "{} still names over {UPLOADS_MAX} uploads, so some unused ones may stay until they expire",
-                    self.service
-                )))
-            }
+        Ok(match unfinished.unwrap_or(verdict.unwrap_or_else(Verdict::Rejected)) {
+            Verdict::Unfinished(next) => ShardResponse::Collected { index: 0, next: Some(next) },
             Verdict::Done => ShardResponse::Stored { created: false },
             Verdict::Missing => ShardResponse::Rejected(super::not_found(&self.service)),
             Verdict::Rejected(problem) => ShardResponse::Rejected(problem),
@@ -93,7 +94,7 @@ impl PruneCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         rules: Rules,
-        walk: &mut Walk,
+        from: Option<Bytes>,
     ) -> Result<Verdict, Stop> {
         let (service, keep) = (&self.service, self.keep as usize);
         let standing = Standing::load(rows, &service.tenant)?;
@@ -105,18 +106,21 @@ impl PruneCommand {
             key_value::protect(rows, service, "keeping only one generation")?;
         }
         let generations = code::drop_history(rows, service, keep, clock, rules)?;
-        *walk = forget_unnamed(rows, service, clock.now)?;
-        let Walk { seen, gone: uploads, .. } = *walk;
+        let Walk { seen, gone: uploads, next } = forget_unnamed(rows, service, from, clock.now)?;
         if generations + uploads > 0 && rules == Rules::Current {
             let detail = format!("generations={generations} uploads={uploads}");
             audit::record_prune(rows, clock, self, detail)?;
         }
-        Ok(if newest.is_empty() && seen == 0 { Verdict::Missing } else { Verdict::Done })
+        let is_missing = newest.is_empty() && seen == 0;
+        Ok(if is_missing {
+            Verdict::Missing
+        } else {
+            next.map_or(Verdict::Done, Verdict::Unfinished)
+        })
     }
 }
 
 /// What one entry has done to a service's uploads.
-#[derive(Default)]
 struct Walk {
     seen: usize,
     gone: usize,
@@ -127,11 +131,13 @@ struct Walk {
 fn forget_unnamed(
     rows: &mut impl RowsMut,
     service: &ServiceId,
+    from: Option<Bytes>,
     now: GroupTime,
 ) -> Result<Walk, DiskError> {
     let named = code::Named::read(rows, service)?.components;
-    let mut start = Key::of_service(Space::Code, service);
-    let (end, mut seen, mut gone, mut releases) = (start.end(), 0, 0, 0);
+    let all = Key::of_service(Space::Code, service);
+    let (end, mut seen, mut gone, mut releases) = (all.end(), 0, 0, 0);
+    let mut start = from.map_or(all, |row| Key(row.into()));
     while seen < UPLOADS_MAX
         && let page = rows.scan(&start.0, &end.0, PAGE_ROWS)?
         && let Some(last) = page.last()

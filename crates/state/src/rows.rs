@@ -120,6 +120,7 @@ spaces! {
     HasDomains = 52,
     Retirement = 53,
     ChallengeSeed = 54,
+    LostDomain = 58,
     Certificate = 60,
     Certified = 61,
     CertificateTime = 62,

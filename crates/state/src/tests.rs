@@ -2,6 +2,7 @@ mod counters;
 mod domains;
 mod files;
 mod lifecycle;
+mod quotas;
 mod recovery;
 mod schedules;
 mod storage;
@@ -29,6 +30,8 @@ struct Group {
     rows: BTreeMap<Vec<u8>, Bytes>,
     index: u64,
     time: GroupTime,
+    /// Its entries are of store format 5.
+    is_unconfirmed: bool,
     /// As in a store that has merged nothing yet, with how many of them scans have passed over.
     deletions: BTreeSet<Vec<u8>>,
     deletions_passed: Cell<usize>,
@@ -96,9 +99,16 @@ impl Group {
     }
 
     fn apply(&mut self, command: Command) -> Applied {
+        self.attempt(command, self.index, Premise::None)
+    }
+
+    fn attempt(&mut self, command: Command, number: u64, premise: Premise) -> Applied {
         self.index += 1;
+        let terms = Terms { attempt: Token { incarnation: Incarnation(9), number }, premise };
+        let terms = (command.takes_terms(format::FORMAT) && !self.is_unconfirmed).then_some(terms);
+        let terms = terms.filter(|_| std::env::var("OLD").is_err()); // TEMP
         let position = LogPosition { term: 1, index: self.index };
-        let entry = LogEntry { position, data: encode(self.time, &command) };
+        let entry = LogEntry { position, data: encode_with(self.time, &command, terms, None) };
         apply(self, &entry, Default::default()).unwrap()
     }
 

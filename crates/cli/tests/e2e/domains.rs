@@ -144,7 +144,8 @@ fn only_a_tenants_own_record_proves_that_it_owns_a_name() {
 
     dns.serve(&[format!("--txt-record={name},{next_value}")]);
     next.clone().key("k").send().json(201);
-    assert_eq!(wanted_record(&first).1, value);
+    dns.serve(&[format!("--txt-record={name},{value}")]);
+    assert_ne!(wanted_record(&first).1, value);
     let deeds = |tenant| domain_deeds(&cluster, tenant, "shop.example");
     assert_eq!(deeds("first"), ["lose_domain", "add_domain by its token"]);
     assert_eq!(deeds("next"), ["add_domain by its token"]);
@@ -172,4 +173,13 @@ fn a_keys_outcome_is_replayed_only_at_the_site_where_it_ran() {
         assert!(at("two.example", first).problem(422, "key_reused").contains("another domain"));
     }
     at("hello.default.localhost", "one.example").problem(422, "key_reused");
+}
+
+#[test]
+fn no_new_tenant_has_the_short_address_of_a_service_as_its_name() {
+    let (cluster, cause) = (Cluster::start(1), "is the address of acme/shop");
+    cluster.cli(&["tenant", "create", "shop--acme"]).fails(1, cause);
+    cluster.cli(&["tenant", "token", "shop--acme"]).fails(1, cause);
+    cluster.cli(&["deploy", &repo(HELLO), "--name", "a", "--tenant", "shop--acme"]).fails(1, cause);
+    cluster.cli(&["deploy", &repo(HELLO), "--name", "a--b", "--tenant", "shop-acme"]).ok();
 }

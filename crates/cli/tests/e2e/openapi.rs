@@ -192,7 +192,7 @@ impl Described {
         let token = self
             .ok("post T/tokens", json!({"label": "ci", "scopes": ["logs"], "expires_in": "1h"}));
         self.set("{id}", token["id"].as_str().unwrap());
-        for read in ["T", "T/tokens", "T/audit", "/v1/tenants"] {
+        for read in ["T", "T/state", "T/tokens", "T/audit", "/v1/tenants"] {
             self.ok(&format!("get {read}"), Value::Null);
         }
         self.ok("post T/tokens/{id}/reinstate", Value::Null);

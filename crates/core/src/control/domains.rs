@@ -23,6 +23,8 @@ pub(crate) const BIND_WITHIN: Duration = LEASE;
 pub enum DomainRequest {
     /// `Seed`: that of the tenant's challenges. If it has none yet, it gets this random one.
     Seed { tenant: Name, seed: Digest },
+    /// `Seed`: that of the tenant's challenge for one name, given the former.
+    Challenge { tenant: Name, host: Host, seed: Digest },
     /// `Stored`. The driver has checked the proof, if there is one.
     Bind { service: ServiceId, host: Host, is_proven: bool, key: Option<CallKey>, author: Author },
     /// `Stored`.
@@ -49,6 +51,10 @@ impl DomainRequest {
         match self {
             DomainRequest::Seed { tenant, seed } => {
                 to_shard(Hash::of_tenant(&tenant), DomainCommand::Seed { tenant, seed }, io)
+            }
+            DomainRequest::Challenge { tenant, host, seed } => {
+                let shard = io.config.map.shard_of(Hash::of_host(&host));
+                vec![(shard, Op::Query(Query::Challenge { tenant, host, seed: seed.into() }))]
             }
             // An erasure that a recovery has undone would take the domain along.
             DomainRequest::Bind { service: ServiceId { tenant, .. }, .. }

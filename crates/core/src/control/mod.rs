@@ -16,9 +16,11 @@ use std::time::Duration;
 
 use torpor_model::api::{Change, ServiceSummary};
 use torpor_model::domain::DomainSummary;
-use torpor_model::{Code, Generation, Instant, Name, Problem};
+use torpor_model::{Code, Executed, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
-use torpor_state::{Command, DomainResponse, Query, ShardResponse, TenantQuery, UploadQuery};
+use torpor_state::{
+    Command, DomainResponse, Premise, Query, ShardResponse, TenantQuery, UploadQuery, format,
+};
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
 pub(crate) use self::certificates::CertificateOutlooks;
@@ -29,7 +31,7 @@ pub use self::greeting::GREETING_WAIT;
 use self::greeting::Greeting;
 use self::listing::Listing;
 use self::outwaiting::Outwaiting;
-use self::tenants::{Ended, Ending, Reserved, Subject, Tasks};
+use self::tenants::{Admitted, Ended, Ending, Subject, Tasks};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
 pub use self::token_leases::{token_leases_end_after, too_late};
@@ -50,9 +52,9 @@ pub(crate) struct Control {
     uploads: Timed<RequestId, Upload>,
     asking: Timed<RequestId, Asking>,
     tasks: Tasks,
-    /// Those of `uploads`, `asking` and `greeting` that their tenants' quotas have admitted. Any
-    /// reservation comes with the last moment at which its request may be proposed.
-    admitted: BTreeMap<RequestId, Option<(Reserved, Instant)>>,
+    /// Those of `uploads`, `asking` and `greeting` that their tenants' quotas have admitted. Each
+    /// comes with the last moment at which it may be proposed.
+    admitted: BTreeMap<RequestId, (Admitted, Instant)>,
     /// Requests that wait to hear from peers with which this node was not in touch.
     greeting: Timed<RequestId, Greeting>,
     outwaiting: Outwaiting,
@@ -66,6 +68,8 @@ struct Asking {
     groups: Vec<GroupId>,
     /// Whether an RPC that was sent may change something.
     changes: bool,
+    /// Whether it goes on with a prune that an earlier entry has begun.
+    is_resumed: bool,
     services: Listing<ServiceSummary>,
     domains: Listing<DomainSummary>,
     /// A token that is good, unless a recovery has brought back its name's last owner.
@@ -198,9 +202,13 @@ impl Control {
 
     /// Ends a request that may have a reservation. That stays if the request may still take effect.
     fn finish(&mut self, id: RequestId, result: Result<ControlReply, Problem>, io: &mut Io) {
-        let is_open = result.as_ref().is_err_and(|it| it.code == Code::OutcomeUnavailable);
-        if let Some((reserved, _)) = self.admitted.remove(&id).flatten().filter(|_| !is_open) {
-            self.tasks.release(reserved, io);
+        match (self.admitted.remove(&id).map(|(it, _)| it), &result) {
+            (None, _) => {}
+            (_, Err(problem)) if problem.executed != Executed::No => {}
+            (Some(admitted), Err(problem)) if admitted.has_paid && !problem.code.is_transient() => {
+                return self.tasks.refund(id, admitted, problem.clone(), io);
+            }
+            (Some(admitted), result) => self.tasks.release(admitted, result.is_ok(), io),
         }
         self.outwaiting.reply(id, result, io);
     }
@@ -227,15 +235,15 @@ impl Control {
 
     fn task_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
         match ending {
-            Ok(Ending::Upload(request, reserved)) => {
-                self.admitted.insert(id, reserved.map(|it| (it, expires + UPLOAD_TIMEOUT)));
+            Ok(Ending::Upload(request, admitted)) => {
+                self.admitted.insert(id, (admitted, expires + UPLOAD_TIMEOUT));
                 self.greet(id, *request, io);
             }
-            Ok(Ending::Change(change, reserved)) => {
-                self.admitted.insert(id, reserved.map(|it| (it, expires)));
+            Ok(Ending::Change(change, admitted)) => {
                 let (request, command) = *change;
                 let shard = io.config.map.shard_of(Hash::of_service(&command.service));
-                let op = Op::Command(Command::Change(command), Guard::None);
+                let op = admitted.with_premise(Op::Command(Command::Change(command), Guard::None));
+                self.admitted.insert(id, (admitted, expires));
                 self.ask(id, request, vec![(shard, op)], expires, io);
             }
             Ok(Ending::Reply(answer)) => self.outwaiting.reply(id, Ok(*answer), io),
@@ -267,6 +275,7 @@ impl Control {
                 rpcs,
                 groups,
                 changes,
+                is_resumed: false,
                 services: Listing::by(|it| it.name.as_str()),
                 domains: Listing::by(|it| it.host.as_str()),
                 token: None,
@@ -292,9 +301,9 @@ impl Control {
 
     fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
         if durable {
-            let (request, op) = upload.record(io.now);
-            let latest = self.admitted[&id].as_ref().map_or(Instant::NEVER, |(_, latest)| *latest);
-            return self.ask(id, request, vec![op], latest, io);
+            let (request, (group, op)) = upload.record(io.now);
+            let (admitted, latest) = &self.admitted[&id];
+            return self.ask(id, request, vec![(group, admitted.with_premise(op))], *latest, io);
         }
         self.finish(id, Err(upload.failure(io)), io);
     }
@@ -371,14 +380,14 @@ impl Control {
                 self.asking.get_mut(id).expect("just asked").began = began;
                 return;
             }
-            (ControlRequest::Prune { .. }, ShardResponse::Collected { .. }) => {
-                let mut request = self.asking.remove(id).expect("just found").request;
-                // With its key, the next entry would only find the receipt of the first.
-                if let ControlRequest::Prune { key, .. } = &mut request {
-                    *key = None;
-                }
-                let ops = translate::ops(&request, io);
-                return self.ask(id, request, ops, Instant::NEVER, io);
+            (ControlRequest::Prune { .. }, ShardResponse::Collected { next: Some(row), .. }) => {
+                return self.resume_prune(id, row, io);
+            }
+            (_, ShardResponse::Rejected(problem)) if problem == Premise::outdated() => {
+                let (admitted, _) = self.admitted.remove(&id).expect("it had a premise");
+                self.tasks.release(admitted, false, io);
+                let request = self.asking.remove(id).expect("just found").request;
+                return self.greet(id, request, io);
             }
             // None has changed anything, and all were made for shards that are gone.
             (
@@ -395,6 +404,20 @@ impl Control {
         };
         cancel(&self.asking.remove(id).expect("just found").rpcs, io);
         self.finish(id, result, io);
+    }
+
+    fn resume_prune(&mut self, id: RequestId, row: bytes::Bytes, io: &mut Io) {
+        let Asking { mut request, began, .. } = self.asking.remove(id).expect("it was answered");
+        if let ControlRequest::Prune { key, .. } = &mut request {
+            key.take_if(|_| !format::resumes_prunes(io.store_format()));
+        }
+        let mut ops = translate::ops(&request, io);
+        if let [(_, Op::Command(_, guard))] = &mut ops[..] {
+            *guard = Guard::Given((Premise::PrunedTo(row), Guard::None).into());
+        }
+        self.ask(id, request, ops, began + CONTROL_TIMEOUT, io);
+        let asking = self.asking.get_mut(id).expect("just asked");
+        (asking.began, asking.is_resumed) = (began, true);
     }
 
     pub fn tick(&mut self, io: &mut Io) {
@@ -426,6 +449,8 @@ impl Control {
                     io.signal(Signal::Gather(id, request.into(), Generation(0)));
                     continue;
                 }
+                _ if asking.is_resumed => Err(Code::OutcomeUnavailable
+                    .because("the prune has not come to its end; send it again to go on")),
                 (may_change, _) => Err(io.name_awaited(unanswered(may_change), &asking.groups)),
             };
             self.finish(id, result, io);

@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::tenant::TokenSummary;
 use torpor_model::{Code, Instant, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
@@ -109,20 +108,15 @@ fn renew(id: RequestId, io: &mut Io) {
     io.rpcs.token_leases.open.get_mut(&id).expect("just found").check = Some((check, io.now));
 }
 
-/// By this node's wall clock.
-pub(super) fn has_expired(token: &TokenSummary, io: &Io) -> bool {
-    let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or(Duration::MAX);
-    token.expires_unix_ms.is_some_and(|end| unix >= Duration::from_millis(end))
-}
-
-/// Returns whether `rpc` was the check of a token. After a rejection, the next tick asks again.
+/// Returns whether `rpc` was the check of a token. If its leader cannot tell, the next tick asks again.
 pub(super) fn take_check(id: RequestId, rpc: RpcId, found: &ShardResponse, io: &mut Io) -> bool {
-    let is_good = matches!(found, ShardResponse::Token(token) if !has_expired(token, io));
+    let is_good = matches!(found, ShardResponse::Token(_));
     let Some(token_lease) = io.rpcs.token_leases.open.get_mut(&id) else { return false };
     let Some((_, asked)) = token_lease.check.take_if(|(check, _)| *check == rpc) else {
         return false;
     };
-    token_lease.is_void = !is_good && !matches!(found, ShardResponse::Rejected(_));
+    token_lease.is_void =
+        !is_good && !matches!(found, ShardResponse::Rejected(it) if it.code != Code::Unauthorized);
     if is_good {
         token_lease.until = asked + LEASE;
         if let Some(command) = token_lease.command.filter(|it| io.rpcs.is_unsent(*it)) {

@@ -20,7 +20,6 @@ use torpor_state::{
 };
 
 use super::listing::page;
-use super::token_leases::has_expired;
 use super::{ControlReply, ControlRequest};
 use crate::call::in_progress;
 use crate::config::CONTROL_TIMEOUT;
@@ -200,9 +199,6 @@ pub(super) fn reply(
         (_, ShardResponse::Domains(DomainResponse::Seed(seed))) => Ok(ControlReply::Seed(seed)),
         (_, ShardResponse::Certificates(found)) => Ok(ControlReply::Certificates(found)),
         (_, ShardResponse::Page(page)) => Ok(ControlReply::Page(page)),
-        (_, ShardResponse::Token(token)) if has_expired(&token, io) => {
-            Err(Code::Unauthorized.because("the token has expired"))
-        }
         (_, ShardResponse::Token(token)) => {
             Ok(token.scopes.map_or(ControlReply::Authorized, ControlReply::Scopes))
         }

@@ -68,6 +68,8 @@ pub enum Guard {
     FenceWhileActing(Instant),
     /// Nothing, but the command may wait for up to [`Guard::PATIENCE`] to share its commit.
     Patient,
+    /// The other guard. The leader logs the premise with the command.
+    Given(Box<(torpor_state::Premise, Guard)>),
 }
 
 impl Guard {

@@ -238,6 +238,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::Growth(change) | Query::GrowthWithin(change, _) => Some(&change.service.tenant),
         Query::Services { tenant, .. }
         | Query::Tenant { tenant, .. }
+        | Query::Challenge { tenant, .. }
         | Query::Holds { tenant, .. } => Some(tenant),
         Query::Page(_) | Query::Time | Query::Unsettled { .. } => None,
         Query::Name(_) | Query::Certificates(_) => Some(&HOST_NAMES),

@@ -152,6 +152,29 @@ mod tests {
     }
 
     #[test]
+    fn no_single_clock_revives_a_token_or_ends_it() {
+        use super::{TenantAction, act};
+        for (node, error_ms) in [1, 2, 3].into_iter().flat_map(|it| [(it, -600_000), (it, 600_000)])
+        {
+            let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let (tenant, token): (Name, _) = ("t".parse().unwrap(), Digest::of(b""));
+            let terms = TokenTerms { scopes: None, lasts: Some(secs(10)) };
+            let unix_ms = world.machines[NodeId(node)].clock.unix_ms(world.now);
+            let add = TenantAction::AddLimitedToken { token, label: String::new(), terms, unix_ms };
+            world.ask(None, &act(tenant.clone(), add)).unwrap().unwrap();
+            world.machines[NodeId(node)].clock.set_wall_error(error_ms);
+            let check = ControlRequest::CheckToken { tenant, token };
+            let refusals = [4, 8].map(|seconds| {
+                world.run_for(secs(seconds));
+                world.ask(Some(NodeId(node)), &check).unwrap().err().map(|it| it.code)
+            });
+            assert_eq!(refusals, [None, Some(Code::Unauthorized)], "n{node}, {error_ms} ms");
+        }
+    }
+
+    #[test]
     fn invented_tokens_leave_room_for_others_while_their_shards_are_down() {
         let plan = Plan { scenario: Scenario::RevokedToken, nodes: Some(3), ..Plan::default() };
         let mut dice = Dice::new(plan.seed);

@@ -13,17 +13,17 @@ use torpor_model::certificate::{AcmeBody, CertificateFacts, CertificateName, Cer
 use torpor_model::domain::Host;
 use torpor_model::secret::Sealed;
 use torpor_model::tenant::{AuditAction, Author};
-use torpor_model::{Code, Digest, Name};
+use torpor_model::{Code, Digest, Name, ServiceId};
 
 use self::orders::Order;
 pub use self::orders::{CLAIM_TIME, ORDER_GAP, ORDERS_AT_ONCE, OrderClaim, OrderStep};
 pub use self::record::CertificateOutlook;
 use self::record::Record;
 use crate::map::Hash;
-use crate::once::Once;
+use crate::once::{self, Once};
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
-use crate::{GroupClock, ShardResponse, Standing, Token, audit, domains};
+use crate::{GroupClock, ShardResponse, Standing, Terms, Token, audit, domains};
 
 /// Where the cluster's one ACME account lies.
 const ACCOUNT_HASH: Hash = Hash(0);
@@ -123,7 +123,7 @@ impl CertificateChange {
         self,
         rows: &mut R,
         clock: &mut GroupClock,
-        token: Token,
+        (token, terms): (Token, Option<&Terms>),
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
         let owner = match &self {
@@ -132,10 +132,17 @@ impl CertificateChange {
             }
             _ => None,
         };
-        let once = Once { hash: self.hash(), token, tenant: owner.as_ref().map(|it| &it.tenant) };
+        let once =
+            Once { hash: self.hash(), token, tenant: owner.as_ref().map(|it| &it.tenant), terms };
+        if let (CertificateChange::Edit { edit: Edit::Renew, .. }, Some(_)) = (&self, terms)
+            && let Some(refusal) = once::refuse_uncharged(rows, once)?
+        {
+            return Ok(ShardResponse::Rejected(refusal));
+        }
         let (deed, mut is_made) = (self.deed(), false);
         let make = |rows: &mut R| {
-            Stop::settle(self.make(rows, token, planted)).inspect(|it| is_made = it.is_ok())
+            Stop::settle(self.make(rows, (token, terms), planted))
+                .inspect(|it| is_made = it.is_ok())
         };
         let result = once.apply(rows, clock, make, Result::is_ok)?.flatten();
         if let Some((host, author, action)) = deed.filter(|_| is_made)
@@ -160,19 +167,24 @@ impl CertificateChange {
     fn make(
         self,
         rows: &mut impl RowsMut,
-        token: Token,
+        (token, terms): (Token, Option<&Terms>),
         planted: Planted,
     ) -> Result<CertificateReply, Stop> {
         match self {
             CertificateChange::Edit { name, by, edit, .. } => {
-                if let Some(tenant) = by.filter(|_| !planted.has(Bug::CertifyAnyName)) {
-                    check_owner(rows, &name, &tenant)?;
+                if let Some(tenant) = by.as_ref().filter(|_| !planted.has(Bug::CertifyAnyName)) {
+                    check_owner(rows, &name, tenant)?;
+                }
+                if !name.is_wildcard
+                    && (by.is_some() || terms.is_some())
+                    && let Some(ServiceId { tenant, .. }) = domains::owner(rows, &name.host)?
+                {
                     Standing::load(rows, &tenant)?.refusal(&tenant).map_or(Ok(()), Err)?;
                 }
                 return edit.make(rows, &name).map(CertificateReply::Status);
             }
             CertificateChange::Claim { unix_ms, .. } => {
-                let claim = orders::claim(rows, token, unix_ms, planted)?;
+                let claim = orders::claim(rows, (token, terms), unix_ms, planted)?;
                 return Ok(claim.map_or(CertificateReply::Nothing, CertificateReply::Claimed));
             }
             CertificateChange::Account(Some(account)) => account_key().put(rows, &account)?,

@@ -18,7 +18,7 @@ use super::Certificate;
 use super::record::{Index, Record};
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, Key, RowsMut, Space, Stop};
-use crate::{Standing, Token, domains};
+use crate::{Standing, Terms, Token, domains};
 
 /// How long a claim lasts after its last step.
 pub const CLAIM_TIME: Duration = Duration::from_secs(10);
@@ -50,7 +50,7 @@ pub(super) struct Order {
 enum Stage {
     #[default]
     Waiting,
-    /// Its due time is its turn among its tenant's orders.
+    /// Its due time is its turn among its tenant's orders. Only entries of store format 5 give turns ahead.
     HasTurn,
     Claimed {
         token: Token,
@@ -145,7 +145,7 @@ fn date_again(rows: &mut impl RowsMut, now_ms: u64) -> Result<(), DiskError> {
 
 pub(super) fn claim(
     rows: &mut impl RowsMut,
-    token: Token,
+    (token, terms): (Token, Option<&Terms>),
     now_ms: u64,
     planted: Planted,
 ) -> Result<Option<OrderClaim>, DiskError> {
@@ -168,7 +168,11 @@ pub(super) fn claim(
             }
             (stage, None) => {
                 let has_turn = stage == Stage::HasTurn || planted.has(Bug::UnpacedOrders);
-                match if has_turn { now_ms } else { take_turn(rows, tenant, now_ms)? } {
+                match if has_turn { now_ms } else { take_turn(rows, tenant, now_ms, terms)? } {
+                    due_ms if due_ms > now_ms && terms.is_some() => {
+                        // Renewals go first.
+                        Order { due_ms: due_ms + u64::from(record.exact.is_none()), ..order }
+                    }
                     due_ms if due_ms > now_ms => Order { due_ms, stage: Stage::HasTurn, ..order },
                     _ => Order { due_ms: after(now_ms, CLAIM_TIME), stage: claimed, ..order },
                 }
@@ -184,12 +188,21 @@ pub(super) fn claim(
 }
 
 /// When the tenant's next order may start. Its row is a leaky bucket: a time, and what it held then.
-fn take_turn(rows: &mut impl RowsMut, tenant: &Name, now_ms: u64) -> Result<u64, DiskError> {
+/// Only an order that starts now fills it.
+fn take_turn(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    now_ms: u64,
+    terms: Option<&Terms>,
+) -> Result<u64, DiskError> {
     let key = Key::new(Space::OrderPace).name(tenant.as_str());
     let (then_ms, held): (u64, Duration) = key.get(rows)?.unwrap_or_default();
+    let held = if terms.is_some() { held.min(ORDER_GAP * ORDERS_AT_ONCE) } else { held };
     let held = held.saturating_sub(Duration::from_millis(now_ms.saturating_sub(then_ms)));
-    key.put(rows, &(now_ms, held + ORDER_GAP))?;
-    Ok(after(now_ms, held.saturating_sub(ORDER_GAP * (ORDERS_AT_ONCE - 1))))
+    let wait = held.saturating_sub(ORDER_GAP * (ORDERS_AT_ONCE - 1));
+    let is_taken = wait.is_zero() || terms.is_none();
+    key.put(rows, &(now_ms, held + ORDER_GAP * u32::from(is_taken)))?;
+    Ok(after(now_ms, wait))
 }
 
 pub(super) fn advance(

@@ -16,9 +16,9 @@ use self::retirement::Retirement;
 use crate::certificates::{self, Certified};
 use crate::expiry::GroupClock;
 use crate::map::Hash;
-use crate::once::Once;
+use crate::once::{self, Once};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
-use crate::{MissingStandings, ShardResponse, Standing, Token, audit};
+use crate::{MissingStandings, ShardResponse, Standing, Terms, Token, audit};
 
 /// What a domain is charged to its tenant's storage, with room for a certificate.
 pub(crate) const DOMAIN_BYTES: u64 = 24 << 10;
@@ -83,7 +83,7 @@ impl BindQuery {
         let (host, tenant) = (&self.host, &self.binding.service.tenant);
         for token in self.tokens {
             if let Some(answer @ (Ok(Ok(_)) | Err(_))) =
-                receipt(host, tenant, token).replay(rows, Result::is_ok)?
+                receipt(host, tenant, token, None).replay(rows, Result::is_ok)?
             {
                 return Ok(respond(answer.flatten()));
             }
@@ -95,8 +95,8 @@ impl BindQuery {
     }
 }
 
-fn receipt<'a>(host: &Host, tenant: &'a Name, token: Token) -> Once<'a> {
-    Once { hash: Hash::of_host(host), token, tenant: Some(tenant) }
+fn receipt<'a>(host: &Host, tenant: &'a Name, token: Token, terms: Option<&'a Terms>) -> Once<'a> {
+    Once { hash: Hash::of_host(host), token, tenant: Some(tenant), terms }
 }
 
 fn respond(result: Result<bool, Problem>) -> ShardResponse {
@@ -119,17 +119,44 @@ pub(crate) fn owner(rows: &impl Rows, host: &Host) -> Result<Option<ServiceId>, 
     Ok(binding(rows, host)?.map(|it| it.service))
 }
 
-/// The one place where a name changes hands.
+/// Its row counts how often the tenant has lost the name or given it up. It names neither, and outlasts both.
+fn losses_key(tenant: &Name, host: &Host) -> Key {
+    Key::new(Space::LostDomain).number(Hash::of_host(host).0).number(Hash::of_tenant(tenant).0)
+}
+
+/// A record that a former owner has left in DNS must not take the name from its next one.
+pub(crate) fn challenge(
+    rows: &impl Rows,
+    tenant: &Name,
+    host: &Host,
+    seed: Digest,
+) -> Result<ShardResponse, DiskError> {
+    let seed = match (owner(rows, host)?, losses_key(tenant, host).get::<u64>(rows)?) {
+        (Some(owner), Some(losses)) if owner.tenant != *tenant => {
+            Digest::of_parts(&[&seed.0, &losses.to_be_bytes()])
+        }
+        _ => seed,
+    };
+    Ok(ShardResponse::Domains(DomainResponse::Seed(seed)))
+}
+
+/// The one place where a name changes hands. An entry of store format 5 `leaves_traces` of no earlier owner.
 pub(crate) fn replace(
     rows: &mut impl RowsMut,
     host: &Host,
     next: Option<&Binding>,
+    leaves_traces: bool,
 ) -> Result<(), DiskError> {
     let earlier = owner(rows, host)?;
     if let Some(earlier) = &earlier {
         rows.delete(&listing_key(earlier, host).0)?;
     }
     if earlier.as_ref().map(|it| &it.tenant) != next.map(|it| &it.service.tenant) {
+        if let Some(ServiceId { tenant, .. }) = earlier.as_ref().filter(|_| leaves_traces) {
+            let losses = losses_key(tenant, host);
+            losses.put(rows, &(losses.get(rows)?.unwrap_or(0) + 1u64))?;
+            once::void_certificates(rows, Hash::of_host(host))?;
+        }
         earlier.iter().try_for_each(|_| certificates::released(rows, host))?;
         next.iter().try_for_each(|_| certificates::acquired(rows, host))?;
     }
@@ -210,10 +237,12 @@ impl DomainCommand {
         self,
         rows: &mut R,
         clock: &mut GroupClock,
+        terms: Option<&Terms>,
     ) -> Result<ShardResponse, DiskError> {
+        let leaves_traces = terms.is_some();
         let mut once =
             |rows: &mut R, (host, tenant), (author, token), change: &dyn Fn(&mut R) -> Changed| {
-                let (once, earlier) = (receipt(host, tenant, token), owner(rows, host)?);
+                let (once, earlier) = (receipt(host, tenant, token, terms), owner(rows, host)?);
                 // A receipt is stored, and so holds no `ShardResponse`.
                 let result = once.apply(rows, clock, change, Result::is_ok)?;
                 record(rows, clock, (host, earlier), (author, token))?;
@@ -230,17 +259,26 @@ impl DomainCommand {
             }
             DomainCommand::Open(service) => retirement::open(rows, service),
             DomainCommand::Bind { host, binding, is_proven, token, author } => {
+                if leaves_traces
+                    && owner(rows, host)?.as_ref() == Some(&binding.service)
+                    && let receipt = receipt(host, &binding.service.tenant, *token, terms)
+                    && let Some(refusal) = once::refuse_uncharged(rows, receipt)?
+                {
+                    return Ok(ShardResponse::Rejected(refusal));
+                }
                 let author = Author { token: *author, unix_ms: binding.created_unix_ms };
                 once(rows, (host, &binding.service.tenant), (author, *token), &|rows| {
-                    bind(rows, host, binding, *is_proven)
+                    bind(rows, host, binding, *is_proven, leaves_traces)
                 })
             }
             DomainCommand::Unbind { host, service, token, author } => {
                 once(rows, (host, &service.tenant), (*author, *token), &|rows| {
-                    unbind(rows, host, service)
+                    unbind(rows, host, service, leaves_traces)
                 })
             }
-            DomainCommand::Retire { retirement, shard } => retirement.advance(rows, *shard),
+            DomainCommand::Retire { retirement, shard } => {
+                retirement.advance(rows, *shard, leaves_traces)
+            }
             DomainCommand::Close(it) => it.close(rows).map(|()| ShardResponse::Nothing),
         }
     }
@@ -287,20 +325,31 @@ fn admit(
     Ok(own)
 }
 
-fn bind(rows: &mut impl RowsMut, host: &Host, next: &Binding, is_proven: bool) -> Changed {
+fn bind(
+    rows: &mut impl RowsMut,
+    host: &Host,
+    next: &Binding,
+    is_proven: bool,
+    leaves_traces: bool,
+) -> Changed {
     match Stop::settle(admit(rows, host, &next.service.tenant, is_proven))? {
         Err(problem) => Ok(Err(problem)),
         Ok(Some(own)) if own.service == next.service => {
             let renewed = Binding { since: own.since.max(next.since), ..own };
-            replace(rows, host, Some(&renewed)).map(|()| Ok(false))
+            replace(rows, host, Some(&renewed), leaves_traces).map(|()| Ok(false))
         }
-        _ => replace(rows, host, Some(next)).map(|()| Ok(true)),
+        _ => replace(rows, host, Some(next), leaves_traces).map(|()| Ok(true)),
     }
 }
 
-fn unbind(rows: &mut impl RowsMut, host: &Host, service: &ServiceId) -> Changed {
+fn unbind(
+    rows: &mut impl RowsMut,
+    host: &Host,
+    service: &ServiceId,
+    leaves_traces: bool,
+) -> Changed {
     if owner(rows, host)?.as_ref() != Some(service) {
         return Ok(Err(Code::NotFound.because(format_args!("{service} has no domain {host}"))));
     }
-    replace(rows, host, None).map(|()| Ok(false))
+    replace(rows, host, None, leaves_traces).map(|()| Ok(false))
 }

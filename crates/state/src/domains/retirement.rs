@@ -69,10 +69,11 @@ impl Retirement {
         &self,
         rows: &mut impl RowsMut,
         shard: Hash,
+        leaves_traces: bool,
     ) -> Result<ShardResponse, DiskError> {
         let mut old = bindings(rows, &self.service, None, DOMAINS_PER_ENTRY)?;
         old.retain(|(_, binding)| binding.since < self.generation);
-        old.iter().try_for_each(|(host, _)| replace(rows, host, None))?;
+        old.iter().try_for_each(|(host, _)| replace(rows, host, None, leaves_traces))?;
         let has_more = old.len() == DOMAINS_PER_ENTRY;
         Ok(ShardResponse::Domains(DomainResponse::Retired { shard, has_more }))
     }

@@ -20,12 +20,12 @@ use torpor_model::tenant::{Holdings, Quota, QuotaChanges, Quotas};
 use torpor_model::{Code, Name, Problem, Size};
 
 use super::Verdict;
-use crate::GroupTime;
 use crate::limit::ROOM_ADVICE;
 use crate::map::{Hash, RecoveryEpoch};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::rules::Rules;
 use crate::timing::{CONTROL_TIMEOUT, max_elapsed};
+use crate::{GroupTime, Terms};
 
 const MINUTE_US: u64 = 60_000_000;
 /// A leader of more accounts than this keeps no list of them.
@@ -40,9 +40,11 @@ pub struct QuotaAccount {
     pub charged: Holdings,
     /// On the group's clock: when the deploys so far will have been paid for at the quota's rate.
     paid_at_us: u64,
-    /// The last two are stored only up to the last that is not the default, as build 5cd6a74 had neither.
+    /// The last three are stored only up to the last that is not the default, as earlier versions lacked them.
     since: SinceCensus,
     currency: Currency,
+    /// How often the quota on storage was lifted.
+    liftings: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +98,8 @@ pub struct Census {
 pub struct CensusBasis {
     recovery_epoch: RecoveryEpoch,
     /// Without a quota on storage, `charged` does not show what a census has missed of it.
-    follows_storage: bool,
+    /// So this is zero without one, and otherwise rises with each lifting.
+    storage_quota: u64,
 }
 
 impl QuotaAccount {
@@ -105,7 +108,8 @@ impl QuotaAccount {
         let rest = &mut &stored[..];
         let (quotas, held, charged, paid_at_us) = rows::take_or_default(rest)?;
         let (since, currency) = (rows::take_or_default(rest)?, rows::take_or_default(rest)?);
-        Ok(QuotaAccount { quotas, held, charged, paid_at_us, since, currency })
+        let liftings = rows::take_or_default(rest)?;
+        Ok(QuotaAccount { quotas, held, charged, paid_at_us, since, currency, liftings })
     }
 
     /// The hashes of all tenants that have one. None if they are too many.
@@ -129,7 +133,10 @@ impl QuotaAccount {
         let released = (&account.quotas, account.held, account.charged, account.paid_at_us);
         match account.since == SinceCensus::default() {
             _ if account == before => {}
-            _ if account.currency != Currency::default() => key.put(rows, &account)?,
+            _ if account.liftings > 0 => key.put(rows, &account)?,
+            _ if account.currency != Currency::default() => {
+                key.put(rows, &(released, account.since, account.currency))?
+            }
             true => key.put(rows, &released)?,
             false => key.put(rows, &(released, account.since))?,
         }
@@ -163,8 +170,8 @@ impl QuotaAccount {
     }
 
     pub fn census_basis(&self) -> CensusBasis {
-        let follows_storage = self.quota(Quota::StorageBytes).is_some();
-        CensusBasis { recovery_epoch: self.currency.recovery_epoch, follows_storage }
+        let storage_quota = self.quota(Quota::StorageBytes).map_or(0, |_| 1 + self.liftings);
+        CensusBasis { recovery_epoch: self.currency.recovery_epoch, storage_quota }
     }
 
     /// Whether only a census can show that storage is not full.
@@ -197,7 +204,12 @@ impl QuotaAccount {
     }
 
     /// Returns whether any quota changed.
-    pub(super) fn change_quotas(&mut self, changes: &QuotaChanges, rules: Rules) -> bool {
+    pub(super) fn change_quotas(
+        &mut self,
+        changes: &QuotaChanges,
+        rules: Rules,
+        terms: Option<&Terms>,
+    ) -> bool {
         let before = self.quotas.clone();
         for (quota, limit) in changes {
             match limit {
@@ -209,6 +221,15 @@ impl QuotaAccount {
             // Without a quota on storage, the estimate has not followed it.
             let is_kept = rules == Rules::Current && before.contains_key(&Quota::StorageBytes);
             (self.held, self.paid_at_us) = (self.held.filter(|_| is_kept), 0);
+            match (is_kept, self.quota(Quota::StorageBytes)) {
+                _ if terms.is_none() => {}
+                (true, None) => self.liftings += 1,
+                // Until a census can end, calls go by what is reported from now on.
+                (false, Some(_)) => {
+                    (self.held, self.since.doubted_bytes) = (Some(Holdings::default()), 0);
+                }
+                _ => {}
+            }
             self.currency.is_outdated = self.held.is_some();
         }
         self.quotas != before
@@ -314,6 +335,11 @@ impl QuotaAccount {
             let detail = format_args!("{tenant} has used its quota of {rate} deploys a minute");
             Code::QuotaExceeded.because(detail)
         })
+    }
+
+    pub(super) fn refund_deploy(&mut self) {
+        let price = self.quota(Quota::DeploysPerMinute).and_then(|it| MINUTE_US.checked_div(it));
+        self.paid_at_us = self.paid_at_us.saturating_sub(price.unwrap_or(0));
     }
 
     /// What does not grow is never in excess, so a tenant over a lowered quota can still work.

@@ -1,7 +1,7 @@
 //! The row that an erasure leaves for a tenant's name, by which the shard refuses all that comes late.
 //!
-//! A [`Standing`] has the same number. But only an entry of store format 6 writes this row, and no other command acts on
-//! the ownership without it. So each of those applies as it always did until then, and needs no new form.
+//! A [`Standing`] has the same number. But only an entry of store format 6 writes this row, and no earlier entry acts on
+//! the ownership without it. So each of those applies as it always did.
 
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Generation, Name};

@@ -11,7 +11,7 @@ use torpor_model::{Code, Generation, Name};
 use super::{Standing, erased};
 use crate::audit::StoredEntry;
 use crate::map::Hash;
-use crate::once::{self, Trace};
+use crate::once::Trace;
 use crate::rows::{DiskError, Key, Row, RowsMut, Space};
 use crate::{CallRecord, GroupClock, ShardResponse, catalog, change, domains, expiry, home};
 
@@ -231,10 +231,7 @@ impl Walk<'_> {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
             (Some(Space::DomainListing), _) => {
                 let host = crate::rows::decode(&row.value)?;
-                if self.leaves_traces {
-                    once::void_certificates(rows, Hash::of_host(&host))?;
-                }
-                return domains::replace(rows, &host, None);
+                return domains::replace(rows, &host, None, self.leaves_traces);
             }
             (Some(Space::Generation), Some(inverted)) => {
                 self.floor = self.floor.max(Generation(!u64::from_be_bytes(*inverted)));

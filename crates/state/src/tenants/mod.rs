@@ -31,7 +31,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::once::{Once, used_by_earlier_owner};
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
-use super::{ShardResponse, Token, audit};
+use super::{ShardResponse, Terms, Token, audit};
 use crate::map::{Hash, NodeId, RecoveryEpoch};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +99,8 @@ pub enum TenantAction {
         oldest: Generation,
         growth: Growth,
     },
+    /// As `Release`, for a deploy that was charged and then not made.
+    Refund(Token),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -187,12 +189,13 @@ impl TenantCommand {
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         rules: Rules,
+        terms: Option<&Terms>,
     ) -> Result<ShardResponse, DiskError> {
         let now = clock.now;
         let mut is_first = false;
         let act = |rows: &mut _| {
             is_first = true;
-            self.act(rows, now, rules)
+            self.act(rows, now, rules, terms)
         };
         let was_done = |verdict: &_| matches!(verdict, Verdict::Done { .. });
         // Here the name is its last owner's until it is free, though this shard may be erased.
@@ -201,6 +204,7 @@ impl TenantCommand {
             hash: self.hash(),
             token: self.token,
             tenant: (!is_deleting).then_some(&self.tenant),
+            terms,
         };
         let verdict = once.apply(rows, clock, act, was_done)?.unwrap_or_else(Verdict::Rejected);
         if let TenantAction::Reserve(charge, reservation) = self.action.without_basis()
@@ -241,6 +245,7 @@ impl TenantCommand {
         rows: &mut impl RowsMut,
         now: GroupTime,
         rules: Rules,
+        terms: Option<&Terms>,
     ) -> Result<Verdict, DiskError> {
         let tenant = &self.tenant;
         if let TenantAction::Counted(basis, _) = &self.action
@@ -271,7 +276,9 @@ impl TenantCommand {
             }
             TenantAction::EarlyReport(..) => unreachable!("it was updated"),
             TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
-            TenantAction::Put { quotas, unix_ms } => put(rows, tenant, quotas, (*unix_ms, rules)),
+            TenantAction::Put { quotas, unix_ms } => {
+                put(rows, tenant, quotas, (*unix_ms, rules), terms)
+            }
             TenantAction::AddToken { token, label, unix_ms } => tokens::add(
                 rows,
                 tenant,
@@ -302,6 +309,10 @@ impl TenantCommand {
             TenantAction::Enter(recovery_epoch) => {
                 QuotaAccount::edit(rows, tenant, |account| account.enter(*recovery_epoch))?;
                 Ok(Verdict::Done { created: false })
+            }
+            TenantAction::Refund(id) => {
+                QuotaAccount::edit(rows, tenant, QuotaAccount::refund_deploy)?;
+                reservations::release(rows, tenant, *id).map(|()| done)
             }
             TenantAction::Release(id) => {
                 reservations::release(rows, tenant, *id).map(|()| Verdict::Done { created: false })
@@ -336,12 +347,13 @@ fn put(
     tenant: &Name,
     changes: &QuotaChanges,
     dated: (u64, Rules),
+    terms: Option<&Terms>,
 ) -> Result<Verdict, DiskError> {
     let created = roster::create(rows, tenant)?;
     if created {
         audit::record_tenant(rows, tenant, dated, AuditAction::CreateTenant, String::new())?;
     }
-    if QuotaAccount::edit(rows, tenant, |account| account.change_quotas(changes, dated.1))? {
+    if QuotaAccount::edit(rows, tenant, |account| account.change_quotas(changes, dated.1, terms))? {
         let settings = changes.iter().map(|(quota, limit)| {
             format!("{}={}", quota.as_str(), limit.map_or("none".into(), |it| it.to_string()))
         });

@@ -25,7 +25,7 @@ pub struct TokenTerms {
     pub lasts: Option<Duration>,
 }
 
-/// The token, unless it is void. Whoever asks must check its expiry, as a shard has no wall clock.
+/// The token, unless it is void. The leader checks its expiry, as rows have no wall clock.
 pub fn find(
     rows: &impl Rows,
     tenant: &Name,
@@ -60,7 +60,7 @@ pub(super) fn add(
     (label, terms): (&str, &TokenTerms),
     dated @ (unix_ms, _): (u64, Rules),
 ) -> Result<Verdict, DiskError> {
-    super::put(rows, tenant, &Default::default(), dated)?;
+    super::put(rows, tenant, &Default::default(), dated, None)?;
     let lasts_ms = terms.lasts.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
     let expires_unix_ms = lasts_ms.map(|it| unix_ms.saturating_add(it));
     let (key, made) = (token_key(tenant, token), (label, Some(unix_ms)));

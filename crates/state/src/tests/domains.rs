@@ -2,6 +2,7 @@
 
 use torpor_model::tenant::AuditAction;
 
+use super::lifecycle::rejection;
 use super::*;
 
 fn host(number: usize) -> Host {
@@ -39,7 +40,7 @@ impl Group {
     /// Whether its tenant has room for it.
     fn takes(&mut self, command: &Command, limit: Limit) -> bool {
         self.index += 1;
-        let data = limit.entry(self.time, command);
+        let data = encode_with(self.time, command, None, Some(limit));
         let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
         let found = apply(self, &entry, Default::default()).unwrap().found;
         matches!(found, ShardResponse::Stored { .. })
@@ -113,7 +114,7 @@ fn a_deleted_service_comes_back_only_once_it_has_lost_every_domain() {
 
     let since = Generation(group.change(deploy("a", 100)).unwrap());
     let binding = Binding { service: id.clone(), since, created_unix_ms: 0 };
-    crate::domains::replace(&mut group, &host(0), Some(&binding)).unwrap();
+    crate::domains::replace(&mut group, &host(0), Some(&binding), true).unwrap();
     group.run(Command::Domain(retire.into()));
     assert_eq!([0, 1].map(|number| group.owner(number)), [Some(id), None]);
 }
@@ -132,5 +133,73 @@ fn a_split_keeps_each_domain_with_its_listing() {
         assert_eq!(Vec::from_iter((0..50).filter(|it| successor.owner(*it).is_some())), own);
         assert_eq!(successor.listed(&service("s")), own.len());
         assert_eq!(successor.deeds(&service("s")).len(), own.len());
+    }
+}
+
+fn renewal(key: usize) -> Command {
+    let name = torpor_model::certificate::CertificateName::exact(host(0));
+    let (edit, author) = (certificates::Edit::Renew, Default::default());
+    let renew = CertificateChange::Edit { name, by: None, edit, author };
+    Command::Certificates(renew.into(), Token::of_client(&"key".parse().unwrap(), &key))
+}
+
+#[test]
+fn a_name_keeps_only_so_many_receipts_that_cost_nothing_and_can_still_change_hands() {
+    let mut group = Group::default();
+    group.bind(0, &service("s"), true).unwrap();
+    let done = (0..2100).filter(|key| rejection(group.run(renewal(*key))).is_none()).count();
+    assert_eq!(done, 2000);
+    let mut bind = |name| {
+        let binding = Binding { service: service(name), since: Generation(1), created_unix_ms: 0 };
+        let token = Token::of_client(&"key".parse().unwrap(), &name);
+        let bind =
+            DomainCommand::Bind { host: host(0), binding, is_proven: true, token, author: None };
+        rejection(group.run(Command::Domain(bind.into())))
+    };
+    assert_eq!([bind("s"), bind("other")], [Some(Code::QuotaExceeded), None]);
+}
+
+#[test]
+fn not_even_the_operator_changes_a_suspended_tenants_certificate() {
+    let (mut group, state) = (Group::default(), torpor_model::tenant::TenantState::Suspended);
+    group.bind(0, &service("s"), true).unwrap();
+    group.run(Command::Standing(
+        service("s").tenant,
+        Standing { number: 1, state, ..Standing::default() },
+    ));
+    assert_eq!(rejection(group.run(renewal(0))), Some(Code::TenantSuspended));
+}
+
+#[test]
+fn orders_that_never_began_hold_no_later_one_back() {
+    let mut group = Group::default();
+    let claim = |group: &mut Group, unix_ms| {
+        let token = Token { incarnation: Incarnation(2), number: group.index };
+        let claim = CertificateChange::Claim { shard: Hash(0), unix_ms };
+        let found = group.run(Command::Certificates(claim.into(), token));
+        matches!(found, ShardResponse::Certificates(it) if matches!(*it, CertificateReply::Claimed(_)))
+    };
+    (0..30).for_each(|number| _ = group.bind(number, &service("s"), true));
+    assert_eq!((0..30).filter(|_| claim(&mut group, 1000)).count(), 10);
+    let retirement = Retirement { service: service("s"), generation: Generation(2) };
+    group.run(Command::Domain(DomainCommand::Retire { retirement, shard: Hash(0) }.into()));
+    group.bind(99, &service("other"), true).unwrap();
+    assert_eq!([2000, 60_000, 62_000].map(|ms| claim(&mut group, ms)), [false, false, true]);
+}
+
+#[test]
+fn each_return_to_a_name_that_another_tenant_has_takes_a_new_proof() {
+    let (mut group, rival) = (Group::default(), ServiceId::from_host("s.rival.d", "d").unwrap());
+    let seed = |group: &Group| {
+        format!(
+            "{:?}",
+            crate::domains::challenge(group, &service("s").tenant, &host(0), Digest::of(b""))
+        )
+    };
+    let mut seeds = BTreeSet::from([seed(&group)]);
+    for _ in 0..2 {
+        group.bind(0, &service("s"), true).unwrap();
+        group.bind(0, &rival, true).unwrap();
+        assert!(seeds.insert(seed(&group)));
     }
 }

@@ -136,3 +136,21 @@ fn a_prune_is_not_done_while_old_listings_are_left() {
     };
     assert_eq!([9001, 9002].map(prune), [(false, "a".into()), (true, String::new())]);
 }
+
+#[test]
+fn a_prune_goes_on_past_any_number_of_named_uploads_and_no_repeat_ends_it_early() {
+    let (mut group, names) =
+        (Group::default(), Vec::from_iter((0..17_000).map(|it| it.to_string())));
+    let parts = Vec::from_iter(names.iter().map(String::as_str));
+    group.upload_parts(&parts);
+    group.publish("site", &parts[..16_500]);
+    let token = Token::of_client(&"key".parse().unwrap(), &());
+    let prune = Command::Prune(AnonymousPrune(service("s"), 1, token).into());
+    group.run(prune.clone());
+    let ShardResponse::Collected { next: Some(row), .. } = group.run(prune.clone()) else {
+        panic!("the repeat has ended it")
+    };
+    let last = group.attempt(prune.clone(), 0, Premise::PrunedTo(row)).found;
+    assert_eq!([last, group.run(prune)], [const { ShardResponse::Stored { created: false } }; 2]);
+    assert_eq!(group.rows.keys().filter_map(|key| code_named_by(key)).count(), 16_501);
+}

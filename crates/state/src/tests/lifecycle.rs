@@ -208,7 +208,7 @@ impl Group {
     }
 }
 
-fn put(name: &str, generation: Generation, token: Token) -> Command {
+pub(super) fn put(name: &str, generation: Generation, token: Token) -> Command {
     let call = KeyValueCall {
         store: "default".into(),
         op: KeyValueOp::Set(vec![("k".into(), "v".into())]),
@@ -217,14 +217,13 @@ fn put(name: &str, generation: Generation, token: Token) -> Command {
     Command::KeyValue(KeyValueCommand { access, token, quota_bytes: 999, claim: None })
 }
 
-fn rejection(found: ShardResponse) -> Option<Code> {
+pub(super) fn rejection(found: ShardResponse) -> Option<Code> {
     if let ShardResponse::Rejected(problem) = found { Some(problem.code) } else { None }
 }
 
 #[test]
 fn a_receipt_is_replayed_only_to_the_owner_that_it_was_made_for() {
     let mut group = Group::default();
-    // So this owner's receipts are as version 0.4 wrote them.
     group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
     assert_eq!([(); 2].map(|()| group.send_keyed_requests()), [[None; 5]; 2]);
     assert_eq!(group.history().len(), 2);
@@ -308,8 +307,16 @@ fn a_domains_receipts_outlast_the_deletion_of_another_tenant_that_took_it() {
 #[test]
 fn a_deletion_before_the_format_is_confirmed_ends_the_tenants_receipts() {
     let mut group = with_keyed_requests();
+    group.is_unconfirmed = true;
     group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    let binding = Binding { service: service("s"), since: Generation(2), created_unix_ms: 0 };
+    let (host, token) =
+        ("a.example".parse().unwrap(), Token { incarnation: Incarnation(1), number: 1 });
+    group.run(Command::Domain(
+        DomainCommand::Bind { host, binding, is_proven: true, token, author: None }.into(),
+    ));
     let answers = group.send_keyed_requests();
+    assert_eq!(answers[1..], [Some(Code::KeyReused); 4]);
     torpor_check::expect_failure(
         "that erasure may leave nothing that version 0.4 would not",
         || {
@@ -329,7 +336,5 @@ fn a_deletion_ends_the_receipts_of_a_certificate_whose_domain_was_removed_before
     ));
     group.pass_name_on(1, format::FORMAT);
     let [.., certificate] = group.send_keyed_requests();
-    torpor_check::expect_failure("nothing ties the host name to the tenant any more", || {
-        assert_eq!(certificate, Some(Code::KeyReused));
-    });
+    assert_eq!(certificate, Some(Code::KeyReused));
 }

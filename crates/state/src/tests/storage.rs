@@ -11,7 +11,7 @@ impl Group {
 
     fn run_within(&mut self, command: Command, bytes: u64) -> ShardResponse {
         self.index += 1;
-        let data = Limit::Disks(bytes).entry(self.time, &command);
+        let data = encode_with(self.time, &command, None, Some(Limit::Disks(bytes)));
         let entry = LogEntry { position: LogPosition { term: 1, index: self.index }, data };
         apply(self, &entry, Default::default()).unwrap().found
     }

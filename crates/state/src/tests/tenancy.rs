@@ -350,9 +350,7 @@ fn a_count_during_which_the_quota_on_storage_was_lifted_is_not_taken() {
     group.act(put(Some(1000)));
     let charge = Charge { census: Some(Census::default()), ..Charge::default() };
     let found = group.act(TenantAction::Counted(earlier, TenantAction::Charge(charge).into()));
-    torpor_check::expect_failure("its basis is the same", || {
-        assert_eq!(found, ShardResponse::Nothing)
-    });
+    assert_eq!(found, ShardResponse::Nothing);
 }
 
 #[test]

@@ -15,16 +15,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use torpor_model::tenant::{Holdings, Quota};
+use torpor_model::tenant::{Holdings, Quota, Quotas};
 use torpor_model::{Code, Name, Problem};
 use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::{
-    Census, CensusBasis, ChangeCommand, Charge, Limit, Query, QuotaAccount, Reservation,
+    Census, CensusBasis, ChangeCommand, Charge, Limit, Premise, Query, QuotaAccount, Reservation,
     ShardResponse, TenantAction, TenantQuery, Token, UploadQuery,
 };
 
 use super::gathering::count;
-use super::{Ending, Heard, Step};
+use super::{Admitted, Ending, Heard, Step};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::control::{ControlReply, ControlRequest};
 use crate::io::Io;
@@ -46,6 +46,7 @@ pub(super) struct Admission {
     id: Token,
     shards: u64,
     limits_holdings: bool,
+    quotas: Quotas,
     pauses: u32,
 }
 
@@ -68,7 +69,7 @@ enum Stage {
 
 impl Admission {
     pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
-        let (charge, census, basis, limits_holdings, pauses) = Default::default();
+        let (charge, census, basis, limits_holdings, quotas, pauses) = Default::default();
         let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
         let mut admission = Admission {
             tenant,
@@ -80,6 +81,7 @@ impl Admission {
             id,
             shards,
             limits_holdings,
+            quotas,
             pauses,
         };
         let step =
@@ -158,7 +160,7 @@ impl Admission {
     }
 
     fn open(&mut self, account: &QuotaAccount) -> Step {
-        self.limits_holdings = account.limits_holdings();
+        (self.limits_holdings, self.quotas) = (account.limits_holdings(), account.quotas.clone());
         match &self.subject {
             Some(Subject::Change(change)) if account.quotas.keys().any(|it| it.is_ceiling()) => {
                 let growth =
@@ -204,11 +206,22 @@ impl Admission {
     }
 
     fn end(&mut self) -> Step {
-        let reserved = self.reservation().map(|it| (self.tenant.clone(), it.id));
+        let Holdings { services, storage_bytes } = self.charge.growth;
+        let has_reserved = self.reservation().is_some();
+        let admitted = |added: u64| Admitted {
+            tenant: self.tenant.clone(),
+            id: self.id,
+            has_reserved,
+            has_paid: self.charge.is_deploy && self.quotas.contains_key(&Quota::DeploysPerMinute),
+            premise: match self.quotas.is_empty() {
+                true => Premise::None,
+                false => Premise::Admitted { quotas: self.quotas.clone(), may_add: added > 0 },
+            },
+        };
         Step::End(Ok(match self.subject.take() {
             None => Ending::Own,
-            Some(Subject::Change(change)) => Ending::Change(change, reserved),
-            Some(Subject::Upload(request, _)) => Ending::Upload(request, reserved),
+            Some(Subject::Change(change)) => Ending::Change(change, admitted(services)),
+            Some(Subject::Upload(request, _)) => Ending::Upload(request, admitted(storage_bytes)),
             Some(Subject::Room(upload)) => {
                 self.stage = Stage::Disks;
                 return ask_about(UploadQuery { limit: Some(Limit::Disks(u64::MAX)), ..upload });

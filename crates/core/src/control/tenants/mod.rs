@@ -13,7 +13,7 @@ use torpor_model::{CallKey, Instant, Name, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    ChangeCommand, Command, MissingStandings, Query, ShardResponse, Survey, TenantAction,
+    ChangeCommand, Command, MissingStandings, Premise, Query, ShardResponse, Survey, TenantAction,
     TenantCommand, TenantQuery, Token,
 };
 
@@ -25,7 +25,7 @@ use self::refresh::Refresh;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
 use super::{ControlReply, ControlRequest, unanswered};
-use crate::config::{CONTROL_TIMEOUT, max_elapsed};
+use crate::config::{CONTROL_TIMEOUT, LEASE, max_elapsed};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::shard::rpc::RpcCaller;
@@ -56,7 +56,8 @@ enum Work {
     Admission(Admission),
     Order(Order),
     Refresh(Refresh),
-    Releasing,
+    /// With the rejection that a client gets afterwards.
+    Releasing(Option<Problem>),
     /// Quotas have changed, and nodes may still refuse by the old ones.
     Outlasting {
         created: bool,
@@ -84,14 +85,29 @@ enum Heard {
 pub(super) enum Ending {
     Reply(Box<ControlReply>),
     /// The tenant's quotas allow this change, or this upload.
-    Change(Box<(ControlRequest, ChangeCommand)>, Option<Reserved>),
-    Upload(Box<ControlRequest>, Option<Reserved>),
+    Change(Box<(ControlRequest, ChangeCommand)>, Admitted),
+    Upload(Box<ControlRequest>, Admitted),
     /// No client waits for it.
     Own,
 }
 
-/// Names a reservation in a tenant's account.
-pub(super) type Reserved = (Name, Token);
+/// What a request has taken from its tenant's account.
+pub(super) struct Admitted {
+    tenant: Name,
+    /// Names its reservation.
+    id: Token,
+    has_reserved: bool,
+    /// For a deploy.
+    pub has_paid: bool,
+    premise: Premise,
+}
+
+impl Admitted {
+    pub fn with_premise(&self, op: Op) -> Op {
+        let Op::Command(command, guard) = op else { unreachable!("no query is admitted") };
+        Op::Command(command, Guard::Given((self.premise.clone(), guard).into()))
+    }
+}
 
 /// How a task for a client ended, and until when that client's request may go on.
 pub(super) type Ended = (RequestId, Result<Ending, Problem>, Instant);
@@ -146,13 +162,25 @@ impl Tasks {
         }
     }
 
-    pub fn release(&mut self, (tenant, id): Reserved, io: &mut Io) {
-        let step = Step::Act(tenant, TenantAction::Release(id), None);
-        self.begin(RequestId(OWN_BIT | io.number()), Work::Releasing, step, io);
+    pub fn release(&mut self, admitted: Admitted, was_made: bool, io: &mut Io) {
+        let action = match admitted {
+            Admitted { has_paid: true, id, .. } if !was_made => TenantAction::Refund(id),
+            Admitted { has_reserved: true, id, .. } => TenantAction::Release(id),
+            _ => return,
+        };
+        let step = Step::Act(admitted.tenant, action, None);
+        self.begin(RequestId(OWN_BIT | io.number()), Work::Releasing(None), step, io);
+    }
+
+    /// The same for a deploy that its shard has rejected. Its client hears of that once it can deploy again.
+    pub fn refund(&mut self, id: RequestId, admitted: Admitted, rejection: Problem, io: &mut Io) {
+        let step = Step::Act(admitted.tenant, TenantAction::Refund(admitted.id), None);
+        self.begin(id, Work::Releasing(Some(rejection)), step, io);
     }
 
     fn begin(&mut self, id: RequestId, work: Work, step: Step, io: &mut Io) {
-        let expires = io.now + CONTROL_TIMEOUT;
+        let delays_answer = matches!(work, Work::Releasing(Some(_)));
+        let expires = io.now + if delays_answer { LEASE } else { CONTROL_TIMEOUT };
         let task = Task { work, expires, rpcs: Vec::new(), gathering: None, quotas: Vec::new() };
         assert!(self.take(id, task, step, io).is_none(), "an errand begins with an ask");
     }
@@ -220,6 +248,9 @@ impl Tasks {
         };
         let mut task = self.open.remove(id).expect("just found");
         let step = match (heard, &mut task.work) {
+            (_, Work::Releasing(rejection)) => {
+                Step::End(rejection.take().map_or(Ok(Ending::Own), Err))
+            }
             (Heard::ShardResponse(ShardResponse::Rejected(problem)), _) => Step::End(Err(problem)),
             (Heard::ShardResponse(ShardResponse::Stored { created }), work)
                 if task.quotas.iter().any(|quota| may_be_cached(*quota, created))
@@ -233,7 +264,6 @@ impl Tasks {
             (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
             (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
             (heard, Work::Refresh(refresh)) => refresh.hear(heard),
-            (_, Work::Releasing) => Step::End(Ok(Ending::Own)),
             (heard, Work::Serving(serving)) => serving.hear(heard, io.recovery_epoch),
             (heard, Work::Admission(admission)) => admission.hear(heard, io.recovery_epoch),
         };
@@ -267,7 +297,10 @@ impl Tasks {
                 Work::Refresh(refresh) => {
                     refresh.go_on_without(&silent, task.gathering.take(), &io.config.map)
                 }
-                Work::Order(_) | Work::Releasing => Step::End(Ok(Ending::Own)),
+                Work::Releasing(rejection) => {
+                    Step::End(rejection.take().map_or(Ok(Ending::Own), Err))
+                }
+                Work::Order(_) => Step::End(Ok(Ending::Own)),
             };
             if let Some(ended) = self.take(id, task, step, io) {
                 return Some(ended);

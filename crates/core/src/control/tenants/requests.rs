@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use torpor_model::api::Page;
 use torpor_model::tenant::{
-    AuditEntry, Holdings, ServiceUsage, TenantState, TenantStatus, TenantSummary, TokenId,
-    TokenSummary,
+    AuditEntry, Holdings, ServiceUsage, TenantStanding, TenantState, TenantStatus, TenantSummary,
+    TokenId, TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
 use torpor_state::map::RecoveryEpoch;
@@ -44,6 +44,10 @@ pub enum TenantRequest {
     Status {
         tenant: Name,
     },
+    /// It counts nothing, unless the tenant's own shard has never heard of it.
+    Standing {
+        tenant: Name,
+    },
     Tokens {
         tenant: Name,
         after: Option<TokenId>,
@@ -68,6 +72,7 @@ pub enum TenantRequest {
 pub enum TenantReply {
     Tenants(Page<TenantSummary>),
     Status(TenantStatus),
+    Standing(TenantStanding),
     Tokens(Page<TokenSummary>),
     Usage(Page<ServiceUsage>),
     Audit(Page<AuditEntry>),
@@ -91,7 +96,9 @@ impl Serving {
             }
             TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
             // A count needs every shard, so it is made only if the tenant's own has never heard of it.
-            TenantRequest::Order { tenant, .. } => Step::of_tenant(&tenant, TenantQuery::Status),
+            TenantRequest::Order { tenant, .. } | TenantRequest::Standing { tenant } => {
+                Step::of_tenant(&tenant, TenantQuery::Status)
+            }
             TenantRequest::Tokens { tenant, after, limit } => {
                 Step::of_tenant(&tenant, TenantQuery::Tokens { after, limit: limit + 1 })
             }
@@ -131,14 +138,22 @@ impl Serving {
                 return Step::End(Ok(Ending::Reply(ControlReply::Stored { created }.into())));
             }
             (
-                TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
+                TenantRequest::Status { tenant }
+                | TenantRequest::Standing { tenant }
+                | TenantRequest::Order { tenant, .. },
                 Heard::Gathered(services),
             ) => {
                 let more = services.count_into(tenant, self.counted.get_or_insert_default());
-                return more.unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
+                let is_enough = !matches!(self.request, TenantRequest::Status { .. })
+                    && self.counted != Some(Holdings::default());
+                return more
+                    .filter(|_| !is_enough)
+                    .unwrap_or_else(|| Step::of_tenant(tenant, TenantQuery::Status));
             }
             (
-                TenantRequest::Status { tenant } | TenantRequest::Order { tenant, .. },
+                TenantRequest::Status { tenant }
+                | TenantRequest::Standing { tenant }
+                | TenantRequest::Order { tenant, .. },
                 Heard::ShardResponse(ShardResponse::Tenant { created, lifecycle, quotas, usage }),
             ) => {
                 let (tenant, holdings) = (tenant.clone(), self.counted.unwrap_or_default());
@@ -159,14 +174,19 @@ impl Serving {
                     );
                 }
                 let (ownership, state) = (lifecycle.standing.ownership().number, lifecycle.state());
-                TenantReply::Status(TenantStatus {
-                    tenant,
-                    ownership,
-                    state,
-                    quotas,
-                    holdings,
-                    usage,
-                })
+                match self.request {
+                    TenantRequest::Standing { .. } => {
+                        TenantReply::Standing(TenantStanding { ownership, state })
+                    }
+                    _ => TenantReply::Status(TenantStatus {
+                        tenant,
+                        ownership,
+                        state,
+                        quotas,
+                        holdings,
+                        usage,
+                    }),
+                }
             }
             (TenantRequest::Tenants { limit, .. }, Heard::Gathered(all)) => tenants(all, *limit),
             (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => audit(all, *limit),

@@ -3,7 +3,7 @@
 use torpor_fair::{Turn, may_take};
 use torpor_model::{Code, Instant};
 use torpor_state::planted::Bug;
-use torpor_state::{CodeCommand, Command, Query, ShardResponse};
+use torpor_state::{CodeCommand, Command, Premise, Query, ShardResponse, Terms, Token};
 
 use super::requests::{Rejection, Requester, accessor, write_fence};
 use super::{Leader, Purpose, turns};
@@ -11,7 +11,7 @@ use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
 use crate::schedule::Undated;
 use crate::telemetry::note::Note;
-use crate::wire::{Op, Rpc};
+use crate::wire::{Guard, Op, Rpc};
 
 impl Leader {
     /// Takes the RPCs whose wait is over.
@@ -128,6 +128,10 @@ impl Leader {
     /// Reads or proposes for an open request.
     pub(super) fn carry_out(&mut self, requester: Requester, op: Op, io: &mut Io) {
         let turn = turns::weigh(&op).map(|(tenant, weight)| (tenant.clone(), weight));
+        let (premise, op) = match op {
+            Op::Command(command, Guard::Given(given)) => (given.0, Op::Command(command, given.1)),
+            op => (Premise::None, op),
+        };
         match op {
             // The call of a write that is still in the log may have failed, and nothing may follow that.
             Op::Query(query @ Query::KeyValue { .. })
@@ -148,7 +152,12 @@ impl Leader {
                     }
                     let limit = self.storage.admit(&command, io);
                     let command = command.lowered_to(io.store_format());
-                    self.propose_within(&command, limit, Purpose::Request(requester), io);
+                    let attempt =
+                        Token { incarnation: requester.incarnation, number: requester.rpc.0 };
+                    let terms = command
+                        .takes_terms(io.store_format())
+                        .then_some(Terms { attempt, premise });
+                    self.propose_within(&command, (terms, limit), Purpose::Request(requester), io);
                 }
                 Err(problem) => self.answer(requester, ShardResponse::Rejected(problem), io),
             },

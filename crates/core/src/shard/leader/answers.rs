@@ -1,6 +1,7 @@
 //! What a leader makes of the result of an RPC, and when it may answer.
 
-use torpor_model::{Code, OutcomeKind};
+use torpor_model::tenant::TokenSummary;
+use torpor_model::{Code, OutcomeKind, Problem};
 use torpor_state::planted::Bug;
 use torpor_state::{CallRecord, Command, Finish, ShardResponse};
 
@@ -9,6 +10,7 @@ use super::requests::{Rejection, Requester, Subject};
 use super::{Leader, Purpose};
 use crate::config::{CONTROL_TIMEOUT, max_elapsed};
 use crate::io::Io;
+use crate::schedule::WallTime;
 use crate::shard::lease::Claim;
 use crate::telemetry::note::Note;
 use crate::wire::RpcMessage;
@@ -28,7 +30,26 @@ impl Leader {
         if let ShardResponse::Time(time) = found {
             self.clock.show(time, io.now);
         }
+        let found = match found {
+            ShardResponse::Token(token) => match self.check_expiry(&token, io) {
+                Ok(()) => ShardResponse::Token(token),
+                Err(problem) => ShardResponse::Rejected(problem),
+            },
+            found => found,
+        };
         self.found_at(u64::MAX, requester, found, io);
+    }
+
+    /// A token is good while a quorum of the group's clocks is before its end.
+    fn check_expiry(&self, token: &TokenSummary, io: &Io) -> Result<(), Problem> {
+        let Some(end_ms) = token.expires_unix_ms else { return Ok(()) };
+        match WallTime::of(self.group, io) {
+            Some(time) if time.latest_ms < end_ms => Ok(()),
+            Some(_) => Err(Code::Unauthorized.because("the token has expired")),
+            None => {
+                Err(Code::ShardUnavailable.because("the token's shard cannot tell the time yet"))
+            }
+        }
     }
 
     /// Takes a result that shows no entry after `index`.

@@ -338,13 +338,13 @@ impl Leader {
     }
 
     fn propose(&mut self, command: &Command, purpose: Purpose, io: &Io) {
-        self.propose_within(command, None, purpose, io);
+        self.propose_within(command, (None, None), purpose, io);
     }
 
     fn propose_within(
         &mut self,
         command: &Command,
-        limit: Option<Limit>,
+        (terms, limit): (Option<state::Terms>, Option<Limit>),
         purpose: Purpose,
         io: &Io,
     ) {
@@ -357,10 +357,7 @@ impl Leader {
                 | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. })
         );
         let time = self.clock.stamp(io.now);
-        let data = match limit {
-            Some(limit) => limit.entry(time, command),
-            None => state::encode(time, command),
-        };
+        let data = state::encode_with(time, command, terms, limit);
         self.unproposed.push((data, purpose));
     }
 

@@ -73,10 +73,11 @@ impl ControlEdge {
                 let mut bound = ask(bind(matches!(bearer, Some(Bearer::Operator { .. })))).await;
                 if bound.as_ref().is_err_and(|it| it.code == Code::DomainUnproven) {
                     let (tenant, seed) = (service.tenant.clone(), random_seed());
-                    let seed = ask(DomainRequest::Seed { tenant, seed }).await?;
-                    let ControlReply::Seed(seed) = seed else {
-                        unreachable!("{seed:?} is no seed")
-                    };
+                    let seed =
+                        seed_in(ask(DomainRequest::Seed { tenant: tenant.clone(), seed }).await?);
+                    let seed = seed_in(
+                        ask(DomainRequest::Challenge { tenant, host: host.clone(), seed }).await?,
+                    );
                     self.proofs.check(&service.tenant, &Proof::new(seed, &host)).await?;
                     bound = ask(bind(true)).await;
                 }
@@ -106,6 +107,11 @@ impl ControlEdge {
         }
         reply
     }
+}
+
+fn seed_in(reply: ControlReply) -> Digest {
+    let ControlReply::Seed(seed) = reply else { unreachable!("{reply:?} is no seed") };
+    seed
 }
 
 fn random_seed() -> Digest {

@@ -181,6 +181,7 @@ impl ControlEdge {
         route.refuse_unread(head)?;
         if !head.method.is_safe() {
             expiry::refuse_held(head, &route)?;
+            self.refuse_shadowing(&route, &seat).await?;
         }
         if !head.method.is_safe() && !route.reads_body() {
             let permit = self.uploads.open(seat.tenant());

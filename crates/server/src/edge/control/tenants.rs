@@ -5,9 +5,10 @@ use http::request::Parts;
 use serde_json::json;
 use torpor_core::control::{ControlRequest, TenantRequest};
 use torpor_model::tenant::{self, TenantState, TokenBody, TokenId};
-use torpor_model::{Invalid, Name, Problem};
+use torpor_model::{Code, Invalid, Name, Problem, ServiceId};
 use torpor_state::{TenantAction, TokenTerms};
 
+use super::route::Route;
 use super::{ControlEdge, parse, render, unix_ms};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, headers, invalid};
@@ -17,6 +18,7 @@ use crate::setup::token;
 pub(super) enum TenantRoute {
     Status,
     Put,
+    Standing,
     Order(TenantState),
     Tokens,
     AddToken,
@@ -31,6 +33,7 @@ impl TenantRoute {
     pub fn find(method: &str, rest: &[&str]) -> Result<Option<TenantRoute>, Invalid> {
         Ok(Some(match (method, rest) {
             ("GET", []) => TenantRoute::Status,
+            ("GET", ["state"]) => TenantRoute::Standing,
             ("PUT", []) => TenantRoute::Put,
             ("DELETE", []) => TenantRoute::Order(TenantState::Deleting),
             ("POST", ["suspend"]) => TenantRoute::Order(TenantState::Suspended),
@@ -47,7 +50,10 @@ impl TenantRoute {
 
     /// Whether the tenant's own token is enough. A stolen one must not be able to revoke the others.
     pub fn is_the_tenants(&self) -> bool {
-        matches!(self, TenantRoute::Status | TenantRoute::Usage | TenantRoute::Audit)
+        matches!(
+            self,
+            TenantRoute::Status | TenantRoute::Standing | TenantRoute::Usage | TenantRoute::Audit
+        )
     }
 }
 
@@ -76,6 +82,31 @@ async fn order(
 }
 
 impl ControlEdge {
+    /// The services of a tenant `a--b` could set cookies for the address of the tenant `b`'s service `a`. So no request
+    /// makes such a tenant, though one that exists goes on.
+    pub(super) async fn refuse_shadowing(
+        &self,
+        route: &Route,
+        seat: &ControlSeat<'_>,
+    ) -> Result<(), Problem> {
+        let tenant = match route {
+            Route::Tenant(tenant, TenantRoute::Put | TenantRoute::AddToken) => tenant,
+            Route::Upload(it, _) | Route::UploadFiles(it, _) | Route::Change(it) => &it.tenant,
+            _ => return Ok(()),
+        };
+        let address = format!("{tenant}.{}", self.health.domain);
+        let Ok(shadowed) = ServiceId::from_host(&address, &self.health.domain) else {
+            return Ok(());
+        };
+        let standing = ControlRequest::Tenant(TenantRequest::Standing { tenant: tenant.clone() });
+        match seat.steps().ask(standing).await {
+            Err(problem) if problem.code == Code::NotFound => Err(invalid(format!(
+                "a new tenant's name cannot have \"--\": {address} is the address of {shadowed}"
+            ))),
+            found => found.map(drop),
+        }
+    }
+
     pub(super) async fn tenant(
         &self,
         tenant: Name,
@@ -99,6 +130,7 @@ impl ControlEdge {
             }
             TenantRoute::Order(state) => return order(tenant, state, seat, head).await,
             TenantRoute::Status => TenantRequest::Status { tenant },
+            TenantRoute::Standing => TenantRequest::Standing { tenant },
             TenantRoute::Tokens => {
                 let (after, limit) = parse::page(head, |text| text.parse().ok())?;
                 TenantRequest::Tokens { tenant, after, limit }

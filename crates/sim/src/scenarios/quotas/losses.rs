@@ -1,6 +1,5 @@
 //! Quotas hold after a recovery or a restore, and while a shard that a count needs is down.
 
-use torpor_check::expect_failure;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::Change;
 use torpor_model::recovery::RecoverBody;
@@ -132,8 +131,7 @@ fn a_first_quota_holds_while_a_shard_is_down() {
     lose(&mut halves.world, &halves.away);
     limit_storage(&mut halves.world, &service.tenant, 10 * ITEM_BYTES);
     let stored = halves.fill(&service);
-    assert!((10..=5 * 12).contains(&stored), "{stored}");
-    expect_failure("until it is counted, each shard allows all of it", || assert!(stored <= 12));
+    assert!((10..=12).contains(&stored), "{stored}");
 }
 
 #[test]

@@ -185,3 +185,33 @@ fn a_key_whose_large_outcome_expires_as_it_is_asked_for_is_new() {
     }
     assert!(calls(&world).filter(|call| call.start >= start).all(succeeded));
 }
+
+#[test]
+fn deploys_that_lose_a_race_use_up_no_quota() {
+    let mut world = started(Setup::calm(3));
+    let service = world.name_services_of("racer", 1).remove(0);
+    world.set_quotas(service.tenant.clone(), [(Quota::DeploysPerMinute, Some(6))].into()).unwrap();
+    let drafts = [(); 6].map(|()| {
+        let (upload, change) = world.draft_deploy(&service, 100);
+        world.ask(None, &upload).unwrap().unwrap();
+        world.keyed_change(service.clone(), change)
+    });
+    let entry = world.nodes().next().unwrap();
+    for mut request in drafts {
+        if let ControlRequest::Change { if_generation, .. } = &mut request {
+            *if_generation = Some(torpor_model::Generation(0));
+        }
+        world.control(entry, request, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    assert_eq!(world.clients.acknowledged.len(), 1);
+    for _ in 0..5 {
+        let (upload, change) = world.draft_deploy(&service, 100);
+        world.ask(None, &upload).unwrap().unwrap();
+        let request = world.keyed_change(service.clone(), change);
+        world
+            .wait_on(secs(10), |world, then| world.control(entry, request, then))
+            .unwrap()
+            .unwrap();
+    }
+}
