@@ -50,6 +50,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stepSeconds"
         - $ref: "#/components/parameters/points"
+        - $ref: "#/components/parameters/failing"
       responses:
         "200":
           description: The latest steps that are over
@@ -477,6 +478,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stepSeconds"
         - $ref: "#/components/parameters/points"
+        - $ref: "#/components/parameters/failing"
       responses:
         "200":
           description: The latest steps that are over
@@ -941,6 +943,7 @@ components:
     after: {name: after, in: query, description: The `next` of the page before, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     stepSeconds: {name: step_seconds, in: query, schema: {type: integer, minimum: 5, maximum: 120, multipleOf: 5, default: 5}}
+    failing: {name: failing_seconds, in: query, description: For ranking failing tenants and services, schema: {type: integer, minimum: 1, maximum: 3600, default: 300}}
     points: {name: points, in: query, description: They may span an hour at most., schema: {type: integer, minimum: 1, maximum: 120, default: 60}}
     idempotencyKey:
       name: Idempotency-Key
@@ -1719,13 +1722,14 @@ components:
         nodes: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/NodeActivity"}}
         busiest: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/TenantActivity"}}
         failing_tenants: {type: array, description: Empty for a tenant, items: {$ref: "#/components/schemas/FailingTenant"}}
-        failing_services: {type: array, description: Of the last five minutes, items: {$ref: "#/components/schemas/FailingService"}}
+        failing_services: {type: array, items: {$ref: "#/components/schemas/FailingService"}}
     FailingTenant:
       type: object
       required: [tenant, failed]
       properties:
         tenant: {$ref: "#/components/schemas/Name"}
         failed: {type: integer, minimum: 0}
+        unserved: {type: integer, minimum: 1, description: Given up or turned down with a 4xx}
     FailingService:
       type: object
       required: [tenant, service, failed]
@@ -1733,6 +1737,7 @@ components:
         tenant: {$ref: "#/components/schemas/Name"}
         service: {$ref: "#/components/schemas/Name"}
         failed: {type: integer, minimum: 0}
+        unserved: {type: integer, minimum: 1, description: Given up or turned down with a 4xx}
     ActivityPoint:
       type: object
       required: [unix_ms, calls, problems, guest_errors, hang_ups, total, warm, wake, partial]

@@ -16,3 +16,5 @@ In availability:
 - After a reboot, a lone replica waits for every other member, or for `trust-disks`.
 - A node that lacks an upload stays unready while a replica that may have it is down and not marked dead, or gives read errors.
 - A canary gets no verdict while the hang-ups of both sides together could break its limits.
+- A token that has an expiry gets 503 until its shard's leader has heard a quorum of clocks.
+- Each certificate's order that waits for its turn is written again once a minute.

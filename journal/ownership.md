@@ -61,3 +61,7 @@ So a receipt with no number belongs to whoever had the name before its first suc
 
 [tenant-lifecycle.md](tenant-lifecycle.md) had rejected waiting for all shards, because one that is down would keep all tenants out. I built that first all the same, on the guess that a recovery leaves no shard down.
 It does, if a shard has no survivor, and a test of quotas showed it. Now the shard waits 3 s, and then refuses only the tenants of the shards that were silent.
+
+## Terms of an entry
+
+Later fixes needed new rules for five more commands. So each entry of format 6 that no call makes has *terms* after its command (`state/entry.rs`): the RPC that brought it, and its sender's premise. A command without them applies as in 0.4.0, so none needs a new form.

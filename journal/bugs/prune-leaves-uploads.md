@@ -8,7 +8,7 @@
 
 **Fix.** The entry's answer says that more is left, and the node prunes again before it answers. Answers are not stored, so old entries apply as they did.
 
-**Left.** The first entry stores the receipt. So if the node dies before the last, a repeat with the same key reports success, and the rest waits for another prune or for collection.
-A service that names over 16,384 uploads gets an error, as each entry begins at the first. Both need a new command with a cursor.
+**That was not enough.** A tester ran one prune that took over 10 s. The command repeated it, got the first entry's receipt, and exited 0. A service that named over 16,384 uploads got an error, as each entry began at the first.
+In format 6 each entry goes on where the last ended, and only the last leaves the receipt. After 10 s the answer says that the prune is unfinished.
 
-**Test.** `a_prune_is_not_done_while_old_listings_are_left`.
+**Test.** `a_prune_is_not_done_while_old_listings_are_left` and `a_prune_goes_on_past_any_number_of_named_uploads_and_no_repeat_ends_it_early`.

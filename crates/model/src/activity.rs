@@ -188,13 +188,20 @@ fn middle_us(bucket: u8) -> u64 {
 pub struct Window {
     pub step_seconds: u64,
     pub points: u64,
+    /// Failing tenants and services are ranked over this time.
+    pub failing_seconds: u64,
 }
 
 impl Window {
+    pub fn new(step_seconds: u64, points: u64) -> Window {
+        Window { step_seconds, points, failing_seconds: 300 }
+    }
+
     pub fn is_valid(self) -> bool {
         self.step_seconds.is_multiple_of(SLOT_SECONDS)
             && self.step_seconds <= STEP_SECONDS_MAX
             && self.points <= POINTS_MAX
+            && (1..=KEPT_SECONDS).contains(&self.failing_seconds)
             && (1..=KEPT_SECONDS).contains(&(self.step_seconds * self.points))
     }
 }
@@ -259,18 +266,27 @@ pub struct TenantActivity {
     pub succeeded: u64,
 }
 
-/// Of the last five minutes, like the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FailingTenant {
     pub tenant: Name,
-    pub failed: u64,
+    #[serde(flatten)]
+    pub calls: Unsuccessful,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FailingService {
     #[serde(flatten)]
     pub service: ServiceId,
+    #[serde(flatten)]
+    pub calls: Unsuccessful,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Unsuccessful {
     pub failed: u64,
+    /// Given up by their clients, or turned down by Torpor with a status below 500.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unserved: Option<std::num::NonZeroU64>,
 }
 
 #[cfg(test)]

@@ -205,19 +205,12 @@ impl ChangeCommand {
         let is_new = rows.get(&self.receipt_key().0)?.is_none();
         let next = Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))?;
         let current = catalog::current(rows, &self.service)?;
-        let is_running = |revision: &&Revision| {
-            let mut running =
-                current.iter().flat_map(|it| &it.release).flat_map(Release::revisions);
-            running.any(|it| (&it.routes, &it.limits) == (&revision.routes, &revision.limits))
-        };
+        let has_canary = current.iter().flat_map(|it| &it.release).any(|it| it.canary.is_some());
         let brought: Vec<_> = match (&self.change, &next) {
             (Change::Deploy { revision, .. }, Ok(_)) if is_new => vec![revision],
-            (_, Ok(next)) if is_new => next
-                .release
-                .iter()
-                .flat_map(Release::revisions)
-                .filter(|it| !is_running(it))
-                .collect(),
+            // It only drops that.
+            (Change::RollbackToPrevious { .. }, _) if has_canary => Vec::new(),
+            (_, Ok(next)) if is_new => next.release.iter().flat_map(Release::revisions).collect(),
             _ => Vec::new(),
         };
         match brought.iter().try_for_each(|it| check_ceilings(&it.limits, quotas)) {

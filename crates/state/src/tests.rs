@@ -106,7 +106,6 @@ impl Group {
         self.index += 1;
         let terms = Terms { attempt: Token { incarnation: Incarnation(9), number }, premise };
         let terms = (command.takes_terms(format::FORMAT) && !self.is_unconfirmed).then_some(terms);
-        let terms = terms.filter(|_| std::env::var("OLD").is_err()); // TEMP
         let position = LogPosition { term: 1, index: self.index };
         let entry = LogEntry { position, data: encode_with(self.time, &command, terms, None) };
         apply(self, &entry, Default::default()).unwrap()

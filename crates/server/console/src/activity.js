@@ -54,7 +54,8 @@ function follower(path, { query, signal }) {
   /** @type {Activity | undefined} */
   let last;
   /** @returns {Promise<Activity>} */
-  const read = (/** @type {number} */ points) => get(path, signal, { step_seconds: step, points });
+  const read = (/** @type {number} */ points) =>
+    get(path, signal, { step_seconds: step, points, failing_seconds: step * POINTS });
   return async () => {
     if (last) {
       const news = await read(3);
@@ -129,17 +130,22 @@ function causes(points, step) {
   }));
 }
 
-export const FAILING = "with a status of 500 or above, in the last 5 min";
+/** @param {URLSearchParams} query */
+export const failingRemark = (query) =>
+  remark(`failed, refused or given up, in the last ${(stepOf(query) * POINTS) / 60} min`);
 
 /** @param {string} title @param {Failing[]} worst */
 export function failing(title, worst) {
+  const calls = worst.map(({ failed, unserved = 0 }) => failed + unserved);
   const rows = worst
     .slice(0, FAILING_SHOWN)
-    .map(({ tenant, service, failed }) => [
+    .map(({ tenant, service }, at) => [
       link(place(tenant, service), service ? `${tenant}/${service}` : tenant),
-      meter(failed / worst[0].failed, count(failed), "var(--guest_trapped)"),
+      meter(calls[at] / calls[0], count(calls[at]), "var(--guest_trapped)"),
     ]);
-  return rows.length ? table([title, "Failed calls"], rows) : empty("No call has failed");
+  return rows.length
+    ? table([title, "Calls"], rows)
+    : empty(`No ${title.toLowerCase()} has such calls on record`);
 }
 
 /**
@@ -172,7 +178,7 @@ export function activity(path, visit, more = () => []) {
       card("Calls", remark("by outcome"), calls.element),
       card("Refusals and failures", remark("by cause"), refusals.element),
       card("Call time", remark("from request to answer"), total.element),
-      card("Failing services", remark(FAILING), services),
+      card("Failing services", failingRemark(visit.query), services),
       card("Warm overhead", remark("time outside the guest"), warm.element),
       card("Wake overhead", remark("with loading the code"), wake.element),
     ),

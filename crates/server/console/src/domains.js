@@ -20,8 +20,9 @@ function certificateOf({ certificate }) {
     : `${origin}, valid until ${date(expires_unix_ms)}`;
 }
 
-/** @param {string} path @param {AbortSignal} signal */
-export function domains(path, signal) {
+/** @param {string} path @param {AbortSignal} signal @param {boolean} isDeleted */
+export function domains(path, signal, isDeleted) {
+  if (isDeleted) return card("Domains", null, empty("A deleted service has no custom domains"));
   /** @param {Page<Domain>} page */
   function draw({ items, next }) {
     const rows = items.map(({ host, tls }) => [

@@ -1,6 +1,6 @@
 // What a service's guests print, followed on all nodes.
 
-import { get } from "./api.js";
+import { Problem, get, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { clock, date, visible } from "./format.js";
 import { live } from "./live.js";
@@ -10,24 +10,43 @@ const PAGE_LINES = 1000;
 /** About what a node keeps of one service. */
 const LINES_MAX = 4000;
 const FOLLOW_MS = 1500;
+/** A search waits for the next key this long. */
+const TYPING_MS = 300;
+/** A cursor that has no place on any node. */
+const OLDEST = "c";
 const GAP_CAUSES = {
   overflow: "it dropped them to make room before they were read",
   restart: "it has restarted",
   removed: "it was removed",
 };
 
-/** What one refresh adds, in order. @typedef {{entries: (LogLine | LogGap)[], silent: string[]}} Batch */
+/** What one refresh adds, in order. @typedef {{entries: (LogLine | LogGap)[], silent: string[], ownership?: number}} Batch */
 
 /** @param {LogGap} gap */
 const gapRow = ({ node, cause }) =>
-  notice("warn", `Lines from ${node} may be missing here: ${GAP_CAUSES[cause]}.`);
+  h(
+    "p",
+    { class: "notice warn", "data-node": node },
+    `Lines from ${node} may be missing here: ${GAP_CAUSES[cause]}.`,
+  );
+
+/** The missing lines lie anywhere before their node's next one. @param {HTMLElement} gap */
+function endOf(gap) {
+  let next = gap.nextElementSibling;
+  while (next instanceof HTMLElement && next.dataset.node !== gap.dataset.node)
+    next = next.nextElementSibling;
+  return next;
+}
+
+/** @param {HTMLElement} line @param {string} wanted */
+const matches = (line, wanted) => line.textContent.toLowerCase().includes(wanted);
 
 /** @param {LogLine} line */
 function row({ unix_us, node, generation, call_id, stream, text }) {
   const ms = Math.floor(unix_us / 1000);
   return h(
     "div",
-    { class: `log ${stream}` },
+    { class: `log ${stream}`, "data-node": node, "data-us": unix_us },
     h(
       "span",
       { class: "origin" },
@@ -38,8 +57,8 @@ function row({ unix_us, node, generation, call_id, stream, text }) {
   );
 }
 
-/** @param {string} path @param {AbortSignal} signal */
-export function logs(path, signal) {
+/** @param {string} tenant @param {string} path @param {AbortSignal} signal */
+export function logs(tenant, path, signal) {
   const lines = h("div", {
     class: "logs",
     role: "log",
@@ -52,7 +71,7 @@ export function logs(path, signal) {
     type: "search",
     placeholder: "Filter",
     "aria-label": "Filter the lines",
-    input: () => keepingEnd(sift),
+    input: search,
   });
   const follow = h("input", { type: "checkbox", checked: true });
   /** @type {string | null} */
@@ -64,6 +83,12 @@ export function logs(path, signal) {
   /** @type {Batch | undefined} */
   let drawn;
   let wanted = "";
+  /** The earlier lines that a search has found. @type {HTMLElement[]} */
+  let found = [];
+  let searching = new AbortController();
+  const searchNews = h("div", { role: "status" });
+  /** @param {string | null} after @returns {Promise<LogPage>} */
+  const read = (after, until = signal) => get(`${path}/logs`, until, { after, limit: PAGE_LINES });
   const isAtEnd = () => lines.scrollTop + lines.clientHeight >= lines.scrollHeight - 8;
 
   /** @param {() => void} change */
@@ -81,12 +106,18 @@ export function logs(path, signal) {
     const before = wanted;
     wanted = filter.value.toLowerCase();
     const printed = () => [...lines.querySelectorAll("div")];
-    printed().forEach((it) => (it.hidden = !it.textContent.toLowerCase().includes(wanted)));
+    printed().forEach((it) => (it.hidden = !matches(it, wanted)));
     const earlier = /** @type {HTMLElement[]} */ ([...lines.children]).slice(0, -LINES_MAX);
     // Under a wider filter, those that a narrower one kept would have holes between them.
     const shown = wanted && wanted.includes(before) ? earlier.filter((it) => !it.hidden) : [];
     const kept = new Set(shown.slice(-LINES_MAX));
-    earlier.forEach((it) => kept.has(it) || it.remove());
+    /** @type {Set<Element>} */
+    const cut = new Set(earlier);
+    for (const it of earlier.filter((it) => !kept.has(it))) {
+      const end = it.matches(".notice") ? endOf(it) : it;
+      if (end && cut.has(end)) it.remove();
+      else end?.before(it);
+    }
     isCut ||= earlier.length > 0;
     nothing.hidden = printed().some((it) => !it.hidden);
     lines.hidden = !nothing.hidden && !lines.querySelector(".notice");
@@ -95,11 +126,54 @@ export function logs(path, signal) {
       : "Nothing printed lately. New lines appear here.";
   }
 
+  /** Also asks the nodes for the lines that are left out here. */
+  async function search() {
+    searching.abort();
+    searching = new AbortController();
+    const until = AbortSignal.any([signal, searching.signal]);
+    keepingEnd(() => {
+      found.splice(0).forEach((it) => it.remove());
+      sift();
+    });
+    fill(searchNews, wanted && isCut && notice("plain", "Searching the earlier lines…"));
+    if (!searchNews.firstChild) return;
+    await new Promise((resolve) => setTimeout(resolve, TYPING_MS));
+    try {
+      const earlier = await readEarlier(until);
+      if (until.aborted) return;
+      keepingEnd(() => {
+        lines.prepend(...(found = earlier));
+        sift();
+      });
+      fill(searchNews);
+    } catch (error) {
+      if (!(error instanceof Problem)) throw error;
+      if (!until.aborted)
+        fill(searchNews, notice("bad", `The earlier lines were not searched. ${error.message}`));
+    }
+  }
+
+  /** Those that match, up to the first one that is here. @param {AbortSignal} until */
+  async function readEarlier(until) {
+    const firstUs = Number(lines.querySelector("div")?.dataset.us ?? Infinity);
+    /** @type {HTMLElement[]} */
+    let earlier = [];
+    for (let after = OLDEST, goesOn = true; goesOn; ) {
+      const page = await read(after, until);
+      const items = page.items.filter((it) => it.unix_us <= firstUs);
+      earlier = [...earlier, ...items.map(row).filter((it) => matches(it, wanted))].slice(
+        -LINES_MAX,
+      );
+      [after, goesOn] = [page.next, items.length === PAGE_LINES];
+    }
+    // All lines of one call have the same time, and its last ones may be here.
+    const here = lines.querySelectorAll(`[data-us="${firstUs}"]:not([hidden])`).length;
+    return earlier.slice(0, Math.max(0, earlier.length - here));
+  }
+
   /** The latest lines at first, and then all that follow, as far as they fit. */
   async function load() {
     if (last && !follow.checked) return last;
-    /** @param {string | null} after @returns {Promise<LogPage>} */
-    const read = (after) => get(`${path}/logs`, signal, { after, limit: PAGE_LINES });
     let page = await read(cursor);
     const entries = [...page.gaps, ...page.items];
     isCut ||= !last && page.items.length === PAGE_LINES;
@@ -108,13 +182,20 @@ export function logs(path, signal) {
       entries.push(...page.gaps, ...page.items);
     }
     cursor = page.next;
-    return (last = { entries, silent: page.silent });
+    // The log is needed most while the tenant's shard is down.
+    const soon = AbortSignal.any([signal, AbortSignal.timeout(FOLLOW_MS)]);
+    const standing = await get(`v1/${place(tenant)}/state`, soon).catch(() => last);
+    return (last = { entries, silent: page.silent, ownership: standing?.ownership });
   }
 
   /** @param {Batch} batch */
   function draw(batch) {
     // A batch is drawn again after a failure has cleared the card.
     const [entries, silent] = [batch === drawn ? [] : batch.entries, batch.silent];
+    if (drawn?.ownership !== undefined && drawn.ownership !== batch.ownership) {
+      lines.replaceChildren();
+      isCut = false;
+    }
     drawn = batch;
     keepingEnd(() => {
       lines.append(...entries.map((it) => ("cause" in it ? gapRow(it) : row(it))));
@@ -125,7 +206,7 @@ export function logs(path, signal) {
       silence(silent, "Lines"),
       isCut && notice("plain", "Some earlier lines are left out here."),
     );
-    return [notices, lines, nothing];
+    return [notices, searchNews, lines, nothing];
   }
 
   const controls = h(

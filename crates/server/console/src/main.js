@@ -112,7 +112,13 @@ function frame(reason) {
 }
 
 document.documentElement.dataset.theme = localStorage.getItem(THEME) ?? "";
-session.addEventListener("change", (event) => frame(/** @type {CustomEvent} */ (event).detail));
+session.addEventListener("change", (event) => {
+  const own = ownTenant();
+  // The address may be the last user's.
+  if (own && !location.hash.toLowerCase().match(`^#/?${place(own)}($|[/?])`))
+    history.replaceState(null, "", `#/${place(own)}`);
+  frame(/** @type {CustomEvent} */ (event).detail);
+});
 addEventListener("hashchange", navigate);
 // Back can revive this document after another token has signed in, so it keeps nothing while away.
 addEventListener("pagehide", () => {

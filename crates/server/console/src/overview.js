@@ -1,6 +1,6 @@
 // The operator's first page: the whole cluster at a glance.
 
-import { FAILING, activity, failing, spanChooser, sum } from "./activity.js";
+import { activity, failing, failingRemark, spanChooser, sum } from "./activity.js";
 import { get, place } from "./api.js";
 import { nodeTable, nodesOf, shardsOf } from "./cluster.js";
 import { fill, h } from "./dom.js";
@@ -65,7 +65,11 @@ export function overviewPage(visit) {
     drawNodes();
     fill(
       tenants,
-      card("Failing tenants", remark(FAILING), failing("Tenant", answer.failing_tenants)),
+      card(
+        "Failing tenants",
+        failingRemark(visit.query),
+        failing("Tenant", answer.failing_tenants),
+      ),
       busiestTenants(answer),
     );
     const [up, down] = [answer.nodes.length, answer.silent.length];

@@ -9,12 +9,13 @@ import { badge, card, empty, notice, remark, silence, table } from "./widgets.js
 const RECORDS_SHOWN = 15;
 const HUNG_UP = 499;
 const PARTS = ["~>Queue", "~>Wake", "~>Guest", "~>Host calls"];
-/** @type {Record<string, Record<string, string | number>>} */
+/** Each shows what any of its queries finds. @type {Record<string, Record<string, string | number>[]>} */
 const FILTERS = {
-  "All calls": {},
-  Failed: { status: "5xx" },
-  "Over 100 ms": { min_ms: 100 },
-  "Over 1 s": { min_ms: 1000 },
+  "All calls": [{}],
+  Failed: [{ status: "5xx" }, { status: HUNG_UP }],
+  "Status 4xx": [{ status: "4xx" }],
+  "Over 100 ms": [{ min_ms: 100 }],
+  "Over 1 s": [{ min_ms: 1000 }],
 };
 
 /** @param {number} [us] */
@@ -108,9 +109,15 @@ export function requests(path, signal) {
     items.length
       ? table(
           ["When", "~ID", "Request", "Status", "~Revision", ">Total", ...PARTS],
-          items.map(recordRow),
+          items.slice(0, RECORDS_SHOWN).map(recordRow),
         )
       : empty("No such request is on record"),
+    items.length > RECORDS_SHOWN &&
+      h(
+        "footer",
+        {},
+        remark(`These are only the latest ${RECORDS_SHOWN}. \`torpor requests\` has more.`),
+      ),
   ];
 
   function read() {
@@ -120,11 +127,18 @@ export function requests(path, signal) {
     choice.disabled = Boolean(wanted);
     if (wanted && !/^[0-9a-f]{16}$/i.test(wanted))
       return fill(body, empty("A call's ID has 16 hex digits"));
-    const query = { limit: RECORDS_SHOWN, ...(wanted ? { id: wanted } : FILTERS[choice.value]) };
-    fill(
-      body,
-      live(ended, () => get(`${path}/requests`, ended, query), draw, REFRESH_MS),
-    );
+    const queries = wanted ? [{ id: wanted }] : FILTERS[choice.value];
+    async function load() {
+      /** @type {Requests[]} */
+      const all = await Promise.all(
+        queries.map((it) => get(`${path}/requests`, ended, { limit: RECORDS_SHOWN + 1, ...it })),
+      );
+      return {
+        items: all.flatMap((it) => it.items).sort((a, b) => b.unix_us - a.unix_us),
+        silent: [...new Set(all.flatMap((it) => it.silent))],
+      };
+    }
+    fill(body, live(ended, load, draw, REFRESH_MS));
   }
 
   read();

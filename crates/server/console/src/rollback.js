@@ -10,6 +10,8 @@ import { facts, notice } from "./widgets.js";
 
 /** The second tap of a double tap must not confirm. */
 const UNREAD_MS = 600;
+/** The refusals after which the same request can succeed. */
+const PASSING = ["overloaded", "quota_exceeded", "route_unavailable", "shard_unavailable"];
 
 /** `inDoubt` is whether this attempt or an earlier one may have taken effect.
  * @param {Problem} problem @param {number} seen @param {boolean} inDoubt */
@@ -68,7 +70,7 @@ export function confirmRollback(path, signal, { current, present }, target, clos
       inDoubt ||= error.executed !== "no";
       fill(trouble, notice("bad", explain(error, current.generation, inDoubt)));
       [confirm.textContent, cancel.textContent] = ["Try again", "Close"];
-      confirm.hidden = error.code === "generation_mismatch";
+      confirm.hidden = error.executed === "no" && !PASSING.includes(error.code);
       confirm.disabled = cancel.disabled = false;
       cancel.focus();
     }
@@ -114,6 +116,8 @@ export function confirmRollback(path, signal, { current, present }, target, clos
           h("code", {}, was && h("del", {}, was), is && h("ins", {}, is)),
         ]),
       ),
+    !current.release &&
+      notice("warn", "A deleted service's custom domains do not come back. Add them again."),
     canary &&
       notice("warn", `Its canary comes back too, and takes ${canary.percent}% of the calls.`),
     secrets.length > 0 &&

@@ -3,12 +3,13 @@
 import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { domains } from "./domains.js";
-import { date } from "./format.js";
+import { date, words } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
 import { causeOf, codeOf, settingsOf } from "./release.js";
 import { requests, stats } from "./requests.js";
 import { confirmRollback } from "./rollback.js";
+import { stateNotice } from "./tenants.js";
 import {
   badge,
   card,
@@ -73,9 +74,11 @@ function contents(generation) {
   );
 }
 
-/** @param {Release | null} release */
-function state(release) {
+/** @param {Release | null} release @param {string} [tenantState] */
+function state(release, tenantState) {
   if (!release) return badge("bad", "Deleted");
+  if (!tenantState) return badge("plain", "Newest");
+  if (tenantState !== "active") return badge("warn", words(tenantState));
   return release.canary
     ? badge("warn", `Canary at ${release.canary.percent}%`)
     : badge("good", "Current");
@@ -93,10 +96,22 @@ export function servicePage(visit, tenant, service) {
   let reading = new AbortController();
   /** The generation that the news tells of. */
   let told = Infinity;
+  /** @type {string | undefined} */
+  let tenantState;
+  let showState = () => {};
+  const names = h("div", {});
+  let naming = new AbortController();
 
   /** @param {Standing} standing */
   function draw({ current, present, shown, page }) {
     if (current.generation > told) fill(news);
+    const newest = h("span", {});
+    showState = () => fill(newest, state(current.release, tenantState));
+    showState();
+    // Any new generation may be a delete, or follow one.
+    naming.abort();
+    naming = new AbortController();
+    fill(names, domains(path, AbortSignal.any([visit.signal, naming.signal]), !current.release));
     /** @param {Acknowledgment} [made] */
     const closed = (made) => {
       const missing = made?.missing_secrets?.join(", ");
@@ -125,7 +140,7 @@ export function servicePage(visit, tenant, service) {
       h("code", {}, it.release ? codeOf(it.release) : "–"),
       date(it.created_unix_ms),
       it.generation === current.generation
-        ? state(it.release)
+        ? newest
         : it.release &&
           h(
             "button",
@@ -137,7 +152,12 @@ export function servicePage(visit, tenant, service) {
           ),
     ]);
     if (!calls.firstChild)
-      calls.append(...[stats, requests, domains, logs].map((it) => it(path, visit.signal)));
+      calls.append(
+        stats(path, visit.signal),
+        requests(path, visit.signal),
+        names,
+        logs(tenant, path, visit.signal),
+      );
     const history = card(
       "Generations",
       remark("newest first"),
@@ -163,5 +183,9 @@ export function servicePage(visit, tenant, service) {
     () => address.remove(),
   );
   const crumbs = [!ownTenant() && link("tenants", "Tenants"), link(place(tenant), tenant)];
-  return [heading(crumbs, service, address), news, body, calls];
+  const tenantNews = stateNotice(tenant, visit.signal, (heard) => {
+    tenantState = heard;
+    showState();
+  });
+  return [heading(crumbs, service, address), tenantNews, news, body, calls];
 }

@@ -13,6 +13,11 @@ export function signInPage(reason) {
   /** @param {string} text A token, or a file that holds one, such as a cluster file. */
   async function attempt(text) {
     const token = text.match(/\btorpor_(?:[a-z0-9-]+_)?[0-9a-f]{64}\b/)?.[0];
+    if (!token && text.includes("torpor-metrics_"))
+      return fill(
+        trouble,
+        notice("bad", "That is the token for metrics. Use the operator's, or a tenant's."),
+      );
     if (!token)
       return fill(
         trouble,

@@ -1,11 +1,22 @@
 // The list of tenants, and the page of one.
 
 import { activity, spanChooser } from "./activity.js";
-import { get, ownTenant, place } from "./api.js";
+import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { bytes, count, date, micros, visible, words } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
-import { badge, card, empty, facts, heading, link, pager, remark, table } from "./widgets.js";
+import {
+  badge,
+  card,
+  empty,
+  facts,
+  heading,
+  link,
+  notice,
+  pager,
+  remark,
+  table,
+} from "./widgets.js";
 
 const TENANTS_PER_PAGE = 120;
 const SERVICES_PER_PAGE = 20;
@@ -23,6 +34,29 @@ export function tenantsPage({ query, signal }) {
     return [card("By name", remark("press / to jump to one"), body, pager(query, next))];
   };
   return [heading([], "Tenants"), live(signal, load, draw, REFRESH_MS)];
+}
+
+/**
+ * Says if the tenant is not active. `heard` is told its state, which is undefined if there is no such tenant.
+ * @param {string} tenant @param {AbortSignal} signal @param {(state?: string) => void} heard
+ */
+export function stateNotice(tenant, signal, heard) {
+  const load = () =>
+    get(`v1/${place(tenant)}/state`, signal).catch((error) => {
+      if (error instanceof Problem && error.code === "not_found") return {};
+      throw error;
+    });
+  /** @param {Partial<TenantStanding>} standing */
+  function draw({ state }) {
+    heard(state);
+    if (!state) return [notice("bad", `There is no tenant ${tenant}.`)];
+    const fate = state === "deleting" ? "being deleted" : state;
+    return [
+      state !== "active" &&
+        notice("warn", `The tenant ${tenant} is ${fate}, so all its calls are refused.`),
+    ];
+  }
+  return h("div", { class: "notices" }, live(signal, load, draw, REFRESH_MS));
 }
 
 /** @param {TenantStatus} status */
@@ -119,8 +153,9 @@ export function tenantPage(visit, tenant) {
   const list = () =>
     get(`${path}/services`, signal, { after: query.get("after"), limit: SERVICES_PER_PAGE });
   const trail = () => get(`${path}/audit`, signal, { limit: CHANGES_SHOWN });
-  return [
-    heading([!ownTenant() && link("tenants", "Tenants")], tenant, spanChooser(query)),
+  const dashboard = h(
+    "div",
+    { class: "stack" },
     activity(`${path}/activity`, visit),
     h(
       "div",
@@ -137,5 +172,10 @@ export function tenantPage(visit, tenant) {
         ),
       ),
     ),
+  );
+  return [
+    heading([!ownTenant() && link("tenants", "Tenants")], tenant, spanChooser(query)),
+    stateNotice(tenant, signal, (state) => (dashboard.hidden = !state)),
+    dashboard,
   ];
 }

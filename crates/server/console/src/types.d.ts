@@ -40,6 +40,7 @@ interface Failing {
   tenant: string;
   service?: string;
   failed: number;
+  unserved?: number;
 }
 interface TimeParts {
   queue_us: number;
@@ -106,6 +107,10 @@ interface Domain {
     certificate: { source: string; expires_unix_ms: number } | null;
     order: { error: string | null } | null;
   };
+}
+interface TenantStanding {
+  ownership: number;
+  state: string;
 }
 interface TenantStatus {
   state: string;

@@ -23,7 +23,8 @@ after(() => Promise.all([browser.close(), cluster.stop()]));
  */
 export function visit(name, path, body, options = {}) {
   test(name, async () => {
-    const origin = `http://${cluster.nodes[1].control}`;
+    // No browser trusts the certificate that a node has as a member.
+    const origin = `${options.ignoreHTTPSErrors ? "https" : "http"}://${cluster.nodes[1].control}`;
     const context = await browser.newContext({ ...options, baseURL: `${origin}/console/` });
     context.setDefaultTimeout(WAIT_MS);
     const page = await context.newPage();

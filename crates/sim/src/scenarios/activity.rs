@@ -43,7 +43,7 @@ pub fn play(world: &mut World) -> Script {
     world.setup.weather = Weather { duplicate_percent: 30, ..world.setup.weather };
     read(world, reader, None)?;
 
-    let window = Window { step_seconds: 60, points: 60 };
+    let window = Window::new(60, 60);
     let answered =
         (0..20).filter(|_| activity(world, reader, Some("busy"), window).is_ok()).count();
     measure(world, "of 20 quick reads of an hour answered", answered as u64, 8)?;
@@ -84,7 +84,7 @@ fn lose_member(world: &mut World, reader: NodeId, member: NodeId) -> Script {
     world.run_for(secs(5));
     let began_ms = world.machines[reader].clock.unix_ms(world.now);
     let whole_steps = |world: &mut World| -> Script<u64> {
-        let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 60 };
+        let window = Window::new(2 * SLOT_SECONDS, 60);
         let got = activity(world, reader, None, window)?;
         Ok(got.points.iter().filter(|it| it.unix_ms < began_ms && !it.partial).count() as u64)
     };
@@ -135,7 +135,7 @@ fn read(world: &mut World, reader: NodeId, frozen: Option<NodeId>) -> Script {
     let calls = |tenant| heard.iter().map(|node| 2 * calls_at(*node, tenant)).sum::<u64>();
     let silent = frozen.and_then(|node| world.map.member(node)).map(|it| it.name.clone());
     for tenant in [None, Some("calm")] {
-        let window = Window { step_seconds: 2 * SLOT_SECONDS, points: 12 };
+        let window = Window::new(2 * SLOT_SECONDS, 12);
         let got = activity(world, reader, tenant, window)?;
         let refused = got.points.iter().filter_map(|it| it.problems.get(&Code::Overloaded)).sum();
         let busiest: Vec<_> = got.busiest.iter().map(|it| (it.tenant.as_str(), it.calls)).collect();

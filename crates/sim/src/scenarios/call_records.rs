@@ -98,10 +98,7 @@ fn read_all(
     let all = Selection { age: secs(600), ..Selection::default() };
     let mut records = Vec::new();
     for question in [
-        Question::Activity(
-            Some(service.tenant.clone()),
-            Window { step_seconds: SLOT_SECONDS, points: 120 },
-        ),
+        Question::Activity(Some(service.tenant.clone()), Window::new(SLOT_SECONDS, 120)),
         Question::Stats(service.clone(), all.clone()),
         Question::Requests(
             service.clone(),

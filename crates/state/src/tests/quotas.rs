@@ -45,12 +45,13 @@ fn a_rejection_holds_for_its_own_attempt_and_for_no_later_one() {
 }
 
 #[test]
-fn a_rollback_is_held_to_a_ceiling_as_it_is_made_unless_its_revision_runs_already() {
+fn a_rollback_is_held_to_a_ceiling_as_it_is_made_unless_it_drops_a_canary() {
     let (mut group, ceiling) = (with_service(), (Quota::MaxMemoryBytes, 1 << 20));
     let mut small = Revision::of(Digest::of(b"a"));
     small.limits.memory = torpor_model::Size(ceiling.1);
-    let back =
-        |key| Command::Change(command("s", Change::Rollback { to: Generation(key) }, 90 + key));
+    let back = |key: u64| {
+        Command::Change(command("s", Change::RollbackToPrevious { with_secrets: false }, 90 + key))
+    };
     group.change(Change::Deploy { revision: small.clone(), percent: 50 }).unwrap();
     assert_eq!(rejection(group.admitted(back(1), ceiling, false)), None);
     group.change(Change::Deploy { revision: small, percent: 100 }).unwrap();

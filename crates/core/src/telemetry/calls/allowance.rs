@@ -31,7 +31,9 @@ impl Allowance {
         }
         let cost = READ_COST
             + match question {
-                Question::Activity(_, window) => window.step_seconds * window.points,
+                Question::Activity(_, window) => {
+                    (window.step_seconds * window.points).max(window.failing_seconds / 12)
+                }
                 // A service's older counts are kept by the minute.
                 Question::Stats(_, selection) => selection.age.as_secs() / 12,
                 Question::Requests(.., filter) => filter.limit as u64,
@@ -60,7 +62,7 @@ mod tests {
             let mut allowance = Allowance::default();
             for points in [[120; 50], [10; 50]].concat() {
                 for number in 0..crowd {
-                    let window = Window { step_seconds: 30, points };
+                    let window = Window::new(30, points);
                     let hour = Question::Activity(format!("t{number}").parse().ok(), window);
                     allowance.take(&hour, Instant(0));
                 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activity::{
-    Activity, FailingService, FailingTenant, NodeActivity, Tally, TenantActivity, Window,
+    Activity, FailingService, FailingTenant, NodeActivity, Tally, TenantActivity, Unsuccessful,
+    Window,
 };
 use torpor_model::api::NodeStatus;
 use torpor_model::call::requests::{
@@ -76,8 +77,9 @@ pub struct Report {
     pub(super) nodes: Vec<NodeActivity>,
     /// Calls, problems and successes.
     pub(super) busiest: Vec<(Name, [u64; 3])>,
-    pub(super) failing_tenants: Vec<(Name, [u64; 1])>,
-    pub(super) failing_services: Vec<(ServiceId, [u64; 1])>,
+    /// Calls that did not succeed, and those of them that failed.
+    pub(super) failing_tenants: Vec<(Name, [u64; 2])>,
+    pub(super) failing_services: Vec<(ServiceId, [u64; 2])>,
 
     pub(super) kinds: BTreeMap<Kind, Tally>,
     pub(super) partial: bool,
@@ -98,7 +100,7 @@ impl Inquiry {
     /// When each step of the window began, oldest first.
     pub(super) fn starts(
         &self,
-        Window { step_seconds, points }: Window,
+        Window { step_seconds, points, .. }: Window,
     ) -> impl Iterator<Item = u64> + use<> {
         let end = self.settled_seconds / step_seconds;
         (1..=points).rev().map(move |back| end.saturating_sub(back) * step_seconds)
@@ -160,8 +162,12 @@ impl Report {
             problems,
             succeeded,
         };
-        let tenant = |(tenant, [failed]): (_, [_; 1])| FailingTenant { tenant, failed };
-        let service = |(service, [failed]): (_, [_; 1])| FailingService { service, failed };
+        let calls = |[all, failed]: [u64; 2]| Unsuccessful {
+            failed,
+            unserved: (all - failed).try_into().ok(),
+        };
+        let tenant = |(tenant, counts)| FailingTenant { tenant, calls: calls(counts) };
+        let service = |(service, counts)| FailingService { service, calls: calls(counts) };
         Activity {
             points: self.steps.into_iter().zip(starts).map(point).collect(),
             silent,

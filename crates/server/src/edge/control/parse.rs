@@ -111,16 +111,17 @@ pub(super) fn page<T>(
 
 /// `step_seconds` and `points`. By default, the last five minutes.
 pub(super) fn window(head: &Parts) -> Result<Window, Problem> {
-    let mut window = Window { step_seconds: 5, points: 60 };
+    let mut window = Window::new(5, 60);
     for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()) {
         match (&*name, headers::whole_number(&value).unwrap_or(0)) {
             ("step_seconds", number) => window.step_seconds = number,
             ("points", number) => window.points = number,
-            _ => return Err(invalid("this takes only \"step_seconds\" and \"points\"")),
+            ("failing_seconds", number) => window.failing_seconds = number,
+            _ => return Err(invalid("this takes only step_seconds, points and failing_seconds")),
         }
     }
     let rule = "give 1 to 120 \"points\" that span an hour at most, with \"step_seconds\" \
-                a multiple of 5 up to 120";
+                a multiple of 5 up to 120, and \"failing_seconds\" from 1 to 3600";
     window.is_valid().then_some(window).ok_or_else(|| invalid(rule))
 }
 

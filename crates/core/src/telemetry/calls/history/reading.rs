@@ -108,6 +108,33 @@ impl History {
         )
     }
 
+    pub(super) fn failing(&self, tenant: Option<&Name>, window: Window, settled: u64) -> Report {
+        let from = (settled - settled % window.step_seconds).saturating_sub(window.failing_seconds);
+        let is_coarse = settled - from > FINE_SECONDS;
+        let lately = from - if is_coarse { from % MINUTE } else { 0 }..u64::MAX;
+        let figures = [|it: &Tally| it.calls - it.succeeded(), Tally::failed];
+        let failed = |it: &Tenant| figures.map(|of| it.counts.count(lately.clone(), of));
+        let failing: Vec<_> = match tenant {
+            Some(name) => self.tenants.get_key_value(name).into_iter().collect(),
+            None => self.tenants.iter().filter(|(_, it)| failed(it)[0] > 0).collect(),
+        };
+        let services = failing.iter().flat_map(|(tenant, it)| {
+            it.services.iter().map(|(service, it)| {
+                let id = ServiceId { tenant: (*tenant).clone(), service: service.clone() };
+                (id, figures.map(|of| it.counts.count(lately.clone(), of)))
+            })
+        });
+        let tenants = failing.iter().filter(|_| tenant.is_none());
+        Report {
+            failing_services: rank(services, NODE_RANKED_MAX),
+            failing_tenants: rank(
+                tenants.map(|(name, it)| ((*name).clone(), failed(it))),
+                NODE_RANKED_MAX,
+            ),
+            ..Report::default()
+        }
+    }
+
     fn activity(
         &self,
         tenant: Option<&Name>,
@@ -122,26 +149,8 @@ impl History {
         };
         let steps = survey.inquiry.starts(window).map(step).collect();
 
-        let (minute, lately) = (
-            settled.saturating_sub(MINUTE)..settled,
-            settled.saturating_sub(FINE_SECONDS)..u64::MAX,
-        );
-        let failed = |it: &Tenant| it.counts.count(lately.clone(), Tally::failed);
-        let failing: Vec<_> = match tenant {
-            Some(name) => self.tenants.get_key_value(name).into_iter().collect(),
-            None => self.tenants.iter().filter(|(_, it)| failed(it) > 0).collect(),
-        };
-        let services = failing.iter().flat_map(|(tenant, it)| {
-            it.services.iter().map(|(service, it)| {
-                let id = ServiceId { tenant: (*tenant).clone(), service: service.clone() };
-                (id, [it.counts.count(lately.clone(), Tally::failed)])
-            })
-        });
-        let report = Report {
-            steps,
-            failing_services: rank(services, NODE_RANKED_MAX),
-            ..Report::default()
-        };
+        let minute = settled.saturating_sub(MINUTE)..settled;
+        let report = Report { steps, ..self.failing(tenant, window, settled) };
         if tenant.is_some() {
             return report;
         }
@@ -163,10 +172,6 @@ impl History {
                 calls,
             }],
             busiest: rank(busy, NODE_RANKED_MAX),
-            failing_tenants: rank(
-                failing.iter().map(|(name, it)| ((*name).clone(), [failed(it)])),
-                NODE_RANKED_MAX,
-            ),
             ..report
         }
     }

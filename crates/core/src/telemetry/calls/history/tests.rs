@@ -1,3 +1,4 @@
+use torpor_model::activity::Window;
 use torpor_model::call::requests::{RecordFilter, Selection};
 use torpor_model::call::{CallIds, LedgerStatus, Reply, Response, Timing};
 use torpor_model::{Code, Outcome};
@@ -217,4 +218,18 @@ fn nothing_outlasts_its_hour_whichever_way_the_clock_goes() {
         node.pass(KEPT_SECONDS + SLACK_SECONDS);
         assert!(node.history.tenants.is_empty() && node.history.all.is_empty());
     }
+}
+
+#[test]
+fn services_are_ranked_over_the_time_that_a_reader_asks_for() {
+    let mut node = Node::new();
+    node.call("s.t", &ran(1, 500), 1);
+    node.call("s.t", &Reply::unrecorded(Code::QuotaExceeded.because(""), false), 1);
+    node.collect();
+    node.pass(890);
+    let ranked = [300, 900].map(|failing_seconds| {
+        let window = Window { failing_seconds, ..Window::new(15, 3) };
+        node.history.failing(None, window, settled_seconds(node.clock.unix)).failing_services
+    });
+    assert_eq!(ranked, [vec![], vec![(id("s.t"), [2, 1])]]);
 }
