@@ -121,3 +121,9 @@ pub(crate) fn read_record(pack: &impl FileExt, offset: u64, bytes: usize) -> Opt
     pack.read_exact_at(&mut record, offset).ok()?;
     Record::take(&mut record.into()).ok()
 }
+
+/// Whether bytes that could not be read may still be there.
+pub(crate) fn may_pass(error: &io::Error) -> bool {
+    use io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
+    !matches!(error.kind(), NotFound | NotADirectory | UnexpectedEof)
+}

@@ -107,6 +107,7 @@ pub(crate) fn open(
         changed: rebuilt,
         doubts_index: false,
         lacks_pack: false,
+        has_unread: false,
         broken: BTreeSet::new(),
     };
     for (&pack, &length) in &lengths {
@@ -149,7 +150,8 @@ fn replay(
     // cache holds what the disk lacks.
     file.sync_data()?;
     fadvise(&file, 0, None, Advice::DontNeed)?;
-    for (offset, header) in Walk::new(&file, pack, synced.start, guide)? {
+    let mut walk = Walk::new(&file, pack, synced.start, guide)?;
+    for (offset, header) in &mut walk {
         let end = offset + header.record_bytes() as u64;
         let read = || layout::read_record(&file, offset, header.record_bytes());
         let sound = end <= synced.end || read().is_some_and(|record| record.verify().is_ok());
@@ -162,5 +164,6 @@ fn replay(
         }
         writer.note_absent(&header.needs)?;
     }
+    writer.has_unread |= walk.has_unread;
     Ok(())
 }

@@ -70,6 +70,8 @@ pub struct Packs {
     index: Mutex<Arc<Index>>,
     pub(crate) notes: Mutex<Notes>,
     found_damage: AtomicBool,
+    /// The writer's too.
+    pub(crate) has_unread: AtomicBool,
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -91,6 +93,7 @@ impl Packs {
             waiting: Mutex::default(),
             claimed: Mutex::default(),
             index: Mutex::new(writer.index.clone()),
+            has_unread: writer.has_unread.into(),
             writer: Mutex::new(writer),
             notes: Mutex::new(notes),
             found_damage: false.into(),
@@ -202,10 +205,12 @@ impl Packs {
             let (newest, seed) = (writer.newest, writer.index.table.seed);
             (*writer, *lock(&self.notes)) = open::open(&self.dir, self.options, seed, true)?;
             writer.newest = writer.newest.max(newest);
+            self.has_unread.store(writer.has_unread, Ordering::SeqCst);
             *lock(&self.index) = writer.index.clone();
             self.found_damage.store(true, Ordering::Relaxed);
         }
         let result = work(writer);
+        self.has_unread.store(writer.has_unread, Ordering::SeqCst);
         *lock(&self.index) = writer.index.clone();
         result
     }

@@ -5,14 +5,24 @@
 //! and each pack before it is deleted.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 
 use torpor_model::Digest;
 
 use crate::index::Slot;
+use crate::layout;
 use crate::packs::{Packs, lock};
 use crate::record::Header;
 use crate::walk::Walk;
+
+/// The bytes of a pack that may hide more records.
+#[derive(PartialEq)]
+enum Gaps {
+    None,
+    Damaged,
+    Unread,
+}
 
 impl Packs {
     /// Whether the index knows where a record lies, and all that it needs.
@@ -26,18 +36,26 @@ impl Packs {
     pub fn search(&self) -> io::Result<u64> {
         let _no_pack_goes = lock(&self.collecting);
         let (packs, mut found) = (self.write(|writer| Ok(writer.packs.clone()))?, 0);
+        let mut has_unread = false;
         // What others need comes first.
         for shared in [true, false] {
             for &pack in packs.keys() {
-                self.each_unindexed(pack, |offset, header| {
+                let gaps = self.each_unindexed(pack, |offset, header| {
                     let is_due = header.shared == shared
                         && header.needs.iter().all(|need| self.slot(*need).is_some());
                     found += u64::from(is_due && self.index_again(pack, offset, &header)?);
                     Ok(())
-                })?;
+                });
+                has_unread |= !matches!(gaps, Ok(Gaps::None | Gaps::Damaged));
+                gaps.inspect_err(|_| self.note_unread(true))?;
             }
         }
+        self.note_unread(has_unread);
         Ok(found)
+    }
+
+    fn note_unread(&self, has_unread: bool) {
+        _ = self.write(|writer| Ok(std::mem::replace(&mut writer.has_unread, has_unread)));
     }
 
     /// Gives slots again to those records in `packs` that are `named`, or shared and needed. With
@@ -57,7 +75,7 @@ impl Packs {
             io::Result::Ok(())
         };
         for &pack in packs {
-            let has_gap = self.each_unindexed(pack, |offset, header| {
+            let gaps = self.each_unindexed(pack, |offset, header| {
                 match table.key(header.name).high {
                     key if named(key) || (needs_all && header.shared) => {
                         index_again(pack, offset, &header)?;
@@ -67,7 +85,7 @@ impl Packs {
                 }
                 Ok(())
             })?;
-            with_gaps.extend(has_gap.then_some(pack));
+            with_gaps.extend((gaps != Gaps::None).then_some(pack));
         }
         let mut unneeded: HashMap<_, _> = shared.iter().map(|(key, ..)| (*key, ())).collect();
         self.spare_needed(&mut unneeded)?;
@@ -77,13 +95,16 @@ impl Packs {
         Ok([with_gaps, unreadable].concat())
     }
 
-    /// Returns whether the pack has bytes that may hide more.
     fn each_unindexed(
         &self,
         pack: u32,
         mut visit: impl FnMut(u64, Header) -> io::Result<()>,
-    ) -> io::Result<bool> {
-        let (Some(file), guide) = (self.pack(pack), self.index()) else { return Ok(true) };
+    ) -> io::Result<Gaps> {
+        let (file, guide) = match File::open(layout::pack_path(&self.dir, pack)) {
+            Ok(file) => (file, self.index()),
+            Err(error) if layout::may_pass(&error) => return Ok(Gaps::Unread),
+            Err(_) => return Ok(Gaps::Damaged),
+        };
         let length = self.write(|writer| Ok(writer.packs.get(&pack).copied().unwrap_or(0)))?;
         let mut walk = Walk::new(&file, pack, 0, Some(&guide))?;
         // What lies beyond is being written.
@@ -96,7 +117,11 @@ impl Packs {
                 visit(offset, header)?;
             }
         }
-        Ok(!walk.passed.is_empty())
+        Ok(match walk.passed[..] {
+            _ if walk.has_unread => Gaps::Unread,
+            [] => Gaps::None,
+            _ => Gaps::Damaged,
+        })
     }
 
     /// Returns whether the record is sound, and better than what the index had.

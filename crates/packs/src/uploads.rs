@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::io::ErrorKind::{NotADirectory, NotFound, UnexpectedEof};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering;
 
 use torpor_model::Digest;
 
@@ -50,12 +50,15 @@ impl Packs {
 
     /// Whether reading the record gives an error that may pass, so that nobody knows what it holds.
     pub fn fails_to_read(&self, name: Digest) -> bool {
-        let read = || {
-            let Some(slot) = self.try_slot(name)? else { return Ok(()) };
+        let read = |slot: Slot| {
             let pack = File::open(layout::pack_path(&self.dir, slot.pack))?;
             pack.read_exact_at(&mut vec![0; slot.record_bytes as usize], slot.offset.into())
         };
-        read().is_err_and(|error| !matches!(error.kind(), NotFound | NotADirectory | UnexpectedEof))
+        match self.try_slot(name) {
+            Ok(Some(slot)) => read(slot).is_err_and(|error| layout::may_pass(&error)),
+            Ok(None) => self.has_unread.load(Ordering::SeqCst),
+            Err(_) => true,
+        }
     }
 
     /// Keeps another node's records [with uploads](Packs::with_upload), where those here are worse.

@@ -20,15 +20,26 @@ pub(crate) struct Walk<'a> {
     offsets: Option<Vec<u64>>,
     /// The bytes that it passed over, which may hold records.
     pub passed: Vec<Range<u64>>,
+    /// Some of those gave a read error, and so may be sound.
+    pub has_unread: bool,
 }
 
 impl<'a> Walk<'a> {
     pub fn new(file: &'a File, pack: u32, from: u64, guide: Option<&'a Index>) -> io::Result<Self> {
         let length = file.metadata()?.len();
-        Ok(Walk { file, pack, end: from, length, guide, offsets: None, passed: Vec::new() })
+        Ok(Walk {
+            file,
+            pack,
+            end: from,
+            length,
+            guide,
+            offsets: None,
+            passed: Vec::new(),
+            has_unread: false,
+        })
     }
 
-    /// Where to go on, if one flipped bit is all that is wrong with the next header or the zeros before it.
+    /// Where to go on, if one failed read or flipped bit is all that is wrong with the next header or the zeros before it.
     fn after_flip(&mut self) -> Option<u64> {
         let aligned = layout::aligned(self.end);
         let padding = &mut [0; PAGE_BYTES][..(aligned - self.end) as usize];
@@ -36,8 +47,9 @@ impl<'a> Walk<'a> {
             && padding.iter().skip(1).all(|byte| *byte == 0);
         let offset = if is_padded && padding.len() > 1 { aligned } else { self.end };
         let mut bytes = [0; HEADER_BYTES];
-        self.file.read_exact_at(&mut bytes, offset).ok()?;
-        if offset > self.end && Header::parse(&bytes).is_ok() {
+        let read = self.file.read_exact_at(&mut bytes, offset);
+        read.inspect_err(|error| self.has_unread |= layout::may_pass(error)).ok()?;
+        if Header::parse(&bytes).is_ok() {
             return Some(offset);
         }
         let header = Header::mend(&mut bytes)?;

@@ -35,6 +35,8 @@ pub(crate) struct Writer {
     pub doubts_index: bool,
     /// A pack was found deleted, or the index cut short.
     pub lacks_pack: bool,
+    /// A read error may have left a sound record with no slot. A search that reads all packs ends that.
+    pub has_unread: bool,
     /// Packs with records behind a damaged header. A new index would miss those, so they must move.
     pub broken: BTreeSet<u32>,
 }

@@ -308,3 +308,29 @@ fn a_pack_that_cannot_be_read_is_told_from_one_that_is_gone() {
     fs::create_dir(&pack).unwrap();
     assert!(packs.fails_to_read(name(ENGINE_RECORD)));
 }
+
+#[test]
+fn nothing_counts_as_absent_while_the_index_is_cut_or_a_pack_was_unread() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..1);
+    packs.checkpoint().unwrap();
+    let packs = open(dir.path());
+    let index = fs::File::options().write(true).open(dir.path().join("index")).unwrap();
+    let whole = index.metadata().unwrap().len();
+    index.set_len(PAGE_BYTES as u64).unwrap();
+    assert!(!packs.has(name(0)) && packs.fails_to_read(name(0)));
+
+    index.set_len(whole).unwrap();
+    // Each read of a folder gives an error.
+    let (pack, aside) = (pack_files(dir.path()).remove(0), dir.path().join("aside"));
+    fs::rename(&pack, &aside).unwrap();
+    (0..20).for_each(|it| fs::create_dir_all(pack.join(format!("{it:020}"))).unwrap());
+    assert_eq!(packs.search().unwrap(), 0);
+    assert!(!packs.has(name(0)) && packs.fails_to_read(name(0)));
+
+    fs::remove_dir_all(&pack).unwrap();
+    fs::rename(&aside, &pack).unwrap();
+    packs.search().unwrap();
+    assert!(packs.has(name(0)) && !packs.fails_to_read(name(1)));
+}
