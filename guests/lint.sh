@@ -48,7 +48,7 @@ for folder in examples/guestbook/python examples/weather guests/apps/helpdesk gu
   (cd "$root/$folder" && check_python app.py)
 done
 lint_python examples/hello-py 2 app.py entry.py torpor_runtime
-lint_python guests/probe-py 2 p2.py behave.py echo.py late.py packages.py relay.py warm_up.py wsgi_app.py
+lint_python guests/probe-py 2 p2.py behave.py echo.py in_django.py late.py packages.py relay.py warm_up.py wsgi_app.py
 lint_python guests/probe-py 3 p3.py
 
 cd "$root/guests/probe-go"

@@ -3,6 +3,7 @@
 import os
 
 from torpor_runtime import (
+    catalogs,
     client,
     forks,
     generators,
@@ -22,7 +23,12 @@ from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
 
 imports.adapt(
-    {"tempfile": temporary.adapt, "threading": locks.adapt, "time": strftime.adapt}
+    {
+        "tempfile": temporary.adapt,
+        "threading": locks.adapt,
+        "queue": locks.adapt_queue,
+        "time": strftime.adapt,
+    }
 )
 app = top_level.import_app()
 streams_uploads = wsgi.streams_uploads(app)
@@ -61,4 +67,5 @@ sockets.open_to_calls()
 imports.adapt(client.ADAPTERS)
 imports.keep()
 zones.keep()
+catalogs.keep()
 heap.seal()

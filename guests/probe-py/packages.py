@@ -41,7 +41,19 @@ def outcome(check: Callable[[], object]) -> str:
 
 def pauses() -> bool:
     start = time.monotonic()
-    return not threading.Event().wait(0.05) and time.monotonic() - start >= 0.05
+    outcome(lambda: import_module("queue").SimpleQueue().get(timeout=0.05))
+    return not threading.Event().wait(0.05) and time.monotonic() - start >= 0.1
+
+
+def lengthened() -> object:
+    with tempfile.NamedTemporaryFile(suffix=".csv") as file:
+        return file.truncate(2), file.read(), file.name[-4:]
+
+
+def unconnected(origin: str) -> object:
+    unclosed = socket.socket()
+    address = "127.0.0.1", int(origin.rpartition(":")[2])
+    return unclosed.connect_ex(address) and unclosed.getsockname()[0]
 
 
 def state() -> str:
@@ -55,6 +67,8 @@ def state() -> str:
         lambda: MOMENT.astimezone(pytz.timezone("Asia/Tokyo")).hour,
         lambda: f"{MOMENT:%l:%M%P %^b %-d %k %_m %Q 5%}",
         lambda: tempfile.TemporaryFile("w+").write("né"),
+        lambda: time.monotonic() <= time.monotonic_ns() / 1e9,
+        lengthened,
     ]
     return json.dumps({"fresh": fresh, "same": list(map(outcome, checks))})
 
@@ -88,6 +102,7 @@ def clients() -> str:
         lambda: requests.get(origin, headers={"host": "other.test"}),
         lambda: urllib.request.build_opener(proxy).open(f"{origin}/bytes/1"),
         unread,
+        lambda: unconnected(origin),
         with_default_timeout,
     ]
     return " ".join(map(outcome, checks))

@@ -9,7 +9,6 @@ import sys
 import time
 import traceback
 from collections.abc import Callable
-from typing import Any
 
 from .stand_ins import replace
 
@@ -17,6 +16,7 @@ Hook = Callable[[], object]
 
 pid = BUILD_PID = os.getpid()
 hooks: list[Hook] = []
+built_ns, since_start_ns = 0, time.monotonic_ns
 
 
 def register_at_fork(
@@ -36,18 +36,13 @@ def missing_from_os(name: str) -> object:
     raise AttributeError(f"module 'os' has no attribute {name!r}")
 
 
-def continued(clock: Callable[[], Any]) -> Callable[[], Any]:
+def monotonic_ns() -> int:
     """A call's monotonic clock starts at 0, so this adds the build's last reading to it."""
-    last = 0
-
-    def read() -> Any:
-        nonlocal last
-        if pid != BUILD_PID:
-            return last + clock()
-        last = clock()
-        return last
-
-    return read
+    global built_ns
+    if pid != BUILD_PID:
+        return built_ns + since_start_ns()
+    built_ns = since_start_ns()
+    return built_ns
 
 
 def enter_child() -> None:
@@ -62,7 +57,6 @@ def enter_child() -> None:
 
 vars(os).update(__getattr__=missing_from_os)
 replace(os, "getpid", lambda: pid)
-for unit in ["", "_ns"]:
-    clock = continued(getattr(time, f"monotonic{unit}"))
-    for name in ["monotonic", "perf_counter", "process_time"]:
-        replace(time, name + unit, clock)
+for name in ["monotonic", "perf_counter", "process_time"]:
+    replace(time, name, lambda: monotonic_ns() / 1e9)
+    replace(time, f"{name}_ns", monotonic_ns)

@@ -119,9 +119,18 @@ def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[st
             yield from imported_by(inner, package, unwanted)
 
 
+def formats_of_django() -> list[str]:
+    """Django computes these names, and takes American formats if it finds no module."""
+    spec = find("django.conf.locale") if "django" in sys.modules else None
+    folders = spec and spec.submodule_search_locations
+    languages = os.listdir(folders[0]) if folders else []
+    return [f"django.conf.locale.{it}.formats" for it in languages]
+
+
 def keep() -> None:
     codecs = [f"encodings.{it[:-3]}" for it in os.listdir(encodings.__path__[0])]
-    wanted, seen = [*sys.modules, *HIDDEN, *codecs], {"", "entry", __name__, *NEEDLESS}
+    wanted = [*sys.modules, *HIDDEN, *codecs, *formats_of_django()]
+    seen = {"", "entry", __name__, *NEEDLESS}
     while wanted:
         name = wanted.pop()
         spec = None if name in seen else find(name)

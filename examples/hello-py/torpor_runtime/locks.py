@@ -33,3 +33,7 @@ class Lock:
 
 def adapt(threading: Any) -> None:
     threading.Lock = threading._allocate_lock = Lock
+
+
+def adapt_queue(queue: Any) -> None:
+    queue.SimpleQueue = queue._PySimpleQueue

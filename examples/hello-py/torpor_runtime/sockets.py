@@ -38,6 +38,17 @@ class Socket(_socket.socket):
     __slots__ = ()
     __init__ = guarded(_socket.socket.__init__)
 
+    def getsockname(self) -> Any:
+        """The C library traps here after a connection has failed."""
+        try:
+            self.getpeername()
+        except OSError as error:
+            if error.errno == errno.EBADF:
+                raise
+            is_six = self.family == _socket.AF_INET6
+            return ("::", 0, 0, 0) if is_six else ("0.0.0.0", 0)
+        return super().getsockname()
+
 
 names = vars(_socket)
 names.update({it: guarded(names[it]) for it in LOOKUPS if it in names}, socket=Socket)

@@ -10,6 +10,8 @@ from typing import Any
 
 from . import imports
 
+UTC_NAMES = (None, "UTC", "Etc/UTC", "GMT")
+
 
 class Files:
     def __init__(self, names: Iterable[str], open_file: Callable[[str], Any]) -> None:
@@ -63,8 +65,17 @@ def keep_for_pytz(pytz: Any) -> None:
     pytz.open_resource = Files(names, pytz.open_resource).open
 
 
+def check_django(conf: Any) -> None:
+    chosen = conf.settings
+    if chosen.configured and not chosen.USE_TZ and chosen.TIME_ZONE not in UTC_NAMES:
+        raise ValueError(
+            "local time is always UTC here: set Django's USE_TZ, or TIME_ZONE = 'UTC'"
+        )
+
+
 def keep() -> None:
     for name, keep_for in [
+        ("django.conf", check_django),
         ("dateutil.tz", keep_for_dateutil),
         ("pytz", keep_for_pytz),
         ("zoneinfo", keep_for_zoneinfo),

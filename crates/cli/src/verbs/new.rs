@@ -57,6 +57,7 @@ const PYTHON: &[(&str, &str)] = &python!(
     "app.py",
     "entry.py",
     "torpor_runtime/__init__.py",
+    "torpor_runtime/catalogs.py",
     "torpor_runtime/client.py",
     "torpor_runtime/forks.py",
     "torpor_runtime/generators.py",

@@ -22,7 +22,7 @@ export class Incoming {
   async next(): Promise<Uint8Array | undefined> {
     for (;;) {
       this.signal?.throwIfAborted();
-      const chunk = native.read(this.handle);
+      const chunk = this.#read();
       if (!chunk) {
         this.cancel();
       }
@@ -30,6 +30,14 @@ export class Incoming {
         return fairly(chunk);
       }
       await whenReady(this.handle);
+    }
+  }
+
+  #read(): Uint8Array | undefined {
+    try {
+      return native.read(this.handle);
+    } catch (cause) {
+      throw new TypeError("terminated", { cause });
     }
   }
 

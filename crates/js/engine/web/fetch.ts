@@ -85,7 +85,8 @@ async function exchange({ method, url, headers, content = new Uint8Array() }: Ho
   } catch (error) {
     giveUp(error);
     signal?.throwIfAborted();
-    throw new TypeError(`fetch failed for ${url.origin}: ${(error as Error).message}`, { cause: failure ?? error });
+    // Packages that retry know a network's error by these very words.
+    throw new TypeError("fetch failed", { cause: new Error(`${url.origin}: ${(error as Error).message}`, failure ? { cause: failure } : {}) });
   }
 }
 

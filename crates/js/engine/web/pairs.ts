@@ -8,11 +8,11 @@ export abstract class Pairs<Value> {
   }
 
   keys(): IteratorObject<string> {
-    return this.entries().map((pair) => pair[0]);
+    return unclosable(this.entries().map((pair) => pair[0]));
   }
 
   values(): IteratorObject<Value> {
-    return this.entries().map((pair) => pair[1]);
+    return unclosable(this.entries().map((pair) => pair[1]));
   }
 
   forEach(visit: (value: Value, name: string, all: this) => void, self?: unknown): void {
@@ -20,8 +20,17 @@ export abstract class Pairs<Value> {
   }
 }
 
+/** A `break` or a destructuring leaves the rest to be read. */
+function unclosable<Item>(items: Iterator<Item>): IteratorObject<Item> {
+  return Object.create(Iterator.prototype, { next: { value: () => items.next(), writable: true, configurable: true } });
+}
+
+export function entriesOf<Value>(list: () => [string, Value][]): IteratorObject<[string, Value]> {
+  return unclosable(walk(list));
+}
+
 /** It sees changes that are made meanwhile. */
-export function* entriesOf<Value>(list: () => [string, Value][]): Generator<[string, Value]> {
+function* walk<Value>(list: () => [string, Value][]): Generator<[string, Value]> {
   for (let at = 0, pair; (pair = list()[at]); at++) {
     yield [pair[0], pair[1]];
   }

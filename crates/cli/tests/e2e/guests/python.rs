@@ -63,11 +63,12 @@ fn packages_find_what_a_forking_server_gives_them() {
     );
     deployed.ok();
     let (hooks, time) = ("['before', 'child']", " 3:04pm JUL 5 15  7 %Q 5%");
-    let same = json!([hooks, "True", "True", "RuntimeError", "11", "0", time, "2"]);
+    let file = r"(2, b'\x00\x00', '.csv')";
+    let same = json!([hooks, "True", "True", "RuntimeError", "11", "0", time, "2", "True", file]);
     assert_eq!(fresh_state(&cluster)["same"], same);
     assert_eq!(
         cluster.call(0, "app", &format!("/clients?{}", origin.url)).send().whole(),
-        "2 RetryError b'first' ReadTimeout ConnectionError ValueError ValueError True URLError"
+        "2 RetryError b'first' ReadTimeout ConnectionError ValueError ValueError True 0.0.0.0 URLError"
     );
     for bytes in [0, 100, 50_000, 3_000_000] {
         assert_eq!(post_chunked(&cluster, bytes), bytes.to_string());
@@ -82,6 +83,17 @@ fn packages_find_what_a_forking_server_gives_them() {
     expect_failure("deep recursion in Python's C code traps", || {
         assert_eq!(deep.text(), "RecursionError");
     });
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
+    let (cluster, _) = project("guests/probe-py/in_django.py");
+    append(&cluster, "requirements.txt", "django==5.2.7");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    assert_eq!(cluster.call(0, "app", "/").send().whole(), "2024-04-03 Ja heute");
+    append(&cluster, "app.py", "conf.settings.USE_TZ = False");
+    cluster.cli(&["build", "app"]).fails(1, "local time is always UTC");
 }
 
 #[test]

@@ -1,0 +1,35 @@
+"""Keeps the translations of the project and of its packages. `gettext` and Django hide that they find none."""
+
+import os
+import sys
+from functools import partial
+from importlib import import_module
+
+from .stand_ins import replace
+from .top_level import PROJECT
+from .zones import Files
+
+
+def keep() -> None:
+    if "gettext" not in sys.modules:
+        return
+    modules = [getattr(it, "__dict__", {}) for it in sys.modules.values()]
+    packages = {PROJECT, *(it for one in modules for it in one.get("__path__") or ())}
+    glob = import_module("glob").glob
+    names = {
+        os.path.join(package, it)
+        for package in packages
+        for it in glob("*/*/LC_MESSAGES/*.mo", root_dir=package)
+    }
+    if not names:
+        return
+    files, exists = Files(names, partial(open, mode="rb")), os.path.exists
+    paths = {it.rsplit(os.sep, depth)[0] for it in names for depth in range(4)}
+
+    def is_kept(path: object) -> bool:
+        return isinstance(path, str | os.PathLike) and os.path.normpath(path) in paths
+
+    replace(os.path, "exists", lambda it: is_kept(it) or exists(it))
+    vars(sys.modules["gettext"])["open"] = lambda it, _: files.open(
+        os.path.normpath(it)
+    )
