@@ -1,6 +1,7 @@
 //! The connection rules, against an edge that only measures bodies.
 
 mod crowds;
+mod generated;
 mod hang_ups;
 mod refusals;
 mod shared;
