@@ -127,8 +127,11 @@ impl Writer {
     }
 
     fn take_tail(&mut self) -> io::Result<File> {
-        let has_room = |_: &File| self.packs[&self.newest] < u64::from(self.options.pack_bytes);
-        if let Some(tail) = self.tail.take().filter(has_room) {
+        // A write to a pack that was cut would make it long again, and so hide the cut.
+        if let Some(tail) = self.tail.take()
+            && self.packs[&self.newest] < u64::from(self.options.pack_bytes)
+            && self.packs[&self.newest] == tail.metadata()?.len()
+        {
             return Ok(tail);
         }
         self.newest += 1;

@@ -334,3 +334,15 @@ fn nothing_counts_as_absent_while_the_index_is_cut_or_a_pack_was_unread() {
     packs.search().unwrap();
     assert!(packs.has(name(0)) && !packs.fails_to_read(name(1)));
 }
+
+#[test]
+fn the_next_upload_does_not_hide_that_the_newest_pack_was_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    let packs = open(dir.path());
+    put(&packs, 0..1);
+    let pack = fs::File::options().write(true).open(pack_files(dir.path()).remove(0));
+    pack.unwrap().set_len(HEADER_BYTES as u64).unwrap();
+    put(&packs, 1..2);
+    packs.checkpoint().unwrap();
+    assert!(packs.take_damage() && !packs.has(name(0)) && loads(dir.path(), 1));
+}

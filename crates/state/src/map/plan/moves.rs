@@ -245,13 +245,23 @@ impl Board<'_> {
         };
         let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
         let chosen = self.choose(part, nodes, i64::MAX / 2);
-        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes));
-        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?)?;
+        let is_as_safe =
+            |it: &Vec<_>| self.outlives_any_zone(it) || !self.outlives_any_zone(replicas);
+        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes).filter(is_as_safe));
+        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?.filter(is_as_safe))?;
         if self.have_waited.contains(&part.shard.group) && chosen.len() > replicas.len() {
             let added = chosen.iter().filter(|node| !replicas.contains(node));
             return Some(vec![replicas.iter().chain(added).take(chosen.len()).copied().collect()]);
         }
         Some(vec![chosen])
+    }
+
+    fn outlives_any_zone(&self, replicas: &[NodeId]) -> bool {
+        let is_up = |node: &&NodeId| {
+            !self.silent.contains(node) && self.map.membership(**node) != Some(Membership::Dead)
+        };
+        let up = || replicas.iter().filter(is_up).filter_map(|node| self.map.member(*node));
+        up().all(|lost| up().filter(|it| it.zone != lost.zone).count() * 2 > replicas.len())
     }
 
     /// A disk may stay short for good. So if one of `preferred` is, a group that lacks replicas takes those

@@ -312,3 +312,18 @@ fn a_newcomer_without_room_keeps_no_other_from_getting_replicas() {
     run_beside(&mut map, &crowded(4));
     assert!(map.all().all(|it| it.replicas.len() == 4 && it.replicas.contains(&NodeId(5))));
 }
+
+#[test]
+fn a_drain_puts_no_quorum_into_one_zone_for_want_of_a_fit_member() {
+    let seventh = || [NodeId(7)].into();
+    for unfit in [crowded(7), Unfit { silent: seventh(), absent: seventh(), ..Unfit::default() }] {
+        let mut map = ClusterMap::found(members_in([3, 2, 1, 0]));
+        let zone = map.member(NodeId(6)).unwrap().zone[1..].parse().unwrap();
+        join(&mut map, zone, 7);
+        set(&mut map, 6, Membership::Draining);
+        run_beside(&mut map, &unfit);
+        assert_outlives(&map, |it| &it.zone);
+        run(&mut map);
+        assert!(!map.nodes_in_use().contains(&NodeId(6)));
+    }
+}

@@ -1,0 +1,11 @@
+# Django silently ignored its language and its time zone
+
+**Found by** a tester of the clients. A British date was read as American, German stayed English, and local time was UTC.
+
+**Cause.** Django passes over a module of formats that it cannot import, and `gettext` over a catalog that it cannot find. The build kept neither. The interpreter has no local zone.
+
+**Fix.** The build keeps Django's formats, and the catalogs of the project and of its loaded packages. It fails for a Django project with a local zone and no `USE_TZ`. Raising for a missing catalog would have been smaller, but gives a 500 to each browser that asks for another language.
+
+**Cost.** A Django service carries its catalogs, compressed.
+
+**Test.** `django_has_its_languages_and_gives_no_utc_for_a_local_time`.
