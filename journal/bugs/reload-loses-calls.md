@@ -1,0 +1,18 @@
+# A reload of HAProxy lost calls
+
+**Found by** an independent tester, with Debian 12's HAProxy 2.6.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Clients 20 ms away lost 26 to 29 calls in three reloads. | The old process closed idle connections at once, while requests were on their way. | `option idle-close-on-response` |
+| 18 of 120 calls hung at a node that had been frozen for 10 s. | A new process takes every server for up, until its first check fails. | A node's first good check sets a variable. In its first 3 s a process uses only such nodes, and it checks all at once. |
+
+**Not taken.** HAProxy's state file must be written before each reload, which `systemctl reload haproxy` does not do. Version 2.6 cannot start a server as down.
+`on-marked-down shutdown-sessions` would cut the calls of a node that is stopping.
+
+**A wrong guess.** That a backend can hold a request back. A whole HTTP request ends the wait, so the earliest connections are passed on as TCP.
+
+**Cost.** A call that comes before any node has answered the new process waits 250 ms. If none has answered by then, it goes to any node that has not failed.
+The old process stays for up to 60 s more. Each node's check now has a backend of its own.
+
+**Tests.** The two named `the_process_that_a_reload_…`, with a real HAProxy.
