@@ -18,3 +18,5 @@ In availability:
 - A canary gets no verdict while the hang-ups of both sides together could break its limits.
 - A token that has an expiry gets 503 until its shard's leader has heard a quorum of clocks.
 - Each certificate's order that waits for its turn is written again once a minute.
+- A switch to the next program waits for dead, drained and invited members too.
+- A connection that comes in the first milliseconds of a new HAProxy process waits 250 ms, and goes to any ready node.

@@ -6,4 +6,8 @@
 
 **Cause.** Its wait is bounded only for a member that is silent.
 
-**Open.** No fix was tried. It could exit with 5, and name the member.
+**Fix.** Every wait but that for a member's check ends once that member has been in one state for 30 s. The command then exits with 5, and names the member and the state.
+
+**Cost.** A member that takes over 30 s to become ready gets the same exit.
+
+**Test.** `only_a_check_is_awaited_without_end`.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::api::Membership;
-use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Step, Switch};
+use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Slot, Step, Switch};
 use torpor_model::{Code, Name, Problem};
 use torpor_state::planted::{Bug, Planted};
 
@@ -90,14 +90,29 @@ impl Io {
 
 type Roll<'a> = [(&'a Name, &'a ProgramStatus)];
 
-/// The order that takes `step`. A silent member that is not active follows when it comes back.
+/// Whether a silent member holds `step` up. Only the next program could be missing when it comes back. Going back
+/// must not wait for good, as the new release may be why it is down.
+fn is_needed(membership: Option<Membership>, step: Step, last: Order) -> bool {
+    let slot = match step {
+        Step::Prepare { program } => Some(program),
+        Step::Switch {} => last.prepare,
+        Step::Confirm {} => None,
+    };
+    match membership {
+        Some(Membership::Active) => true,
+        Some(Membership::Leaving) | None => false,
+        Some(_) => slot == Some(Slot::Next),
+    }
+}
+
+/// The order that takes `step`.
 pub(crate) fn order_for(step: Step, io: &Io) -> Result<Order, Problem> {
     let (map, mut roll) = (&io.config.map, Vec::new());
     for member in &map.members {
         let is_linked = io.peers.is_linked(member.id, io.now);
         match io.peers.peer_status(member.id, io.now).filter(|_| is_linked) {
             Some(status) => roll.push((&member.name, &*status.program)),
-            None if map.membership(member.id) != Some(Membership::Active) => {}
+            None if !is_needed(map.membership(member.id), step, io.upgrade.status.order) => {}
             None => {
                 return Err(Code::Conflict.because(format_args!(
                     "every member must take part, so start {} or remove it",

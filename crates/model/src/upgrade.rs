@@ -77,9 +77,10 @@ pub struct Order {
 }
 
 impl Order {
-    /// The program that is to run in place of `program`.
+    /// The program that is to run in place of `program`. One with an earlier protocol has missed an earlier switch.
     pub fn replacement(&self, program: Program) -> Option<Program> {
-        self.switch.filter(|it| it.from == program).map(|it| it.to)
+        let replaces = |it: &Switch| it.from == program || program.protocol < it.to.protocol;
+        self.switch.filter(replaces).map(|it| it.to)
     }
 }
 

@@ -7,6 +7,7 @@
 //!
 //! A recovery by a release that had no notices has only a member's word, which that member signs. So has
 //! an order. A node that has missed a switch speaks another protocol, so an inquiry is the same in all.
+//! A node with an old map may ask nobody, so one that answers with an earlier order is then told the latest.
 //!
 //! A node asks the members that it has no link to. The root's replicas also ask the machines that a recovery
 //! has removed, as those may have been recovered too, and have removed this side.
@@ -33,6 +34,7 @@ use crate::setup::notices::{Known, ShownBy};
 
 /// The first byte of an inquiry. That of TLS is 0x16.
 pub(super) const INQUIRY: u8 = b'N';
+pub(super) const ORDER: u8 = b'O';
 const PAUSE: Duration = Duration::from_secs(2);
 const STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Members are asked in turns, so that a large cluster that has lost many does little more.
@@ -54,8 +56,15 @@ struct Answer {
     order: Option<SignedOrder>,
 }
 
+impl Answer {
+    fn order_number(&self) -> u64 {
+        let order = self.order.as_ref().and_then(|it| serde_json::from_str(&it.order).ok());
+        order.map_or(0, |it: Order| it.number)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-struct SignedOrder {
+pub(super) struct SignedOrder {
     /// JSON, so that a release which knows fewer of its fields can check the signature.
     order: String,
     certificate: Vec<u8>,
@@ -79,8 +88,8 @@ fn message(epoch: RecoveryEpoch) -> Vec<u8> {
     postcard::to_stdvec(&("torpor recovery epoch 1", epoch)).expect("our types encode")
 }
 
-async fn show(socket: &mut TcpStream, shown: impl Serialize) -> io::Result<()> {
-    socket.write_all(&[&[INQUIRY], &serde_json::to_vec(&shown)?[..]].concat()).await?;
+async fn show(socket: &mut TcpStream, kind: u8, shown: impl Serialize) -> io::Result<()> {
+    socket.write_all(&[&[kind], &serde_json::to_vec(&shown)?[..]].concat()).await?;
     socket.shutdown().await
 }
 
@@ -107,7 +116,43 @@ impl Links {
             let asked = unlinked.iter().cycle().skip(turn % unlinked.len().max(1));
             let asked = asked.take(ASKED_AT_ONCE.min(unlinked.len()));
             let answers = asked.map(|member| net::within(INQUIRY_TIME_MAX, self.inquire(member)));
-            self.learn_from(join_all(answers).await).await;
+            let answers = join_all(answers).await;
+            let numbers = answers.iter().flatten().map(|(peer, it)| (*peer, it.order_number()));
+            let numbers = Vec::from_iter(numbers);
+            self.learn_from(answers).await;
+            let tell =
+                |(peer, number)| net::within(INQUIRY_TIME_MAX, self.tell_order(peer, number));
+            join_all(numbers.into_iter().map(tell)).await;
+        }
+    }
+
+    async fn tell_order(&self, peer: NodeId, its_number: u64) -> io::Result<()> {
+        let (map, order) = (self.map(), self.orders.latest().filter(|it| it.number > its_number));
+        let (Some(member), Some(order)) = (map.member(peer), order) else { return Ok(()) };
+        if self.is_shut_out() {
+            return Ok(());
+        }
+        let mut socket = net::dial(self.address_of(member), &self.resolver).await?;
+        show(&mut socket, ORDER, (self.credentials.node, self.sign_order(order)?)).await
+    }
+
+    pub(super) async fn hear_order(&self, mut socket: TcpStream) -> io::Result<()> {
+        let told = net::within(INQUIRY_TIME_MAX, read(&mut socket, NOTICE_BYTES_MAX));
+        let (peer, order) = told.await?;
+        self.take_order(peer, order);
+        Ok(())
+    }
+
+    pub(super) fn take_order(
+        &self,
+        peer: NodeId,
+        SignedOrder { order, certificate, signature }: SignedOrder,
+    ) {
+        if self.notices.known().without(peer).is_none()
+            && self.is_from(peer, &certificate, &order_message(&order), &signature)
+            && let Ok(order) = serde_json::from_str(&order)
+        {
+            self.orders.learn(order);
         }
     }
 
@@ -127,7 +172,7 @@ impl Links {
         let mut socket = net::dial(self.address_of(member), &self.resolver).await?;
         let known = self.notices.known();
         let shown = known.without(member.id).into_iter().chain(known.latest());
-        show(&mut socket, Vec::from_iter(shown)).await?;
+        show(&mut socket, INQUIRY, Vec::from_iter(shown)).await?;
         Ok((member.id, read(&mut socket, ALL_NOTICES_BYTES_MAX).await?))
     }
 
@@ -135,7 +180,7 @@ impl Links {
         let exchange = async {
             let shown: Vec<SignedNotice> =
                 read(&mut socket, SHOWN_MAX as u64 * NOTICE_BYTES_MAX).await?;
-            show(&mut socket, self.own_answer()?).await?;
+            show(&mut socket, INQUIRY, self.own_answer()?).await?;
             Ok(shown)
         };
         let shown = net::within(INQUIRY_TIME_MAX, exchange).await?;
@@ -155,7 +200,7 @@ impl Links {
         Ok(Answer { notices: known.all(), unannounced, order })
     }
 
-    fn sign_order(&self, order: Order) -> io::Result<SignedOrder> {
+    pub(super) fn sign_order(&self, order: Order) -> io::Result<SignedOrder> {
         let order = serde_json::to_string(&order)?;
         let signed = self.credentials.keyring.keys().sign(&order_message(&order));
         let (certificate, signature) = signed.map_err(io::Error::other)?;
@@ -165,12 +210,7 @@ impl Links {
     async fn learn_from(&self, answers: Vec<io::Result<(NodeId, Answer)>>) {
         for (peer, Answer { notices, unannounced, order }) in answers.into_iter().flatten() {
             self.learn(notices, ShownBy::Anybody).await;
-            if let Some(SignedOrder { order, certificate, signature }) = order
-                && self.is_from(peer, &certificate, &order_message(&order), &signature)
-                && let Ok(order) = serde_json::from_str(&order)
-            {
-                self.orders.learn(order);
-            }
+            order.into_iter().for_each(|order| self.take_order(peer, order));
             if let Some(Word { epoch, .. }) = unannounced.filter(|it| self.is_news_from(peer, it)) {
                 // The core may not have started yet.
                 let inputs = self.inputs.clone();

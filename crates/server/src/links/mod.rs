@@ -290,6 +290,7 @@ impl Links {
                     net::within(handshake::HANDSHAKE_TIME_MAX, socket.peek(&mut first)).await?;
                     match first {
                         [inquiry::INQUIRY] => return links.answer_inquiry(socket).await,
+                        [inquiry::ORDER] => return links.hear_order(socket).await,
                         [knock::KNOCK] => return links.answer_knock(socket).await,
                         _ => {}
                     }

@@ -1,6 +1,7 @@
 //! Real links over loopback, with the test in the place of the core.
 
 mod channels;
+mod orders;
 
 use std::collections::VecDeque;
 use std::path::Path;

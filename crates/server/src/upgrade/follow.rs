@@ -1,11 +1,12 @@
 //! Carrying out the cluster's orders: keeping each, converting the store, preparing, and pausing for a switch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until, timeout};
 use torpor_core::event::Event;
 use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEvent};
-use torpor_model::upgrade::{Check, Order};
+use torpor_model::upgrade::{Check, Order, Program};
 use torpor_store::Store;
 
 use super::ahead;
@@ -16,6 +17,9 @@ use crate::edge::Timeouts;
 use crate::links::Links;
 use crate::pool::Pool;
 use crate::stop::Serving;
+
+/// A program that is there can fail to start on a machine that is short of memory or processes.
+const FIND_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 pub(crate) struct Follower {
     pub places: Places,
@@ -38,42 +42,89 @@ impl Follower {
         }
     }
 
+    /// Looks again whenever the operator changes the node's programs, until nothing is left to wait for.
     async fn follow(&self, order: Order) -> Option<Found> {
         let heard = Instant::now();
         self.tell(UpgradeEvent::Ordered(order)).await;
-        // The operator may have named the next program since the start.
-        let places = Places::of(&self.places.file).unwrap_or_else(|_| self.places.clone());
-        let check = match (self.keep(order).await, order.replacement(this_program())) {
-            // The others will switch in any case, and can tell it again.
-            (_, Some(wanted)) => match places.find(wanted).await {
-                Ok(program) => {
-                    sleep_until(heard + NOTICE).await;
-                    return Some(program);
+        let kept = self.keep(order).await;
+        // The others will switch even if it is not kept, and can tell it again.
+        if let Some(wanted) = self.with_places(move |it| it.wanted(order)).await {
+            let program = self.until_found(order, wanted).await;
+            sleep_until(heard + NOTICE).await;
+            return Some(program);
+        }
+        match (kept, order.prepare) {
+            (Err(error), _) => self.report(order, Err(error)).await,
+            (Ok(()), Some(slot)) => {
+                let checked = self.present_places().prepare(slot).await;
+                if let Ok(program) = checked {
+                    tracing::info!(event = "ProgramPrepared", %program, "can switch to another program");
                 }
-                Err(error) => Err(error),
-            },
-            (Ok(()), None) => places.prepare(order.prepare?).await,
-            (Err(error), None) => Err(error),
-        };
-        let check = match check {
-            Ok(program) => {
-                tracing::info!(event = "ProgramPrepared", %program, "can switch to another program");
-                Check::Passed(program)
+                self.report(order, checked).await;
             }
-            Err(error) => {
-                let cause = format!("{error:#}");
-                tracing::warn!(event = "UpgradeFailed", cause, "cannot follow the cluster's order");
-                Check::Failed(cause)
+            // It has gone back by itself, so nobody may wait for it to switch.
+            (Ok(()), None) if order.replacement(this_program()).is_some() => {
+                self.report(order, Ok(this_program())).await;
             }
-        };
-        self.tell(UpgradeEvent::Checked(order.number, check)).await;
+            (Ok(()), None) => {}
+        }
+        if order.switch?.to == this_program() {
+            self.until_installed().await;
+            self.with_places(move |it| it.mark_installed(order)).await;
+        }
         None
+    }
+
+    /// The operator may have named the next program since the start.
+    fn present_places(&self) -> Places {
+        Places::of(&self.places.file).unwrap_or_else(|_| self.places.clone())
+    }
+
+    async fn until_found(&self, order: Order, wanted: Program) -> Found {
+        loop {
+            let places = self.present_places();
+            let changed = places.changed();
+            match places.find(wanted).await {
+                Ok(program) => return program,
+                Err(error) => self.report(order, Err(error)).await,
+            }
+            let _nothing_changed = timeout(FIND_AGAIN_AFTER, changed).await;
+        }
+    }
+
+    async fn until_installed(&self) {
+        loop {
+            let changed = self.places.changed();
+            if self.places.installed_program().await == Some(this_program()) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    async fn report(&self, order: Order, checked: anyhow::Result<Program>) {
+        let failed = |error: anyhow::Error| {
+            let cause = format!("{error:#}");
+            tracing::warn!(event = "UpgradeFailed", cause, "cannot follow the cluster's order");
+            Check::Failed(cause)
+        };
+        let check = checked.map_or_else(failed, Check::Passed);
+        self.tell(UpgradeEvent::Checked(order.number, check)).await;
+    }
+
+    async fn with_places<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Places) -> T + Send + 'static,
+    ) -> T {
+        let places = self.places.clone();
+        self.files.run(move || work(&places)).await
     }
 
     /// The order comes first, since the installed program must find it where it cannot open the store.
     async fn keep(&self, order: Order) -> anyhow::Result<()> {
-        let (places, store) = (self.places.clone(), self.store.clone());
-        let keep = move || {
+        let store = self.store.clone();
+        let keep = move |places: &Places| {
+            places.drop_other_marks(order);
             if places.kept_order() != order {
                 places.keep(order)?;
             }
@@ -82,7 +133,7 @@ impl Follower {
             }
             Ok(store.convert(order.store_format.min(this_program().store_format))?)
         };
-        self.files.run(keep).await
+        self.with_places(keep).await
     }
 
     /// Waits for the short calls of all nodes. Idle and new connections join the `sockets`.

@@ -4,6 +4,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use torpor_model::upgrade::{Order, Program, Slot};
 use super::{handover, this_program};
 use crate::durable::{folder_of, write_durably};
 
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const DESCRIBE_TIME_MAX: Duration = Duration::from_secs(20);
 /// The cause of a failure goes to peers with every status.
 const OUTPUT_BYTES_MAX: u64 = 600;
@@ -25,6 +27,7 @@ const OUTPUT_BYTES_MAX: u64 = 600;
 pub(crate) struct Places {
     pub(super) file: PathBuf,
     pub(super) data: PathBuf,
+    credentials: PathBuf,
     pub(super) installed: PathBuf,
     next: PathBuf,
 }
@@ -36,17 +39,18 @@ pub(crate) struct Found(pub(super) PathBuf, pub(super) Program);
 #[derive(Deserialize)]
 struct Keys {
     data: PathBuf,
+    credentials: PathBuf,
     next_program: Option<PathBuf>,
 }
 
 impl Places {
     pub fn of(file: &Path) -> anyhow::Result<Places> {
-        let Keys { data, next_program } =
+        let Keys { data, credentials, next_program } =
             toml::from_str(text_file::decode(&std::fs::read(file)?)?)?;
         let (folder, installed) = (std::path::absolute(folder_of(file))?, handover::installed()?);
         let next = next_program.unwrap_or_else(|| installed.with_added_extension("next"));
-        let (data, next) = (folder.join(data), folder.join(next));
-        Ok(Places { file: file.into(), data, installed, next })
+        let [data, credentials, next] = [data, credentials, next].map(|it| folder.join(it));
+        Ok(Places { file: file.into(), data, credentials, installed, next })
     }
 
     fn order_path(&self) -> PathBuf {
@@ -63,14 +67,67 @@ impl Places {
         write_durably(&self.order_path(), &serde_json::to_vec(&order)?)
     }
 
+    /// Each names the switch whose program this machine has had installed. One outlasts a lost data folder.
+    fn marks(&self) -> [PathBuf; 2] {
+        [&self.data, &self.credentials].map(|folder| folder.join("installed.json"))
+    }
+
+    fn has_installed(&self, order: Order) -> bool {
+        let read = |path| serde_json::from_slice(&std::fs::read(path).ok()?).ok();
+        order.switch.is_some() && self.marks().into_iter().any(|path| read(path) == order.switch)
+    }
+
+    /// A folder may be full or read-only. With no mark, the node only goes on following the switch.
+    pub(super) fn mark_installed(&self, order: Order) {
+        if !self.has_installed(order) {
+            let bytes = serde_json::to_vec(&order.switch).expect("our types encode");
+            self.marks().iter().for_each(|path| _ = write_durably(path, &bytes));
+            tracing::info!(event = "SwitchInstalled", "the program that it runs is installed");
+        }
+    }
+
+    /// The same switch can be ordered again.
+    pub(super) fn drop_other_marks(&self, order: Order) {
+        if !self.has_installed(order) {
+            self.marks().iter().for_each(|path| _ = std::fs::remove_file(path));
+        }
+    }
+
+    /// The program that is to run here in place of this one. Once the operator has installed that, the switch is
+    /// over, and a program that is installed later stands if it can serve beside the others.
+    pub(super) fn wanted(&self, order: Order) -> Option<Program> {
+        let this = this_program();
+        let wanted = order.replacement(this)?;
+        let can_serve = this.protocol == wanted.protocol && this.store_format >= order.store_format;
+        (!can_serve || !self.has_installed(order)).then_some(wanted)
+    }
+
+    /// Ends once the node's file or one of its programs differs from what it is at this call.
+    pub(super) fn changed(&self) -> impl Future<Output = ()> + use<> {
+        let paths = [&self.file, &self.installed, &self.next].map(PathBuf::clone);
+        let version = |it: std::fs::Metadata| (it.ino(), it.ctime(), it.ctime_nsec());
+        let look = move || paths.each_ref().map(|path| path.metadata().ok().map(version));
+        let first = look();
+        async move {
+            let mut last = first;
+            loop {
+                tokio::time::sleep(LOOK_INTERVAL).await;
+                // A file cannot be run while it is being written.
+                if std::mem::replace(&mut last, look()) == last && last != first {
+                    return;
+                }
+            }
+        }
+    }
+
     /// At a start: becomes the program that the cluster has switched to. Returns if there is no such other
     /// program here, which the node reports once it runs.
     pub fn give_way(&self) -> anyhow::Result<()> {
-        let wanted = self.kept_order().replacement(this_program());
+        let wanted = self.wanted(self.kept_order());
         let Some(wanted) = wanted.filter(|_| !handover::has_taken_over()) else { return Ok(()) };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(self.find(wanted)) {
-            Ok(found) => Err(handover::exec(&mut handover::announce(self, &found))),
+            Ok(found) => Err(self.run_instead(found)),
             Err(_) => Ok(()),
         }
     }
@@ -81,10 +138,24 @@ impl Places {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(describe(&self.next)) {
             Ok(next) if next.store_format >= format && !handover::has_taken_over() => {
-                Err(handover::exec(&mut handover::announce(self, &Found(self.next.clone(), next))))
+                Err(self.run_instead(Found(self.next.clone(), next)))
             }
             _ => Ok(()),
         }
+    }
+
+    fn run_instead(&self, found: Found) -> anyhow::Error {
+        tracing::warn!(
+            event = "InstalledProgramPassedOver",
+            program = %found.0.display(),
+            "the cluster has switched to {}: install that, or run `torpor cluster upgrade --back`",
+            found.1
+        );
+        handover::exec(&mut handover::announce(self, &found))
+    }
+
+    pub(super) async fn installed_program(&self) -> Option<Program> {
+        describe(&self.installed).await.ok()
     }
 
     pub(super) async fn find(&self, wanted: Program) -> anyhow::Result<Found> {
@@ -101,7 +172,15 @@ impl Places {
         let path = if slot == Slot::Next { &self.next } else { &self.installed };
         let engine = torpor_cell::artifact::fingerprint().to_string();
         let prepare = async {
-            describe(path).await?;
+            let (next, running) = (describe(path).await?, this_program());
+            // An order names two programs, so a third would not know that it must give way.
+            if let Some(third) = self.installed_program().await
+                && next != running
+                && ![next, running].contains(&third)
+            {
+                let installed = self.installed.display();
+                bail!("a restart would run {third}, so first install {running} as {installed}");
+            }
             ask(path, &["prepare".as_ref(), self.file.as_ref(), engine.as_ref()]).await
         };
         prepare.await.with_context(|| path.display().to_string())

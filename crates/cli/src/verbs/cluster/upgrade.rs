@@ -1,9 +1,11 @@
 //! `torpor cluster upgrade`. The cluster records each step, so the command can be run again at any point.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use torpor_model::Name;
 use torpor_model::api::{ClusterStatus, MemberStatus, Membership};
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Slot, Step};
 
@@ -13,8 +15,8 @@ use crate::output;
 use crate::settings::Settings;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
-/// A restart fits in it.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// For any wait but that for a check, which compiles. A restart fits in it.
+const STANDSTILL_MAX: Duration = Duration::from_secs(30);
 const FAILURES_SHOWN_MAX: usize = 5;
 
 #[derive(clap::Args)]
@@ -36,8 +38,8 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     if arguments.confirm {
         let order = client.upgrade(Step::Confirm {}).await?;
         exit::took_effect("Each member converts its store when it hears of this.");
-        let running = all_follow(&client, order, |_, it| Some(it.running)).await?;
-        return report(running, format!("{running} is confirmed."));
+        let (running, absent) = all_follow(&client, order, |_, it| Some(it.running)).await?;
+        return report(running, format!("{running} is confirmed.{absent}"));
     }
     let program = if arguments.back { Slot::Installed } else { Slot::Next };
     let order = client.upgrade(Step::Prepare { program }).await?;
@@ -47,45 +49,46 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         _ => None,
     });
     let refusal = |error| Exit::Refused.because(format_args!("no node has switched: {error:#}"));
-    let (running, next) = checked.await.map_err(refusal)?;
+    let ((running, next), absent) = checked.await.map_err(refusal)?;
     if next == running {
         return report(next, format!("The cluster runs {next} already."));
     }
     if arguments.prepare {
-        return report(next, format!("All members can switch to {next}."));
+        return report(next, format!("All members can switch to {next}.{absent}"));
     }
     let order = client.upgrade(Step::Switch {}).await?;
     exit::took_effect("The switch is recorded, and a member follows it when it starts.");
     output::progress(format_args!("They switch from {running} to {next}."));
-    all_follow(&client, order, |member, it| (it.running == next && member.ready).then_some(()))
-        .await?;
+    let serves =
+        all_follow(&client, order, |member, it| (it.running == next && member.ready).then_some(()));
+    let ((), absent) = serves.await?;
     let advice = match arguments.back {
         true => "",
         false => "\nKeep it with `torpor cluster upgrade --confirm`, or return with `--back`.",
     };
-    report(next, format!("All members run {next}.{advice}"))
+    report(next, format!("All members run {next}.{absent}{advice}"))
 }
 
-/// Waits until each member has `order`, and `result` gives the same for all of them.
+/// Waits until each member has `order`, and `result` gives the same for all of them. Also returns a line about
+/// those that the cluster goes on without.
 async fn all_follow<T: PartialEq>(
     client: &Client,
     order: Order,
     result: impl Fn(&MemberStatus, &ProgramStatus) -> Option<T>,
-) -> anyhow::Result<T> {
-    let (awaited, mut all_heard) = (RefCell::new(Vec::new()), Instant::now());
+) -> anyhow::Result<(T, String)> {
+    let (awaited, mut stalls) = (RefCell::new(Vec::new()), Stalls::default());
     let watch = async {
         loop {
             let ClusterStatus { mut members, .. } = client.get("/v1/cluster".into()).await?;
-            members.retain(|it| it.program.is_some() || it.membership == Membership::Active);
+            let is_absent =
+                |it: &mut MemberStatus| it.program.is_none() && it.membership != Membership::Active;
+            let absent = Vec::from_iter(members.extract_if(.., is_absent).map(|it| it.name));
             check(&members, order)?;
-            match members.iter().find(|it| it.program.is_none()) {
-                None => all_heard = Instant::now(),
-                Some(it) => ensure!(all_heard.elapsed() < SILENCE_MAX, "{} is silent", it.name),
-            }
             let result_of = |member: &MemberStatus| {
                 result(member, member.program.as_ref().filter(|it| it.order == order)?)
             };
             let unfinished = members.iter().filter(|it| result_of(it).is_none());
+            stalls.look(unfinished.clone(), order, Instant::now())?;
             awaited.replace(unfinished.map(|it| it.name.clone()).collect());
             if awaited.borrow().is_empty()
                 && let Some((first, common)) =
@@ -96,12 +99,42 @@ async fn all_follow<T: PartialEq>(
                 {
                     bail!("{} and {} have been given different programs", first.name, other.name);
                 }
-                return Ok(common);
+                let line = format!("\nBut {} did not answer.", output::names(&absent));
+                return Ok((common, if absent.is_empty() { String::new() } else { line }));
             }
             tokio::time::sleep(LOOK_INTERVAL).await;
         }
     };
     output::waiting(|| format!("waiting for {}", output::names(&*awaited.borrow())), watch).await
+}
+
+/// Since when each member that is awaited has been in its present state.
+#[derive(Default)]
+struct Stalls(BTreeMap<(Name, String), Instant>);
+
+impl Stalls {
+    fn look<'a>(
+        &mut self,
+        awaited: impl Iterator<Item = &'a MemberStatus>,
+        order: Order,
+        now: Instant,
+    ) -> anyhow::Result<()> {
+        let earlier = std::mem::take(&mut self.0);
+        for member in awaited {
+            let state = match &member.program {
+                None => "is silent".into(),
+                Some(it) if it.order != order => "has not heard the order".into(),
+                Some(it) if it.is_switching() => format!("still runs {}", it.running),
+                Some(_) if order.prepare.is_some() => continue,
+                Some(it) => format!("runs {}, but is not ready. Its /readyz says why", it.running),
+            };
+            let stall = (member.name.clone(), state);
+            let since = earlier.get(&stall).copied().unwrap_or(now);
+            ensure!(now - since < STANDSTILL_MAX, "{} {}", stall.0, stall.1);
+            self.0.insert(stall, since);
+        }
+        Ok(())
+    }
 }
 
 fn check(members: &[MemberStatus], order: Order) -> anyhow::Result<()> {
@@ -116,4 +149,30 @@ fn check(members: &[MemberStatus], order: Order) -> anyhow::Result<()> {
     let shown = failures[..failures.len().min(FAILURES_SHOWN_MAX)].concat();
     ensure!(failures.is_empty(), "{} of {} members failed:{shown}", failures.len(), members.len());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_check_is_awaited_without_end() {
+        let waits = |order: Order, program: Option<ProgramStatus>| {
+            let member = json!({"name": "n2", "zone": "", "peer": "", "alive": true, "ready": false,
+                "membership": "active", "groups": 1, "finishing": false, "program": program});
+            let members = [serde_json::from_value(member).unwrap()];
+            let (mut stalls, began) = (Stalls::default(), Instant::now());
+            stalls.look(members.iter(), order, began).unwrap();
+            stalls.look(members.iter(), order, began + STANDSTILL_MAX).map_err(|it| it.to_string())
+        };
+        let with = |order| Some(ProgramStatus { order, ..Default::default() });
+        let switch = Order { number: 2, ..Order::default() };
+        let prepare = Order { prepare: Some(Slot::Next), ..switch };
+        assert_eq!(waits(prepare, with(prepare)), Ok(()));
+        assert_eq!(waits(prepare, None).unwrap_err(), "n2 is silent");
+        assert!(waits(prepare, with(Order::default())).unwrap_err().contains("has not heard"));
+        assert!(waits(switch, with(switch)).unwrap_err().contains("is not ready"));
+    }
 }

@@ -1,5 +1,7 @@
 //! `torpor cluster upgrade`, to a copy of this program whose stamp has another release, protocol and store format.
 
+mod members;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
@@ -17,23 +19,30 @@ use crate::rolling::numbered;
 const HOST: &str = "probe.default.localhost";
 const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const PAUSE_MAX: Duration = Duration::from_secs(3);
+const STALL_MAX: Duration = Duration::from_millis(100);
 const BACK: &[&str] = &["cluster", "upgrade", "--back"];
 
 /// Returns the running program and the next, as the API shows them.
 fn install_next(cluster: &Cluster) -> [Value; 2] {
-    let (old, next) = (torpor_server::this_program(), cluster.path("torpor.next"));
+    cluster.nodes().for_each(|node| cluster.configure(node, "next_program", "../torpor.next"));
+    [json!(torpor_server::this_program()), install(cluster, "torpor.next", 9, 1)]
+}
+
+/// Puts a release in place whose protocol and store format are so much `later`.
+fn install(cluster: &Cluster, name: &str, major: u8, later: u8) -> Value {
+    let (old, copy) = (torpor_server::this_program(), cluster.path("copy"));
     let mut grep = Command::new("grep");
     grep.args(["-aobF", "torpor's stamp: ", env!("CARGO_BIN_EXE_torpor")]).env("LC_ALL", "C");
     let found = run(&mut grep).ok();
     let (offset, mark) = found.trim_end_matches('\n').split_once(':').unwrap();
-    let stamp = [old.protocol + 1, old.store_format as u8 + 1, b'9'];
-    fs::copy(env!("CARGO_BIN_EXE_torpor"), &next).unwrap();
+    let stamp = [old.protocol + later, old.store_format as u8 + later, b'0' + major];
+    fs::copy(env!("CARGO_BIN_EXE_torpor"), &copy).unwrap();
     let offset = offset.parse::<u64>().unwrap() + mark.len() as u64;
-    fs::File::options().write(true).open(&next).unwrap().write_all_at(&stamp, offset).unwrap();
+    fs::File::options().write(true).open(&copy).unwrap().write_all_at(&stamp, offset).unwrap();
     // A child that another test is just starting may have the file open for writing.
-    wait_until("the copy to run", || Command::new(&next).arg("--version").output().is_ok());
-    cluster.nodes().for_each(|node| cluster.configure(node, "next_program", "../torpor.next"));
-    [json!(old), run(Command::new(next).args(["internal", "describe"])).json()]
+    wait_until("the copy to run", || Command::new(&copy).arg("--version").output().is_ok());
+    fs::rename(copy, cluster.path(name)).unwrap();
+    run(Command::new(cluster.path(name)).args(["internal", "describe"])).json()
 }
 
 fn running(cluster: &Cluster, node: usize) -> Option<Value> {
@@ -67,6 +76,19 @@ fn prolong_the_pause(cluster: &Cluster) {
     assert_eq!(cluster.call(0, "slow", "/then/sleep/900000").send().status, 202);
 }
 
+/// Also says whether the machine let a thread run on time throughout. If not, nodes may rightly have given calls up.
+fn watching_the_machine<T: Send>(work: impl FnOnce() -> T + Send) -> (T, bool) {
+    thread::scope(|scope| {
+        let (work, mut was_calm) = (scope.spawn(work), true);
+        while !work.is_finished() {
+            let began = Instant::now();
+            thread::sleep(Duration::from_millis(5));
+            was_calm &= began.elapsed() < STALL_MAX;
+        }
+        (work.join().unwrap(), was_calm)
+    })
+}
+
 type Client<'a> = &'a (dyn Fn() -> Option<String> + Sync);
 
 /// Repeats each client's call while the command runs. Returns what they complain of.
@@ -82,12 +104,17 @@ fn during<const N: usize>(mut command: Command, clients: [Client; N]) -> [Vec<St
     complaints
 }
 
-/// Runs the command while clients of each kind call through HAProxy. Returns the calls that failed or were slow.
-fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> Vec<String> {
+/// Runs the command while clients of each kind call through HAProxy. Returns the calls that failed, and the
+/// time of the slowest.
+fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> (Vec<String>, Duration) {
+    let slowest_ms = AtomicU64::new(0);
     static KEYS: AtomicU64 = AtomicU64::new(0);
     let ask = || Ask::new(&haproxy.plain, HOST, "/sleep/20");
     let once = |ask: Ask| match (Instant::now(), ask.once()) {
-        (began, Ok(answer)) if answer.status == 200 && began.elapsed() < PAUSE_MAX => None,
+        (began, Ok(answer)) if answer.status == 200 => {
+            slowest_ms.fetch_max(began.elapsed().as_millis() as u64, SeqCst);
+            None
+        }
         (began, other) => Some(format!("after {:?}: {other:?}", began.elapsed())),
     };
     // Each makes its calls on one connection, for as long as that lasts.
@@ -106,7 +133,8 @@ fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> Vec<Str
         &|| curl("https", &haproxy.tls, "--http1.1"),
         &|| curl("https", &haproxy.tls, "--http2"),
     ];
-    during(cluster.command(command), clients).concat()
+    let failures = during(cluster.command(command), clients).concat();
+    (failures, Duration::from_millis(slowest_ms.load(SeqCst)))
 }
 
 #[test]
@@ -121,21 +149,20 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
         raw::body_of_http1(&mut idle)
     };
     assert!(use_idle().contains("code"));
-    let mut were_clean = [false; 2];
-    // A busy machine fails calls by chance, whereas what a switch causes comes with every switch.
-    wait_until("a switch each way with no failed call", || {
-        for ((command, program), was_clean) in
-            [(UPGRADE, &next), (BACK, &old)].iter().zip(&mut were_clean)
+    let mut were_quick = [false; 2];
+    wait_until("a switch each way on a machine that keeps up", || {
+        for ((command, program), was_quick) in
+            [(UPGRADE, &next), (BACK, &old)].iter().zip(&mut were_quick)
         {
             wait_linked(&cluster);
             if *command == BACK {
                 prolong_the_pause(&cluster);
             }
-            let began = Instant::now();
-            let failures = under_load(&cluster, &haproxy, command);
-            println!("{command:?} took {:?}, and these failed: {failures:#?}", began.elapsed());
+            let ((failures, slowest), was_calm) =
+                watching_the_machine(|| under_load(&cluster, &haproxy, command));
+            assert!(failures.is_empty() || !was_calm, "{command:?} failed {failures:#?}");
             assert!(!failures.iter().any(|it| it.contains("Connection refused")));
-            *was_clean |= failures.is_empty();
+            *was_quick |= was_calm && slowest < PAUSE_MAX;
             for node in cluster.nodes() {
                 assert!(process::is_alive(cluster.pid(node)));
                 wait_running(&cluster, &[node], program);
@@ -144,7 +171,7 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
             let status = cluster.cli(&["cluster", "status"]).ok();
             assert!(status.contains(program["release"].as_str().unwrap()), "{status}");
         }
-        were_clean == [true; 2]
+        were_quick == [true; 2]
     });
 }
 
@@ -196,11 +223,10 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     install_next(&cluster);
     let haproxy = Haproxy::start(&cluster, str::to_owned);
     let hasty = |ask: Ask| ask.header("torpor-timeout-ms", "400");
-    // A call that lay unread until its deadline gets `deadline_exceeded` instead.
     let refusal = |ask: Ask| {
-        let answer = ask.once().ok().filter(|it| it.status == 503)?;
-        Some(String::from_utf8_lossy(&answer.body).into_owned())
-            .filter(|it| it.contains("is switching"))
+        let answer = ask.once().unwrap();
+        (answer.status != 200)
+            .then(|| format!("{} {}", answer.status, String::from_utf8_lossy(&answer.body)))
     };
     let clients: [Client; 4] = [
         &|| refusal(hasty(Ask::new(&haproxy.plain, HOST, "/sleep/20"))),
@@ -212,18 +238,23 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
         let path = format!("/v1/tenants/default/services/slow/logs{query}");
         cluster.control(0, &path).send().json(200)
     };
-    let (mut commands, mut were_refused) = ([UPGRADE, BACK].into_iter().cycle(), [false; 4]);
-    wait_until("each client to be refused in time", || {
+    let mut commands = [UPGRADE, BACK].into_iter().cycle();
+    wait_until("a switch on a machine that keeps up", || {
         let after = format!("?after={}", logs("")["next"].as_str().unwrap());
         prolong_the_pause(&cluster);
-        let refusals = during(cluster.command(commands.next().unwrap()), clients);
-        were_refused.iter_mut().zip(refusals).for_each(|(was, it)| *was |= !it.is_empty());
+        let command = cluster.command(commands.next().unwrap());
+        let (refusals, was_calm) = watching_the_machine(|| during(command, clients));
         let page = logs(&after);
         let line = page["items"][0]["text"].as_str().unwrap_or_default();
         assert!(line.starts_with("stopped after its response: "), "{page}");
         assert_eq!(page["gaps"], json!([]));
-        // On a busy machine a lost lease can come first.
-        were_refused == [true; 4] && line.ends_with("its node switched to another program")
+        if was_calm {
+            assert!(line.ends_with("its node switched to another program"), "{line}");
+            // A call that lay unread until its deadline gets `deadline_exceeded` instead.
+            let is_timely = |it: &String| it.starts_with("503") && it.contains("is switching");
+            assert!(refusals.iter().all(|own| own.iter().any(is_timely)), "{refusals:#?}");
+        }
+        was_calm
     });
 }
 
@@ -237,7 +268,7 @@ fn calls_that_wait_on_one_http2_connection_all_run() {
     let logged = |event| fs::read_to_string(&log).unwrap().matches(event).count();
     let head = |stream| raw::head(stream, HOST, "/sleep/1", &[], raw::END_STREAM);
     let mut commands = [UPGRADE, BACK].into_iter().cycle();
-    wait_until("two calls that came far apart in one pause to run", || {
+    wait_until("two calls to come far apart in one pause", || {
         prolong_the_pause(&cluster);
         let (pauses, mut command) =
             (logged(" Switching"), cluster.command(commands.next().unwrap()));
@@ -255,8 +286,7 @@ fn calls_that_wait_on_one_http2_connection_all_run() {
             raw::bodies_of_http2(&mut socket, 2)
         });
         operator.join().unwrap().ok();
-        println!("{bodies:?}");
-        bodies.is_some_and(|it| it == ["slept"; 2])
+        bodies.inspect(|bodies| assert_eq!(bodies, &["slept"; 2])).is_some()
     });
 }
 
@@ -295,7 +325,8 @@ fn no_node_switches_unless_all_can() {
         cluster.cli(UPGRADE).fails(3, cause);
         // Until the others have ended their checks, the refusal may name one of them.
         wait_until("a refusal that names n2", || {
-            let refusal = step(r#"{"step":"switch"}"#);
+            let switch = cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#);
+            let refusal = switch.once().unwrap();
             refusal.status != 503 && refusal.problem(409, "conflict").contains("n2 ")
         });
     }
@@ -375,14 +406,22 @@ fn a_node_whose_program_was_replaced_finds_the_next_one_beside_it() {
 }
 
 #[test]
-fn known_issue_a_late_repeat_of_a_switch_takes_the_cluster_back() {
+fn a_late_repeat_of_a_step_changes_nothing() {
     let cluster = Cluster::start(1);
     let [_, next] = install_next(&cluster);
-    let switch = cluster.control(0, "/v1/cluster/upgrade").key("k").post(r#"{"step":"switch"}"#);
+    let step = |key, step| {
+        cluster.control(0, "/v1/cluster/upgrade").key(key).post(json!({ "step": step }).to_string())
+    };
+    let (switch, confirm) = (step("k", "switch"), step("c", "confirm"));
+    let confirmed = confirm.send().json(200);
     cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
     let first = switch.send().json(200);
     wait_running(&cluster, &[0], &next);
     cluster.cli(&["cluster", "upgrade", "--back", "--prepare"]).ok();
-    let repeat = switch.send().json(200);
-    torpor_check::expect_failure("a step has no receipt", || assert_eq!(repeat, first));
+    torpor_check::expect_failure("a step has no receipt", || {
+        assert_eq!(switch.send().json(200), first);
+        assert_eq!(confirm.send().json(200), confirmed);
+        step("k", "confirm").send().problem(422, "key_reused");
+        assert!(cluster.cli(BACK).ok().contains("All members run"));
+    });
 }
