@@ -6,4 +6,8 @@
 
 **Cause.** Such a call gets its cell before its body, so it is not among the awaited bodies. `OpenStreams` counts it only from its response's head, so it takes the spared eighth of the cells too.
 
-**Open.** Untried: count a call whose request streams from its admission.
+**Fix.** A call whose request streams counts from its admission, and needs room in its tenant's share whichever service it is for.
+
+**Cost.** A tenant whose streams have their share gets `overloaded` for a body of over 16 KiB to any of its streaming services.
+
+**Test.** `bodies_that_are_withheld_from_streaming_services_leave_cells_to_others`.

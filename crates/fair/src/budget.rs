@@ -20,10 +20,19 @@ const SMALL_UNITS_MAX: usize = 64 << 10;
 /// The greed of a larger permit. So such permits stop at two thirds, and starve none of their tenant's
 /// small ones, while a tenant that holds little can always have one.
 const LARGE_GREED: usize = 2;
+/// So many eighths of the bound are never spare: for a small permit, and for a larger one.
+/// A tenant alone then gets a half and a quarter.
+const NEEDED_EIGHTHS: [usize; 2] = [2, 5];
+/// A larger permit takes at most this part of what is spare, so that the first few leave some.
+const SPARE_PARTS: usize = 4;
+/// However full the budget is, a tenant can spare this part of what is free.
+const MODEST_PARTS: usize = 16;
 
 /// How far a permit may grow.
 #[derive(Clone, Copy)]
 pub enum Limit {
+    /// For what its owner can do without. It leaves room in its tenant's share, and in everybody else's.
+    Spare,
     Share,
     /// For what cannot be refused any more.
     Bound,
@@ -135,6 +144,12 @@ impl State {
         match limit {
             Limit::Share if self.is_shared => while_small.max(room(held, free, LARGE_GREED)),
             Limit::Share | Limit::Bound => free,
+            Limit::Spare => {
+                let [small, large] = NEEDED_EIGHTHS
+                    .map(|it| room(held, free.saturating_sub(self.bound / 8 * it), LARGE_GREED));
+                let modest = (free / MODEST_PARTS).saturating_sub(held);
+                small.min(SMALL_UNITS_MAX.saturating_sub(has)).max(large / SPARE_PARTS).max(modest)
+            }
         }
     }
 

@@ -1,12 +1,14 @@
 //! Clients that hold on to all they can: a small node stays within its memory, and serves others.
 
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
-use crate::harness::{Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until};
+use crate::harness::{
+    Ask, Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until,
+};
 use crate::key_value::CAPABLE;
 use crate::overload::level;
 
@@ -275,13 +277,13 @@ fn bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others() {
         let _may_be_refused = socket.write_all(&[head.into_bytes(), vec![0; bytes]].concat());
         sockets.push(socket);
     }
-    cluster.call(0, "probe", "/echo").post(vec![b'x'; 16_000]).send().text();
+    wait_until("all seats to be free", || level(&cluster, "open_calls", "depth") == 0.0);
+    assert_has_room(&cluster, "probe.default.localhost");
     assert!(began.elapsed() < PATIENCE / 2, "it had to wait until they were given up");
 }
 
-#[test]
-fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
-    let cluster = small_node();
+/// Of the tenant `flood`, with the file `/large`.
+fn deploy_site(cluster: &Cluster) {
     std::fs::create_dir(cluster.path("site")).unwrap();
     let large = Vec::from_iter((0..2 << 20).flat_map(|_| rand::random::<u64>().to_le_bytes()));
     std::fs::write(cluster.path("site/large"), large).unwrap();
@@ -289,6 +291,85 @@ fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
         "name = 'site'\nlimits.timeout = '15m'\nroutes = [{ route = '/', files = 'site' }]";
     std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.cli(&["deploy", "--tenant", "flood"]).ok();
+}
+
+/// Asks for that file `count` times on one connection, and takes only the heads of the answers.
+fn untaken_downloads(cluster: &Cluster, count: u32) -> TcpStream {
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    let no_window = raw::frame(raw::SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    let heads = (0..count).flat_map(|it| raw::get(2 * it + 1, "site.flood.localhost", "/large"));
+    raw::send(&mut socket, &[raw::PREFACE, &no_window, &Vec::from_iter(heads)].concat());
+    let kinds = std::iter::repeat_with(|| {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).unwrap();
+        socket.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).unwrap();
+        header[3]
+    });
+    kinds.filter(|kind| *kind == raw::HEADERS).take(count as usize).for_each(drop);
+    socket
+}
+
+/// A busy machine may have the call refused for other causes.
+#[track_caller]
+fn assert_has_room(cluster: &Cluster, host: &str) {
+    let ask = Ask::new(&cluster.file.nodes[0].calls, host, "/echo").post(vec![b'x'; 1 << 20]);
+    wait_until("a call with a large body to succeed", || {
+        let answer = ask.once().unwrap();
+        assert!(!String::from_utf8_lossy(&answer.body).contains("no room"), "{answer:?}");
+        answer.status == 200
+    });
+}
+
+#[test]
+fn a_few_slow_downloads_leave_room_for_their_tenants_uploads() {
+    let cluster = small_node();
+    deploy_site(&cluster);
+    let _open = [(); 12].map(|()| untaken_downloads(&cluster, 5));
+    assert_has_room(&cluster, FLOODED);
+}
+
+#[test]
+fn no_number_of_downloads_takes_another_tenants_room_for_bodies() {
+    let cluster = small_node();
+    deploy_site(&cluster);
+    let _open = [(); 50].map(|()| untaken_downloads(&cluster, 100));
+    let room = |measure| level(&cluster, "body_bytes", measure);
+    assert!(room("depth") < room("bound") * 0.6, "{} of {}", room("depth"), room("bound"));
+    assert_has_room(&cluster, "probe.default.localhost");
+}
+
+#[test]
+fn bodies_that_are_withheld_from_streaming_services_leave_cells_to_others() {
+    const CELLS: u64 = 16;
+    let mut cluster = Cluster::start_with(1, &["--cores", "1"]);
+    cluster.configure(0, "cells", CELLS as i64);
+    cluster.power_cut();
+    cluster.deploy("probe", PROBE, "");
+    cluster.manifest("flow", "guests/flow.wasm", "streaming = true\nlimits.timeout = '15m'");
+    let mut withheld = Vec::new();
+    for tenant in ["first", "second", "third"] {
+        cluster.cli(&["deploy", "--tenant", tenant]).ok();
+        let head = format!(
+            "POST /count HTTP/1.1\r\nhost: flow.{tenant}.localhost\r\ncontent-length: 20000\r\n\r\n"
+        );
+        for _ in 0..CELLS {
+            let busy = cluster.busy_cells(0);
+            let socket = withheld.push_mut(raw::connect(&cluster.file.nodes[0].calls));
+            raw::send(socket, head.as_bytes());
+            socket.set_nonblocking(true).unwrap();
+            wait_until("a call to start or end", || {
+                socket.peek(&mut [0]).is_ok() || cluster.busy_cells(0) > busy
+            });
+        }
+    }
+    assert_eq!(cluster.busy_cells(0), CELLS / 8 * 7);
+    cluster.call(0, "probe", "/counter").send().text();
+}
+
+#[test]
+fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
+    let cluster = small_node();
+    deploy_site(&cluster);
     let bytes = |measure| level(&cluster, "call_connection_bytes", measure) as usize;
     // They come together, so each is admitted while it holds little. It then holds five times as much.
     let connect = |_| raw::connect(&cluster.file.nodes[0].calls);

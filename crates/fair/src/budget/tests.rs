@@ -116,3 +116,18 @@ fn a_stream_of_small_turns_does_not_starve_a_large_one() {
     drop(large);
     assert!(is_blank(&budget));
 }
+
+#[test]
+fn what_is_taken_as_spare_leaves_room_for_its_tenants_needs_and_some_to_spare_for_others() {
+    let (budget, mut spare) = (Budget::new(96 * MIB), Vec::new());
+    let take = |name, units| {
+        let mut permit = budget.open(tenant(name));
+        permit.try_grow_to(units, Limit::Spare).then_some(permit)
+    };
+    for units in [MIB, 256 << 10, 16 << 10] {
+        spare.extend(std::iter::from_fn(|| take("flood", units)));
+    }
+    assert_eq!(budget.used(), 48 * MIB);
+    let _needed = budget.try_acquire(tenant("flood"), 16 * MIB).unwrap();
+    assert!(take("other", MIB).is_some());
+}

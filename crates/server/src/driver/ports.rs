@@ -30,6 +30,8 @@ pub(crate) struct End {
     port: Port,
     inputs: Inputs,
     state: Mutex<State>,
+    /// Held by the one piece that may be on its way without room in a budget.
+    free_piece: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -71,7 +73,8 @@ impl Ports {
 
 impl Inputs {
     pub fn open_end(&self, port: Port) -> OpenEnd {
-        let end = Arc::new(End { port, inputs: self.clone(), state: Mutex::default() });
+        let (state, free_piece) = Default::default();
+        let end = Arc::new(End { port, inputs: self.clone(), state, free_piece });
         lock(&self.ports.0).insert(port, end.clone());
         OpenEnd(end)
     }
@@ -127,12 +130,27 @@ impl End {
         self.until(Waiter::Writer, |it| state(&it.writer).then_some(())).await
     }
 
-    /// The bytes take their tenant's memory until they have left this process, and may wait for that.
-    pub async fn write(&self, bytes: Bytes, tenant: &Name, budget: &Budget) {
-        let mut permit =
-            budget.acquire(Some(tenant.clone()), bytes.len().min(FREE_BYTES), now()).await;
-        permit.resize(bytes.len());
-        self.with(|it| it.duplex.writer.push(tie(bytes, permit)));
+    /// Returns once all of `bytes` have had credit, or the end is closed. Until then they count as their connection's.
+    ///
+    /// They then take their tenant's memory until they have left this process. If there is none, they leave in
+    /// small pieces, one at a time. So no stream waits for another.
+    pub async fn write(&self, mut bytes: Bytes, tenant: &Name, budget: &Budget) {
+        while !bytes.is_empty()
+            && let Some(credit) = self.credit().await
+        {
+            let (wanted, mut permit) = (credit.min(bytes.len()), budget.open(Some(tenant.clone())));
+            let least = wanted.min(FREE_BYTES);
+            let piece = match permit.grow_up_to(wanted) {
+                granted if granted >= least => tie(bytes.split_to(granted), permit),
+                _ => tie(bytes.split_to(least), self.free_piece.clone().lock_owned().await),
+            };
+            self.with(|it| it.duplex.writer.push(piece));
+        }
+    }
+
+    /// Waits until some bytes would leave at once, and says how many. None if the end is closed first.
+    pub async fn credit(&self) -> Option<usize> {
+        self.until(Waiter::Writer, |it| Some(it.writer.room()).filter(|it| *it > 0)).await
     }
 
     /// Gives no credit, but has the core send a reset if the call failed before this end was open.

@@ -21,7 +21,7 @@ use crate::workers;
 
 pub(crate) struct Seat<'a> {
     call_thread: &'a CallThread,
-    _claim: Permit,
+    claim: Permit,
 }
 
 pub(crate) struct ControlSeat<'a> {
@@ -66,7 +66,7 @@ impl Inputs {
     pub fn seat_again(&self, tenant: &Name) -> Result<Seat<'_>, Problem> {
         let call_thread = self.call_thread();
         let claim = call_thread.seats.try_acquire(Some(tenant.clone()), 1);
-        Ok(Seat { call_thread, _claim: claim.ok_or_else(|| no_room_for("calls"))? })
+        Ok(Seat { call_thread, claim: claim.ok_or_else(|| no_room_for("calls"))? })
     }
 
     /// Why a call that is not parsed yet would get no seat. Its service is known, and whether it has a key.
@@ -156,6 +156,11 @@ impl<'a> ControlSeat<'a> {
 }
 
 impl Seat<'_> {
+    /// For a response that streams.
+    pub fn keep(self) -> Permit {
+        self.claim
+    }
+
     /// Refuses the call if the core does not take it in time. Dropping the future hangs up.
     /// `named` learns the call's ID before the core does.
     pub async fn call(

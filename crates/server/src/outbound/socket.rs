@@ -13,7 +13,7 @@ use torpor_core::event::Event;
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_model::call::Headers;
 use torpor_model::host_call::{HostCallId, HostReply};
-use torpor_model::stream::{Piece, Reader, Writer};
+use torpor_model::stream::{Piece, Reader};
 use torpor_model::{Name, Problem};
 
 use super::stream::{Coupling, both_ways};
@@ -52,7 +52,7 @@ impl Relay<'_> {
     async fn upload(&self) -> io::Result<bool> {
         let mut window = self.budget.open(Some(self.tenant.clone()));
         let mut read =
-            |it: &mut Reader| it.read(now(), |bytes| window.try_grow_to(bytes, Limit::Share));
+            |it: &mut Reader| it.read(now(), |bytes| window.try_grow_to(bytes, Limit::Spare));
         let (mut transport, mut has_written) = (self.transport.clone(), false);
         while let Piece::Data(bytes) = poll_fn(|it| self.poll_reader(it, &mut read)).await? {
             transport.write_all(&bytes).await?;
@@ -62,11 +62,11 @@ impl Relay<'_> {
         transport.reset_at_close(false).map(|()| has_written)
     }
 
-    /// Reads from the server only while the guest has given credit.
+    /// Reads from the server only what the guest has given credit for.
     async fn download(&self) -> io::Result<Headers> {
         loop {
-            self.end.writer_is(Writer::has_credit).await;
-            let bytes = self.transport.read_piece().await?;
+            let credit = self.end.credit().await.ok_or(io::ErrorKind::ConnectionAborted)?;
+            let bytes = self.transport.read_piece(credit).await?;
             if bytes.is_empty() {
                 return Ok(Headers::default());
             }

@@ -59,7 +59,7 @@ impl Body for Upload {
             None => (None, true),
             Some(Rest::Whole(bytes)) => (Some(Frame::data(std::mem::take(bytes))), true),
             Some(Rest::Stream(end, permit, missing_bytes)) => {
-                let reserve = |bytes| permit.try_grow_to(bytes, Limit::Share);
+                let reserve = |bytes| permit.try_grow_to(bytes, Limit::Spare);
                 let read = ready!(end.poll_reader(context, |it| it.read(now(), reserve)));
                 match read.and_then(Result::ok).ok_or("the guest's body is cut short")? {
                     Piece::Data(bytes) => {

@@ -57,10 +57,10 @@ impl Transport {
     }
 
     /// Takes memory only once something has come. Empty at the end.
-    pub async fn read_piece(&self) -> io::Result<Vec<u8>> {
+    pub async fn read_piece(&self, bytes_max: usize) -> io::Result<Vec<u8>> {
         loop {
             self.0.stream.readable().await?;
-            let mut bytes = Vec::with_capacity(PIECE_BYTES_MAX);
+            let mut bytes = Vec::with_capacity(bytes_max.min(PIECE_BYTES_MAX));
             if unless_blocked(self.0.stream.try_read_buf(&mut bytes))?.is_some() {
                 bytes.shrink_to_fit();
                 return Ok(bytes);

@@ -397,3 +397,30 @@ fn no_byte_leaves_after_the_entry_has_given_the_call_up() {
     thread::sleep(Duration::from_secs(1));
     assert_eq!(arrived(), b"");
 }
+
+#[test]
+fn connections_with_unread_data_hold_up_no_other() {
+    const CALLS: usize = 6;
+    const CONNECTIONS: usize = 60;
+    let mut cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
+    cluster.configure(0, "memory", "1GiB");
+    cluster.power_cut();
+    deploy(&cluster, "default", &["tcp://127.0.0.1:*"]);
+    let unread = [(); CALLS].map(|()| {
+        let server = Server::new();
+        let script = format!("connect 127.0.0.1:{}; read 1; ", server.port).repeat(CONNECTIONS + 1);
+        let call = start(ask(&cluster, "direct", script.trim_end_matches("; ")));
+        let accept = || wait_for("a connection", || server.listener.accept().ok()).0;
+        let sockets = [(); CONNECTIONS].map(|()| {
+            let mut socket = accept();
+            socket.set_nonblocking(true).unwrap();
+            assert!(socket.write(&[b'x'; 256 << 10]).unwrap() > 0);
+            socket
+        });
+        // The guest waits at this one.
+        (call, sockets, accept())
+    });
+    let script = format!("connect 127.0.0.1:{}; write hi; read 2", echo_port());
+    assert_eq!(run(&cluster, "direct", &script), "hi");
+    assert!(unread.iter().all(|(call, ..)| !call.is_finished()));
+}

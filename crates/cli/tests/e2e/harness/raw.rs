@@ -44,7 +44,21 @@ pub fn opening() -> Vec<u8> {
 
 /// The frames of a POST's head.
 pub fn head(stream: u32, host: &str, path: &str, more: &[(&str, &str)], flags: u8) -> Vec<u8> {
-    let first = [(":method", "POST"), (":scheme", "http"), (":authority", host), (":path", path)];
+    head_of(("POST", path), stream, host, more, flags)
+}
+
+pub fn get(stream: u32, host: &str, path: &str) -> Vec<u8> {
+    head_of(("GET", path), stream, host, &[], END_STREAM)
+}
+
+fn head_of(
+    (method, path): (&str, &str),
+    stream: u32,
+    host: &str,
+    more: &[(&str, &str)],
+    flags: u8,
+) -> Vec<u8> {
+    let first = [(":method", method), (":scheme", "http"), (":authority", host), (":path", path)];
     let field = |(name, value): &(&str, &str)| [vec![0], literal(name), literal(value)].concat();
     let block: Vec<u8> = first.iter().chain(more).flat_map(field).collect();
     let last = block.len().div_ceil(FRAME_BYTES_MAX) - 1;

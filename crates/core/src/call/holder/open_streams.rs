@@ -1,7 +1,8 @@
 //! The cells that streams hold. A stream may last for minutes, so no call can wait for such a cell.
 //!
 //! Streams therefore share only a part of the cells, by the rule for tenants. Nobody knows in advance whether a
-//! call will stream, so a tenant beyond its share is refused for those services whose other calls do.
+//! response will stream, so a tenant beyond its share is refused for those services whose other calls do.
+//! A call whose request streams counts from its start, as its client decides how long it lasts.
 
 use std::collections::BTreeSet;
 
@@ -28,9 +29,10 @@ impl OpenStreams {
         OpenStreams { activations, tenants, services, cells: cells - cells / SPARED_PARTS }
     }
 
-    pub fn leave_room_for(&self, service: &ServiceId) -> bool {
+    /// A call whose request `streams` is known to be a stream.
+    pub fn leave_room_for(&self, service: &ServiceId, streams: bool) -> bool {
         self.activations.is_empty()
-            || self.services.held(service) == 0
+            || (!streams && self.services.held(service) == 0)
             || self.tenants.has_room(&service.tenant, self.cells)
     }
 

@@ -14,9 +14,10 @@ use torpor_model::{Limits, MachineTime, Name, Problem};
 
 use super::CallEdge;
 use super::addressing::request;
-use super::response::{Ended, keep};
+use super::response::{Ended, Rest, keep};
 use super::stream::Replied;
 use crate::budget::no_room_for;
+use crate::driver::Seat;
 use crate::edge::activity::request_weight;
 use crate::edge::turns::Pace;
 use crate::edge::{Body, ConnectionSlot, Edge};
@@ -80,7 +81,7 @@ impl CallEdge {
             body.await_reset(head.version, answer_by, &self.room.bodies).await?;
             let ahead = self.call_ahead(&seat, call.clone(), (head, &slot.client), body);
             if let Some(replied) = Box::pin(ahead).await? {
-                return Ok(self.end(call.service.tenant, replied, slot));
+                return Ok(self.end(call.service.tenant, replied, seat, slot));
             }
         }
         let (mut seat, mut awaited) = (Some(seat), self.awaited.open(&self.room.bodies));
@@ -108,12 +109,23 @@ impl CallEdge {
         let tenant = call.service.tenant.clone();
         let mut id = None;
         let (fenced, place) = seat.call(call, arrived, |it| id = Some(it)).await?;
-        Ok(self.end(tenant, (id.expect("the core has had it"), fenced, place, None), slot))
+        Ok(self.end(tenant, (id.expect("the core has had it"), fenced, place, None), seat, slot))
     }
 
-    fn end(&self, tenant: Name, (id, fenced, place, end): Replied, slot: &ConnectionSlot) -> Ended {
+    fn end(
+        &self,
+        tenant: Name,
+        (id, fenced, place, end): Replied,
+        seat: Seat,
+        slot: &ConnectionSlot,
+    ) -> Ended {
         let open = || self.inputs.open_end(Port::Client(id));
-        let stream = fenced.stream_fence().map(|fence| (id, end.unwrap_or_else(open), fence));
+        let stream = fenced.stream_fence().map(|fence| Rest {
+            id,
+            end: end.unwrap_or_else(open),
+            fence,
+            seat: seat.keep(),
+        });
         place.wanted(tenant, fenced.body_bytes()).into_iter().for_each(|it| slot.table.reclaim(it));
         let (redirects, reply) =
             (fenced.redirects, keep(fenced.release(MachineTime(now())), place));

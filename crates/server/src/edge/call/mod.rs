@@ -25,7 +25,7 @@ use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 pub(crate) use self::lobby::{Leaving, Lobby};
 pub(super) use self::peeking::Requests;
-use self::response::{Ended, account, rejection};
+use self::response::{Ended, Rest, account, rejection};
 pub(super) use self::stream::Download;
 pub(crate) use self::timeouts::Timeouts;
 use self::underway::{Opened, Underway, begin, new_ids};
@@ -73,7 +73,7 @@ impl Edge for CallEdge {
         };
         let unrun = |problem| Ended { reply: rejection(head, problem), redirects: 0, stream: None };
         let Ended { mut reply, redirects, mut stream } = reply.unwrap_or_else(unrun);
-        if let Some((id, end, _)) =
+        if let Some(Rest { id, end, .. }) =
             stream.take_if(|_| reply.ledger_status == LedgerStatus::Announced)
         {
             let service = underway.opened().0.clone().expect("it was called");

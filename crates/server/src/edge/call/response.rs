@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use torpor_core::event::RequestId;
+use torpor_fair::Permit;
 use torpor_model::call::{LedgerStatus, Reply, Timing, never_started};
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem};
 
@@ -16,8 +17,17 @@ pub(super) struct Ended {
     pub reply: Reply,
     /// How often the call was sent back by a holder.
     pub redirects: u8,
-    /// If the reply is only a head: the call, its end, and the first fence.
-    pub stream: Option<(RequestId, OpenEnd, Instant)>,
+    /// If the reply is only a head.
+    pub stream: Option<Rest>,
+}
+
+/// A call whose response has yet to come.
+pub(super) struct Rest {
+    pub id: RequestId,
+    pub end: OpenEnd,
+    /// The first.
+    pub fence: Instant,
+    pub seat: Permit,
 }
 
 pub(super) fn rejection(head: &Parts, problem: Problem) -> Reply {

@@ -16,6 +16,7 @@ use torpor_model::stream::{Piece, Reader, Streams};
 use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use super::addressing::request;
+use super::response::Rest;
 use super::underway::Opened;
 use super::{CallEdge, SEAT_BYTES};
 use crate::budget::tie;
@@ -42,7 +43,9 @@ struct HangUp<'a>(&'a Inputs, RequestId);
 /// A response that is under way. Dropping it counts the call as it has ended.
 pub(in crate::edge) struct Download {
     line: Line,
-    /// For its seat, which it has given up, and for its credit.
+    /// Its seat, or spare room for bodies in place of that.
+    _seat: Permit,
+    /// For its credit.
     permit: Mutex<Permit>,
     head: Reply,
     since: Instant,
@@ -123,17 +126,18 @@ impl CallEdge {
         &self,
         (head, opened): (&Parts, Opened),
         reply: Reply,
-        (id, end, fence): (RequestId, OpenEnd, Instant),
+        Rest { id, end, fence, seat }: Rest,
     ) -> Answer {
         let mut answer = reply::render(reply.clone(), &head.method);
         end.0.reader(|it| reply::begin_reading(&mut answer, Some(fence), it));
         let mut permit = self.room.bodies.open(opened.0.as_ref().map(|it| it.tenant.clone()));
-        permit.resize(SEAT_BYTES);
+        let room = permit.try_grow_to(SEAT_BYTES, Limit::Spare).then(|| permit.split(SEAT_BYTES));
         let (inputs, metrics, recorder) =
             (self.inputs.clone(), self.metrics.clone(), self.recorder.clone());
         let (permit, since) = (permit.into(), now());
         let download = Download {
             line: Line { id, end, inputs },
+            _seat: room.unwrap_or(seat),
             permit,
             head: reply,
             since,
@@ -162,7 +166,7 @@ impl Download {
     }
 
     fn reserve(&self) -> impl Fn(usize) -> bool {
-        |bytes| self.permit().try_grow_to(SEAT_BYTES + bytes, Limit::Share)
+        |bytes| self.permit().try_grow_to(bytes, Limit::Spare)
     }
 
     fn permit(&self) -> std::sync::MutexGuard<'_, Permit> {

@@ -8,6 +8,7 @@ use torpor_fair::may_take;
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::limits::{Limits, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
 
@@ -114,7 +115,8 @@ impl Cells {
         if pinned.files().is_some() {
             return self.serve_files(pinned, io);
         }
-        if !self.open_streams.leave_room_for(&pinned.accepted.call.service) {
+        let streams = pinned.accepted.call.request.streams == Streams::Both;
+        if !self.open_streams.leave_room_for(&pinned.accepted.call.service, streams) {
             return refuse(pinned, Overload::StreamCells.into(), io);
         }
         let key = io.config.secret_key.as_ref();
@@ -158,6 +160,9 @@ impl Cells {
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
         let call = &pinned.accepted.call;
+        if streams {
+            self.open_streams.add(activation, &call.service);
+        }
         let payer = (call.service.clone(), pinned.record.generation, pinned.record.ownership);
         self.activations.insert(activation, (host, id, payer, call.ids));
         let stage = Stage::Running { host, activation, entered, since: io.now };
