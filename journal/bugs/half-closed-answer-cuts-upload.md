@@ -8,6 +8,8 @@
 
 **What would not do.** Holding the end until the upload is over. A half-close looks like a close until the next write, so a guest that waits for the answer with its upload open would never hear that its server is gone. So the end passes after 1 s without a write.
 
+We first took `100 Continue` for an acceptance. A tester showed that this lost the 413 after it.
+
 **Cost.** Such a guest learns of a clean close 1 s later. One that pauses for longer has its upload cut, with an error.
 
 **Test.** `early_answers::a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it`, which failed without the fix.

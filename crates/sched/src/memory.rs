@@ -25,6 +25,8 @@ use self::waits::Waits;
 
 /// The part of the budget that is not common, and the part of the common one that no start takes.
 const RESERVE_DIVISOR: u64 = 8;
+/// The part of the budget that only the starts of small calls take.
+const SPARE_DIVISOR: u64 = 64;
 /// Less growth than this counts as none.
 const GROWTH_BYTES_MIN: u64 = 1 << 20;
 /// A guess is a moving mean over about this many calls.
@@ -144,10 +146,11 @@ impl Memory {
             >= (self.budget_bytes / self.cell_bytes.max(1)).clamp(least, most);
         let cell_bytes = if is_counted { self.cell_bytes } else { 0 };
         let bytes = likely_bytes.saturating_add(cell_bytes);
-        // Beyond the common part, a tenant leaves as much free as it then has, for smaller ones that come after it.
+        // Beyond the common part, a tenant leaves as much free as it has, and room for a smaller call than its own.
+        let spare_bytes = bytes.min(self.budget_bytes / SPARE_DIVISOR);
         let fits = bytes.saturating_add(self.waits.wanted_bytes()) <= likely.free_of(common_bytes)
             || (likely.is_within_share(tenant, bytes, common_bytes)
-                && likely.of(tenant) + 2 * bytes <= likely.free_of(self.budget_bytes))
+                && likely.of(tenant) + bytes + spare_bytes <= likely.free_of(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
         if fits {
             let (service, (taken_bytes, spared_bytes, callees)) =
@@ -390,6 +393,13 @@ mod tests {
             assert_eq!((tally.total_bytes, tally.tenants.len()), (0, 0));
         }
         stays_open
+    }
+
+    #[test]
+    fn one_hog_leaves_room_for_a_call_of_a_fifth_of_the_host() {
+        let mut memory = Memory::new(100 * MIB);
+        (1..100).for_each(|id| _ = admit(&mut memory, id, "hog", MIB));
+        assert!(admit(&mut memory, 0, "light", 20 * MIB));
     }
 
     #[test]

@@ -5,7 +5,7 @@ import { native } from "./native.js";
 const DEPTH_MAX = 4;
 const ITEMS_MAX = 100;
 /** Any other iterator is the service's own code, which a log must not run. */
-const LISTS = ["Array", "Map", "Set", "Headers", "URLSearchParams", "FormData"];
+const LISTS = ["Map", "Set", "Headers", "URLSearchParams", "FormData"];
 
 export function inspect(value: unknown, around: unknown[] = []): string {
   switch (typeof value) {
@@ -37,12 +37,21 @@ function inspectObject(value: object, around: unknown[]): string {
   if (value instanceof RegExp || value instanceof Date || kind === "URL") {
     return String(value instanceof Date ? (value.toJSON() ?? value) : value);
   }
-  const List = ArrayBuffer.isView(value) && "length" in value ? Array : LISTS.map((it) => Reflect.get(globalThis, it)).find((it) => it?.prototype?.isPrototypeOf(value));
-  if (List?.prototype[Symbol.iterator]) {
-    const items = Iterator.from(List.prototype[Symbol.iterator].call(value)).take(ITEMS_MAX + 1);
-    return `${kind === "Array" ? "" : `${kind} `}[${Array.from(items, (it, at) => (at < ITEMS_MAX ? show(it) : "…")).join(", ")}]`;
+  const items = firstItems(value);
+  if (items) {
+    return `${kind === "Array" ? "" : `${kind} `}[${items.map((it, at) => (at < ITEMS_MAX ? show(it) : "…")).join(", ")}]`;
   }
   return `${kind === "Object" ? "" : `${kind} `}{${fields().join(", ")}}`;
+}
+
+function firstItems(value: object): unknown[] | undefined {
+  const List = Array.isArray(value) || (ArrayBuffer.isView(value) && "length" in value) ? Array : LISTS.map((it) => Reflect.get(globalThis, it)).find((it) => it?.prototype?.isPrototypeOf(value));
+  try {
+    return List && Iterator.from(List.prototype[Symbol.iterator].call(value)).take(ITEMS_MAX + 1).toArray();
+  } catch {
+    // It only has such a prototype, as a proxy of a map does.
+    return undefined;
+  }
 }
 
 function format(given: unknown[]): string {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 use tokio::time::{Sleep, sleep};
+use torpor_model::limits::HEADER_BYTES_MAX;
 
 /// Only a write shows whether a server still reads. A guest that makes none for so long is told of the end.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -30,8 +31,9 @@ pub(super) struct Counting<S> {
 /// A request between its first write and its count.
 #[derive(Default)]
 struct Unwritten {
-    answer_bytes: usize,
-    is_accepted: bool,
+    /// What has come after the last interim head, until it shows the final status.
+    answer: Vec<u8>,
+    is_accepted: Option<bool>,
     is_blocked: bool,
     /// From the end of the input, or from the last write after that.
     silence: Option<Pin<Box<Sleep>>>,
@@ -39,10 +41,16 @@ struct Unwritten {
 
 impl Unwritten {
     fn note_answer(&mut self, bytes: &[u8]) {
-        if let Some(digit) = STATUS_AT.checked_sub(self.answer_bytes).and_then(|at| bytes.get(at)) {
-            self.is_accepted = matches!(digit, b'1' | b'2');
+        if self.is_accepted.is_none() {
+            self.answer.extend(bytes);
+            while self.answer.get(STATUS_AT) == Some(&b'1') {
+                let Some(at) = self.answer.windows(4).position(|it| it == b"\r\n\r\n") else {
+                    return self.answer.truncate(HEADER_BYTES_MAX);
+                };
+                self.answer.drain(..at + 4);
+            }
+            self.is_accepted = self.answer.get(STATUS_AT).map(|digit| *digit == b'2');
         }
-        self.answer_bytes += bytes.len();
     }
 
     fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
@@ -54,10 +62,10 @@ impl Unwritten {
     }
 
     fn poll_end_of_input(&mut self, context: &mut Context) -> Poll<()> {
-        while self.is_accepted {
+        while self.is_accepted == Some(true) {
             let silence = self.silence.get_or_insert_with(|| Box::pin(sleep(SILENCE_MAX)));
             ready!(silence.as_mut().poll(context));
-            (self.is_accepted, self.silence) = (self.is_blocked, None);
+            (self.is_accepted, self.silence) = (Some(self.is_blocked), None);
         }
         Poll::Ready(())
     }
@@ -141,5 +149,20 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
     /// A server that has closed would acknowledge no farewell, and the request would look undelivered.
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_final_status_accepts_a_request() {
+        for (status, piece_bytes) in [202, 413].into_iter().flat_map(|it| [(it, 1), (it, 99)]) {
+            let mut request = Unwritten::default();
+            let answer = format!("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 {status} \r\n\r\n2222");
+            answer.as_bytes().chunks(piece_bytes).for_each(|it| request.note_answer(it));
+            assert_eq!(request.is_accepted, Some(status == 202));
+        }
     }
 }
