@@ -7,10 +7,15 @@ These were added to the path of calls. None has been timed alone.
 - Checks of the epoch after some calls in a guest's native code.
 - A `stat` of a path for each wake or request for a file, and two system calls for each outbound request.
 
+Together, the first of them cost a plain call nothing that shows. `versus` with 64 clients ran on `c180eaa9` and `20cd6146` alternately, three times each, on a quiet machine.
+The medians were 29,039 and 29,045 calls a second, 55.0 and 53.3 µs of CPU, and 3.47 and 3.52 ms at p99. That load has no domains, streams or sockets.
+
 A tester found parsing ISO dates with microseconds in JavaScript about 17 times slower: 374 ms against 22 ms for 5,000, in one run on a busy machine.
 
 In availability:
 
+- A drain waits for a short or silent member, where going on would put a quorum into one zone.
+- A guest with an open upload learns 1 s later that a server has closed after its 2xx.
 - A keyed call's guest is lost if its ledger has no leader for 2 s.
 - A recovered shard waits for up to 3 s.
 - After a reboot, a lone replica waits for every other member, or for `trust-disks`.
