@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::backup::{assert_none_fired_again, deploy_ticking, deploy_with_secret, wait_ticking};
 use crate::harness::{Cluster, Link, Network, PROBE, wait_for, wait_until};
-use crate::key_value::guest;
+use crate::key_value::{CAPABLE, STORES, guest};
 use crate::members::{groups_of, invite, join, wrong_clock};
 
 /// Looks at the plan, and carries it out.
@@ -351,4 +351,44 @@ fn a_damaged_backup_seeds_no_shard() {
     fs::write(last, whole).unwrap();
     let seeded = cluster.nodes().map(seed).filter(|it| it.code == Some(0));
     assert_eq!(seeded.map(|it| it.json()["shards"].as_array().unwrap().len()).sum::<usize>(), 3);
+}
+
+#[test]
+fn a_cluster_that_has_grown_is_seeded_after_the_loss_of_all_disks() {
+    let mut cluster = Cluster::start(3);
+    let token = invite(&cluster, "n4", "127.0.0.2");
+    join(&mut cluster, "n4", &token);
+    wait_until("a shard to split", || {
+        let status = cluster.cli(&["cluster", "status", "--json"]).json();
+        status["groups"].as_array().unwrap().len() > 4
+    });
+    let services = Vec::from_iter((0..12).map(|number| format!("s{number}")));
+    for service in &services {
+        cluster.deploy(service, CAPABLE, STORES);
+        guest(&cluster, 0, service, &format!("kv default set name\n{service}"));
+    }
+    let shards =
+        cluster.cli(&["cluster", "backup", "saved", "--json"]).json()["read"]["shards"].take();
+    cluster.kill(3);
+    (0..3).for_each(|node| cluster.kill(node));
+    let file = |node: usize| format!(".torpor/n{}.toml", node + 1);
+    for node in 0..3 {
+        let config = torpor_server::NodeConfig::load(&cluster.path(&file(node))).unwrap();
+        fs::remove_dir_all(config.data).unwrap();
+        start_again(&mut cluster, node);
+    }
+    recover(&cluster, &["--from-backup", "--give-up", "n4"]);
+    let mut seeded = 0;
+    for node in 0..3 {
+        cluster.kill(node);
+        let ran = cluster.cli(&["node", "seed", "saved", "--json", "--config", &file(node)]);
+        if !ran.stderr.contains("no shard waits") {
+            seeded += ran.json()["shards"].as_array().unwrap().len();
+        }
+        start_again(&mut cluster, node);
+    }
+    assert_eq!(shards, seeded);
+    recover(&cluster, &["--give-up", "n4"]);
+    (0..3).for_each(|node| cluster.wait_ready(node));
+    services.iter().for_each(|it| assert_eq!(guest(&cluster, 0, it, "kv default get name"), *it));
 }

@@ -82,7 +82,10 @@ impl Folder {
         Ok(folder)
     }
 
-    fn open(dir: &Path, lock: fn(&File) -> Result<(), TryLockError>) -> anyhow::Result<Folder> {
+    pub(super) fn open(
+        dir: &Path,
+        lock: fn(&File) -> Result<(), TryLockError>,
+    ) -> anyhow::Result<Folder> {
         let _lock = File::open(dir)?;
         match lock(&_lock) {
             Ok(()) => {}

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use torpor_cell::artifact;
 use torpor_model::secret::SecretKey;
@@ -190,9 +190,7 @@ impl Restoring {
         install: impl FnOnce(Part) -> GroupWrite,
     ) -> anyhow::Result<()> {
         let shard = Part::place_of(self.parts(), *range.start());
-        if Part::place_of(self.parts(), *range.end()) != shard {
-            bail!("{group} is wider than the backup's shards, so the backup is of a later cluster");
-        }
+        assert_eq!(Part::place_of(self.parts(), *range.end()), shard, "the map was made to fit");
         let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
         let mut batched = BTreeSet::new();
         for row in self.rows(shard) {

@@ -4,18 +4,44 @@
 //! or gone, and the next run frees the rest.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::num::NonZeroUsize;
+use std::path::Path;
 
 use anyhow::bail;
 use torpor_packs::{Marks, Packs};
 
-use super::code::{Code, SoundCode};
+use super::code::{Code, SoundCode, open_to_write};
 use super::manifest::is_data_folder;
 use super::{Backup, Folder, Manifest, rows};
 use crate::durable::{remove_folder, sync_folder};
 
 impl Folder {
+    /// Frees the rows and code that no backup names, as after the operator has deleted some. It deletes no backup.
+    pub(super) fn free_unnamed(dir: &Path) -> anyhow::Result<()> {
+        let mut folder = Folder::open(dir, File::try_lock)?;
+        match folder.backups.values().next_back().map(|it| it.manifest.as_ref()) {
+            Some(Ok(newest)) => {
+                let packs = open_to_write(&newest.code_dir(dir), newest.engine)?;
+                folder.prune(NonZeroUsize::MAX, &packs)
+            }
+            Some(Err(error)) => bail!("{error}"),
+            None => Ok(folder.remove_all_but(&[])?),
+        }
+    }
+
+    fn remove_all_but(&self, kept: &[Manifest]) -> io::Result<()> {
+        for name in self.names()?.into_iter().filter(|name| is_data_folder(name)) {
+            let path = self.dir.join(name);
+            let names = |it: &Manifest| [it.rows_dir(&self.dir), it.code_dir(&self.dir)];
+            if !kept.iter().flat_map(names).any(|named| named == path) {
+                remove_folder(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the backups that are older than the newest `keep` that can be restored. `packs` are the newest one's.
     /// The code of another engine goes with the last backup that has it.
     pub(super) fn prune(&mut self, keep: NonZeroUsize, packs: &Packs) -> anyhow::Result<()> {
@@ -45,13 +71,7 @@ impl Folder {
             // Nothing says what it needs, and it may be mended from a copy.
             bail!("backup {number} cannot be read, so no room is freed while it is kept");
         }
-        for name in self.names()?.into_iter().filter(|name| is_data_folder(name)) {
-            let path = self.dir.join(name);
-            let names = |it: &Manifest| [it.rows_dir(&self.dir), it.code_dir(&self.dir)];
-            if !sound.iter().flat_map(names).any(|named| named == path) {
-                remove_folder(&path)?;
-            }
-        }
+        self.remove_all_but(&sound)?;
         packs.collect(marks)?;
         Ok(packs.checkpoint()?)
     }

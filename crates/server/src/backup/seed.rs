@@ -4,8 +4,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use torpor_state::backup::Part;
+use torpor_state::disk::{Handover, Write};
+use torpor_state::map::{ClusterMap, GroupId};
+use torpor_store::Store;
 
 use super::Restoring;
 use crate::code::CodeFiles;
@@ -33,11 +36,39 @@ impl Restoring {
         let advice = "run `torpor cluster recover --from-backup` first";
         ensure!(!waiting.is_empty(), "no shard waits for a backup on {}: {advice}", config.name);
         self.check(true)?;
+        let (map, waiting) = self.fit(&map, &waiting, &opened.store)?;
         for &group in &waiting {
             self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
             planted();
         }
         Ok(waiting.into_iter().map(|group| group.number()).collect())
+    }
+
+    /// Cuts the `waiting` shards where the backup's begin, as the recovery's map may be from before a split.
+    /// The other members learn of that from this node.
+    fn fit(
+        &self,
+        earlier: &ClusterMap,
+        waiting: &[GroupId],
+        store: &Store,
+    ) -> anyhow::Result<(Arc<ClusterMap>, Vec<GroupId>)> {
+        let divide = |map: ClusterMap, group: &GroupId| {
+            map.divided(*group, &self.starts()).with_context(|| {
+                format!(
+                    "{group} cannot be cut to fit the backup's shards: use `torpor cluster restore`"
+                )
+            })
+        };
+        let map = Arc::new(waiting.iter().try_fold(earlier.clone(), divide)?);
+        let cut = waiting.iter().filter(|group| map.group(**group).is_none());
+        let handovers: Vec<_> =
+            cut.map(|&parent| Handover { parent, successors: Vec::new() }).collect();
+        if !handovers.is_empty() {
+            store.write(&Write { map: Some(map.clone()), handovers, ..Write::default() })?;
+        }
+        let parts = map.shards.iter().filter(|it| waiting.contains(&earlier.shard_of(it.start)));
+        let parts = parts.map(|it| it.group).collect();
+        Ok((map, parts))
     }
 }
 

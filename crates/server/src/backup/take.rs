@@ -1,6 +1,7 @@
 //! Making a backup, as a client of any node. It holds one page of rows and one load of code at a time.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
 
@@ -71,6 +72,30 @@ struct Reading {
 /// Adds a backup to those in `dir`, and then deletes all but the newest `keep`. Code that is there is not
 /// copied again. After an error, the others are as they were.
 pub async fn back_up(
+    dir: &Path,
+    keep: Option<NonZeroUsize>,
+    started_unix_ms: u64,
+    post: impl Post,
+    progress: impl Fn(Tally),
+) -> anyhow::Result<Made> {
+    let made = add(dir, keep, started_unix_ms, &post, &progress).await;
+    match &made {
+        Err(error) if is_for_lack_of_room(error) && Folder::free_unnamed(dir).is_ok() => {
+            add(dir, keep, started_unix_ms, &post, &progress).await
+        }
+        _ => made,
+    }
+}
+
+fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|it| match it.downcast_ref() {
+        Some(PutError::Disk(cause)) => Some(&**cause),
+        _ => it.downcast_ref::<io::Error>(),
+    });
+    causes.any(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+async fn add(
     dir: &Path,
     keep: Option<NonZeroUsize>,
     started_unix_ms: u64,

@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, GroupId, NodeId, Origin, Shard, Verdict};
+use super::{ClusterMap, GroupId, Hash, NodeId, Origin, Shard, Verdict};
 use crate::disk::LogPosition;
 
 const PLACE_BITS: u32 = 20;
@@ -158,6 +158,30 @@ impl ClusterMap {
         group
     }
 
+    /// Cuts a sealed and empty shard into several that are, with one from each of the `starts` inside it.
+    /// Their IDs follow from their starts, so nodes that do this apart give none twice. None if they would be too narrow for that.
+    pub fn divided(&self, group: GroupId, starts: &[Hash]) -> Option<ClusterMap> {
+        let (parent, range) = (self.group(group)?, self.range(group));
+        let inside = starts.iter().filter(|it| range.contains(it) && **it != parent.start);
+        let starts: Vec<_> = [&parent.start].into_iter().chain(inside).copied().collect();
+        if starts.len() == 1 {
+            return Some(self.clone());
+        }
+        // Recoveries take their IDs from the first half.
+        let place =
+            |start: u128| RESERVED_IDS / 2 + ((start * (RESERVED_IDS / 2 - 1)) >> u64::BITS);
+        let ends = starts.iter().map(|it| it.0.into()).chain([u128::from(range.end().0) + 1]);
+        ends.map(place).is_sorted_by(|one, next| one < next).then_some(())?;
+        let part = |start: &Hash| Shard {
+            group: parent.recovery_epoch().id(place(start.0.into()), group),
+            start: *start,
+            origin: None,
+            ..parent.clone()
+        };
+        let parts: Vec<_> = starts.iter().map(part).collect();
+        (parts[0].group > group).then(|| self.with_verdict(group, Verdict::Released(parts)))?
+    }
+
     fn decide(&mut self, group: GroupId, verdict: Verdict) {
         *self = self
             .with_verdict(group, verdict)
@@ -168,7 +192,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::{Hash, map_of};
+    use crate::map::map_of;
 
     const NOW_MS: u64 = 1_800_000_000_000;
 

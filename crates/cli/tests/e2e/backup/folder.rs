@@ -340,3 +340,20 @@ fn a_run_that_finds_its_disk_full_loses_nothing_and_leaves_no_rows() {
     assert!([0, 4, 8, 16, 64, 256, 1024, 16_384].into_iter().find(is_made) > Some(0));
     assert_eq!(sound(&cluster), [2]);
 }
+
+#[test]
+fn a_run_that_finds_its_disk_full_frees_the_code_of_backups_that_were_deleted() {
+    let cluster = Cluster::start(1);
+    deploy_with_data(&cluster);
+    back_up(&cluster, &[]).ok();
+    erase(&cluster);
+    back_up(&cluster, &[]).ok();
+    let [manifest, rows] = files_of(&cluster, 1);
+    fs::remove_file(manifest).and_then(|()| fs::remove_dir_all(rows)).unwrap();
+    cluster.deploy_hello("new");
+    fs::create_dir(cluster.path("disk")).unwrap();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", ON_SMALL_DISK]);
+    run(command.args([env!("CARGO_BIN_EXE_torpor"), "16"]).current_dir(cluster.path(""))).ok();
+    assert_eq!(sound(&cluster), [3]);
+}
