@@ -12,6 +12,7 @@
 mod dating;
 mod firings;
 mod former;
+mod leaps;
 mod read_ahead;
 mod wall;
 
@@ -26,6 +27,7 @@ use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleComman
 pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::{Firings, is_firing};
 pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
+use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
@@ -38,6 +40,8 @@ const RECORD_FIRINGS_MAX: usize = 64;
 const SET_BACK_MIN_MS: u64 = 60_000;
 /// Readings that were delayed look like clocks that are wrong or were set back, but do not last.
 const LASTING_TICKS: u32 = 20;
+/// After a restore or a recovery, a replica gets this long to bear out the operator's clock.
+const UNHEARD_TICKS_MAX: u32 = 50;
 /// How long outcomes are gathered, unless a batch is full or claims wait for room.
 const RECORD_AFTER: Duration = Duration::from_millis(50);
 
@@ -56,12 +60,15 @@ pub(crate) struct Scheduler {
     inherited: Inherited,
     /// The last command of `Step::Advance` was about those.
     has_just_expired: bool,
-    /// For how many ticks the clocks have been far behind the schedules.
+    /// Of this term.
+    ticks: u32,
+    /// For how many ticks the clocks have been far behind the schedules, or before a tick that counts as too late.
     behind_ticks: u32,
     /// For how many they have disagreed, among themselves or with the operator's at a resumption.
     disputed_ticks: u32,
     /// At which of those ticks each recent change arrived.
     undated: BTreeMap<Requester, u32>,
+    leaps: Leaps,
     /// When to look at the outlook again.
     advance_at: Instant,
     /// The last claim, and the time by which it was made, which also times its firings.
@@ -106,7 +113,9 @@ impl Scheduler {
             // The root has no services.
             inherited: if group.is_root() { Inherited::None } else { Inherited::Unknown },
             has_just_expired: false,
+            ticks: 0,
             behind_ticks: 0,
+            leaps: Leaps::default(),
             advance_at: Instant(0),
             disputed_ticks: 0,
             undated: BTreeMap::new(),
@@ -128,9 +137,12 @@ impl Scheduler {
     }
 
     pub fn tick(&mut self, io: &mut Io) {
-        self.advance_at = io.now;
+        (self.advance_at, self.ticks) = (io.now, self.ticks.saturating_add(1));
         let time = WallTime::agreed(self.group, io);
-        let behind = time.is_ok_and(|it| it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms);
+        let behind = time.is_ok_and(|it| {
+            it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms
+                || it.latest_ms < self.outlook.too_late_ms
+        });
         self.behind_ticks = if behind { self.behind_ticks.saturating_add(1) } else { 0 };
         let disputed = match time {
             Ok(time) => self.resumption(time, io) == Resuming::Waits,
@@ -152,8 +164,9 @@ impl Scheduler {
         if open.is_ahead_of(latest_ms) {
             return Resuming::No;
         }
-        let is_refuted =
-            !time.is_alone && WallTime::are_all_before(open.operator_ms, self.group, io);
+        let is_refuted = !time.is_alone
+            && WallTime::are_all_before(open.operator_ms, self.group, io)
+            && (WallTime::are_all_known(self.group, io) || self.ticks >= UNHEARD_TICKS_MAX);
         if latest_ms < open.operator_ms && !is_refuted {
             return Resuming::Waits;
         }
@@ -217,6 +230,10 @@ impl Scheduler {
 
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
+        self.leaps.watch(time.unix_ms(), self.outlook.rewound_from_ms, io.now);
+        if let Some(leap) = self.leaps.command(self.outlook.leapt_to_ms) {
+            return Some(leap);
+        }
         if self.outlook.resumption.is_some() {
             match self.resumption(WallTime::agreed(self.group, io).ok()?, io) {
                 Resuming::By(command) => return Some(command),

@@ -201,14 +201,17 @@ impl WallTime {
         io.wall_clocks.agreed(&voters, io.now)
     }
 
-    /// Whether each replica's clock is known, and no clock that counts has reached `unix_ms`.
+    pub fn are_all_known(group: GroupId, io: &Io) -> bool {
+        io.config.map.replicas(group).iter().all(|it| io.wall_clocks.recall(*it, io.now).is_some())
+    }
+
+    /// Whether no clock that counts is known to have reached `unix_ms`.
     pub fn are_all_before(unix_ms: u64, group: GroupId, io: &Io) -> bool {
         let Some(Voters::Replicas(voters) | Voters::Members(voters)) = Voters::of(group, io) else {
             return false;
         };
         let recall = |node: &NodeId| io.wall_clocks.recall(*node, io.now);
-        io.config.map.replicas(group).iter().all(|node| recall(node).is_some())
-            && voters.iter().filter_map(recall).all(|it| it < Duration::from_millis(unix_ms))
+        voters.iter().filter_map(recall).all(|it| it < Duration::from_millis(unix_ms))
     }
 
     fn latest(self) -> Duration {

@@ -287,6 +287,24 @@ mod tests {
     }
 
     #[test]
+    fn a_commands_clock_that_is_ahead_is_outvoted_while_a_replica_is_down() {
+        let mut old = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        old.start(NodeId(1));
+        prepare(&mut old).unwrap();
+        start_ticking(&mut old).unwrap();
+        let taking = backup::plan(&mut old, ms(100));
+        let backup = backup::finish(&mut old, &taking).unwrap();
+        let restored = backup::with_restored(&mut old, &backup, Setup::calm(5), |new, _| {
+            backup.found(new, true_unix_ms(new.now) + 3_600_000);
+            new.stop(NodeId(5), FOR_GOOD);
+            new.run_for(secs(20));
+            assert!(firings(new).next().is_some());
+            Ok(())
+        });
+        restored.unwrap();
+    }
+
+    #[test]
     fn no_tick_runs_twice_if_one_node_bears_out_the_commands_clock() {
         no_tick_runs_twice(2);
     }

@@ -58,15 +58,20 @@ pub(super) fn claim(
     let resumed_ms = Resumed::load(rows)?.tick_ms;
     let reopened_ms = Resumption::load(rows)?.until_ms;
     for due in batch {
-        if rules == Rules::Current && timeline.has_left(due.tick_ms) {
-            let mut progress = Progress::load(rows, &due.service, due.place.id)?;
-            if progress.return_to_start(now_ms) {
+        let load = |rows: &_| Progress::load(rows, &due.service, due.place.id);
+        let leap = timeline.next_leap(due.tick_ms);
+        if let Some((_, last_ms)) = leap.filter(|(first_ms, _)| *first_ms <= due.due_ms) {
+            let mut progress = load(rows)?;
+            if progress.skip_before_start(last_ms) {
                 progress.advance(rows, timeline)?;
                 continue;
             }
         }
-        let set_back =
-            timeline.barred_until_ms(due.tick_ms).map(|it| (it, MissCause::ClockSetBack));
+        let set_back = match timeline.barred_until_ms(due.tick_ms) {
+            Some(until_ms) => load(rows)?.may_have_fired_until_ms(until_ms),
+            None => None,
+        };
+        let set_back = set_back.map(|it| (it, MissCause::ClockSetBack));
         let restored =
             |until_ms| (due.tick_ms <= until_ms).then_some((until_ms, MissCause::Restored));
         let barred = restored(reopened_ms).or(set_back).or(restored(resumed_ms));
@@ -84,9 +89,15 @@ pub(super) fn claim(
             // Ticks may have fired in the next barred stretch, so it gets its own cause.
             if cause == MissCause::TooLate {
                 until_ms = until_ms.min(timeline.open_until_ms(due.tick_ms));
+                if let Some((first_ms, _)) = leap.filter(|(first_ms, _)| *first_ms > due.due_ms) {
+                    until_ms = until_ms.min(first_ms - 1);
+                }
             }
         }
-        progress.miss(until_ms, cause);
+        let last_ms = progress.miss(until_ms, cause);
+        if rules == Rules::Current && cause == MissCause::TooLate {
+            timeline.note_too_late(last_ms);
+        }
         progress.advance(rows, timeline)?;
     }
     Ok(claimed)

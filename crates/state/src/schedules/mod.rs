@@ -104,6 +104,11 @@ pub enum ScheduleCommand {
     Rewind {
         to_ms: u64,
     },
+    /// The leader has seen the clocks step ahead, with no time passing. The state could not tell that from an outage.
+    Leap {
+        from_ms: u64,
+        to_ms: u64,
+    },
 }
 
 /// By which a claim or a rewind applies. A replica that applies an old entry late must do what the others did.
@@ -173,6 +178,12 @@ pub struct Outlook {
     pub shift_ms: u64,
     /// The latest time that the schedules have acted on.
     pub reached_ms: u64,
+    /// The latest from which they have gone back. A leap matters only before it.
+    pub rewound_from_ms: u64,
+    /// The end of the last leap since then.
+    pub leapt_to_ms: u64,
+    /// The latest tick that counts as too late, which a rewind would take back.
+    pub too_late_ms: u64,
     pub rewinding: bool,
     /// While the shard has yet to learn the present, after a restore or a recovery.
     pub resumption: Option<Open>,
@@ -362,6 +373,7 @@ impl ScheduleCommand {
                     progress.give_back(rows, &timeline)?;
                 }
             }
+            ScheduleCommand::Leap { from_ms, to_ms } => timeline.leap((from_ms + 1, to_ms)),
             ScheduleCommand::GiveBackAll(id) => give_back_all(rows, id, &timeline)?,
             ScheduleCommand::Resume5 { reached_ms, latest_ms } => {
                 Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), 0, planted)?;
@@ -427,7 +439,7 @@ fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<
     let Some(mut progress) = progress.filter(|it| it.place() == ended.place) else { return Ok(()) };
     match ended.firing {
         Some(firing) => progress.fire(firing),
-        None => progress.miss(0, MissCause::TooLate),
+        None => _ = progress.miss(0, MissCause::TooLate),
     }
     progress.advance(rows, timeline)
 }
@@ -439,8 +451,9 @@ fn rewind(
     rules: Rules,
     planted: Planted,
 ) -> Result<(), DiskError> {
+    let lost_until_ms = Resumption::load(rows)?.until_ms;
     let (to_ms, start) = timeline.rewind.take().unwrap_or_else(|| {
-        timeline.set_back(to_ms, rules, planted);
+        timeline.set_back(to_ms, lost_until_ms, rules, planted);
         (to_ms, Key::new(Space::Schedule).0)
     });
     Resumption::set_back(rows, to_ms)?;

@@ -10,7 +10,7 @@ use torpor_model::schedule::{Firing, MissCause, Missed, ScheduleEvent, ScheduleS
 use torpor_model::{Digest, GenerationRecord, OutcomeKind, Revision, Schedule, ServiceId, Span};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::rewinding::SetBack;
+use self::rewinding::{Exceptions, SetBack};
 use super::timeline::Timeline;
 use super::{Due, Place, ScheduleId};
 use crate::rows::{self, DiskError, Row, Rows, RowsMut, Space};
@@ -29,6 +29,9 @@ pub(super) struct Progress {
     /// This follows that, once there is one.
     #[serde(skip)]
     set_back: Option<SetBack>,
+    /// And so does this.
+    #[serde(skip)]
+    exceptions: Exceptions,
 }
 
 fn ms(span: Span) -> u64 {
@@ -86,7 +89,13 @@ impl Progress {
             due_ms: 0,
             expires_ms: 0,
         };
-        let mut progress = Progress { status, due, first_passed_ms: None, set_back: None };
+        let mut progress = Progress {
+            status,
+            due,
+            first_passed_ms: None,
+            set_back: None,
+            exceptions: Exceptions::default(),
+        };
         progress.aim(timeline);
         progress
     }
@@ -96,16 +105,19 @@ impl Progress {
         if value.is_empty() {
             return Ok(progress);
         }
-        let (first_passed_ms, set_back) = rows::decode_extended(value)?;
-        let first_passed_ms = Some(first_passed_ms).filter(|it| *it != u64::MAX);
-        Ok(Progress { first_passed_ms, set_back, ..progress })
+        let first_passed_ms = Some(rows::take(&mut value)?).filter(|it| *it != u64::MAX);
+        let set_back = (!value.is_empty()).then(|| rows::take(&mut value)).transpose()?;
+        let exceptions = rows::take_or_default(&mut value)?;
+        Ok(Progress { first_passed_ms, set_back, exceptions, ..progress })
     }
 
     fn encode(&self) -> Vec<u8> {
         match (self.first_passed_ms, self.set_back) {
             (None, None) => rows::encode(self),
             (Some(first_ms), None) => rows::encode(&(self, first_ms)),
-            (first_ms, Some(it)) => rows::encode(&(self, first_ms.unwrap_or(u64::MAX), it)),
+            (first_ms, Some(it)) => {
+                rows::encode(&(self, first_ms.unwrap_or(u64::MAX), it, &self.exceptions))
+            }
         }
     }
 
@@ -232,8 +244,8 @@ impl Progress {
         now_ms.saturating_sub(ms(jitter) + ms(grace) + 1)
     }
 
-    /// Passes over the next tick, and over all others up to `until_ms`.
-    pub fn miss(&mut self, until_ms: u64, cause: MissCause) {
+    /// Passes over the next tick, and over all others up to `until_ms`. Returns the last.
+    pub fn miss(&mut self, until_ms: u64, cause: MissCause) -> u64 {
         let (status, first_unix_ms) = (&mut self.status, self.due.tick_ms);
         let seconds = first_unix_ms / 1000..until_ms.max(first_unix_ms) / 1000 + 1;
         let (count, last) = status.schedule.cron.count(seconds);
@@ -251,6 +263,7 @@ impl Progress {
                 cause,
             })),
         }
+        last_unix_ms
     }
 
     /// A claim is about to pass over the next tick.

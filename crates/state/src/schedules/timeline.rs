@@ -13,7 +13,7 @@ use torpor_model::cron::UNIX_SECONDS_MAX;
 use super::resumption::Resumption;
 use super::{Due, Outlook, Place, Rules, index};
 use crate::planted::{Bug, Planted};
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space, take_or_default};
 
 /// Beyond it, two stretches become one.
 const STRETCHES_MAX: usize = 16;
@@ -38,6 +38,22 @@ pub(super) struct Timeline {
     /// It follows the rest of the row, unless it is the default.
     #[serde(skip)]
     placing: Placing,
+    /// And this follows that.
+    #[serde(skip)]
+    steps: Steps,
+}
+
+/// What the shard knows about steps of its clocks, since its last rewind.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Steps {
+    /// What was barred before that rewind.
+    barred_before: Stretches,
+    /// Any tick up to this may have fired in entries that are lost.
+    lost_until_ms: u64,
+    /// The times that a leader has seen the clocks leap over.
+    leapt: Stretches,
+    /// The latest tick that was reported as too late.
+    too_late_ms: u64,
 }
 
 /// Where ticks go in the index.
@@ -53,12 +69,17 @@ struct Placing {
 
 impl Timeline {
     pub fn load(rows: &impl Rows) -> Result<Timeline, DiskError> {
-        let (timeline, placing) = Key::new(Space::Timeline).get_extended(rows)?.unwrap_or_default();
-        Ok(Timeline { placing: placing.unwrap_or_default(), ..timeline })
+        let row = rows.get(&Key::new(Space::Timeline).0)?.unwrap_or_default();
+        let row = &mut &row[..];
+        let timeline = take_or_default(row)?;
+        Ok(Timeline { placing: take_or_default(row)?, steps: take_or_default(row)?, ..timeline })
     }
 
     pub fn store(self, rows: &mut impl RowsMut) -> Result<Outlook, DiskError> {
         match self.placing == Placing::default() {
+            _ if self.steps != Steps::default() => {
+                Key::new(Space::Timeline).put(rows, &(&self, &self.placing, &self.steps))?
+            }
             true => Key::new(Space::Timeline).put(rows, &self)?,
             false => Key::new(Space::Timeline).put(rows, &(&self, &self.placing))?,
         }
@@ -68,6 +89,9 @@ impl Timeline {
             next: index(rows, self.cursor.key_after(), u64::MAX, 1)?.pop().map(|due| due.place),
             shift_ms: self.placing.shift_ms,
             reached_ms: self.reached_ms,
+            rewound_from_ms: self.placing.rewound_from_ms,
+            leapt_to_ms: self.steps.leapt.last().map_or(0, |(_, last)| *last),
+            too_late_ms: self.steps.too_late_ms,
             rewinding: self.rewind.is_some(),
             resumption: Resumption::load(rows)?.open,
             ..Outlook::default()
@@ -109,6 +133,10 @@ impl Timeline {
     pub fn start_ms(&mut self, unix_ms: u64) -> u64 {
         let start_ms = unix_ms.min(UNIX_SECONDS_MAX * 1000).max(self.cursor_ms());
         self.reach(start_ms);
+        // Or beyond it, and the rewind would take this one's row for proof that it has not.
+        if self.rewind.is_some() && self.placing.rewound_from_ms > 0 {
+            self.steps.barred_before.clone_from(&self.barred);
+        }
         start_ms
     }
 
@@ -177,10 +205,15 @@ impl Timeline {
         }
     }
 
-    pub fn set_back(&mut self, to_ms: u64, rules: Rules, planted: Planted) {
+    pub fn set_back(&mut self, to_ms: u64, lost_until_ms: u64, rules: Rules, planted: Planted) {
         if rules == Rules::Current {
             self.placing.shift_ms += self.cursor_ms().saturating_sub(to_ms);
             self.placing.rewound_from_ms = self.placing.rewound_from_ms.max(self.reached_ms);
+            self.steps = Steps {
+                barred_before: self.barred.clone(),
+                lost_until_ms: lost_until_ms.max(self.steps.lost_until_ms),
+                ..Steps::default()
+            };
         } else {
             self.cursor =
                 self.cursor.min(Place { unix_ms: self.place_of(to_ms), ..Place::default() });
@@ -191,9 +224,30 @@ impl Timeline {
         }
     }
 
-    /// Whether the shard has been at this time before, and went back.
-    pub fn has_left(&self, unix_ms: u64) -> bool {
-        unix_ms <= self.placing.rewound_from_ms
+    pub fn leap(&mut self, over: (u64, u64)) {
+        let leapt = &mut self.steps.leapt;
+        leapt.push(over);
+        leapt.drain(..leapt.len().saturating_sub(STRETCHES_MAX));
+    }
+
+    /// The first leap that ends at this time or later.
+    pub fn next_leap(&self, unix_ms: u64) -> Option<(u64, u64)> {
+        self.steps.leapt.iter().copied().filter(|(_, last)| unix_ms <= *last).min()
+    }
+
+    pub fn note_too_late(&mut self, tick_ms: u64) {
+        self.steps.too_late_ms = self.steps.too_late_ms.max(tick_ms);
+    }
+
+    /// During a rewind: the ticks that a schedule has surely never fired, given its next one and those of the last rewind.
+    pub fn unfired(&self, next_ms: u64, (first, last): (u64, u64)) -> (u64, u64) {
+        let before = &self.steps.barred_before;
+        let open_ms = end_of(before, next_ms).map_or(open_until(before, next_ms), |_| 0);
+        let (first, last) = match first.max(next_ms) {
+            first if first > last => (next_ms, open_ms),
+            first => (first, last.max(open_ms)),
+        };
+        (first.max(self.steps.lost_until_ms + 1), last)
     }
 
     pub fn barred(&self) -> &[(u64, u64)] {
@@ -202,15 +256,23 @@ impl Timeline {
 
     /// The end of the barred stretch in which a tick lies, if it does.
     pub fn barred_until_ms(&self, tick_ms: u64) -> Option<u64> {
-        let stretch = self.barred.iter().find(|(first, last)| (*first..=*last).contains(&tick_ms));
-        stretch.map(|(_, last)| *last)
+        end_of(&self.barred, tick_ms)
     }
 
     /// The last millisecond before the first barred stretch that begins after a tick.
     pub fn open_until_ms(&self, tick_ms: u64) -> u64 {
-        let stretch = self.barred.iter().find(|(first, _)| *first > tick_ms);
-        stretch.map_or(u64::MAX, |(first, _)| first - 1)
+        open_until(&self.barred, tick_ms)
     }
+}
+
+fn end_of(stretches: &Stretches, unix_ms: u64) -> Option<u64> {
+    let stretch = stretches.iter().find(|(first, last)| (*first..=*last).contains(&unix_ms));
+    stretch.map(|(_, last)| *last)
+}
+
+fn open_until(stretches: &Stretches, unix_ms: u64) -> u64 {
+    let stretch = stretches.iter().find(|(first, _)| *first > unix_ms);
+    stretch.map_or(u64::MAX, |(first, _)| first - 1)
 }
 
 fn stretch_of(claimed: &[Due]) -> Option<(u64, u64)> {

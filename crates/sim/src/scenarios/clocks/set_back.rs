@@ -1,4 +1,4 @@
-//! All clocks are put right while a firing runs.
+//! All clocks step together.
 
 use super::inherited::holds;
 use super::*;
@@ -27,5 +27,43 @@ fn a_long_firing_holds_no_schedule_in_a_wrong_future() {
         world.deploy(service, None)?;
         world.run_for(secs(30));
         world.audit()
+    });
+}
+
+/// Sets all clocks to each error in turn, for so many seconds.
+fn step(world: &mut World, steps: &[(i64, u64)]) {
+    for &(error_s, seconds) in steps {
+        world.machines.0.iter_mut().for_each(|it| it.clock.set_wall_error(error_s * 1000));
+        world.run_for(secs(seconds));
+    }
+}
+
+#[test]
+fn clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy() {
+    holds(|world, service, leader| {
+        let change = uploaded(world, service, (OFTEN, "/echo"), |revision| {
+            revision.schedules[0].grace = Span(secs(3600));
+        })?;
+        made(world, leader, &change)?;
+        step(world, &[(0, 5), (-7200, 8), (-3600, 5), (0, 5), (-1800, 8), (0, 5)]);
+        let status = world.read_schedules(service)?.remove(0);
+        assert!((25..=40).contains(&status.fired) && status.missed <= 40, "{status:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_tick_that_clocks_leapt_over_fires_when_they_go_back_to_just_before_it() {
+    holds(|world, service, leader| {
+        let ahead_s = 3600 - (true_unix_ms(world.now) / 1000 % 3600) as i64 + 3560;
+        step(world, &[(ahead_s, 2)]);
+        let change = uploaded(world, service, ("0 * * * *", "/echo"), |revision| {
+            revision.schedules[0].grace = Span(secs(10));
+        })?;
+        made(world, leader, &change)?;
+        step(world, &[(ahead_s + 75, 20), (ahead_s, 25)]);
+        let status = world.read_schedules(service)?.remove(0);
+        assert_eq!((status.fired, status.missed), (1, 0), "{status:?}");
+        Ok(())
     });
 }

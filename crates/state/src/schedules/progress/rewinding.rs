@@ -4,7 +4,7 @@
 //! it fires the ticks that they run through, but none that they leap over on their way back.
 
 use serde::{Deserialize, Serialize};
-use torpor_model::schedule::{MissCause, ScheduleEvent, ScheduleStatus};
+use torpor_model::schedule::{ScheduleEvent, ScheduleStatus};
 
 use super::{Progress, Timeline, tick_after};
 use crate::catalog;
@@ -20,6 +20,18 @@ pub(super) struct SetBack {
     pub is_pending: bool,
 }
 
+/// Beyond it the oldest is forgotten, and a rewind to before that takes too many ticks out of `missed`.
+const SKIPPED_MAX: usize = 8;
+
+/// Where a schedule's past differs from its shard's. Each stretch has its first and its last millisecond.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Exceptions {
+    /// It has fired no tick of this, whatever others did.
+    unfired: (u64, u64),
+    /// Their ticks were before its start, and were neither fired nor counted.
+    skipped: Vec<(u64, u64)>,
+}
+
 impl Progress {
     /// Follows the clocks back at once, or else when its claim ends.
     pub fn set_back(
@@ -31,6 +43,8 @@ impl Progress {
         let pending = self.set_back.filter(|it| it.is_pending);
         let to_ms = pending.map_or(to_ms, |it| it.to_ms.min(to_ms));
         self.set_back = Some(SetBack { to_ms, added_ms: self.added_ms(rows)?, is_pending: true });
+        let unfired = &mut self.exceptions.unfired;
+        *unfired = timeline.unfired(self.status.next_tick_unix_ms, *unfired);
         match self.place() <= timeline.cursor {
             true => self.store(rows),
             false => self.advance(rows, timeline),
@@ -46,6 +60,12 @@ impl Progress {
             _ => set_back.to_ms,
         };
         self.uncount_missed(to_ms, timeline);
+        let Exceptions { unfired, skipped } = &mut self.exceptions;
+        unfired.0 = unfired.0.max(self.status.next_tick_unix_ms);
+        skipped.retain_mut(|(first, last)| {
+            *last = to_ms.min(*last);
+            first <= last
+        });
         self.rewind(to_ms);
     }
 
@@ -71,27 +91,30 @@ impl Progress {
         (schedule.cron.first_from(latest) * 1000).saturating_sub(1)
     }
 
-    /// Goes on from its start, if its next tick is from before that, and the clocks have leapt ahead by as
-    /// much as they were before it. Returns whether it did. An outage looks like such a leap, so the
-    /// ticks in between are reported.
-    pub fn return_to_start(&mut self, now_ms: u64) -> bool {
-        let Some(SetBack { to_ms, added_ms, .. }) = self.set_back else { return false };
-        let seen_ms = self.status.recent.iter().find_map(|event| match event {
-            ScheduleEvent::Fired(firing) => Some(firing.tick_unix_ms),
-            ScheduleEvent::Rewound { to_unix_ms } => Some(*to_unix_ms),
-            ScheduleEvent::Missed(_) => None,
-        });
-        let leap_ms = now_ms.saturating_sub(seen_ms.unwrap_or_default().max(to_ms));
-        let returns = self.due.due_ms <= added_ms && added_ms <= to_ms + leap_ms;
-        if returns {
-            self.note_passed();
-            self.miss(added_ms, MissCause::ClockSetBack);
+    /// The clocks have leapt over its next tick, to `until_ms`. Returns whether that was from before its start.
+    pub fn skip_before_start(&mut self, until_ms: u64) -> bool {
+        let until_ms = self.set_back.map_or(0, |it| it.added_ms.min(until_ms));
+        if until_ms < self.due.tick_ms {
+            return false;
         }
-        returns
+        let skipped = &mut self.exceptions.skipped;
+        skipped.push((self.due.tick_ms, until_ms));
+        skipped.drain(..skipped.len().saturating_sub(SKIPPED_MAX));
+        self.status.next_tick_unix_ms = tick_after(&self.status.schedule, until_ms);
+        self.report(ScheduleEvent::Rewound { to_unix_ms: until_ms });
+        true
+    }
+
+    /// Its next tick lies in a stretch that is barred up to `until_ms`. Returns how much of that it must pass over.
+    pub fn may_have_fired_until_ms(&self, until_ms: u64) -> Option<u64> {
+        match self.exceptions.unfired {
+            (first, last) if last < first.max(self.due.tick_ms) => Some(until_ms),
+            (first, _) => (self.due.tick_ms < first).then(|| until_ms.min(first - 1)),
+        }
     }
 
     /// The ticks after `to_ms` that are not barred will be due again. None of them has fired, so from the
-    /// first that was passed over up to the next, all were counted as missed.
+    /// first that was passed over up to the next, all were skipped or counted as missed.
     pub fn uncount_missed(&mut self, to_ms: u64, timeline: &Timeline) {
         let Some(first_passed_ms) = self.first_passed_ms else { return };
         let status = &mut self.status;
@@ -101,8 +124,13 @@ impl Progress {
             let seconds = from_ms.div_ceil(1000)..before_ms.div_ceil(1000);
             if seconds.is_empty() { 0 } else { status.schedule.cron.count(seconds).0 }
         };
-        let barred: u64 = timeline.barred().iter().copied().map(ticks).sum();
-        status.missed = status.missed.saturating_sub(ticks((0, u64::MAX)) - barred);
+        let open = |(first, last): (u64, u64)| {
+            let barred =
+                timeline.barred().iter().map(|it| ticks((it.0.max(first), it.1.min(last))));
+            ticks((first, last)) - barred.sum::<u64>()
+        };
+        let skipped: u64 = self.exceptions.skipped.iter().copied().map(open).sum();
+        status.missed = (status.missed + skipped).saturating_sub(open((0, u64::MAX)));
     }
 
     /// Takes the next tick back to the first after `to_ms`, if it is later than that.

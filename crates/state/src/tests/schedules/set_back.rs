@@ -71,24 +71,46 @@ fn clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was
         assert_eq!(group.catch_up(ADDED_MS + 2 * MINUTE_MS).len(), 2);
         group.step(ScheduleCommand::Rewind { to_ms: DAY_MS });
         group.catch_up(DAY_MS + minutes_behind * MINUTE_MS);
+        let from_ms = DAY_MS + minutes_behind * MINUTE_MS + 10_000;
+        group.step(ScheduleCommand::Leap { from_ms, to_ms: ADDED_MS + 3 * MINUTE_MS });
         assert_eq!(group.catch_up(ADDED_MS + 3 * MINUTE_MS), [2 * DAY_MS + 3 * MINUTE_MS]);
         let status = group.statuses().remove(0);
         assert_eq!(status.fired, 3 + minutes_behind);
         // The two that had fired were passed over.
-        let reason = "a leap is not told from an outage, so the ticks in it count as missed";
-        torpor_check::expect_failure(reason, || assert_eq!(status.missed, 2));
+        assert_eq!(status.missed, 2);
     }
 }
 
 #[test]
-fn an_outage_after_a_rewind_leaves_no_tick_unreported() {
+fn an_outage_after_a_rewind_misses_no_tick_within_its_grace() {
     let mut group = Group::default();
     group.add_at(ADDED_MS);
     group.step(ScheduleCommand::Rewind { to_ms: ADDED_MS - 30 * MINUTE_MS });
     group.catch_up(ADDED_MS + 5 * MINUTE_MS);
     let status = group.statuses().remove(0);
-    assert_eq!(status.fired + status.missed, 35);
-    torpor_check::expect_failure("an outage is taken for a leap", || assert_eq!(status.fired, 35));
+    assert_eq!((status.fired, status.missed), (35, 0));
+}
+
+#[test]
+fn ticks_that_wait_outlast_two_rewinds_beside_a_schedule_that_has_fired_theirs() {
+    let mut group = Group::default();
+    group.add_at(100);
+    group.schedule("other", &[every_minute("/")], 100);
+    let mut long = Vec::new();
+    for minute in 1..=10 {
+        let mut claimed = group.claim_as(minute, minute * MINUTE_MS).1.claimed;
+        long.extend(claimed.extract_if(.., |it| it.service == service("s")));
+        group.record(&claimed);
+    }
+    for minute in [8, 6] {
+        group.step(ScheduleCommand::Rewind { to_ms: minute * MINUTE_MS });
+    }
+    group.record(&long);
+    group.catch_up(10 * MINUTE_MS);
+    let status = group.statuses().remove(0);
+    assert_eq!((status.fired, status.missed), (10, 0));
+    group.step(ScheduleCommand::Rewind { to_ms: 0 });
+    assert_eq!(group.catch_up(10 * MINUTE_MS), []);
 }
 
 #[test]
