@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use torpor_model::api::ServiceSummary;
 use torpor_model::limits::PAGE_BYTES_MAX;
 use torpor_model::tenant::Ownership;
-use torpor_model::{Code, Digest, Generation, GenerationRecord, Name, ServiceId};
+use torpor_model::{Code, Digest, Generation, GenerationRecord, Limits, Name, ServiceId};
 
 use super::expiry::GroupClock;
+use super::former_callers::FormerCallers;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::rules::Rules;
@@ -32,6 +33,7 @@ pub struct StoredGeneration {
 pub struct Route {
     pub record: GenerationRecord,
     pub ownership: Ownership,
+    pub(crate) former_callers: Option<Box<Limits>>,
 }
 
 impl std::ops::Deref for Route {
@@ -44,7 +46,11 @@ impl std::ops::Deref for Route {
 
 impl Route {
     pub(super) fn new(record: Arc<GenerationRecord>, standing: Standing) -> Arc<Route> {
-        Arc::new(Route { record: Arc::unwrap_or_clone(record), ownership: standing.ownership() })
+        Arc::new(Route {
+            record: Arc::unwrap_or_clone(record),
+            ownership: standing.ownership(),
+            former_callers: None,
+        })
     }
 
     pub(super) fn query(rows: &impl Rows, service: &ServiceId) -> Result<ShardResponse, DiskError> {
@@ -53,7 +59,11 @@ impl Route {
         Ok(match unknown.or(standing.refusal(&service.tenant)) {
             Some(refusal) => ShardResponse::Rejected(refusal),
             None => {
-                ShardResponse::Route(current(rows, service)?.map(|it| Route::new(it, standing)))
+                let mut route = current(rows, service)?.map(|it| Route::new(it, standing));
+                if let Some(route) = route.as_mut().filter(|it| it.generation > Generation(1)) {
+                    Arc::make_mut(route).former_callers = FormerCallers::limits(rows, service)?;
+                }
+                ShardResponse::Route(route)
             }
         })
     }

@@ -279,7 +279,11 @@ impl ChangeCommand {
                 rollback::keep_secrets(rows, service, release)?;
             }
         }
-        let floor = if planted.has(Bug::NoGenerationFloor) { number } else { standing.floor };
+        let floor = if planted.has(Bug::NoGenerationFloor) {
+            number
+        } else {
+            standing.last_given(rows, &service.tenant)?
+        };
         let generation = number.max(Resumed::load(rows)?.generation).max(floor).next();
         let created_unix_ms = self.unix_ms;
         Ok(GenerationRecord { generation, cause, created_unix_ms, release })

@@ -20,6 +20,10 @@ impl Command {
             {
                 Command::Tenant(TenantCommand { action: TenantAction::Release(id), ..it })
             }
+            Command::KeyValue(mut write) if format < 6 => {
+                write.claims.truncate(1);
+                Command::KeyValue(write)
+            }
             command => command,
         }
     }

@@ -17,6 +17,7 @@ impl Command {
             Command::RecordCode { service, .. } => Hash::of_service(service),
             Command::Code(command) => return command.home(),
             Command::Domain(command) => return command.home(),
+            Command::Recovery(command) => return command.home(),
             Command::Certificates(change, _) => change.hash(),
             Command::Change(change) => Hash::of_service(&change.service),
             Command::KeyValue(command) => command.access.hash(),
@@ -44,7 +45,6 @@ impl Command {
             | Command::Tenant0_4(_)
             | Command::Sweep0_4
             | Command::Sweep
-            | Command::Recovery(_)
             | Command::Standing(..)
             | Command::Erase(_)
             | Command::EraseWithoutTraces(_)

@@ -42,8 +42,8 @@ pub struct KeyValueCommand {
     pub token: Token,
     /// The service's data may not grow beyond it. It may always shrink.
     pub quota_bytes: u64,
-    /// If the activation's call has a key.
-    pub claim: Option<WriteClaim>,
+    /// For the keys of its call and of that one's callers, the nearest first. Store format 5 has room for one.
+    pub claims: Vec<WriteClaim>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,7 +192,7 @@ impl KeyValueCommand {
             false => once.apply(rows, clock, write, was_done)?.flatten(),
             true => write(rows)?,
         };
-        if let Some(claim) = self.claim.as_ref().filter(|_| has_written) {
+        for claim in self.claims.iter().filter(|_| has_written) {
             claim.leave(rows, clock, &self.access.service)?;
         }
         // Whoever gets the answer reports the growth, and each of a client's repeats gets one.

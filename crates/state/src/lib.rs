@@ -17,6 +17,7 @@ mod entry;
 mod expiry;
 mod files;
 pub mod format;
+mod former_callers;
 mod home;
 mod key_value;
 mod ledger;
@@ -69,6 +70,7 @@ pub use self::domains::retirement::Retirement;
 pub use self::domains::{BindQuery, Binding, DomainCommand, DomainResponse, NameRow};
 pub use self::entry::{Premise, Terms, encode, encode_with};
 pub use self::expiry::{GroupClock, GroupTime};
+use self::former_callers::FormerCallers;
 pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::RETENTION_EXTRA;
@@ -171,7 +173,12 @@ impl Command {
                 Command::Finish(Finish { service, key, token, recorded, wrote: None })
             }
             Command::KeyValue0_4(access, token, quota_bytes) => {
-                Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim: None })
+                Command::KeyValue(KeyValueCommand {
+                    access,
+                    token,
+                    quota_bytes,
+                    claims: Vec::new(),
+                })
             }
             Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
                 let role = Role::Component;
@@ -429,9 +436,13 @@ pub fn apply(
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
-        earlier_timeout = earlier.and_then(|it| it.longest_timeout());
+        earlier_timeout = earlier.as_ref().and_then(|it| it.longest_timeout());
         let found;
         (found, route) = command.apply(rows, &mut clock, entry.position.index, rules, planted)?;
+        if let (Some(earlier), Some((service, route)), Some(_)) = (earlier, &mut route, terms) {
+            FormerCallers::replace(rows, &mut clock, service, [&earlier, route])?;
+            Arc::make_mut(route).former_callers = FormerCallers::limits(rows, service)?;
+        }
         Ok(found)
     };
     let found = match command {
@@ -466,7 +477,7 @@ pub fn apply(
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Standing(tenant, ordered) => {
             let copy;
-            (copy, standing) = ordered.adopt(rows, tenant)?;
+            (copy, standing) = ordered.adopt(rows, tenant, terms.is_some())?;
             ShardResponse::Standing(copy)
         }
         Command::EraseWithoutTraces(erasure) => erasure.apply(rows, &mut clock, false)?,
@@ -477,9 +488,7 @@ pub fn apply(
         Command::Certificates(change, token) => {
             change.apply(rows, &mut clock, (token, terms), planted)?
         }
-        Command::Recovery(command) => {
-            command.apply(rows, planted).map(|()| ShardResponse::Nothing)?
-        }
+        Command::Recovery(command) => command.apply(rows, planted)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
         Command::PutTenant { tenant } => {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use torpor_model::domain::Host;
 use torpor_model::tenant::TokenSummary;
 use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
@@ -12,8 +13,10 @@ use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
 use super::{GroupTime, LogSegments, home, placement, schedules, tenants, unsettled};
 use crate::disk::LogPosition;
+use crate::domains::{self, Binding, DomainResponse, retirement};
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
+use crate::{Lifecycle, ShardResponse, Standing};
 
 /// How far numbers skip at the least, even if the clock is wrong.
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
@@ -40,6 +43,12 @@ pub enum RecoveryCommand {
     ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
     /// The shard has got all standings but these. Since store format 6.
     StandingsRefreshed(tenants::MissingStandings),
+    /// To a tenant's shard: another has this copy of its standing.
+    CheckStanding(Name, Standing),
+    /// To a service's shard: another has this domain of it. May get `Disowned`.
+    CheckDomain(Box<(Host, Binding)>),
+    /// To the shard of a domain that was `Disowned`.
+    DropDomain(Box<(Host, Binding)>),
 }
 
 /// The default is that of a shard which never lost anything.
@@ -75,8 +84,22 @@ impl Resumed {
 }
 
 impl RecoveryCommand {
-    pub(super) fn apply(self, rows: &mut impl RowsMut, planted: Planted) -> Result<(), DiskError> {
-        match self {
+    pub(super) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        planted: Planted,
+    ) -> Result<ShardResponse, DiskError> {
+        let applied = match self {
+            RecoveryCommand::CheckStanding(tenant, copy) => {
+                Lifecycle::check_copy(rows, &tenant, copy)
+            }
+            RecoveryCommand::CheckDomain(it) => {
+                match retirement::vouch(rows, &it.1.service, it.1.since)? {
+                    true => Ok(()),
+                    false => return Ok(ShardResponse::Domains(DomainResponse::Disowned(it))),
+                }
+            }
+            RecoveryCommand::DropDomain(it) => domains::disown(rows, &it.0, it.1),
             RecoveryCommand::Resume { unix_ms } => {
                 let least = Resumed::load(rows)?.generation.0 + GENERATIONS_SKIPPED_MIN;
                 let generation = Generation(unix_ms.max(least));
@@ -89,7 +112,9 @@ impl RecoveryCommand {
                     last.term = u64::MAX;
                 }
                 LogSegments::end(rows, last, operator_ms)?;
-                RecoveryCommand::Reopen { operator_ms, suspend_tokens }.apply(rows, planted)
+                RecoveryCommand::Reopen { operator_ms, suspend_tokens }
+                    .apply(rows, planted)
+                    .map(drop)
             }
             RecoveryCommand::NoteBackup { .. } => Ok(()),
             RecoveryCommand::StandingsRefreshed(missing) => missing.store(rows),
@@ -115,6 +140,16 @@ impl RecoveryCommand {
                 rows.delete(&backed_up_key().0)?;
                 schedules::interrupt(rows, backed_up_ms, operator_ms)
             }
+        };
+        applied.map(|()| ShardResponse::Nothing)
+    }
+
+    pub(super) fn home(&self) -> Option<Hash> {
+        match self {
+            RecoveryCommand::CheckStanding(tenant, _) => Some(Hash::of_tenant(tenant)),
+            RecoveryCommand::CheckDomain(it) => Some(Hash::of_service(&it.1.service)),
+            RecoveryCommand::DropDomain(it) => Some(Hash::of_host(&it.0)),
+            _ => None,
         }
     }
 }

@@ -1,15 +1,19 @@
 //! Questions that every shard answers for its own rows. Whoever asks merges the pages.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Name;
+use torpor_model::domain::Host;
 use torpor_model::tenant::{AuditEntry, Holdings};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
 use super::{Lifecycle, ShardResponse, Standing, catalog, roster, storage};
+use crate::domains::{self, Binding};
+use crate::map::Hash;
 
 /// Before every name.
 const STORAGE_PLACE: &[u8] = &[0];
@@ -31,6 +35,17 @@ pub enum Topic {
     Audit(Name),
     /// Of all tenants that were ever suspended or deleted, as their own shards have them.
     Standings,
+    /// The same, as each shard has copied them.
+    CopiedStandings,
+    /// Those of the services with these hashes.
+    Domains(RangeInclusive<Hash>),
+}
+
+impl Topic {
+    /// Whether a recovered shard asks about it before it serves.
+    pub fn is_of_refresh(&self) -> bool {
+        matches!(self, Topic::Standings | Topic::CopiedStandings | Topic::Domains(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +54,7 @@ pub enum Item {
     Holdings(Holdings),
     Audit(AuditEntry),
     Standing(Name, Standing),
+    Domain(Box<(Host, Binding)>),
 }
 
 /// By their places. Where two shards give one, they give the same item, or holdings that add up.
@@ -51,6 +67,8 @@ impl Survey {
             Topic::Holdings(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
             Topic::Standings => self.standings(rows)?,
+            Topic::CopiedStandings => Standing::copies(rows, &self.after, self.limit)?,
+            Topic::Domains(services) => domains::survey(rows, services, &self.after, self.limit)?,
         }))
     }
 

@@ -35,7 +35,7 @@ pub struct Wrote {
     pub written: Written,
 }
 
-/// Comes with each write of a call that has a key, and of its callees that have none.
+/// Comes with each write of a call that has a key, and of all its callees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteClaim {
     pub key: CallKey,

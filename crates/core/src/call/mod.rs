@@ -162,10 +162,10 @@ pub(crate) struct PinnedCall {
     stops_at: Instant,
     /// Until then, a write or a callee that has not been answered may still take effect.
     acts_until: Instant,
-    /// Once its key is being claimed, or else that of a caller.
+    /// Once its key is being claimed.
     write_claim: Option<Box<WriteClaim>>,
-    /// Where the key lies, if it is a caller's.
-    inherited_ledger: Option<Hash>,
+    /// Of each caller above it that has a key, the nearest first.
+    inherited_claims: Box<[host_calls::InheritedClaim]>,
     written: Written,
     host_time: HostTime,
 }
@@ -184,7 +184,7 @@ impl PinnedCall {
     }
 
     fn wrote(&self) -> Option<Wrote> {
-        let claim = self.write_claim.as_ref().filter(|_| !self.written.0.is_empty())?;
+        let claim = self.write_claims().next().filter(|_| !self.written.0.is_empty())?;
         Some(Wrote { recovery_epoch: claim.recovery_epoch, written: self.written.clone() })
     }
 

@@ -105,7 +105,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let asked = (&access.service, &access.call);
             let token = key.map_or_else(|| io.token(), |key| Token::of_owner(&key, &asked));
             let (hash, write) =
-                (access.hash(), KeyValueCommand { access, token, quota_bytes, claim: None });
+                (access.hash(), KeyValueCommand { access, token, quota_bytes, claims: Vec::new() });
             (hash, Op::Command(Command::KeyValue(write), Guard::None))
         }
         ControlRequest::Backup(cursor) => (cursor.start, Op::Query(Query::Page(cursor))),

@@ -48,7 +48,7 @@ pub(super) struct Operation {
 enum Kind {
     Read(Box<Read>),
     /// Kept so that it can be sent again, if a stale quota refuses it.
-    Write(Box<(Access, Option<WriteClaim>)>, Basis),
+    Write(Box<(Access, Vec<WriteClaim>)>, Basis),
 }
 
 /// Kept so that it can be asked again, with room for a larger answer.
@@ -77,7 +77,7 @@ pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut I
 pub(crate) fn write(
     id: HostCallId,
     access: Access,
-    claim: Option<WriteClaim>,
+    claims: Vec<WriteClaim>,
     fence: Instant,
     deadline: Instant,
     io: &mut Io,
@@ -86,7 +86,7 @@ pub(crate) fn write(
         false => (fence, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    let kind = Kind::Write(Box::new((access.clone(), claim)), Basis::Unknown);
+    let kind = Kind::Write(Box::new((access.clone(), claims)), Basis::Unknown);
     if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
         io.accounts.in_flight.writes.insert(id, (fence, None));
         quota_grant::send_under_quota(Write(operation), false, io);
@@ -126,9 +126,9 @@ impl Write {
         let Write(mut operation) = self;
         let Kind::Write(write, sent_on) = &mut operation.kind else { unreachable!("it is one") };
         *sent_on = basis;
-        let (access, claim) = (**write).clone();
+        let (access, claims) = (**write).clone();
         let (hash, token, expires) = (access.hash(), io.token(), operation.expires);
-        let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim });
+        let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
         let op = Op::Command(command, Guard::Fence(fence));
         let rpc = super::ask(hash, op, Purpose::Operation(operation), expires, io);

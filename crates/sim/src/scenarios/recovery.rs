@@ -5,6 +5,8 @@
 //! what was reported as lost and what the old replicas did among themselves.
 
 #[cfg(test)]
+mod copies;
+#[cfg(test)]
 mod keys;
 #[cfg(test)]
 mod members;

@@ -5,6 +5,7 @@
 
 pub(crate) mod retirement;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use crate::expiry::GroupClock;
 use crate::map::Hash;
 use crate::once::{self, Once};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
-use crate::{MissingStandings, ShardResponse, Standing, Terms, Token, audit};
+use crate::{Item, Items, MissingStandings, ShardResponse, Standing, Terms, Token, audit};
 
 /// What a domain is charged to its tenant's storage, with room for a certificate.
 pub(crate) const DOMAIN_BYTES: u64 = 24 << 10;
@@ -65,6 +66,8 @@ pub enum DomainResponse {
     },
     /// The binding with this `since` is no repeat, and needs no more proof.
     Bindable(Generation),
+    /// Its service is gone, or is another one of the same name.
+    Disowned(Box<(Host, Binding)>),
 }
 
 /// Comes before a `Bind` with a client's key. The attempt with a proof has the same receipt as the one without, and
@@ -168,8 +171,7 @@ pub(crate) fn replace(
 impl NameRow {
     pub(crate) fn query(rows: &impl Rows, host: &Host) -> Result<ShardResponse, DiskError> {
         let name = NameRow::read(rows, host)?;
-        let refusal =
-            |it: &ServiceId| MissingStandings::refusal(rows, &it.tenant, Code::RouteUnavailable);
+        let refusal = |it: &ServiceId| MissingStandings::refusal_of_domain(rows, it);
         let refusal = name.service.as_ref().map_or(Ok(None), refusal)?;
         Ok(refusal.map_or(ShardResponse::Name(name), ShardResponse::Rejected))
     }
@@ -219,6 +221,29 @@ pub(crate) fn list(
     Ok(ShardResponse::Domains(DomainResponse::Listed(listed)))
 }
 
+/// A page of this shard's domains, of the services with these hashes.
+pub(crate) fn survey(
+    rows: &impl Rows,
+    services: &RangeInclusive<Hash>,
+    after: &[u8],
+    limit: usize,
+) -> Result<Items, DiskError> {
+    let all = || Key::new(Space::DomainListing);
+    let start = all().bytes(after).bytes(&[0]).0.max(all().number(services.start().0).0);
+    let mut items = Items::new();
+    for row in rows.scan(&start, &all().number(services.end().0).bytes(&[u8::MAX]).0, limit)? {
+        let host = crate::rows::decode(&row.value)?;
+        let found = binding(rows, &host)?.map(|it| Item::Domain(Box::new((host, it))));
+        items.extend(found.map(|item| (row.key.slice(1..), item)));
+    }
+    Ok(items)
+}
+
+/// Removes a binding that its service's shard has disowned, unless it has been made again.
+pub(crate) fn disown(rows: &mut impl RowsMut, host: &Host, old: Binding) -> Result<(), DiskError> {
+    if binding(rows, host)? == Some(old) { replace(rows, host, None, true) } else { Ok(()) }
+}
+
 impl DomainCommand {
     pub(crate) fn home(&self) -> Option<Hash> {
         match self {
@@ -257,7 +282,7 @@ impl DomainCommand {
                 let seed = key.get(rows)?.unwrap_or(*seed);
                 key.put(rows, &seed).map(|()| ShardResponse::Domains(DomainResponse::Seed(seed)))
             }
-            DomainCommand::Open(service) => retirement::open(rows, service),
+            DomainCommand::Open(service) => retirement::open(rows, service, terms.is_some()),
             DomainCommand::Bind { host, binding, is_proven, token, author } => {
                 if leaves_traces
                     && owner(rows, host)?.as_ref() == Some(&binding.service)

@@ -9,7 +9,7 @@ use torpor_model::{Code, Generation, Problem, ServiceId};
 use super::{DomainResponse, bindings, replace};
 use crate::map::Hash;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
-use crate::{ShardResponse, Standing, catalog, not_found};
+use crate::{MissingStandings, ShardResponse, Standing, StoredGeneration, catalog, not_found};
 
 /// Of one shard's retirements, so many are carried out at once.
 const AT_ONCE_MAX: usize = 32;
@@ -23,10 +23,40 @@ pub struct Retirement {
     pub generation: Generation,
 }
 
+/// The earliest `since` that a domain of the present service may have. Store format 5 kept none.
+fn marked_since(rows: &impl Rows, service: &ServiceId) -> Result<Option<Generation>, DiskError> {
+    let mark = Key::of_service(Space::HasDomains, service).get_extended::<(), _>(rows)?;
+    Ok(mark.map(|((), since)| since.unwrap_or_default()))
+}
+
+fn mark(rows: &mut impl RowsMut, service: &ServiceId, since: Generation) -> Result<(), DiskError> {
+    let since = marked_since(rows, service)?.map_or(since, |it| it.min(since));
+    Key::of_service(Space::HasDomains, service).put(rows, &since)
+}
+
+/// Whether the service that had the generation `since` still exists. If so, its deletion will retire its domains.
+pub(crate) fn vouch(
+    rows: &mut impl RowsMut,
+    service: &ServiceId,
+    since: Generation,
+) -> Result<bool, DiskError> {
+    // The mark decides if the history does not go back so far.
+    let mut exists = marked_since(rows, service)?.is_some_and(|first| first <= since);
+    for stored in catalog::history(rows, service, catalog::NEWEST) {
+        let StoredGeneration { record, .. } = crate::rows::decode(&stored?)?;
+        if record.release.is_none() || record.generation <= since {
+            exists = record.release.is_some();
+            break;
+        }
+    }
+    if exists { mark(rows, service, since).map(|()| true) } else { Ok(false) }
+}
+
 /// Notes that the service may have domains.
 pub(super) fn open(
     rows: &mut impl RowsMut,
     service: &ServiceId,
+    keeps_since: bool,
 ) -> Result<ShardResponse, DiskError> {
     if let Some(refusal) = Standing::load(rows, &service.tenant)?.refusal(&service.tenant) {
         return Ok(ShardResponse::Rejected(refusal));
@@ -34,7 +64,10 @@ pub(super) fn open(
     let Some(live) = catalog::current(rows, service)?.filter(|it| it.release.is_some()) else {
         return Ok(ShardResponse::Rejected(not_found(service)));
     };
-    Key::of_service(Space::HasDomains, service).put(rows, &())?;
+    match keeps_since {
+        true => mark(rows, service, live.generation)?,
+        false => Key::of_service(Space::HasDomains, service).put(rows, &())?,
+    }
     Ok(ShardResponse::Domains(DomainResponse::Opened(live.generation)))
 }
 
@@ -58,7 +91,7 @@ impl Retirement {
 
     pub(crate) fn begin(self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
         let mark = Key::of_service(Space::HasDomains, &self.service);
-        if rows.get(&mark.0)?.is_none() {
+        if rows.get(&mark.0)?.is_none() && !MissingStandings::are_any_left(rows)? {
             return Ok(());
         }
         rows.delete(&mark.0)?;

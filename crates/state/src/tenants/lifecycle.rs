@@ -136,6 +136,20 @@ impl Lifecycle {
         self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..self })
     }
 
+    /// Another shard has this `copy`. If a recovery has lost every order here, one is made up that outbids it.
+    pub(crate) fn check_copy(
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+        copy: Standing,
+    ) -> Result<(), DiskError> {
+        let own = Lifecycle::load(rows, tenant)?;
+        if own.standing.number > 0 {
+            return Ok(());
+        }
+        let standing = Standing { number: copy.number + 1, ..own.standing };
+        own.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..own })
+    }
+
     /// Progress with any order but the present one is ignored.
     pub(super) fn advance(
         self,

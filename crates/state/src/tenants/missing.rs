@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Code, Name, Problem};
+use torpor_model::{Code, Name, Problem, ServiceId};
 
 use crate::map::Hash;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -51,6 +51,24 @@ impl MissingStandings {
 
     pub fn include(&self, tenant: Hash) -> bool {
         self.ranges.iter().any(|range| range.contains(&tenant))
+    }
+
+    /// Whether a refresh has passed over a shard, which may thus have domains that this one does not know of.
+    pub(crate) fn are_any_left(rows: &impl Rows) -> Result<bool, DiskError> {
+        Ok(key().get::<MissingStandings>(rows)?.is_some_and(|it| !it.ranges.is_empty()))
+    }
+
+    /// For a domain, whose service's shard may know that it was deleted.
+    pub(crate) fn refusal_of_domain(
+        rows: &impl Rows,
+        service: &ServiceId,
+    ) -> Result<Option<Problem>, DiskError> {
+        let stored: Option<MissingStandings> = key().get(rows)?;
+        let unheard = stored.filter(|it| it.include(Hash::of_service(service))).map(|_| {
+            Code::RouteUnavailable
+                .because("since a recovery, the shard of this domain's service has not answered")
+        });
+        Ok(unheard.or(Self::refusal(rows, &service.tenant, Code::RouteUnavailable)?))
     }
 
     /// It goes by the row alone, so a shard of store format 5 refuses nobody.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Ownership, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use crate::{Item, Items};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
@@ -33,6 +34,11 @@ fn key(tenant: &Name) -> Key {
     Key::new(Space::Standing).name(tenant.as_str())
 }
 
+/// Has the floor that a copy had before a recovery brought the deleted tenant back.
+fn former_floor_key(tenant: &Name) -> Key {
+    key(tenant).name("former floor")
+}
+
 impl Standing {
     pub fn ownership(self) -> Ownership {
         Ownership { number: self.deletion, floor: self.floor }
@@ -40,6 +46,32 @@ impl Standing {
 
     pub(crate) fn load(rows: &impl Rows, tenant: &Name) -> Result<Standing, DiskError> {
         Ok(key(tenant).get(rows)?.unwrap_or_default())
+    }
+
+    /// No generation up to this may be given again.
+    pub(crate) fn last_given(
+        self,
+        rows: &impl Rows,
+        tenant: &Name,
+    ) -> Result<Generation, DiskError> {
+        Ok(former_floor_key(tenant).get(rows)?.map_or(self.floor, |it| self.floor.max(it)))
+    }
+
+    /// A page of a survey. A place is a tenant's name.
+    pub(crate) fn copies(rows: &impl Rows, after: &[u8], limit: usize) -> Result<Items, DiskError> {
+        let (all, mut items) = (Key::new(Space::Standing), Items::new());
+        let mut start = all.clone().bytes(after).bytes(&[1]);
+        while items.len() < limit
+            && let Some(row) = rows.scan(&start.0, &all.end().0, 1)?.pop()
+        {
+            let name = row.key.slice(1..row.key.len() - 1);
+            let tenant = str::from_utf8(&name).ok().and_then(|it| it.parse().ok());
+            let tenant =
+                tenant.ok_or_else(|| DiskError::Damaged("a standing has no tenant".into()))?;
+            start = key(&tenant).end();
+            items.insert(name, Item::Standing(tenant, rows::decode(&row.value)?));
+        }
+        Ok(items)
     }
 
     pub(super) fn store(self, rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
@@ -52,21 +84,29 @@ impl Standing {
     }
 
     /// Makes it the shard's copy, unless that is as new. Returns the copy.
-    /// If a recovery has undone the last deletion here, the copy says `Deleting`.
+    /// If a recovery has undone the last deletion here, the copy says `Deleting`. If one has undone it in the tenant's
+    /// own shard, what is left of the tenant counts again, by an entry that `may_revive` it.
     pub(crate) fn adopt(
         self,
         rows: &mut impl RowsMut,
         tenant: Name,
+        may_revive: bool,
     ) -> Result<(Standing, Option<NewStanding>), DiskError> {
         let earlier = Standing::load(rows, &tenant)?;
         if earlier.number >= self.number {
             return Ok((earlier, None));
         }
         let is_undone = self.state != TenantState::Deleting && earlier.deletion < self.deletion;
+        let is_revived =
+            may_revive && self.state != TenantState::Deleting && self.floor < earlier.floor;
+        if is_revived {
+            let given = earlier.last_given(rows, &tenant)?;
+            former_floor_key(&tenant).put(rows, &given)?;
+        }
         let copy = Standing {
             number: self.number,
             state: if is_undone { TenantState::Deleting } else { self.state },
-            floor: self.floor.max(earlier.floor),
+            floor: if is_revived { self.floor } else { self.floor.max(earlier.floor) },
             deletion: earlier.deletion,
         };
         copy.store(rows, &tenant)?;

@@ -13,7 +13,7 @@ fn an_unsigned_increment_that_fails_writes_nothing() {
             access,
             token,
             quota_bytes: 999,
-            claim: None,
+            claims: Vec::new(),
         })) {
             ShardResponse::KeyValue(Accessed { reply: KeyValueReply::Counter(sum), .. }) => Ok(sum),
             ShardResponse::Rejected(problem) => Err(problem.code),

@@ -164,8 +164,10 @@ impl Group {
         let (tenant, (floor, from)) = (service("s").tenant, Default::default());
         let erasure = Erasure { tenant, number, deletion: number, floor, shard: Hash(0), from };
         let erased = self.run(Command::Erase(erasure).lowered_to(format));
-        assert!(matches!(erased, ShardResponse::Erased { next: None, .. }));
-        self.stand(number + 1, TenantState::Active);
+        let ShardResponse::Erased { floor, next: None } = erased else { panic!("{erased:?}") };
+        let state = TenantState::Active;
+        let reopened = Standing { number: number + 1, state, floor, deletion: number };
+        self.run(Command::Standing(service("s").tenant, reopened));
         self.upload("s", "a", 0);
         self.change(deploy("a", 100)).unwrap();
     }
@@ -214,7 +216,7 @@ pub(super) fn put(name: &str, generation: Generation, token: Token) -> Command {
         op: KeyValueOp::Set(vec![("k".into(), "v".into())]),
     };
     let access = Access { service: service(name), generation, call };
-    Command::KeyValue(KeyValueCommand { access, token, quota_bytes: 999, claim: None })
+    Command::KeyValue(KeyValueCommand { access, token, quota_bytes: 999, claims: Vec::new() })
 }
 
 pub(super) fn rejection(found: ShardResponse) -> Option<Code> {

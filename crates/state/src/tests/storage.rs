@@ -23,7 +23,7 @@ impl Group {
             access: Access { service: service(name), generation: Generation(1), call },
             token: Token { incarnation: Incarnation(1), number: self.index },
             quota_bytes: 1 << 20,
-            claim: None,
+            claims: Vec::new(),
         })
     }
 

@@ -25,8 +25,12 @@ fn reply(found: ShardResponse) -> Result<KeyValueReply, Code> {
 
 impl Group {
     fn write(&mut self, number: u64, access: Access) -> Result<KeyValueReply, Code> {
-        let command =
-            KeyValueCommand { access, token: token(number), quota_bytes: u64::MAX, claim: None };
+        let command = KeyValueCommand {
+            access,
+            token: token(number),
+            quota_bytes: u64::MAX,
+            claims: Vec::new(),
+        };
         reply(self.run(Command::KeyValue(command)))
     }
 

@@ -15,7 +15,7 @@ impl Group {
             access,
             token,
             quota_bytes: u64::MAX,
-            claim: None,
+            claims: Vec::new(),
         }));
     }
 

@@ -26,9 +26,9 @@ impl Group {
         let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service("s"), generation: Generation(1), call };
         let (key, retention) = ("k".parse().unwrap(), Duration::from_secs(10));
-        let claim = Some(WriteClaim { key, begun: point(1, run), recovery_epoch, retention });
+        let claims = vec![WriteClaim { key, begun: point(1, run), recovery_epoch, retention }];
         let token = token(number);
-        self.run(Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claim }));
+        self.run(Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims }));
     }
 
     fn writes(&self, key: &str, recovery_epoch: RecoveryEpoch) -> Writes {

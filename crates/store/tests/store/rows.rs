@@ -228,8 +228,12 @@ fn a_brief_read_gives_up_over_many_deletions_and_never_answers_with_less() {
     };
     let write = |number, op| {
         let token = Token { incarnation: Incarnation(0), number };
-        let command =
-            KeyValueCommand { access: access(op), token, quota_bytes: u64::MAX, claim: None };
+        let command = KeyValueCommand {
+            access: access(op),
+            token,
+            quota_bytes: u64::MAX,
+            claims: Vec::new(),
+        };
         store.write(&to(SHARD, batch(number, [Command::KeyValue(command)].into_iter()))).unwrap();
     };
     let keys = |range: std::ops::Range<u32>| range.map(|number| format!("{number:05}"));

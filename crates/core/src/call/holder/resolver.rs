@@ -334,7 +334,7 @@ fn pin(
     let is_firing = accepted.call.request.schedule().is_some();
     let start_by = if is_firing { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
-    let (inherited_ledger, write_claim) = InheritedClaim::take(&mut accepted.call.request).unzip();
+    let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
     let pinned = Box::new(PinnedCall {
         accepted,
         lease,
@@ -344,8 +344,8 @@ fn pin(
         start_by,
         stops_at,
         acts_until,
-        write_claim,
-        inherited_ledger,
+        write_claim: None,
+        inherited_claims,
         written: Default::default(),
         host_time: Default::default(),
     });

@@ -1,4 +1,4 @@
-//! What a callee without a key inherits from the nearest caller that has one: a claim for its writes to leave.
+//! What a callee inherits from each caller above it that has a key: a claim for its writes to leave.
 //!
 //! A recovery can lose that key's record and keep those writes, and then the key runs again. So until the
 //! callee's shard is settled, the caller first asks it for an earlier claim, as a new key asks its own
@@ -26,38 +26,58 @@ pub(in crate::call) struct InheritedClaim {
     claim: WriteClaim,
 }
 
-/// Whether a callee has written for an earlier run of its caller's key, of which the record is lost.
+/// Whether a callee has written for an earlier run of a caller's key, of which the record is lost.
 pub(super) struct Doubt {
-    inherited_claim: InheritedClaim,
+    /// The last is being asked about.
+    claims: Vec<InheritedClaim>,
     callee: ServiceId,
     rpc: RpcId,
     pub expires: Instant,
 }
 
+impl PinnedCall {
+    /// What each of its writes leaves.
+    pub(in crate::call) fn write_claims(&self) -> impl Iterator<Item = &WriteClaim> {
+        let inherited = self.inherited_claims.iter().map(|it| &it.claim);
+        self.write_claim.as_deref().into_iter().chain(inherited)
+    }
+
+    /// Whether a recovery may have lost an earlier run of its key, or of a caller's.
+    pub(super) fn may_be_repeat(&self, io: &Io) -> bool {
+        self.write_claims().any(|claim| {
+            claim.begun.segment != 0 && io.now < io.recovery_epoch_since + claim.retention
+        })
+    }
+}
+
 impl InheritedClaim {
-    pub(super) fn of(caller: &PinnedCall) -> Option<InheritedClaim> {
-        let (service, claim) =
-            (&caller.accepted.call.service, caller.write_claim.as_deref()?.clone());
-        if let Some(ledger) = caller.inherited_ledger {
-            return Some(InheritedClaim { ledger, claim });
+    pub(super) fn all_of(caller: &PinnedCall) -> Vec<InheritedClaim> {
+        let service = &caller.accepted.call.service;
+        let own = caller.write_claim.as_deref().map(|claim| {
+            let name = Digest::of(format!("{service} {}", claim.key).as_bytes());
+            let key = name.hex().parse().expect("it is short and printable");
+            let ledger = Hash::of_call(service, &claim.key);
+            InheritedClaim { ledger, claim: WriteClaim { key, ..*claim } }
+        });
+        own.into_iter().chain(caller.inherited_claims.iter().cloned()).collect()
+    }
+
+    pub(super) fn pass(claims: &[InheritedClaim], request: &mut Request) {
+        if !claims.is_empty() {
+            request.headers.push(HEADER, postcard::to_stdvec(claims).expect("our types encode"));
         }
-        let name = Digest::of(format!("{service} {}", claim.key).as_bytes());
-        let key = name.hex().parse().expect("it is short and printable");
-        let ledger = Hash::of_call(service, &claim.key);
-        Some(InheritedClaim { ledger, claim: WriteClaim { key, ..claim } })
     }
 
-    pub(super) fn pass(&self, request: &mut Request) {
-        let value = postcard::to_stdvec(self).expect("our types encode");
-        request.headers.push(HEADER, value);
-    }
-
-    /// Returns the hash of the key's ledger, and the claim.
-    pub fn take(request: &mut Request) -> Option<(Hash, Box<WriteClaim>)> {
-        let inherited = postcard::from_bytes(request.headers.get(HEADER)?);
+    pub fn take(request: &mut Request) -> Box<[InheritedClaim]> {
+        let Some(value) = request.headers.get(HEADER) else { return Box::default() };
+        let claims = postcard::from_bytes(value).unwrap_or_default();
         request.headers.retain(|name| name != HEADER);
-        let InheritedClaim { ledger, claim } = inherited.ok()?;
-        Some((ledger, Box::new(claim)))
+        claims
+    }
+
+    fn writes_to(&self, callee: &ServiceId, io: &Io) -> Query {
+        let (service, key) = (callee.clone(), self.claim.key.clone());
+        Query::Writes { service, key, recovery_epoch: io.recovery_epoch }
     }
 }
 
@@ -65,7 +85,7 @@ impl Doubt {
     /// None if there is no need to ask.
     pub fn raise(
         id: HostCallId,
-        inherited_claim: InheritedClaim,
+        claims: Vec<InheritedClaim>,
         callee: &ServiceId,
         expires: Instant,
         io: &mut Io,
@@ -73,10 +93,8 @@ impl Doubt {
         if io.rpcs.is_settled(callee, &io.config.map, io.recovery_epoch) {
             return None;
         }
-        let (service, key) = (callee.clone(), inherited_claim.claim.key.clone());
-        let rpc =
-            ask(id, Query::Writes { service, key, recovery_epoch: io.recovery_epoch }, expires, io);
-        Some(Doubt { inherited_claim, callee: callee.clone(), rpc, expires })
+        let rpc = ask(id, claims.last()?.writes_to(callee, io), expires, io);
+        Some(Doubt { claims, callee: callee.clone(), rpc, expires })
     }
 
     /// Returns whether the callee may run, or None while the ledger is asked.
@@ -86,19 +104,22 @@ impl Doubt {
         found: ShardResponse,
         io: &mut Io,
     ) -> Option<Result<bool, Problem>> {
-        let InheritedClaim { ledger: home, ref claim } = self.inherited_claim;
-        let earlier = match found {
-            ShardResponse::Writes(writes) => writes.begun,
-            ShardResponse::Holds(_, _, is_held) => return Some(Ok(is_held)),
+        let InheritedClaim { ledger: home, claim } = self.claims.last().expect("it has asked");
+        let in_doubt = match found {
+            // The ledger has all of the segment in which it took the present claim.
+            ShardResponse::Writes(it) => it.begun.filter(|it| it.segment != claim.begun.segment),
+            ShardResponse::Holds(_, _, true) => None,
+            ShardResponse::Holds(_, _, false) => return Some(Ok(false)),
             ShardResponse::Rejected(problem) => return Some(Err(problem)),
             other => unreachable!("{other:?} answers neither question"),
         };
-        // The ledger has all of the segment in which it took the present claim.
-        let Some(point) = earlier.filter(|it| it.segment != claim.begun.segment) else {
-            return Some(Ok(true));
+        let query = if let Some(point) = in_doubt {
+            Query::Holds { tenant: self.callee.tenant.clone(), home: *home, point, is_claim: true }
+        } else {
+            self.claims.pop();
+            let Some(next) = self.claims.last() else { return Some(Ok(true)) };
+            next.writes_to(&self.callee, io)
         };
-        let query =
-            Query::Holds { tenant: self.callee.tenant.clone(), home, point, is_claim: true };
         self.rpc = ask(id, query, self.expires, io);
         None
     }

@@ -20,7 +20,7 @@ use torpor_model::host_call::{
 };
 use torpor_model::key_value::{KeyValueOp, KeyValueReply};
 use torpor_model::tenant::Owner;
-use torpor_model::{Code, Instant, MachineTime, Name, Problem};
+use torpor_model::{Code, Executed, Instant, MachineTime, Name, Outcome, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Access, Point, ShardResponse, Written};
@@ -80,6 +80,8 @@ enum Work {
         request: RequestId,
         call: Option<Box<Call>>,
         keyed: bool,
+        /// A lost run may have made this call too. Only the callee knows whom it called then, so a refusal proves nothing.
+        may_be_repeat: bool,
         /// The call waits until this is resolved.
         doubt: Option<Box<Doubt>>,
     },
@@ -173,14 +175,13 @@ impl HostCalls {
                 let (request, mut call) = service::prepare(call, pinned, io)?;
                 self.nested.insert(request, id);
                 let keyed = call.key.is_some();
-                let doubt =
-                    InheritedClaim::of(pinned).filter(|_| !keyed).and_then(|inherited_claim| {
-                        inherited_claim.pass(&mut call.request);
-                        let wait = call.timeout.map_or(LEASE, |asked| asked.min(LEASE));
-                        let expires = service::deadline(pinned, io.now).min(io.now + wait);
-                        Doubt::raise(id, inherited_claim, &call.service, expires, io).map(Box::new)
-                    });
-                Work::Service { request, keyed, doubt, call: Some(Box::new(call)) }
+                let claims = InheritedClaim::all_of(pinned);
+                InheritedClaim::pass(&claims, &mut call.request);
+                let wait = call.timeout.map_or(LEASE, |asked| asked.min(LEASE));
+                let expires = service::deadline(pinned, io.now).min(io.now + wait);
+                let doubt = Doubt::raise(id, claims, &call.service, expires, io).map(Box::new);
+                let may_be_repeat = pinned.may_be_repeat(io);
+                Work::Service { request, keyed, may_be_repeat, doubt, call: Some(Box::new(call)) }
             }
             HostCall::KeyValue(call) => {
                 call.validate()?;
@@ -426,7 +427,14 @@ impl HostCalls {
     /// The node's own entry has replied to a call from a guest.
     pub fn replied(&mut self, request: RequestId, reply: FencedReply, io: &mut Io) {
         if let Some(id) = self.caller_of(request) {
-            let FencedReply { reply, valid_until, .. } = reply;
+            let FencedReply { mut reply, valid_until, .. } = reply;
+            if let Outcome::Problem(Problem { executed: it @ Executed::No, .. }) =
+                &mut reply.outcome
+                && let Some(Pending { work: Work::Service { may_be_repeat: true, .. }, .. }) =
+                    self.pending.get(id)
+            {
+                *it = Executed::Maybe;
+            }
             if !reply.ledger_status.is_head() {
                 self.nested.remove(&request);
             }
@@ -513,8 +521,8 @@ impl Pending {
             Work::Write(access) => {
                 match access.take() {
                     Some(access) => {
-                        let claim = pinned.write_claim.as_deref().cloned();
-                        key_value::write(id, *access, claim, fence, pinned.stops_by(io.now), io);
+                        let claims = pinned.write_claims().cloned().collect();
+                        key_value::write(id, *access, claims, fence, pinned.stops_by(io.now), io);
                     }
                     None => key_value::refence(id, fence, io),
                 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind, Problem, Release, Revision};
+use torpor_model::{Code, Executed, Instant, Limits, Outcome, OutcomeKind, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
@@ -71,12 +71,11 @@ impl Keyed {
             recorded: None,
         };
         call.retention = begin.retention;
-        let revisions = pinned.record.release.iter().flat_map(Release::revisions);
-        let callers = revisions.filter(|it| !it.capabilities.allowed_services.is_empty());
+        let callers = pinned.record.callers_limits();
         call.callees_keep_for =
             callers.map(|it| write_retention(it, &io.config.bounds)).max().unwrap_or_default();
         call.lease = Some((pinned.lease, pinned.record.clone()));
-        let retention = write_retention(pinned.revision(), &io.config.bounds);
+        let retention = write_retention(&pinned.revision().limits, &io.config.bounds);
         let (key, begun, recovery_epoch) = (begin.key.clone(), Point::default(), io.recovery_epoch);
         pinned.write_claim = Some(Box::new(WriteClaim { key, begun, recovery_epoch, retention }));
         let until = pinned.accepted.earliest_arrival + pinned.accepted.deadline.timeout;
@@ -316,6 +315,6 @@ impl KeyedCall {
 }
 
 /// How long a shard remembers that a key of this revision wrote there.
-fn write_retention(Revision { limits, .. }: &Revision, bounds: &Bounds) -> Duration {
+fn write_retention(limits: &Limits, bounds: &Bounds) -> Duration {
     limits.timeout.0 + OFFER_FOR + limits.keeps_keys_for(bounds.key_margin) + LEASE
 }

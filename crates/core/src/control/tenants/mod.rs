@@ -156,8 +156,8 @@ impl Tasks {
 
     /// The same.
     pub fn refresh_standings(&mut self, shard: Hash, missing: MissingStandings, io: &mut Io) {
-        if !self.open.any(|task| matches!(&task.work, Work::Refresh(it) if it.shard == shard)) {
-            let (refresh, step) = Refresh::begin(shard, missing);
+        if !self.open.any(|task| matches!(&task.work, Work::Refresh(it) if it.shard() == shard)) {
+            let (refresh, step) = Refresh::begin(shard, missing, &io.config.map);
             self.begin(RequestId(OWN_BIT | io.number()), Work::Refresh(refresh), step, io);
         }
     }
@@ -218,7 +218,7 @@ impl Tasks {
                 let op = Op::Query(Query::Survey(survey));
                 let mut groups: Vec<_> = map.shards.iter().map(|shard| shard.group).collect();
                 if let Work::Refresh(refresh) = &task.work {
-                    groups.retain(|group| refresh.asks(&map.range(*group)));
+                    groups.retain(|group| refresh.asks(*map.range(*group).start()));
                     task.expires = io.now + refresh::SILENT_AFTER;
                 }
                 groups.into_iter().map(|group| (group, op.clone())).collect()
@@ -263,7 +263,7 @@ impl Tasks {
             (_, Work::Outlasting { .. }) => unreachable!("it has no ask open"),
             (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
             (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
-            (heard, Work::Refresh(refresh)) => refresh.hear(heard),
+            (heard, Work::Refresh(refresh)) => refresh.hear(heard, &io.config.map),
             (heard, Work::Serving(serving)) => serving.hear(heard, io.recovery_epoch),
             (heard, Work::Admission(admission)) => admission.hear(heard, io.recovery_epoch),
         };

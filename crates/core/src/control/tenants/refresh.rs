@@ -1,11 +1,14 @@
-//! Giving a recovered or restored shard every tenant's standing, at the node that leads it.
+//! Making a recovered or restored shard agree with all others, at the node that leads it.
+//!
+//! Some facts are *owned* by one shard and copied in others: a tenant's standing, and that a domain's service exists.
+//! Either side may have gone back, and the owner is always right. Each [`Pass`] brings one kind of copy to its owners:
 //!
 //! ```text
-//! ask all shards for a page of standings ─► give those to the shard ─► record what is still missing
-//!                    ▲──────────────────────────────┘
+//! survey a page ─► send each item to its shard ─► after the last pass, record which shards were silent
+//!       ▲───────────────────┘
 //! ```
 //!
-//! After any failure it begins anew. A deletion that was undone is then erased by its [order](super::order).
+//! After any failure it begins anew. A tenant's own shard then erases or spreads by an [order](super::order).
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -13,42 +16,67 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_state::map::{ClusterMap, GroupId, Hash};
 use torpor_state::{
-    Command, Item, MissingStandings, RecoveryCommand, ShardResponse, Survey, Topic,
+    Command, DomainResponse, Item, MissingStandings, RecoveryCommand, ShardResponse, Survey, Topic,
 };
 
 use super::gathering::Gathering;
 use super::{Ending, Heard, Step};
 
-const PAGE_STANDINGS: usize = 256;
+const PAGE_ITEMS: usize = 256;
 /// A shard that is down holds up the tenants of all others for this long.
 pub(super) const SILENT_AFTER: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    StandingsCopiedHere,
+    StandingsOwnedHere,
+    DomainsCopiedHere,
+    DomainsOwnedHere,
+    Recording,
+}
+
 pub(super) struct Refresh {
-    pub shard: Hash,
+    /// Of the shard, when it began. After a split, the second half begins by itself.
+    range: RangeInclusive<Hash>,
     wanted: MissingStandings,
     /// The ranges of the shards that have not answered.
     silent: Vec<RangeInclusive<Hash>>,
-    /// The standings of the present page that the shard has yet to take.
+    pass: Pass,
+    /// The commands of the present page that have yet to be answered.
     awaited: usize,
     /// The end of that page, unless it is the last.
     more_after: Option<Bytes>,
 }
 
-fn page(after: Bytes) -> Step {
-    Step::Survey(Survey { topic: Topic::Standings, after, limit: PAGE_STANDINGS })
+fn to_its_shard(command: RecoveryCommand) -> (Hash, Command) {
+    let command = Command::Recovery(command);
+    (command.home().expect("it is about one hash"), command)
 }
 
 impl Refresh {
-    pub fn begin(shard: Hash, wanted: MissingStandings) -> (Refresh, Step) {
-        (
-            Refresh { shard, wanted, silent: Vec::new(), awaited: 0, more_after: None },
-            page(Bytes::new()),
-        )
+    pub fn begin(shard: Hash, wanted: MissingStandings, map: &ClusterMap) -> (Refresh, Step) {
+        let (range, pass) = (map.range(map.shard_of(shard)), Pass::StandingsCopiedHere);
+        let refresh =
+            Refresh { range, wanted, silent: Vec::new(), pass, awaited: 0, more_after: None };
+        let step = refresh.step(Bytes::new());
+        (refresh, step)
     }
 
-    /// Whether the shard with this range is asked for the next page. Shards never merge, so its start tells.
-    pub fn asks(&self, range: &RangeInclusive<Hash>) -> bool {
-        self.wanted.include(*range.start()) && !self.silent.contains(range)
+    pub fn shard(&self) -> Hash {
+        *self.range.start()
+    }
+
+    /// Whether the shard of this hash has yet to be compared with this one, and answers.
+    fn reaches(&self, hash: Hash) -> bool {
+        self.wanted.include(hash) && !self.silent.iter().any(|range| range.contains(&hash))
+    }
+
+    /// Whether the shard that starts here is asked for the next page.
+    pub fn asks(&self, start: Hash) -> bool {
+        match self.pass {
+            Pass::DomainsCopiedHere => start == self.shard(),
+            _ => self.reaches(start),
+        }
     }
 
     /// The time for a step is up. `gathered` is what the other shards have said, if the step asked them.
@@ -58,39 +86,75 @@ impl Refresh {
         gathered: Option<Gathering>,
         map: &ClusterMap,
     ) -> Step {
-        match gathered.filter(|_| silent.iter().all(|group| map.group(*group).is_some())) {
+        let is_another =
+            |group: &GroupId| map.group(*group).is_some_and(|it| it.start != self.shard());
+        match gathered.filter(|_| silent.iter().all(is_another)) {
             Some(gathered) => {
                 self.silent.extend(silent.iter().map(|group| map.range(*group)));
-                self.hear(Heard::Gathered(gathered))
+                self.hear(Heard::Gathered(gathered), map)
             }
             None => Step::End(Ok(Ending::Own)),
         }
     }
 
-    pub fn hear(&mut self, heard: Heard) -> Step {
+    pub fn hear(&mut self, heard: Heard, map: &ClusterMap) -> Step {
         let mut commands = Vec::new();
         match heard {
+            _ if self.pass == Pass::Recording => return Step::End(Ok(Ending::Own)),
             Heard::Gathered(all) => {
-                self.more_after = all.items.keys().nth(PAGE_STANDINGS - 1).cloned();
-                for item in all.items.into_values().take(PAGE_STANDINGS) {
-                    let Item::Standing(tenant, standing) = item else {
-                        unreachable!("{item:?} is no standing")
-                    };
-                    commands.push((self.shard, Command::Standing(tenant, standing)));
-                }
+                self.more_after = all.items.keys().nth(PAGE_ITEMS - 1).cloned();
+                let page = all.items.into_values().take(PAGE_ITEMS);
+                commands.extend(page.filter_map(|item| self.command_for(item)));
                 self.awaited = commands.len();
             }
-            Heard::ShardResponse(ShardResponse::Standing(_)) => self.awaited -= 1,
-            Heard::ShardResponse(_) => return Step::End(Ok(Ending::Own)),
-        }
-        if self.awaited == 0 {
-            if let Some(after) = self.more_after.take() {
-                return page(after);
+            Heard::ShardResponse(ShardResponse::Domains(DomainResponse::Disowned(domain))) => {
+                commands.push(to_its_shard(RecoveryCommand::DropDomain(domain)));
             }
-            let (segment, ranges) = (self.wanted.segment, self.silent.clone());
-            let done = RecoveryCommand::StandingsRefreshed(MissingStandings { segment, ranges });
-            commands.push((self.shard, Command::Recovery(done)));
+            Heard::ShardResponse(_) => self.awaited -= 1,
         }
-        Step::Send(commands)
+        if self.awaited > 0 {
+            return Step::Send(commands);
+        }
+        let after = self.more_after.take();
+        self.pass = match self.pass {
+            _ if !map.shards.iter().any(|shard| self.reaches(shard.start)) => Pass::Recording,
+            pass if after.is_some() => pass,
+            Pass::StandingsCopiedHere => Pass::StandingsOwnedHere,
+            Pass::StandingsOwnedHere => Pass::DomainsCopiedHere,
+            Pass::DomainsCopiedHere => Pass::DomainsOwnedHere,
+            Pass::DomainsOwnedHere | Pass::Recording => Pass::Recording,
+        };
+        self.step(after.unwrap_or_default())
+    }
+
+    fn step(&self, after: Bytes) -> Step {
+        let topic = match self.pass {
+            Pass::StandingsCopiedHere => Topic::Standings,
+            Pass::StandingsOwnedHere => Topic::CopiedStandings,
+            Pass::DomainsCopiedHere => Topic::Domains(Hash(0)..=Hash(u64::MAX)),
+            Pass::DomainsOwnedHere => Topic::Domains(self.range.clone()),
+            Pass::Recording => {
+                let (segment, ranges) = (self.wanted.segment, self.silent.clone());
+                let done =
+                    RecoveryCommand::StandingsRefreshed(MissingStandings { segment, ranges });
+                return Step::Send(vec![(self.shard(), Command::Recovery(done))]);
+            }
+        };
+        Step::Survey(Survey { topic, after, limit: PAGE_ITEMS })
+    }
+
+    fn command_for(&self, item: Item) -> Option<(Hash, Command)> {
+        match item {
+            Item::Standing(tenant, standing) if self.pass == Pass::StandingsCopiedHere => {
+                Some((self.shard(), Command::Standing(tenant, standing)))
+            }
+            Item::Standing(tenant, copy) => {
+                Some(to_its_shard(RecoveryCommand::CheckStanding(tenant, copy)))
+                    .filter(|(owner, _)| self.range.contains(owner))
+            }
+            Item::Domain(domain) => Some(to_its_shard(RecoveryCommand::CheckDomain(domain)))
+                .filter(|(owner, _)| self.pass == Pass::DomainsOwnedHere || self.reaches(*owner)),
+            other => unreachable!("it did not ask for {other:?}"),
+        }
     }
 }

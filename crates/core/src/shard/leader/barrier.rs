@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use torpor_state::map::Hash;
-use torpor_state::{Command, DomainCommand, Query, RecoveryCommand, ShardResponse, Survey, Topic};
+use torpor_state::{Command, DomainCommand, Query, ShardResponse, Survey, Topic};
 
 use super::Requester;
 use crate::wire::Op;
@@ -39,7 +39,7 @@ impl Scope {
                 | Command::Tenant(_)
                 | Command::Code(_)
                 | Command::Erase(_)
-                | Command::Recovery(RecoveryCommand::StandingsRefreshed { .. })
+                | Command::Recovery(_)
                 | Command::Certificates(..)
                 | Command::Placement(_),
                 _,
@@ -64,6 +64,7 @@ impl Scope {
                     topic: Topic::Holdings(tenant) | Topic::Audit(tenant), ..
                 }),
             ) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
+            Op::Query(Query::Survey(survey)) if survey.topic.is_of_refresh() => None,
             // A backup's later pages are of the state that its first one showed.
             Op::Query(Query::Page(cursor)) if cursor.after.is_some() => None,
             Op::Query(
@@ -77,7 +78,6 @@ impl Scope {
                 | Query::Upload(_)
                 | Query::Name(_)
                 | Query::Bind(_)
-                | Query::Survey(Survey { topic: Topic::Standings, .. })
                 | Query::Certificates(_)
                 | Query::Domains { .. }
                 | Query::Map,

@@ -1,9 +1,9 @@
 //! A shard that was recovered or restored may have lost a suspension or a deletion. So it serves nobody until it has
-//! asked all shards for their tenants' standings (`control/tenants/refresh.rs`): it grants no lease, and takes no other RPC.
+//! compared its standings and domains with all shards (`control/tenants/refresh.rs`): it grants no lease, and takes no other RPC.
 
 use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
-use torpor_state::{Command, MissingStandings, Query, Survey, Topic, format};
+use torpor_state::{Command, MissingStandings, Query, format};
 
 use crate::io::{Io, Signal};
 use crate::wire::Op;
@@ -34,11 +34,8 @@ impl Standings {
     /// Its sender will ask again.
     pub(super) fn hold_back(&self, op: &Op) -> bool {
         self.are_awaited()
-            && !matches!(
-                op,
-                Op::Command(Command::Standing(..) | Command::Recovery(_), _)
-                    | Op::Query(Query::Survey(Survey { topic: Topic::Standings, .. }))
-            )
+            && !matches!(op, Op::Command(Command::Standing(..) | Command::Recovery(_), _))
+            && !matches!(op, Op::Query(Query::Survey(it)) if it.topic.is_of_refresh())
     }
 
     pub(super) fn tick(&self, group: GroupId, io: &mut Io) {

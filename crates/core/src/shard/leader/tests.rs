@@ -142,7 +142,7 @@ impl Lone {
         let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service_of("hoarder"), generation: Generation(1), call };
         let (token, quota_bytes) = (self.io.token(), u64::MAX);
-        let write = KeyValueCommand { access, token, quota_bytes, claim: None };
+        let write = KeyValueCommand { access, token, quota_bytes, claims: Vec::new() };
         self.ask(Command::KeyValue(write), Duration::from_secs(5));
     }
 

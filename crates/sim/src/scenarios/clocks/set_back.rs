@@ -47,7 +47,8 @@ fn clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy() {
         made(world, leader, &change)?;
         step(world, &[(0, 5), (-7200, 8), (-3600, 5), (0, 5), (-1800, 8), (0, 5)]);
         let status = world.read_schedules(service)?.remove(0);
-        assert!((25..=40).contains(&status.fired) && status.missed <= 40, "{status:?}");
+        // Those of the 36 s, and those that the clocks ran through while they were behind.
+        assert!((50..=57).contains(&status.fired) && status.missed <= 40, "{status:?}");
         Ok(())
     });
 }

@@ -47,7 +47,8 @@ fn an_open_claim_outlasts_a_rewind_and_its_schedule_follows_however_it_ends() {
             (status.fired, status.missed, status.rewinds),
             (1 + u64::from(ending < 2), 0, 1)
         );
-        assert_eq!(group.fire(YEAR_MS + 1), []);
+        // Only a tick that was given back has never run.
+        assert_eq!(group.fire(YEAR_MS + 1), Vec::from_iter((ending >= 2).then_some(YEAR_MS)));
     }
 }
 

@@ -5,6 +5,7 @@ use crate::Plan;
 use crate::clock::true_unix_ms;
 use torpor_check::history::Answer;
 use torpor_core::config::Bounds;
+use torpor_model::Executed;
 use torpor_model::api::Change;
 use torpor_state::backup::{Pass, Walk};
 
@@ -250,7 +251,7 @@ fn nor_does_the_callee_of_such_a_callee() {
 }
 
 #[test]
-fn a_callee_that_gets_a_new_key_in_each_run_writes_again_as_nothing_is_left_to_tell() {
+fn nor_does_a_callee_that_gets_a_new_key_in_each_run() {
     let fate = play(
         |setup| setup.workload.keyed_percent = 100,
         |world, cast| {
@@ -259,7 +260,7 @@ fn a_callee_that_gets_a_new_key_in_each_run_writes_again_as_nothing_is_left_to_t
             fate(world, &draft)
         },
     );
-    assert_eq!(fate, Fate::RanAgain);
+    assert_eq!(fate, Fate::Lost);
 }
 
 #[test]
@@ -420,13 +421,13 @@ fn nor_is_one_that_meets_a_canary_without_callees() {
 }
 
 #[test]
-fn a_refusal_by_a_revision_without_callees_tells_nothing_of_a_run_that_was_lost() {
-    assert_eq!(refused_by_another_revision(100), OutcomeKind::Refusal);
+fn nor_is_one_whose_service_has_given_up_its_callees() {
+    assert_eq!(refused_by_another_revision(100), OutcomeKind::Undecided);
 }
 
 #[test]
-fn nor_does_the_refusal_of_a_callee_whose_own_callee_wrote_in_that_run() {
-    let code = play(
+fn a_refused_callee_whose_own_callee_wrote_in_a_lost_run_is_not_said_never_to_have_run() {
+    let answer = play(
         |setup| setup.workload.keyed_percent = 0,
         |world, cast| {
             let between = cast.services[HARMED].clone();
@@ -439,10 +440,10 @@ fn nor_does_the_refusal_of_a_callee_whose_own_callee_wrote_in_that_run() {
             world.run_for(secs(3));
             send(world, &draft)?;
             let callee = calls(world).filter(|it| it.service == between).last();
-            Ok(callee.and_then(|it| it.answer()?.code).expect("it cannot run"))
+            Ok(callee.and_then(|it| it.answer()).map(|it| (it.code, it.executed)))
         },
     );
-    assert_eq!(code, Code::ServiceNotFound);
+    assert_eq!(answer, Some((Some(Code::ServiceNotFound), Some(Executed::Maybe))));
 }
 
 #[test]

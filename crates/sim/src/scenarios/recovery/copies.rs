@@ -1,0 +1,175 @@
+//! One of two pools goes back, so that facts and their copies come from different moments.
+
+use torpor_check::history::Answer;
+use torpor_core::control::{DomainRequest, TenantRequest};
+use torpor_model::domain::Host;
+use torpor_model::tenant::TenantState;
+use torpor_model::{Name, OutcomeKind};
+use torpor_state::map::Hash;
+
+use super::tests::run;
+use super::*;
+use crate::audit::RECOVERY;
+use crate::scenarios::load::add_tenant;
+use crate::scenarios::tenants::await_free_name;
+
+/// The pool that will go back, which has the tenant's own shard, and a service in it and one outside.
+struct Cast {
+    pool: Vec<NodeId>,
+    services: [ServiceId; 2],
+}
+
+fn lies_in(world: &World, pool: &[NodeId], hash: Hash) -> bool {
+    pool.contains(&world.map.shard_at(hash).replicas[0])
+}
+
+impl Cast {
+    fn deploy(world: &mut World) -> Script<Cast> {
+        world.wait_until_ready()?;
+        let all = add_tenant(world, "acme", 12)?;
+        let pool = world.map.shard_at(Hash::of_tenant(&all[0].tenant)).replicas.clone();
+        let services = [true, false].map(|side| {
+            let found = all.iter().find(|it| lies_in(world, &pool, Hash::of_service(it)) == side);
+            found.expect("each side has some").clone()
+        });
+        Ok(Cast { pool, services })
+    }
+
+    /// Gives the service a domain that lies in the pool, or outside it.
+    fn bind(&self, world: &mut World, service: &ServiceId, in_pool: bool) -> Script<Host> {
+        bind(world, service, |world, hash| lies_in(world, &self.pool, hash) == in_pool)
+    }
+
+    /// The pool will go on from this moment.
+    fn mark(&self, world: &mut World) {
+        world.run_for(secs(1));
+        world.stop(self.pool[0], FOR_GOOD);
+    }
+
+    fn go_back(&self, world: &mut World) -> Script {
+        self.pool[1..].iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        world.shunned.extend(&self.pool[1..]);
+        world.start(self.pool[0]);
+        world.run_for(secs(3));
+        // The checkers would miss what the recovery takes.
+        world.history.clear();
+        begin(world);
+        recover_amid(0, world, Refill::Empty, None).map(drop)
+    }
+}
+
+fn bind(
+    world: &mut World,
+    service: &ServiceId,
+    fits: impl Fn(&World, Hash) -> bool,
+) -> Script<Host> {
+    let host = loop {
+        let host: Host = format!("d{}.example", world.next_id()).parse().unwrap();
+        if fits(world, Hash::of_host(&host)) {
+            break host;
+        }
+    };
+    let (service, key, author) = (service.clone(), Some(world.new_key()), Default::default());
+    let bind = DomainRequest::Bind { service, host: host.clone(), is_proven: true, key, author };
+    world.ask(None, &ControlRequest::Domain(bind))?.unwrap();
+    Ok(host)
+}
+
+fn domains(world: &mut World, service: &ServiceId) -> Script<Vec<Host>> {
+    let list = DomainRequest::List { service: service.clone(), after: None, limit: 1000 };
+    let reply = world.ask(None, &ControlRequest::Domain(list))?;
+    let Ok(ControlReply::Domains(page)) = reply else { panic!("{reply:?}") };
+    Ok(page.items.into_iter().map(|it| it.host).collect())
+}
+
+fn replace(world: &mut World, service: &ServiceId) -> Script {
+    let purge = world.keyed_change(service.clone(), Change::Purge);
+    world.ask(None, &purge)?.unwrap();
+    world.run_for(secs(10));
+    world.deploy(service, None)
+}
+
+fn order(world: &mut World, tenant: &Name, state: TenantState) -> Script {
+    let order = TenantRequest::Order { tenant: tenant.clone(), state, unix_ms: 0, key: None };
+    world.ask(None, &ControlRequest::Tenant(order))?.unwrap();
+    Ok(())
+}
+
+fn expect_keys_to_run(world: &mut World, service: &ServiceId) -> Script {
+    for _ in 0..16 {
+        let draft = CallDraft { key: Some(world.new_key()), ..CallDraft::plain(service) };
+        let entry = world.any_entry().expect("a node is up");
+        let answer = world.wait_on(RECOVERY, |it, then| _ = it.call(entry, draft, then))?;
+        assert!(matches!(answer, Some(Answer { outcome: OutcomeKind::Success, .. })), "{answer:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_service_whose_shard_forgot_its_domain_keeps_that_until_it_is_deleted() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        let service = &cast.services[0];
+        cast.mark(world);
+        world.deploy(service, None)?;
+        let host = cast.bind(world, service, false)?;
+        cast.go_back(world)?;
+        assert_eq!(domains(world, service)?, [host]);
+        replace(world, service)?;
+        assert_eq!(domains(world, service)?, []);
+        Ok(())
+    });
+}
+
+#[test]
+fn domains_that_come_back_do_not_lead_to_the_next_service_even_if_that_has_no_history() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        let [kept, replaced] = &cast.services;
+        let host = cast.bind(world, kept, true)?;
+        // Over a page of them lie in one shard.
+        let shard = world.map.shard_of(Hash::of_host(&host));
+        for _ in 0..260 {
+            bind(world, replaced, |world, hash| world.map.shard_of(hash) == shard)?;
+        }
+        (0..3).try_for_each(|_| cast.bind(world, replaced, true).map(drop))?;
+        cast.mark(world);
+        replace(world, replaced)?;
+        let next = cast.bind(world, replaced, false)?;
+        for _ in 0..world.setup.bounds[0].history_generations {
+            world.deploy(replaced, None)?;
+        }
+        cast.go_back(world)?;
+        assert_eq!([domains(world, kept)?, domains(world, replaced)?], [[host], [next]]);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_first_suspension_that_its_own_shard_has_lost_holds_in_no_other() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        cast.mark(world);
+        order(world, &cast.services[0].tenant, TenantState::Suspended)?;
+        cast.go_back(world)?;
+        cast.services.iter().try_for_each(|service| expect_keys_to_run(world, service))
+    });
+}
+
+#[test]
+fn a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        let [revived, erased] = &cast.services;
+        let last = world.clients.acknowledged[erased];
+        cast.mark(world);
+        order(world, &revived.tenant, TenantState::Deleting)?;
+        await_free_name(world, &revived.tenant)?;
+        cast.go_back(world)?;
+        expect_keys_to_run(world, revived)?;
+        world.deploy(erased, None)?;
+        assert!(world.clients.acknowledged[erased] > last);
+        order(world, &revived.tenant, TenantState::Deleting)?;
+        await_free_name(world, &revived.tenant)
+    });
+}
