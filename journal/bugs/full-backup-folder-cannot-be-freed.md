@@ -6,4 +6,8 @@
 
 **Cause.** Code is collected only after a new backup is whole (`backup/take.rs`).
 
-**Open.** No fix was tried. Code that no manifest names could be collected first.
+**Fix.** A run that finds the disk full frees all that no manifest names, and tries once more. Doing that before each run would read all kept code each night, and drop what a run that was broken off had copied.
+
+**Cost.** A run on a disk that is too small fails twice.
+
+**Test.** `a_run_that_finds_its_disk_full_frees_the_code_of_backups_that_were_deleted`.

@@ -33,6 +33,7 @@ The simulator's random faults take no copy that may know nobody.
 **Its cost.** A lone node that reboots while an invited or drained member is down waits for that member, or for the operator.
 
 **What remains.** A disk that knows no other member sees just what a cluster that never grew sees after a reboot, and that must serve. No design can tell them apart.
+A tester of the fix showed the same with a member that was invited, and first started after others had taken over. That looks just like a first growth with a reboot in it.
 
 **Tests.** The scenario `lone-disk`, the planted bug `TrustLoneDisk`, `a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them` and
 `a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot`.

@@ -7,9 +7,9 @@ from a canary without `allowed_services`, or after a deploy had shortened `key_r
 
 **Fix.** Both live revisions are asked, and the longer time counts.
 
-**Open.** A revision that has been replaced is not asked. A holder has only the newest generation, and the recovery may have lost the earlier ones. Doubting every service for the longest
-retention that is allowed would end all final refusals of a recovered cluster for that long, after each start of a node. So it was not built.
+**Second fix.** That left out revisions that had been replaced. A change that gives up callees, or shortens their limits, now leaves a row with the former limits until their keys have expired, and the route carries it.
+Doubting every service for the longest retention would have ended all final refusals of a recovered cluster for that long, after each start of a node. A revision that the recovery itself has lost leaves nothing to ask.
 
-**Cost.** During a rollout in a recovered cluster, a revision without callees answers `undecided` as the other does.
+**Cost.** In a recovered cluster, a revision without callees answers `undecided` as the other would. Reading a cold route takes one more lookup.
 
-**Tests.** `nor_is_one_that_meets_a_canary_without_callees`, in the simulator. `a_refusal_by_a_revision_without_callees_tells_nothing_of_a_run_that_was_lost` shows the open case.
+**Tests.** `nor_is_one_that_meets_a_canary_without_callees` and `nor_is_one_whose_service_has_given_up_its_callees`, in the simulator.

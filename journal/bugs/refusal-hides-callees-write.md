@@ -12,10 +12,9 @@ A node counts that time from its start, or from when it learned of the recovery.
 
 **Cost.** For that time, which is about an hour by default and begins again at each start of a node, such a refusal takes two commits instead of one, and is not final.
 
-**Open.** A guest that runs again is told `executed: no` if its callee is refused, though a callee of that one may have written in the lost run. That is true of this request, and nothing is written twice under the key.
-The writer's name is known only to a run of the callee between them. So the caller's node would have to turn every refused callee of a call with a key into `lease_lost`, for the same hour after each start.
-That would hide from all such guests that a callee is overloaded or absent, so it was not built.
+**Second fix.** A guest that ran again was told `executed: no` if its callee was refused, though a callee of that one may have written in the lost run. It is now told `maybe`, for the same time, if its key's ledger was recovered.
+The refusal keeps its code. Turning it into `lease_lost` would hide that the callee is overloaded or absent.
 
 A later audit found that [another revision could still refuse](refusal-by-other-revision.md), and so could [a call from before the recovery](refusal-spans-recovery.md).
 
-**Tests.** `a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed`, in the simulator. `nor_does_the_refusal_of_a_callee_whose_own_callee_wrote_in_that_run` shows the open case.
+**Tests.** `a_key_whose_callee_has_written_is_not_refused_until_its_retention_has_passed`, in the simulator. So is `a_refused_callee_whose_own_callee_wrote_in_a_lost_run_is_not_said_never_to_have_run`.

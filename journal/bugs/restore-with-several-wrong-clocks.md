@@ -6,15 +6,15 @@
 
 **Cause.** A quorum outvoted the command's clock even if another node bore that out. And only the earlier of the two times barred its ticks for good.
 
-**Fix.** Schedules wait for the command's time, unless every replica's clock is known and no clock that counts has reached it. The nodes' time bars its ticks for good if it is up to a day ahead of the command's, or up to a minute on a single node.
+**Fix.** Schedules wait for the command's time, unless no clock that counts has reached it. A replica that was never heard gets 5 s: waiting for it without end let one wrong clock hold all ticks back. The nodes' time bars its ticks for good if it is up to a day ahead of the command's, or up to a minute on a single node.
 
-**Cost.** If the command's clock was ahead, schedules wait while a node shares its error or a replica has not been heard. The leader logs that. A quorum that is up to a day ahead at a restore or a recovery makes the ticks of that long missed.
+**Cost.** If the command's clock was ahead, schedules wait while a node shares its error. The leader logs that. A quorum that is up to a day ahead at a restore or a recovery makes the ticks of that long missed.
 
 **Open.** Ticks can still run twice if only one clock is right: the command's while all nodes are behind, or a minority's while the command and the quorum are. The nodes then see exactly what they see when that one clock is ahead,
 and one wrong clock is promised to hold no tick back. So the two promises conflict. The same goes for a command that is further behind than the bounds above, if the nodes' clocks go back later.
 
 **Fix to try.** Wait whenever any clock is ahead of the quorum's, and let the operator say which is right. That gives up the second promise, and needs a new command.
 
-**Tests.** `no_tick_runs_twice_if_one_node_bears_out_the_commands_clock` and `a_command_whose_clock_was_behind_at_a_restore_leaves_no_lost_tick_open`. `no_tick_runs_twice_if_only_the_commands_clock_is_right` is expected to fail.
+**Tests.** `a_commands_clock_that_is_ahead_is_outvoted_while_a_replica_is_down`, `no_tick_runs_twice_if_one_node_bears_out_the_commands_clock` and `a_command_whose_clock_was_behind_at_a_restore_leaves_no_lost_tick_open`. `no_tick_runs_twice_if_only_the_commands_clock_is_right` is expected to fail.
 
 **Formats.** The second fix is a new kind of entry in store format 6.

@@ -6,17 +6,16 @@
 
 **Cause.** The rewind took the schedule back past its start, which its row did not keep. The correction then looked like an outage.
 
-**Fix.** A rewind notes when the schedule was added. That is the date of its generation or, if that has left the history, the time before the first tick that it counted. When the clocks leap ahead by as much
-as they were before that time, the schedule goes on from its start. It reports the ticks in between as `clock_set_back`.
+**Fix.** A rewind notes when the schedule was added. That is the date of its generation or, if that has left the history, the time before the first tick that it counted. The leader compares the wall time with its monotonic clock,
+and logs each leap ahead before it claims again. A schedule skips the ticks that lie both in a leap and before its start, and remembers them, so that a later rewind counts right.
 
-**What failed.** The first fix reported only a `rewound` event. A tester of that fix showed that an outage, or one long firing, then dropped 30 of 37 ticks with no count. 0.4.0 ran them all.
+**What failed.** Two fixes had the state guess: a gap between claims as long as the clocks' error was a leap. The first reported nothing, so an outage dropped 30 of 37 ticks with no count. The second reported them as `clock_set_back`,
+but still missed ticks that 0.4.0 ran, and a tester showed that a second rewind ran the very ticks that it had listed.
 
 **Not chosen.** A floor at the start silences a schedule that was deployed while the clocks were ahead. Skipping whenever the clocks have passed the start loses that schedule's ticks in a short outage.
 
-**Open.** While the clocks are behind, nothing tells that from clocks that were ahead at the deploy. So ticks that come due meanwhile fire, or are counted as `clock_set_back` with their whole barred stretch.
-And if the clocks really were ahead at the deploy, an outage as long as their error looks like the leap. Its ticks are reported, but do not run, also within their grace. That is worse than 0.4.0.
-A clock that is put right in two steps still runs ticks from before the deploy. All three need the leader to log the leaps that it measures against its monotonic clock.
+**What no design can tell.** While the clocks are behind, that looks just like clocks that were ahead at the deploy, so ticks that come due meanwhile fire. A step while the shard has no leader counts as an outage.
 
-**Tests.** `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added`, and the two after it for the opposite case. The first two hold expected failures.
+**Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
 
 **Formats.** Claims, rewinds and resumptions are new kinds of entry in store format 6. Until an upgrade from 0.4.0 is confirmed, leaders log the old kinds, which keep this bug.

@@ -5,7 +5,9 @@ Of 60 keys, 30 ran again and wrote twice. A callee that gets a new key in each r
 
 **Cause.** A callee with a key inherits no claim. Its writes leave only its own, which is right for that key and says nothing of the caller's.
 
-**Open.** No fix was built, for lack of time. Each write would have to leave a claim for every caller above it that has a key, up to nine, where a log entry has room for one.
-A longer life for the callee's own claim does not help: its ledger has had that claim, so the key has expired and is new.
+**Fix.** A callee inherits the claim of every caller above it that has a key, whether or not it has one itself, and each write leaves them all. A list of none or one has the bytes of the former option.
+Until store format 6 is confirmed, a leader logs only the first. A longer life for the callee's own claim would not help: its ledger has had that claim, so the key has expired and is new.
 
-**Test.** `a_callee_that_gets_a_new_key_in_each_run_writes_again_as_nothing_is_left_to_tell` shows it.
+**Cost.** Two rows for each further key above a write. A repeat is `lease_lost` also where the callee's own key would have replayed.
+
+**Test.** `nor_does_a_callee_that_gets_a_new_key_in_each_run`, in the simulator.
