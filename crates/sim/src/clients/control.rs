@@ -156,6 +156,7 @@ impl World {
             | (Request::ReadKeys(_) | Request::WriteKeys { .. }, Ok(Reply::KeyValue(_)))
             | (Request::KeyValueQuota { .. }, Ok(Reply::KeyValueQuota { .. }))
             | (Request::LookUp(_), Ok(Reply::Name(_)))
+            | (Request::Domain(_), Ok(Reply::Domains(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))
             | (Request::DraftOrder(_) | Request::GiveOrder(_), Ok(Reply::Order(_)))
