@@ -108,7 +108,27 @@ def clients() -> str:
     return " ".join(map(outcome, checks))
 
 
+def steady_upload() -> str:
+    def piece(_: int) -> bytes:
+        time.sleep(0.1)
+        return bytes(20_000)
+
+    url, pieces = f"{bottle.request.query_string}/echo", map(piece, range(20))
+    return outcome(
+        lambda: requests.post(
+            url, pieces, headers={"content-length": "400000"}, timeout=1
+        ).status_code
+    )
+
+
+def cpu_of_pauses() -> str:
+    start = time.process_time()
+    return str(pauses() and time.process_time() - start < 0.1)
+
+
 app = bottle.Bottle()
+app.get("/steady")(steady_upload)
+app.get("/idle")(cpu_of_pauses)
 app.get("/")(lambda: "warm")
 app.get("/state")(state)
 app.get("/clients")(clients)

@@ -79,6 +79,10 @@ fn packages_find_what_a_forking_server_gives_them() {
     let upload = upload.post(format!("{part}{}\r\n--b--\r\n", "x".repeat(200_000)));
     assert_eq!(upload.send().whole(), "200000");
 
+    let steady = cluster.call(0, "app", &format!("/steady?{}", origin.url)).send();
+    expect_failure("its timeout covers the whole upload", || assert_eq!(steady.whole(), "200"));
+    let idle = cluster.call(0, "app", "/idle").send();
+    expect_failure("WASI has no clock for CPU time", || assert_eq!(idle.whole(), "True"));
     let deep = cluster.call(0, "app", "/deep").send();
     expect_failure("deep recursion in Python's C code traps", || {
         assert_eq!(deep.text(), "RecursionError");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::relays::{accept, read_through, with_server};
 use super::{GUESTS, has_logged};
-use crate::harness::{Answer, Ask, raw, wait_for, wait_until};
+use crate::harness::{Answer, Ask, Cluster, raw, wait_for, wait_until};
 
 const WHOLE: &[u8] = b"HTTP/1.1 202 Accepted\r\nkeep-alive: timeout=0\r\ncontent-length: 0\r\n\r\n";
 const ENDLESS: &[u8] = b"HTTP/1.1 202 Accepted\r\n\r\n";
@@ -150,23 +150,23 @@ fn a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it() {
     }
 }
 
-#[test]
-fn javascript_finishes_an_accepted_upload_after_it_has_answered() {
+fn with_javascript() -> (Cluster, TcpListener) {
     let (cluster, listener, _) = with_server();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let script = format!(
         "const half = () => new Uint8Array({BYTES} / 2).fill(120);
         const bodies = {{
           '/whole': () => 'x'.repeat({BYTES}),
-          '/paced': async function* () {{
+          '/paced': async function* (pause) {{
             yield half();
-            await new Promise((wake) => setTimeout(wake, 50));
+            await new Promise((wake) => setTimeout(wake, pause));
             yield half();
           }},
           '/stuck': () => new ReadableStream({{ start: (it) => it.enqueue(half()) }}),
         }};
         export default {{ async fetch(request) {{
-          const body = bodies[new URL(request.url).pathname]();
+          const {{ pathname, search }} = new URL(request.url);
+          const body = bodies[pathname](search.slice(1));
           const {{ status }} = await fetch({url:?}, {{ method: 'POST', body, duplex: 'half' }});
           return new Response(`${{status}}`);
         }} }};"
@@ -176,7 +176,22 @@ fn javascript_finishes_an_accepted_upload_after_it_has_answered() {
     let manifest = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
     std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.change(&["deploy", "--build"]);
-    for path in ["/whole", "/paced", "/stuck"] {
+    (cluster, listener)
+}
+
+#[test]
+fn known_issue_a_pause_after_a_half_close_cuts_an_upload_and_only_the_log_tells() {
+    let ((cluster, listener), mut bytes) = (with_javascript(), Vec::new());
+    let read = |server| _ = half_closed(server).read_to_end(&mut bytes);
+    answer_early((cluster.call(0, "js", "/paced?20000"), &listener), ENDLESS, read);
+    wait_until("its line", || has_logged(&cluster, "js", "may be lost"));
+    torpor_check::expect_failure("it looks like a close", || assert!(bytes.len() > BYTES));
+}
+
+#[test]
+fn javascript_finishes_an_accepted_upload_after_it_has_answered() {
+    let (cluster, listener) = with_javascript();
+    for path in ["/whole", "/paced?50", "/stuck"] {
         let (ask, mut server) = (cluster.call(0, "js", path), None);
         assert_eq!(answer_early((ask, &listener), ENDLESS, |it| server = Some(it)).body, "202");
         let mut bytes = BufReader::new(server.unwrap()).bytes().map_while(Result::ok);
