@@ -34,6 +34,7 @@ const AUDITOR: NodeId = NodeId(u16::MAX);
 impl World {
     pub fn audit(&mut self) -> Script {
         self.wind_down();
+        self.audit_switch()?;
         if self.setup.churn.is_some() || self.map.epoch > 1 {
             self.wait_until_placed()?;
         } else {
@@ -47,6 +48,7 @@ impl World {
             self.wait_until_placed()?;
             self.wait_until_ready()?;
         }
+        self.audit_streams()?;
         self.audit_removed()?;
         self.lift_quotas()?;
         self.audit_schedules()?;
@@ -65,6 +67,11 @@ impl World {
         self.wait_for("the clients' answers", UPLOAD_TIMEOUT + CONTROL_TIMEOUT, |world| {
             world.clients.are_idle().then_some(())
         })
+    }
+
+    fn audit_streams(&mut self) -> Script {
+        let bound = self.setup.workload.timeout + 2 * RECOVERY;
+        self.wait_for("the streams to end", bound, |world| world.streaming.is_idle().then_some(()))
     }
 
     pub fn wait_until_ready(&mut self) -> Script {

@@ -120,6 +120,7 @@ impl World {
             let bounds = self.dice.pick(&self.setup.bounds);
             self.setup.bounds.push(bounds);
             let node = NodeId(self.machines.0.len() as u16);
+            self.machines[node].programs.next = self.machines.0[0].programs.next;
             // It was removed before the world heard of it.
             if self.map.member(node).is_none() {
                 continue;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Instant};
 use torpor_sched::{Decision, Scheduler};
 use torpor_state::map::NodeId;
@@ -190,13 +191,21 @@ impl World {
         let now = self.clock(node);
         let call = self.cpu(node, host).calls.remove(&id).expect("a call ends once");
         let (cpu, memory_bytes) = (call.cpu, call.guest.as_ref().map_or(0, |_| 1 << 16));
-        // A run's result is what the checkers judge, so it ends with its response.
-        if let Some(guest) = call.guest.filter(|guest| guest.ending != Ending::AfterResponse) {
-            self.observe_run_end(guest.place);
-        }
         let (since, wake) = (call.first_turn.unwrap_or(now), call.wake);
         let (waited, run) = (since - call.arrived, now - (since + wake.unwrap_or_default()));
-        self.finish(node, host, Finished { id, ending, waited, wake, run, cpu, memory_bytes });
+        let finished = Finished { id, ending, waited, wake, run, cpu, memory_bytes };
+        // A run's result is what the checkers judge, so it ends with its response.
+        if let Some(guest) = call.guest.filter(|guest| guest.ending != Ending::AfterResponse) {
+            if call.activation.request.streams != Streams::Neither {
+                self.begin_delivery((node, host, id), call.activation, guest.place, finished);
+                if call.cancelled {
+                    self.cancel_delivery((node, host, id));
+                }
+                return;
+            }
+            self.observe_run_end(guest.place);
+        }
+        self.finish(node, host, finished);
     }
 }
 

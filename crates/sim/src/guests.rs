@@ -17,6 +17,7 @@ use torpor_model::activation::{Activation, Ending, Secrets};
 use torpor_model::call::{Headers, Request, Response};
 use torpor_model::host_call::FromGuest;
 use torpor_model::logs::{Output, Stream};
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, ServiceId};
 use torpor_state::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -138,9 +139,14 @@ impl World {
             }
         };
         if let Ending::Answered(response) = &mut ending {
-            sign(response, (service, request), version, nonce);
+            let whole = (request.streams == Streams::Both).then(|| Request {
+                body: self.streaming.requests[&call_of(request)].clone(),
+                ..request.clone()
+            });
+            sign(response, (service, whole.as_ref().unwrap_or(request)), version, nonce);
         }
         if activation.variables.get(VERSION_VARIABLE) != Some(&version.to_string())
+            || (request.streams >= Streams::Response && !activation.streaming)
             || (is_for_a_file(&request.target) && activation.variables.contains_key(SITE_VARIABLE))
         {
             self.fail("MixedRevision", format_args!("version {version} ran as {activation:?}"));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_core::config::TICK;
-use torpor_core::event::Event;
+use torpor_core::event::{Event, RequestId};
 use torpor_model::activation::{Activation, ActivationId, Ending, Finished, HostId, Responded};
 use torpor_model::host_call::{FromGuest, HostCall, HostCallId};
 use torpor_model::stream::Streams;
@@ -14,11 +14,15 @@ use torpor_state::map::NodeId;
 
 use crate::cpu::Cpu;
 use crate::dice::{ms, us};
+use crate::guests::call_of;
 use crate::trace::trace;
 use crate::world::{Happening, World};
 
 /// From the node to a host, or back.
 pub const PIPE_DELAY: Duration = us(30);
+
+/// A few loads of code meet a slow disk.
+pub const WAKE_MAX: Duration = ms(500);
 
 pub struct Host {
     cells: u32,
@@ -163,9 +167,12 @@ impl World {
         if !host.busy.insert(activation.lease.id) || host.busy.len() > host.cells as usize {
             self.fail("CellOverbooked", format_args!("n{} gave {id:?} {activation:?}", node.0));
         }
-        self.on_host(node, id, PIPE_DELAY, move |world| match activation.request.streams {
-            Streams::Neither => world.arrive_on_cpu(node, id, activation),
-            _ => world.start_streaming_guest(node, id, activation),
+        let Activation { request, .. } = &activation;
+        let is_scripted =
+            request.streams != Streams::Neither && self.is_stream(RequestId(call_of(request)));
+        self.on_host(node, id, PIPE_DELAY, move |world| match is_scripted {
+            false => world.arrive_on_cpu(node, id, activation),
+            true => world.start_streaming_guest(node, id, activation),
         });
     }
 
@@ -173,6 +180,7 @@ impl World {
         if self.host(node, host).takes_orders() {
             self.on_host(node, host, PIPE_DELAY, move |it| {
                 it.cancel_on_cpu((node, host, id));
+                it.cancel_delivery((node, host, id));
                 it.cancel_streaming_guest((node, host, id));
             });
         }
@@ -183,7 +191,7 @@ impl World {
         // The cache is bounded, so code that was loaded once may have to be loaded again.
         let loaded = self.host(node, id).loaded.contains(&component)
             && !self.dice.percent(self.setup.evicted_percent);
-        let longest = self.dice.weighted(&[(30, ms(3)), (1, ms(500))]);
+        let longest = self.dice.weighted(&[(30, ms(3)), (1, WAKE_MAX)]);
         (!loaded).then(|| self.dice.scale(us(300), longest))
     }
 

@@ -24,7 +24,7 @@ use crate::hosts::Host;
 use crate::observer::Heard;
 use crate::rare::{Rare, State};
 use crate::trace::trace;
-use crate::world::World;
+use crate::world::{Happening, World};
 
 /// The most that passes from an event or a timer to its step. Events in between form a batch.
 pub const STEP_DELAY_MAX: Duration = us(200);
@@ -47,6 +47,8 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
     pub thaw_at: Option<Instant>,
+    /// The tasks of its driver that became due meanwhile.
+    pub after_thaw: Vec<Happening>,
     /// Set from the signal on. The node itself knows later, and not at all while it is frozen.
     pub is_asked_to_stop: bool,
     /// For each track.
@@ -71,6 +73,7 @@ impl Process {
             heard: Rc::new(Heard::new(nodes)),
             inbox: VecDeque::new(),
             thaw_at: None,
+            after_thaw: Vec::new(),
             is_asked_to_stop: false,
             writing: Default::default(),
             snapshots_idle_at: Instant(0),
@@ -240,7 +243,10 @@ impl World {
             {
                 self.answer_streaming_guest((node, host, id.activation), result)
             }
-            Effect::Frame(Port::Client(id), frame) => self.pass_to_client(id, frame),
+            Effect::Frame(Port::Client(id), frame) if self.is_stream(id) => {
+                self.pass_to_client(id, frame)
+            }
+            Effect::Frame(Port::Client(id), frame) => self.pass_to_edge(id, frame),
             Effect::Frame(Port::Server(id), frame) => self.pass_to_server(node, id, frame),
             Effect::ServeFiles(order) => self.serve_files(node, *order),
             Effect::FilesRepaired { id, whole } => self.report_repair(node, id, whole),

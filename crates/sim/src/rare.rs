@@ -30,6 +30,14 @@ rare! {
     BacklogOverflowed,
     /// A node had no room for a large body, or forgot it.
     BodyRefused,
+    /// A call that had left ahead of its body was sent again whole.
+    RequestDeclined,
+    ResponseAnnounced,
+    ResponseStreamed,
+    DomainCalled,
+    /// A call succeeded for the next owner of a deleted tenant's name.
+    NextOwnerCalled,
+    SwitchOrdered,
     OutcomeReplayed,
     RefusalRecorded,
     KeyReused,

@@ -78,6 +78,18 @@ pub struct Workload {
     pub scheduled_percent: u32,
     /// The chance that a revision has a route with files.
     pub site_percent: u32,
+    /// The chance that a revision streams.
+    pub streaming_percent: u32,
+    /// Calls whose responses are too large to travel whole.
+    pub large_percent: u32,
+    /// Large requests that leave ahead of their bodies, as all do but those of HTTP/1.0.
+    pub ahead_percent: u32,
+    /// A custom domain moves between the services.
+    pub has_domain: bool,
+    /// A tenant is suspended, resumed and deleted, and its name is given out again.
+    pub has_turnover: bool,
+    /// The operator switches to another program.
+    pub switches: bool,
     /// The limits of every revision.
     pub timeout: Duration,
     pub key_retention: Duration,
@@ -111,6 +123,12 @@ impl Workload {
         burst_percent: 0,
         scheduled_percent: 0,
         site_percent: 0,
+        streaming_percent: 0,
+        large_percent: 0,
+        ahead_percent: 80,
+        has_domain: false,
+        has_turnover: false,
+        switches: false,
         timeout: secs(30),
         key_retention: secs(3600),
     };
@@ -129,6 +147,12 @@ impl Workload {
             burst_percent: dice.pick(&[0, 2, 8]),
             scheduled_percent: dice.pick(&[0, 0, 30, 80]),
             site_percent: dice.pick(&[0, 0, 0, 70]),
+            streaming_percent: dice.pick(&[0, 0, 0, 50, 100]),
+            large_percent: dice.pick(&[0, 5, 30]),
+            ahead_percent: Workload::STEADY.ahead_percent,
+            has_domain: dice.percent(30),
+            has_turnover: dice.percent(15),
+            switches: dice.percent(15),
             timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
             key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
         }
@@ -177,6 +201,10 @@ impl Setup {
             (ms(700), SPAN_MAX),
             (ms(1500), SPAN_MAX),
         ]);
+        let workload = Workload::draw(dice);
+        // A deletion alone takes five seconds.
+        let durations = [secs(4), secs(6), secs(6), secs(9), secs(18)];
+        let duration = if workload.has_turnover { secs(18) } else { dice.pick(&durations) };
         Setup {
             bounds: (0..nodes).map(|_| if alike { shared } else { draw_bounds(dice) }).collect(),
             drifts: dice.percent(70),
@@ -186,14 +214,14 @@ impl Setup {
             code_time: dice.pick(&[ms(0), ms(0), ms(30), ms(400)]),
             read_back_time: Duration::ZERO,
             real_guests: false,
-            workload: Workload::draw(dice),
+            workload,
             noises: dice.weighted(&[(6, 0), (2, 1), (1, 2), (1, 5)]),
             evicted_percent: 10,
             churn: dice.percent(CHURN_PERCENT).then(|| Churn::draw(dice)),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
             fault_gap,
             fault_span_max,
-            duration: dice.pick(&[secs(4), secs(6), secs(6), secs(9), secs(18)]),
+            duration,
             key_margin: dice.percent(25).then_some(KEY_MARGIN),
         }
     }

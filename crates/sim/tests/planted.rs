@@ -10,6 +10,14 @@ const SEEDS_MAX: u64 = 1000;
 
 const NOT_CHECKERS: [&str; 4] = ["Panic", "NoProgress", "Leak", "Scenario"];
 
+/// The first bug of each pair brings the second with it, whose guard would hide it. It is caught only by a
+/// rule that the second alone does not break in that seed.
+const HIDDEN: [(Bug, Bug); 3] = [
+    (Bug::ActWithoutClaim, Bug::OutliveClaim),
+    (Bug::ConfirmWithoutLease, Bug::ClaimOnStaleRoute),
+    (Bug::RefuseWhatMayCount, Bug::ClaimOnStaleRoute),
+];
+
 /// The scenario that catches it soonest, with its number of nodes.
 fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let scenario = match bug {
@@ -112,13 +120,14 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
 fn catches(plan: Plan) -> impl Iterator<Item = (Plan, Failure)> {
     let catch = move |seed| {
         let plan = Plan { seed, ..plan };
-        let failures = run(&plan, None).unwrap().failures;
-        // This bug also turns off the guard before it, which has a finding of its own.
-        let is_anothers =
-            |rule: &str| plan.planted.has(Bug::ActWithoutClaim) && rule == "OutlivedClaim";
-        let counts =
-            |it: &Failure| !NOT_CHECKERS.contains(&it.rule.as_str()) && !is_anothers(&it.rule);
-        let found = failures.into_iter().find(counts)?;
+        let mut failures = run(&plan, None).unwrap().failures;
+        failures.retain(|it| !NOT_CHECKERS.contains(&it.rule.as_str()));
+        let hiding = HIDDEN.iter().find(|it| plan.planted.has(it.0) && !failures.is_empty());
+        if let Some(&(_, guard)) = hiding {
+            let alone = run(&Plan { planted: Planted::with(guard), ..plan }, None).unwrap();
+            failures.retain(|it| alone.failures.iter().all(|other| other.rule != it.rule));
+        }
+        let found = failures.into_iter().next()?;
         Some((plan, found))
     };
     let cores = thread::available_parallelism().unwrap().get() as u64;
@@ -191,6 +200,13 @@ mod planted_bugs_are_caught_by_chance {
     caught!(CachedNow, (Scenario::Random, Some(3)));
     caught!(NoReceiverFence, (Scenario::Random, Some(3)));
     caught!(ReplyBeforeFinish, (Scenario::Random, Some(3)));
+    caught!(EndIsSuccess, (Scenario::Random, Some(3)));
+    caught!(EndlessStreamFence, (Scenario::Random, Some(3)));
+    caught!(CutUploadEnds, (Scenario::Random, Some(3)));
+    caught!(EarlyDomainChange, (Scenario::Random, Some(3)));
+    caught!(TrustEdgesName, (Scenario::Random, Some(3)));
+    caught!(SuspensionKeepsRoutes, (Scenario::Random, Some(3)));
+    caught!(NoGenerationFloor, (Scenario::Random, Some(1)));
     caught!(Impatient, (Scenario::Random, Some(10)));
     caught!(ReleaseWithoutCode, (Scenario::Churn, Some(3)));
 }

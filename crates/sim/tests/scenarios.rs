@@ -77,6 +77,16 @@ fn seeds_that_once_failed_hold() {
     }
 }
 
+/// No check of the clock then hides the lack of another guard. Their pauses become freezes.
+#[test]
+fn scenarios_with_one_pause_hold_with_trust_clock_too() {
+    use Scenario::{Connections, QuietPairs, RevokedToken, Streams};
+    for scenario in [Connections, QuietPairs, RevokedToken, Streams] {
+        let report = run(&Plan { scenario, seed: 6, ..Plan::default() }, None).unwrap();
+        assert!(report.held() && !report.reached.contains_key("fault: HiddenPause"), "{report}");
+    }
+}
+
 #[test]
 fn one_snapshot_is_enough_however_much_is_written_meanwhile() {
     let summary = sweep_of(Plan { scenario: Scenario::OutrunSnapshot, ..Plan::default() }, 200, 0);

@@ -9,10 +9,11 @@ use torpor_core::telemetry::calls::Begun;
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallIds, LedgerStatus, Reply, Request, Scheme};
 use torpor_model::overload::Overload;
-use torpor_model::{CallKey, Code, Instant, MachineTime, Outcome, OutcomeKind, ServiceId, limits};
+use torpor_model::stream::Streams;
+use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limits};
 use torpor_state::map::NodeId;
 
-use crate::clock::longest;
+use crate::clock::{longest, shortest};
 use crate::files::is_for_a_file;
 use crate::guests;
 use crate::observer::node_index;
@@ -33,6 +34,10 @@ pub struct CallDraft {
     pub body: Bytes,
     /// Whose credentials it bears.
     pub user: Option<&'static str>,
+    /// A custom domain, which the entry's edge takes to lead to `service`.
+    pub host: Option<&'static str>,
+    /// With `Both`, it leaves ahead of its body.
+    pub streams: Streams,
 }
 
 impl CallDraft {
@@ -45,6 +50,8 @@ impl CallDraft {
             target: "/echo".into(),
             body: Bytes::new(),
             user: None,
+            host: None,
+            streams: Streams::Response,
         }
     }
 }
@@ -92,7 +99,7 @@ impl World {
         self.clients.calls.get_mut(&id).expect("it is open").begun =
             Some(Begun::of(&call, Origin::Client, arrived));
         if !is_awake || self.clients.doors.admits(entry, id, &call, arrived) {
-            self.tell(entry, Event::Call { id, call, arrived: MachineTime(arrived) });
+            self.pass_to_core(entry, id, call);
         } else {
             self.reach(Rare::RefusedAtDoor);
             let refusal = Reply::unrecorded(Overload::CoreQueue.into(), call.key.is_some());
@@ -111,22 +118,23 @@ impl World {
         draft: CallDraft,
         then: Then<Option<Answer>>,
     ) -> (RequestId, Call) {
-        let CallDraft { service, key, timeout, target, body, user } = draft;
+        let CallDraft { service, key, timeout, target, body, user, host, streams } = draft;
         let credentials = user.map(|user| (guests::USER_HEADER, user.to_string()));
         let id = RequestId(self.next_id());
         let (method, body) =
             if is_for_a_file(&target) { ("GET", Bytes::new()) } else { ("POST", body) };
+        let own_host = || format!("{}.{}.localhost", service.service, service.tenant).into();
         let request = Request {
             method: method.into(),
             scheme: Scheme::Http,
-            authority: format!("{}.{}.localhost", service.service, service.tenant).into(),
+            authority: host.map_or_else(own_host, Into::into),
             target: target.into(),
             headers: [(guests::CALL_HEADER, id.0.to_string())]
                 .into_iter()
                 .chain(credentials)
                 .collect(),
             body,
-            ..Request::default()
+            streams,
         };
         let asked = timeout.unwrap_or(limits::TIMEOUT_MAX.0);
         let deployed = self.clients.acknowledged.contains_key(&service);
@@ -173,15 +181,22 @@ impl World {
         Some(self.clients.calls.get(&RequestId(id))?.record.start)
     }
 
+    pub(super) fn time_left(&self, id: RequestId) -> Duration {
+        let OpenCall { record, asked, .. } = &self.clients.calls[&id];
+        (record.start + shortest(self.setup.workload.timeout.min(*asked))) - self.now
+    }
+
     pub fn hang_up(&mut self, entry: NodeId, id: RequestId) {
         if self.clients.calls.contains_key(&id) {
+            let in_core = self.clients.edge.close(id);
             self.end_call(id, Ending::HungUp);
             self.clients.hung_up.insert(id);
-            self.tell(entry, Event::HungUp { id });
+            in_core.into_iter().for_each(|id| self.tell(entry, Event::HungUp { id }));
         }
     }
 
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
+        let id = self.clients.edge.call_of(id);
         if let Some(open) = self.clients.calls.get(&id) {
             let now = self.clock(entry);
             self.clients.doors.observe(
@@ -190,8 +205,7 @@ impl World {
                 (&fenced, self.now - open.record.start),
                 now,
             );
-            let confirmed = fenced.is_confirmed.then_some(entry);
-            self.take_reply(id, fenced.release(MachineTime(now)), confirmed);
+            self.take_first_reply(entry, id, fenced);
         } else if !self.clients.hung_up.remove(&id) {
             self.fail("AnsweredTwice", format_args!("n{} answered call {}", entry.0, id.0));
         }
@@ -235,6 +249,8 @@ impl World {
         let OpenCall { mut record, asked, deployed, then, .. } =
             self.clients.calls.remove(&id).expect("it is open");
         self.clients.doors.end_call(NodeId(record.entry as u16 + 1), id, &record.service);
+        self.clients.edge.close(id);
+        self.forget_stream(id.0);
         // A key is looked up even while there is no service, and so no timeout of a service.
         if record.key.is_some() && (!deployed || self.clients.deleted.contains_key(&record.service))
         {
@@ -257,7 +273,11 @@ impl World {
             self.clients.keys.insert((record.service.clone(), key.clone()), true);
         }
         self.observer.effects.call_ended(&record);
-        self.history.push(record.into());
+        let key = record.key.map(|key| match self.clients.reused_keys.contains(&key) {
+            true => format!("{key}-again").parse().expect("it is a key"),
+            false => key,
+        });
+        self.history.push(history::Call { key, ..record }.into());
         self.after(super::REACTION, move |world| then(world, answer));
     }
 }

@@ -17,6 +17,7 @@ use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, Outbound, ServiceCall,
 };
 use torpor_model::limits::CALL_DEPTH_MAX;
+use torpor_model::stream::Streams;
 use torpor_model::{MachineTime, Name, Revision, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -162,6 +163,7 @@ impl World {
             key: self.dice.percent(self.setup.workload.keyed_percent).then(|| self.new_key()),
             timeout: Some(time_left + PIPE_TIME_MAX),
             target: format!("/{rest}"),
+            streams: Streams::Neither,
             ..CallDraft::plain(&id)
         };
         let (number, mut call) = self.open_call(node, draft, Box::new(|_, _| {}));

@@ -5,13 +5,19 @@
 mod calls;
 mod control;
 mod data;
+mod domains;
 mod doors;
+mod edge;
 mod errands;
 mod noise;
 mod quotas;
 mod reads;
+mod register;
 mod stores;
+mod streams;
+mod switch;
 mod tenants;
+mod turnover;
 mod workload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,7 +53,12 @@ pub struct Clients {
     pub deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
     pub keyed: Vec<CallDraft>,
+    pub edge: edge::Edge,
     doors: doors::Doors,
+    /// The keys that a name's next owner has sent too. The history tells its use of them apart.
+    reused_keys: BTreeSet<CallKey>,
+    domain: domains::Domain,
+    turnover: turnover::Turnover,
     tokens: Vec<tenants::Token>,
     data: data::Data,
     limited: quotas::Limited,

@@ -8,13 +8,14 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::api::Change;
 use torpor_model::files::Role;
 use torpor_model::secret::Sealed;
+use torpor_model::stream::{PIECE_BYTES_MAX, Streams, WHOLE_BYTES_MAX};
 use torpor_model::{Executed, Generation, Instant, OutcomeKind, Revision, ServiceId, Span, limits};
 use torpor_state::map::NodeId;
 
 use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
-use crate::files::SMALL_FILES;
+use crate::files::{SMALL_FILES, is_for_a_file};
 use crate::guests::{SECRET, USER_HEADER, VERSION_VARIABLE};
 use crate::rare::Rare;
 use crate::world::World;
@@ -43,6 +44,10 @@ impl World {
         if [Scenario::Random, Scenario::Backup].contains(&self.plan.scenario) {
             self.plan_data(end);
             self.plan_quotas(end);
+            self.plan_streams(end);
+            workload.has_domain.then(|| self.plan_domain(end));
+            workload.has_turnover.then(|| self.plan_turnover(end));
+            workload.switches.then(|| self.plan_switch(end));
         } else if [Scenario::Recover, Scenario::HiddenPause].contains(&self.plan.scenario) {
             self.recur(ms(60), end, World::call_for_data);
         }
@@ -93,7 +98,12 @@ impl World {
         }
         let key = keyed.then(|| self.new_key());
         let target = self.draft_target(&service);
-        let draft = CallDraft { service, key, timeout, target, body, user };
+        let streams = match is_large && !is_for_a_file(&target) {
+            true if self.dice.percent(workload.ahead_percent) => Streams::Both,
+            true => Streams::Announced,
+            false => Streams::Response,
+        };
+        let draft = CallDraft { service, key, timeout, target, body, user, host: None, streams };
         self.clients.keyed.extend(keyed.then(|| draft.clone()));
         draft
     }
@@ -110,6 +120,10 @@ impl World {
         }
         if self.dice.percent(self.clients.errands.granted_percent / 4) {
             return self.draft_errand(service);
+        }
+        if self.dice.percent(self.setup.workload.large_percent) {
+            let bytes = self.dice.number(WHOLE_BYTES_MAX as u64..=3 * PIECE_BYTES_MAX as u64);
+            return format!("/bytes/{bytes}");
         }
         if self.dice.percent(self.setup.workload.slow_percent) {
             return format!("/sleep/{}", self.dice.scale(ms(10), secs(4)).as_millis());
@@ -164,7 +178,7 @@ impl World {
         let mut revision = Revision::of(component);
         revision.limits.timeout = Span(workload.timeout);
         revision.limits.key_retention = Span(workload.key_retention);
-        revision.streaming = self.plan.scenario == Scenario::Streams;
+        revision.streaming = self.dice.percent(workload.streaming_percent);
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);
         let version = self.components.version(component);
@@ -304,12 +318,18 @@ impl World {
         );
     }
 
-    /// Calls a service the moment after an answer showed its state, above all where it is hardest.
-    pub fn probe(&mut self, service: &ServiceId) {
+    /// Where to look the moment after an acknowledgment. Frozen nodes come first.
+    pub(super) fn hardest_entries(&mut self) -> Vec<NodeId> {
         let mut entries = self.up_nodes();
         self.dice.shuffle(&mut entries);
         entries.sort_by_key(|node| self.machines[*node].is_awake());
-        for entry in entries.into_iter().take(PROBES_MAX) {
+        entries.truncate(PROBES_MAX);
+        entries
+    }
+
+    /// Calls a service the moment after an answer showed its state, above all where it is hardest.
+    pub fn probe(&mut self, service: &ServiceId) {
+        for entry in self.hardest_entries() {
             if self.dice.percent(60) {
                 self.call_and_retry(entry, CallDraft::plain(service), 0);
             }

@@ -1,10 +1,11 @@
 //! Whether a holder that starts a guest can have known that its call was given up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_core::config::LEASE;
 use torpor_model::Instant;
+use torpor_model::activation::ActivationId;
 use torpor_state::map::NodeId;
 
 use crate::clock::longest;
@@ -18,6 +19,8 @@ const REACTION: Duration = STEP_DELAY_MAX.saturating_mul(2);
 pub struct Abandoned {
     /// For each call: the entry that gave it up, and when its holder read that.
     calls: BTreeMap<u64, (NodeId, Instant)>,
+    /// What each node has told its cell hosts to stop.
+    pub(super) cancelled: BTreeSet<(NodeId, ActivationId)>,
     /// When each node, or one of its cell hosts, last thawed.
     pub thaws: BTreeMap<NodeId, Instant>,
 }
@@ -34,11 +37,54 @@ impl Abandoned {
 
 impl World {
     /// The word is still on its way, and the entry has not been silent for so long that none is needed.
-    pub(super) fn is_unwarned(&mut self, holder: NodeId, call: u64) -> bool {
-        let Abandoned { calls, thaws } = &self.observer.abandoned;
+    pub(super) fn is_unwarned(&mut self, holder: NodeId, call: u64, run: ActivationId) -> bool {
+        let Abandoned { calls, cancelled, thaws } = &self.observer.abandoned;
+        let thawed = thaws.get(&holder).copied().unwrap_or_default();
+        if cancelled.contains(&(holder, run)) && self.now <= thawed + REACTION {
+            return true;
+        }
         let Some(&(entry, read)) = calls.get(&call) else { return false };
-        let able_since = read.max(thaws.get(&holder).copied().unwrap_or_default());
+        let able_since = read.max(thawed);
         (self.now <= able_since + REACTION || !self.machines[holder].is_awake())
             && self.process(holder).heard.of(entry) + longest(LEASE) > self.now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_check::expect_failure;
+    use torpor_check::history::Record;
+    use torpor_model::Code;
+
+    use super::*;
+    use crate::clients::CallDraft;
+    use crate::dice::{Dice, ms, secs};
+    use crate::setup::Setup;
+
+    #[test]
+    fn a_holder_that_was_briefly_frozen_starts_no_call_that_was_given_up() {
+        let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        world.setup.evicted_percent = 0;
+        let service = world.name_services(1).remove(0);
+        world.deploy(&service, None).unwrap();
+        let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
+        let entry = world.nodes().find(|it| !replicas.contains(it)).unwrap();
+        world.run_for(secs(1));
+        world.call_until_success(entry, &service).unwrap();
+        let holder = world.observer.dispatches.last().unwrap().holder;
+        world.hosts(holder).for_each(|host| world.freeze_host(holder, host, ms(200)));
+        let since = world.now;
+        let answer = world.wait_on(ms(100), |world, then| {
+            world.call(entry, CallDraft::plain(&service), then);
+            world.run_for(ms(5));
+            world.freeze(holder, ms(195), true);
+            world.break_link(entry, holder);
+        });
+        assert_eq!(answer.unwrap().unwrap().code, Some(Code::LeaseLost));
+        world.run_for(secs(1));
+        let is_late = |it: &Record| matches!(it, Record::Run(run) if run.start > since);
+        expect_failure("a short freeze", || assert!(!world.history.iter().any(is_late)));
     }
 }

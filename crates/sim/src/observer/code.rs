@@ -50,9 +50,11 @@ impl World {
         let uploads =
             self.observer.uploaded_at.range((component, Hash(0))..=(component, Hash(u64::MAX)));
         let in_shard = uploads.filter(|((_, hash), _)| self.map.shard_of(*hash) == shard);
+        let is_erased = in_shard.clone().all(|((_, hash), _)| self.observer.erased.contains(hash));
         let latest = in_shard.map(|(_, at)| *at).max().expect("it was uploaded to that shard");
         let mut periods = self.setup.bounds.iter().map(|it| it.collection.retention.unused);
-        self.no_quorum_had_room(shard, latest + KEPT_ON_FULL_DISKS)
+        is_erased
+            || self.no_quorum_had_room(shard, latest + KEPT_ON_FULL_DISKS)
             || periods.any(|unused| self.now - latest >= unused)
     }
 

@@ -139,7 +139,7 @@ impl World {
             self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
         }
         if let Record::Run(run) = &mut run {
-            run.unwarned = self.is_unwarned(holder, run.call);
+            run.unwarned = self.is_unwarned(holder, run.call, activation.lease.id);
         }
         self.observe_run(holder, activation.response_bytes_max, nonce, run)
     }
@@ -179,6 +179,7 @@ impl World {
 
     pub fn observe_event(&mut self, node: NodeId, event: &Event) {
         match event {
+            Event::Responded(_, Responded { is_head: true, .. }) => {}
             Event::Finished(_, Finished { ending: Ending::Answered(response), .. })
             | Event::Responded(_, Responded { response, .. })
                 if response.headers.get(STREAM_HEADER).is_none() =>

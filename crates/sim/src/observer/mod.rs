@@ -91,6 +91,8 @@ pub struct Observer {
     /// When the last of those began, for each service. Another's upload of the same bytes keeps nothing
     /// in this one's shard.
     uploaded_at: BTreeMap<(Digest, Hash), Instant>,
+    /// The services whose tenants somebody has asked to delete.
+    pub erased: BTreeSet<Hash>,
     /// Each time that something else has filled a disk.
     pub fills: Vec<(NodeId, Range<Instant>)>,
     /// Every value that was sealed for a service, and `None` if a client has asked to remove its secret.
@@ -223,10 +225,11 @@ impl World {
                 work.writes += 1;
                 self.observe_write(node, write);
             }
-            Effect::Reply { id, reply } => {
+            Effect::Reply { id, reply } if reply.stream_fence().is_none() => {
                 _ = self.observer.reply_bytes.insert(id.0, reply.body_bytes())
             }
             Effect::Run { activation, .. } => self.observe_order(node, activation),
+            Effect::Cancel { id, .. } => _ = self.observer.abandoned.cancelled.insert((node, *id)),
             Effect::Map(map) => {
                 self.observer.recovery_epochs.in_force.insert(node, map.recovery_epoch());
                 self.observe_epoch(node, map);
@@ -272,8 +275,8 @@ impl World {
             Message::Call(CallMessage::Dispatch { id, call, .. })
                 if call.request.schedule().is_none() =>
             {
-                self.observe_forwarding(*id);
                 let (call, sent) = (guests::call_of(&call.request), self.now);
+                self.observe_forwarding(RequestId(call));
                 if call != id.0 {
                     self.observer.nested.insert((from, *id), call);
                 }

@@ -89,6 +89,11 @@ impl World {
         Some(self.observer.streams.get(&call)?.holder)
     }
 
+    /// Nobody reads it any more.
+    pub fn forget_stream(&mut self, call: u64) {
+        self.observer.streams.remove(&call);
+    }
+
     /// For when no stream is open.
     pub fn forget_streams(&mut self) {
         self.observer.streams.clear();

@@ -1,7 +1,9 @@
 //! Many services, most of them dormant.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_check::history::Call;
 use torpor_core::control::ControlRequest;
 use torpor_model::{Code, ServiceId};
 
@@ -23,6 +25,9 @@ const SETTLING: Duration = secs(2);
 /// Nodes that had work for each other beat quickly for 30 s more, however many services there are.
 const QUIETING: Duration = secs(27);
 const IDLE_SPAN: Duration = secs(3);
+
+/// The longest that the promises let a call wait for its turn to be forwarded.
+const TURN_WAIT_MAX: Duration = ms(120);
 
 fn add_services(world: &mut World, count: usize) -> Script {
     let services = world.name_services(count);
@@ -121,7 +126,15 @@ fn outrun_reads(world: &mut World) -> Script {
     let (refused, answered): (Vec<_>, Vec<_>) = sent_in(world, &sent)
         .into_iter()
         .partition(|call| call.answer().is_none_or(|it| it.code != Some(Code::ServiceNotFound)));
-    measure_ms(world, "p99 refusal while reads are behind", took(99, refused.iter()), ms(10))?;
+    // A few calls first wait for their turn to be forwarded, while their entry tries the way.
+    let forwarded: BTreeMap<_, _> =
+        world.observer.dispatches.iter().map(|it| (it.call, it.sent)).collect();
+    let after_turn = |call: &Call| Some(call.end - *forwarded.get(&call.id)?);
+    let slowest = refused.iter().filter_map(after_turn).max().unwrap_or_default();
+    measure_ms(world, "of the slowest refusal after its turn", slowest, ms(10))?;
+    let slowest = refused.iter().map(|call| call.end - call.start).max().unwrap_or_default();
+    measure_ms(world, "of the slowest refusal while reads are behind", slowest, TURN_WAIT_MAX)?;
+    measure_ms(world, "p95 refusal while reads are behind", took(95, refused.iter()), ms(10))?;
     measure_ms(world, "p99 answer while reads are behind", took(99, answered.iter()), ms(250))?;
     let capacity = per_second * span.as_millis() as u64 / 1000;
     let wasted = 100u64.saturating_sub(answered.len() as u64 * 100 / capacity);

@@ -10,7 +10,9 @@ use super::far_faults::{WRITER, spread};
 use super::{forbid, measure_ms, prepare, succeeded};
 use crate::churn;
 use crate::clients::{CallDraft, Stream};
+use crate::clock::longest;
 use crate::dice::{ms, secs};
+use crate::hosts::WAKE_MAX;
 use crate::restart::Restart;
 use crate::world::{Script, World, failure};
 
@@ -63,7 +65,9 @@ pub fn drain_and_remove(world: &mut World) -> Script {
     let node = world.dice.pick(world.map.clone().replicas(world.shard_of(cold)));
     let other = world.nodes().find(|it| *it != node).expect("there are several");
     let stream = world.stream(std::slice::from_ref(steady), "/sleep/1500", 4);
-    world.start_stream(Stream { entries: vec![node], ..stream }, secs(40));
+    // Only a call that meets the slowest wake needs nearly all of this.
+    let timeout = longest(ms(1500) + WAKE_MAX) + ms(20);
+    world.start_stream(Stream { entries: vec![node], timeout, ..stream }, secs(40));
 
     let until = call_long(world, node, cold, "/sleep/9000/data");
     world.ask(Some(other), &churn::drain(node))?.map_err(|it| failure("Scenario", it))?;

@@ -176,7 +176,8 @@ pub fn slow_snapshot(world: &mut World) -> Script {
 pub fn late_peers(world: &mut World) -> Script {
     let workload = &mut world.setup.workload;
     (workload.services, workload.call_gap, workload.keyed_percent) = (40, us(400), 0);
-    workload.timeout = ms(600);
+    // That leaves no time for the two round trips of a request that is declined.
+    (workload.timeout, workload.ahead_percent) = (ms(600), 0);
     let services = prepare(world)?;
     let delay_calls = |world: &mut World| {
         let lag = Lag { by: ms(150), until: world.now + secs(2) };

@@ -32,6 +32,7 @@ pub(super) const BACKLOG: Writing = Writing { pause: ms(1), ..EVENTS };
 pub fn setup(mut setup: Setup) -> Setup {
     setup.bounds.iter_mut().for_each(|bounds| bounds.stream_time = STREAM_TIME);
     setup.workload.timeout = TIMEOUT;
+    setup.workload.streaming_percent = 100;
     setup
 }
 

@@ -10,7 +10,6 @@ use torpor_model::{Instant, MachineTime, Outcome, Problem, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::{Behaviour, StreamEnding, content, request};
-use crate::dice::ms;
 use crate::process::Input;
 use crate::trace::trace;
 use crate::world::World;
@@ -35,7 +34,7 @@ pub(super) struct Client {
 }
 
 /// Gives `reader` a call's first reply, which fails unless that is a head.
-pub(super) fn begin(reader: &mut Reader, reply: Reply, fence: Instant) -> Result<(), Problem> {
+pub fn begin(reader: &mut Reader, reply: Reply, fence: Instant) -> Result<(), Problem> {
     let head = match reply.outcome {
         Outcome::Success(head) => head,
         Outcome::Problem(problem) => return Err(problem),
@@ -147,7 +146,7 @@ impl World {
     ) {
         self.after_in(node, pause, move |world| match world.machines[node].is_awake() {
             true => then(world),
-            false => world.when_awake_after(node, ms(20), then),
+            false => world.process(node).after_thaw.push(Box::new(then)),
         });
     }
 

@@ -54,7 +54,7 @@ impl Guest {
     }
 }
 
-fn trapped(problem: Problem) -> Ending {
+pub(super) fn trapped(problem: Problem) -> Ending {
     Ending::Failed(Code::GuestTrapped.because(problem))
 }
 
@@ -67,6 +67,11 @@ impl World {
         }
         if self.clock(node) >= activation.lease.start_by.0 {
             return self.end_streaming_guest(cell, Ending::TooLate);
+        }
+        if !activation.streaming || matches!(self.streaming.scripts[&call], Behaviour::Downloads(_))
+        {
+            let ending = Ending::Failed(Code::GuestTrapped.because("it has no such stream"));
+            return self.end_streaming_guest(cell, ending);
         }
         self.observe_stream_start(call, node, &activation.service);
         let mut upload = None;
@@ -139,6 +144,10 @@ impl World {
     }
 
     pub fn pass_to_guest(&mut self, node: NodeId, host: HostId, end: GuestEnd, frame: Frame) {
+        if end.host_call.is_none() && self.host(node, host).takes_orders() {
+            let (cell, frame) = ((node, host, end.activation), frame.clone());
+            self.on_host(node, host, PIPE_DELAY, move |world| world.pass_to_delivery(cell, frame));
+        }
         self.order((node, host, end.activation), move |guest| {
             if let (Some(1), Frame::Reset(problem)) = (end.host_call, &frame) {
                 guest.ending = Some(trapped(problem.clone()));
@@ -283,7 +292,7 @@ impl World {
         }
     }
 
-    fn send_frames(
+    pub(super) fn send_frames(
         &mut self,
         (node, host, activation): Cell,
         host_call: Option<u32>,

@@ -1,6 +1,7 @@
 //! Clients, guests and servers that stream. They use the real reader and writer, and the observer judges each piece.
 
 mod clients;
+mod delivery;
 mod guests;
 mod servers;
 
@@ -15,7 +16,7 @@ use torpor_model::stream::Streams;
 use torpor_model::{Code, Name};
 use torpor_state::Incarnation;
 
-pub use self::clients::StreamDraft;
+pub use self::clients::{StreamDraft, begin};
 use crate::guests::CALL_HEADER;
 
 /// Marks the responses of these guests.
@@ -28,9 +29,18 @@ pub struct Streaming {
     clients: BTreeMap<u64, clients::Client>,
     pub endings: BTreeMap<u64, StreamEnding>,
     guests: BTreeMap<(Incarnation, ActivationId), guests::Guest>,
+    deliveries: BTreeMap<(Incarnation, ActivationId), delivery::Delivery>,
+    /// The body of each ordinary call that has left ahead of it.
+    pub requests: BTreeMap<u64, Bytes>,
     /// The number of each guest's upload. Its node may still send it when the guest has ended.
     uploads: BTreeMap<(Incarnation, ActivationId), u64>,
     servers: BTreeMap<(Incarnation, HostCallId), servers::Server>,
+}
+
+impl Streaming {
+    pub fn is_idle(&self) -> bool {
+        self.clients.is_empty()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -67,7 +77,10 @@ pub enum StreamEnding {
 
 /// The bytes of any body from this offset on.
 pub fn content(offset: u64, bytes: u64) -> Bytes {
-    (offset..offset + bytes).map(|at| (at % 251) as u8).collect()
+    const PERIOD: u8 = 251;
+    let (start, bytes) = ((offset % u64::from(PERIOD)) as usize, bytes as usize);
+    let periods = Vec::from_iter(0..PERIOD).repeat((start + bytes).div_ceil(PERIOD.into()));
+    Bytes::from(periods).slice(start..start + bytes)
 }
 
 fn request(call: u64, streams: Streams) -> Request {
