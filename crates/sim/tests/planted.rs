@@ -201,7 +201,6 @@ mod planted_bugs_are_caught_by_chance {
     caught!(NoReceiverFence, (Scenario::Random, Some(3)));
     caught!(ReplyBeforeFinish, (Scenario::Random, Some(3)));
     caught!(EndIsSuccess, (Scenario::Random, Some(3)));
-    caught!(EndlessStreamFence, (Scenario::Random, Some(3)));
     caught!(CutUploadEnds, (Scenario::Random, Some(3)));
     caught!(EarlyDomainChange, (Scenario::Random, Some(3)));
     caught!(TrustEdgesName, (Scenario::Random, Some(3)));

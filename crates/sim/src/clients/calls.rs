@@ -218,6 +218,9 @@ impl World {
         if let Some(begun) = open.begun.clone() {
             self.record_call(entry, service.clone(), begun.answered(&reply, self.clock(entry)));
         }
+        if answer.code == Some(Code::LeaseLost) {
+            self.observer.abandoned.give_up(id.0, entry);
+        }
         if let Some(guest) = &answer.guest {
             self.observe_result(&service, key.as_ref(), guest.nonce, entry, confirmed.is_some());
         }

@@ -26,8 +26,8 @@ pub struct Abandoned {
 }
 
 impl Abandoned {
-    pub(super) fn sent(&mut self, call: u64, entry: NodeId) {
-        self.calls.insert(call, (entry, Instant::NEVER));
+    pub fn give_up(&mut self, call: u64, entry: NodeId) {
+        self.calls.entry(call).or_insert((entry, Instant::NEVER));
     }
 
     pub(super) fn read(&mut self, call: u64, now: Instant) {
@@ -43,7 +43,9 @@ impl World {
         if cancelled.contains(&(holder, run)) && self.now <= thawed + REACTION {
             return true;
         }
-        let Some(&(entry, read)) = calls.get(&call) else { return false };
+        let Some(&(entry, read)) = calls.get(&call).filter(|it| it.0 != holder) else {
+            return false;
+        };
         let able_since = read.max(thawed);
         (self.now <= able_since + REACTION || !self.machines[holder].is_awake())
             && self.process(holder).heard.of(entry) + longest(LEASE) > self.now

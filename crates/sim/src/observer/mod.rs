@@ -302,7 +302,7 @@ impl World {
                 self.reach(Rare::BodyRefused)
             }
             Message::Call(CallMessage::Abandon { id, .. }) => {
-                self.observer.abandoned.sent(self.observer.call_of(from, *id), from);
+                self.observer.abandoned.give_up(self.observer.call_of(from, *id), from);
             }
             Message::Membership(MembershipMessage::PeerStatus(peer_status)) => {
                 self.observe_offer(from, peer_status);

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use torpor_check::history::Record;
+use torpor_check::history::{Answer, Record};
 use torpor_core::config::LEASE;
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_model::ServiceId;
+use torpor_model::{OutcomeKind, ServiceId};
 
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
 use crate::faults::Fault;
 use crate::machine::Lag;
 use crate::network::Barrier;
-use crate::scenarios::{forbid, measure, prepare, succeeded};
-use crate::world::{Script, World};
+use crate::scenarios::{calls, forbid, measure, prepare, succeeded};
+use crate::world::{Script, World, failure};
 
 const PAUSE: Duration = secs(6);
 
@@ -87,5 +87,14 @@ fn stale_route(world: &mut World, service: &ServiceId) -> Script {
         world.call(holder, draft, Box::new(|_, _| {}));
     }
     world.run_for(LEASE * 3);
+    let current = world.clients.acknowledged[service];
+    let has_counted = |it: &Answer| {
+        [OutcomeKind::Success, OutcomeKind::Failure].contains(&it.outcome)
+            && it.generation.is_some_and(|ran| ran < current)
+    };
+    let stale = calls(world).find(|it| it.start >= thaw_at && it.answer().is_some_and(has_counted));
+    if let Some(call) = stale {
+        return Err(failure("StaleRunCounted", format_args!("{call:?}")));
+    }
     world.wait_until_ready()
 }
