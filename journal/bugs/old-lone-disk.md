@@ -30,6 +30,8 @@ it gave 389 old answers and lost 387 confirmed writes, although its disk listed 
 it may have missed the growth itself. `trust-disks` and `recover` end the wait. The finding is stored as a group's trust is, or else each restart of the process would wait too.
 The simulator's random faults take no copy that may know nobody.
 
+That made a lone node of 0.4.0 wait at its upgrade, with no reboot, as a tester showed. A store without the mark now gets it at its first start, if it is witnessed.
+
 **Its cost.** A lone node that reboots while an invited or drained member is down waits for that member, or for the operator.
 
 **What remains.** A disk that knows no other member sees just what a cluster that never grew sees after a reboot, and that must serve. No design can tell them apart.

@@ -87,6 +87,7 @@ pub struct Part {
 }
 
 /// The side of whoever makes a backup. Any request may be repeated, at any node.
+#[derive(Clone)]
 pub struct Walk {
     /// None once all is read.
     cursor: Option<Cursor>,

@@ -1,9 +1,9 @@
 //! Making a backup, as a client of any node. It holds one page of rows and one load of code at a time.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
+use std::{fmt, io};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use crate::setup::token;
 const ROWS_PATH: &str = "/v1/cluster/backup/rows";
 const CODE_PATH: &str = "/v1/cluster/backup/code";
 const BATCH_COMPONENTS: usize = 1024;
-/// For one shard. Each is caused by an election or a handover.
+/// For one shard. Each is caused by an election, a handover or a collection.
 const RESTARTS_MAX: u32 = 20;
 const RECOVERED: &str = "the cluster is being recovered";
 
@@ -60,6 +60,15 @@ pub struct Made {
     pub synced: anyhow::Result<()>,
     /// Of deleting others and freeing their room, which the next run tries again.
     pub pruned: anyhow::Result<()>,
+}
+
+#[derive(Debug)]
+struct Unsent(Digest);
+
+impl fmt::Display for Unsent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("cannot copy the code that a shard names")
+    }
 }
 
 /// A walk over a cluster that is not recovered meanwhile.
@@ -130,23 +139,41 @@ async fn add(
         step = next_step(&mut reading, &post).await?;
     }
     tokio::time::sleep(PAUSE).await;
+    let mut denied = BTreeSet::new();
     while reading.walk.cursor().is_some_and(|cursor| cursor.pass == Pass::Rows) {
         let path = manifest.rows_path(&draft.dir, manifest.shards.len());
+        let before = (reading.walk.clone(), tally.components);
         let shard = copy_rows(&path, &mut reading, &post).await?;
-        (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
-        let mut lacking = Vec::new();
-        for row in rows::read(path, &shard) {
-            let Some((hash, component)) = row?.code() else { continue };
-            tally.components += 1;
-            lacking
-                .extend((!is_sound(component, &packs, &mut shared)).then_some((hash, component)));
-            if lacking.len() == BATCH_COMPONENTS {
-                tally.code_bytes_copied +=
-                    copy_code(&mut lacking, &packs, &mut shared, &post).await?;
-                progress(tally);
+        let copied = async {
+            let mut lacking = Vec::new();
+            for row in rows::read(path, &shard) {
+                let Some((hash, component)) = row?.code() else { continue };
+                tally.components += 1;
+                lacking.extend(
+                    (!is_sound(component, &packs, &mut shared)).then_some((hash, component)),
+                );
+                if lacking.len() == BATCH_COMPONENTS {
+                    tally.code_bytes_copied +=
+                        copy_code(&mut lacking, &packs, &mut shared, &post).await?;
+                    progress(tally);
+                }
             }
+            copy_code(&mut lacking, &packs, &mut shared, &post).await
+        };
+        match copied.await {
+            Ok(bytes) => tally.code_bytes_copied += bytes,
+            // It may have been collected since. Only if later rows still name it is it lost.
+            Err(error)
+                if error.downcast_ref().is_some_and(|Unsent(name)| denied.insert(*name))
+                    && denied.len() <= RESTARTS_MAX as usize =>
+            {
+                (reading.walk, tally.components) = before;
+                continue;
+            }
+            Err(error) => return Err(error),
         }
-        tally.code_bytes_copied += copy_code(&mut lacking, &packs, &mut shared, &post).await?;
+        denied.clear();
+        (tally.shards, tally.rows) = (tally.shards + 1, tally.rows + shard.rows);
         manifest.shards.push(shard);
         progress(tally);
     }
@@ -254,7 +281,8 @@ async fn copy_code(
 }
 
 async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<Vec<Record>> {
-    let (mut bytes, mut records) = (post(CODE_PATH, REQUESTS.encode(&ask)).await?, Vec::new());
+    let mut bytes = post(CODE_PATH, REQUESTS.encode(&ask)).await.context(Unsent(ask.names[0]))?;
+    let mut records = Vec::new();
     while !bytes.is_empty() {
         records.push(Record::take(&mut bytes)?);
     }

@@ -6,6 +6,7 @@
 //! own. A write waits while the disk is full. Any other error ends the process, because nobody knows
 //! any more what the disk holds.
 
+mod canvass;
 mod jobs;
 mod room;
 mod upkeep;
@@ -24,7 +25,7 @@ use torpor_model::{Digest, Instant, Name};
 use torpor_state::disk::{Read, ReadId, Track, Write};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{DiskError, Query};
-use torpor_store::{OpenError, Opened, Options, RealDisk, Store};
+use torpor_store::{Condition, OpenError, Opened, Options, RealDisk, Store};
 
 use self::jobs::Jobs;
 pub(crate) use self::room::disk_bytes;
@@ -66,9 +67,14 @@ pub(crate) fn open_store(
     disk.code_needs_check = !files.is_complete();
     let disk = Arc::new(disk);
     let is_full = |error: &_| matches!(error, OpenError::Disk(DiskError::Full));
-    let opened = room::when_there_is_room(|| Store::open(disk.clone(), &options), is_full)
+    let mut opened = room::when_there_is_room(|| Store::open(disk.clone(), &options), is_full)
         .with_context(cannot_open)?;
     files.checked();
+    let is_witnessed = matches!(opened.condition, Condition::Intact);
+    if let Some(write) = canvass::mark(&mut opened.recovered, node, is_witnessed) {
+        room::when_there_is_room(|| opened.store.write(&write), |it| matches!(it, DiskError::Full))
+            .with_context(cannot_open)?;
+    }
     Ok(opened)
 }
 

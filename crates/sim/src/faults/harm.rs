@@ -49,10 +49,13 @@ impl World {
     }
 
     /// Whether a copy of its disk would make a cluster of one, whatever the map is when that comes back.
+    /// A member that is joining may not be on that disk yet, and may miss the handover to later ones.
     fn may_know_nobody(&self, node: NodeId) -> bool {
         let mut others = self.map.seats.iter().filter(|(other, _)| **other != node);
         self.map.all().any(|shard| shard.replicas == [node])
-            && others.all(|(_, seat)| seat.membership != Membership::Active)
+            && others.all(|(_, seat)| {
+                matches!(seat.membership, Membership::Joining | Membership::Leaving)
+            })
     }
 
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, span: Duration) -> bool {

@@ -357,3 +357,28 @@ fn a_run_that_finds_its_disk_full_frees_the_code_of_backups_that_were_deleted() 
     run(command.args([env!("CARGO_BIN_EXE_torpor"), "16"]).current_dir(cluster.path(""))).ok();
     assert_eq!(sound(&cluster), [3]);
 }
+
+#[test]
+fn code_that_cannot_be_copied_fails_a_backup_only_if_later_rows_still_name_it() {
+    let cluster = Cluster::start(1);
+    deploy_with_data(&cluster);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    for is_pruned in [false, true] {
+        let ask = |path: &str, body: Vec<u8>| {
+            if path.ends_with("/rows") {
+                return Ok(cluster.control(0, path).post(body).send().body);
+            }
+            if is_pruned {
+                erase(&cluster);
+            }
+            anyhow::bail!("no replica has it")
+        };
+        let post = async |path, body| {
+            std::thread::scope(|it| it.spawn(|| ask(path, body)).join().unwrap())
+        };
+        let dir = cluster.path("saved");
+        let made = runtime.block_on(torpor_server::backup::back_up(&dir, None, 0, post, |_| {}));
+        assert_eq!(made.is_ok(), is_pruned, "{:?}", made.err());
+    }
+    assert_eq!(sound(&cluster), [1]);
+}
