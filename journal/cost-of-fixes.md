@@ -28,3 +28,4 @@ In availability:
 - A connection that comes in the first milliseconds of a new HAProxy process waits 250 ms, and goes to any ready node.
 - Streams get small windows sooner: on a node of 1 GiB, about 13 of a tenant's downloads have 1 MiB under way, where 48 had.
 - Calls whose requests stream share seven eighths of the cells, where they had all.
+- A tenant is counted once more as it becomes full. A domain's proof takes 4 s if the first DNS server is dead.

@@ -16,3 +16,5 @@ overflowed, and about one write in 1,500 was dropped until it timed out. So a wr
 **Tests.** `writes_that_come_together_stop_at_what_the_quota_leaves` and `a_write_that_may_add_nothing_is_neither_held_for_long_nor_dropped`. `writes_that_waited_long_still_stop_at_what_the_quota_leaves` is an expected failure.
 
 **Review.** A developer who had not written the fix found its test stricter than the one that it replaced: the same case allows one write in the log, where four were allowed. Neither applies the writes, so neither shows what is stored in the end.
+
+**Considered later, and not built.** Logging a write whose wait has ended with no room to grow. It would refuse a small new key beside large writes that only replace values. The leader would have to put such a write back in line.

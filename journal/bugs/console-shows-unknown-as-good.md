@@ -13,3 +13,5 @@
 | A deleted service's domains looked valid | They were read every 30 s | They follow each generation, and the rollback's dialog warns |
 | Another tenant's token got the last one's address | | Signing in leaves another tenant's address |
 | The token for metrics was "no whole token", and a missing scope offered "Try again" | | Both name their cause |
+
+**A tester of the fix** found that a crawler's 404s pushed a failing service out of the ranking, and that a search cut matches off. Failures now rank first.

@@ -13,3 +13,5 @@
 **Cost.** A small canary of a service whose clients often hang up gets exit 5, as the stable side's hang-ups count against it.
 
 **Test.** `a_canary_gets_no_verdict_while_calls_that_were_given_up_may_be_its_own`.
+
+**A tester of the fix** had a canary hang after the head of a stream. Those hang-ups now count too. Endless streams always end so, and their services need `--allow-hang-ups`.

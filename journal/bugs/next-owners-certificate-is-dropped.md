@@ -11,3 +11,6 @@
 **Left.** An erasure in format 5 drops the receipts of the operator's changes of generations, as 0.4.0 must apply it alike. A late repeat of one acts on the next owner. The second test expects that failure.
 
 **Test.** `a_deletion_ends_the_receipts_of_a_certificate_whose_domain_was_removed_before` and `a_deletion_before_the_format_is_confirmed_ends_the_tenants_receipts`.
+
+**A tester of the fix** found that the next owner's own repeats got that answer too, and that a test had stopped covering them. In format 5 the leader now follows each such receipt with a command that does nothing, whose own receipt names the ownership (`state/countersign.rs`). Only receipts that 0.4.0 made, or whose countersign a crash or a split has lost, stay in doubt. `a_later_owners_repeats_are_replayed_before_the_format_is_confirmed` shows it.
+Another found that a late repeat of the last owner's deploy paid from the next one's quota, as only its entry looked for the trace: `a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody`.

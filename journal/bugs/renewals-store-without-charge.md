@@ -9,3 +9,5 @@
 **Fix.** Both are refused once the name has 2,000 receipts, as prunes are. Requests that change something are not, so a former owner cannot lock the next one out. Receipts of key-value writes stay uncounted, as they last 5 minutes.
 
 **Test.** `a_name_keeps_only_so_many_receipts_that_cost_nothing_and_can_still_change_hands`.
+
+**A tester of the fix** had a former owner use the 2,000 up for the next one. They are now counted for each tenant.

@@ -9,3 +9,5 @@
 **Fix.** The leader that reads the token does, by a quorum of its shard's clocks.
 
 **Test.** `no_single_clock_revives_a_token_or_ends_it`.
+
+**A tester of the fix** killed one of three nodes, and one fast clock then ended tokens. Where the clocks that are heard disagree, the silent node's last reading now decides, and otherwise the answer is 503.

@@ -13,3 +13,5 @@
 **Cost.** Each waiting order is dated again once a minute.
 
 **Test.** `orders_that_never_began_hold_no_later_one_back`.
+
+**A tester of the fix** found that waiting orders then went by their names, so failing ones starved a good one. Each now comes due a millisecond after the last, and renewals are not preferred: `orders_keep_their_places_in_line_whatever_their_names`.

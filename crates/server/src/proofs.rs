@@ -3,6 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use hickory_resolver::Resolver;
 use hickory_resolver::config::{NameServerConfig, ResolverConfig};
 use hickory_resolver::net::NetError;
@@ -64,16 +66,19 @@ fn servers_in(resolv_conf: &[u8]) -> Vec<SocketAddr> {
     listed.into_iter().map(|it| (it, DNS_PORT).into()).collect()
 }
 
-/// The first server that gives an answer decides. Returns why there is no proof.
+/// All are asked at once, and the first in the list that gives an answer decides. Returns why there is no proof.
 async fn look_up(servers: &[SocketAddr], proof: &Proof) -> Result<(), &'static str> {
-    let (mut cause, wait) =
-        ("The DNS lookup got no answer", LOOKUP_TIME_MAX / servers.len() as u32);
+    let mut cause = "The DNS lookup got no answer";
+    let mut answers = FuturesOrdered::new();
     for server in servers {
-        match tokio::time::timeout(wait, finds(*server, proof)).await {
+        answers.push_back(tokio::time::timeout(LOOKUP_TIME_MAX, finds(*server, proof)));
+    }
+    while let Some(answer) = answers.next().await {
+        match answer {
             Ok(Ok(true)) => return Ok(()),
             Ok(Ok(false)) => return Err("DNS does not have it yet"),
             Ok(Err(error)) => {
-                tracing::debug!(%error, %server, name = proof.name, "a DNS lookup failed");
+                tracing::debug!(%error, name = proof.name, "a DNS lookup failed");
                 cause = "The DNS lookup failed";
             }
             Err(_) => {}
@@ -116,7 +121,7 @@ mod tests {
                 let mut answer = [&query[..2], &head, &query[12..end]].concat();
                 if code == HAS_IT {
                     answer.extend([0xc0, 12, 0, 16, 0, 1, 0, 0, 0, 0, 0, 2, 1, b'v']);
-                    tokio::time::sleep(Duration::from_millis(30)).await;
+                    tokio::time::sleep(Duration::from_millis(1400)).await;
                 }
                 socket.send_to(&answer, from).await.unwrap();
             }
@@ -133,7 +138,11 @@ mod tests {
             (REFUSES, HAS_IT, true),
             (NO_SUCH_NAME, HAS_IT, false),
         ] {
-            let found = look_up(&[server(first).await, server(second).await], &proof).await;
+            let found = look_up(
+                &[server(first).await, server(second).await, server(REFUSES).await],
+                &proof,
+            )
+            .await;
             assert_eq!(found.is_ok(), is_proved, "{first}, {second}: {found:?}");
         }
     }

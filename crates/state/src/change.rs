@@ -175,7 +175,7 @@ impl ChangeCommand {
         rows: &impl Rows,
         rules: Rules,
     ) -> Result<ShardResponse, DiskError> {
-        if rows.get(&self.receipt_key().0)?.is_some() {
+        if self.replay(rows)?.is_some() {
             return Ok(ShardResponse::Growth { growth: Holdings::default(), is_deploy: false });
         }
         let next = match Stop::settle(self.next_generation(rows, rules, Planted::default()))? {
@@ -202,7 +202,7 @@ impl ChangeCommand {
         rows: &impl Rows,
         quotas: &Quotas,
     ) -> Result<ShardResponse, DiskError> {
-        let is_new = rows.get(&self.receipt_key().0)?.is_none();
+        let is_new = self.replay(rows)?.is_none();
         let next = Stop::settle(self.next_generation(rows, Rules::Current, Planted::default()))?;
         let current = catalog::current(rows, &self.service)?;
         let has_canary = current.iter().flat_map(|it| &it.release).any(|it| it.canary.is_some());

@@ -11,6 +11,7 @@ mod catalog;
 pub mod certificates;
 mod change;
 mod code;
+mod countersign;
 pub mod disk;
 mod domains;
 mod entry;
@@ -385,6 +386,8 @@ pub struct Applied {
     /// Of what tenants store here. Their accounts have yet to hear of it, unless it `is_accounted`.
     pub growth: Steps,
     pub is_accounted: bool,
+    /// The leader logs it next.
+    pub countersign: Option<Box<Command>>,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
 }
@@ -411,6 +414,7 @@ pub fn apply(
         Some(terms) if !terms.premise.holds(&command, rows)? => Held::Refused(Premise::outdated()),
         _ => limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?,
     };
+    let countersign = if terms.is_none() { command.countersign(rows)? } else { None };
     let is_accounted = command.is_accounted_by_sender();
     if entry.data.is_empty() {
         storage::complete(rows)?;
@@ -514,8 +518,10 @@ pub fn apply(
     }
     let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;
+    let found = held.explain(found);
     Ok(Applied {
-        found: held.explain(found),
+        countersign: countersign.filter(|_| !matches!(found, ShardResponse::Rejected(_))),
+        found,
         standing: standing.map(Box::new),
         missing_standings: concerns_standings
             .then(|| MissingStandings::load(rows).map(Box::new))

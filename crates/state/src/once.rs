@@ -27,7 +27,7 @@ use super::tenants::erased;
 use crate::certificates::CertificateReply;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
-use crate::{Incarnation, Standing, Terms};
+use crate::{Incarnation, Standing, Terms, countersign};
 
 /// Longer than any such command is asked for.
 const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
@@ -53,10 +53,11 @@ impl Token {
     /// The same at every node. Another `request` under the same key is another command.
     pub fn of_client(key: &CallKey, request: &impl Serialize) -> Token {
         let Digest(name) = Digest::of(&rows::encode(&(key, request)));
-        Token {
-            incarnation: CLIENTS,
-            number: u64::from_be_bytes(*name.first_chunk().expect("it has 32")),
-        }
+        Token::of_clients(u64::from_be_bytes(*name.first_chunk().expect("it has 32")))
+    }
+
+    pub(super) fn of_clients(number: u64) -> Token {
+        Token { incarnation: CLIENTS, number }
     }
 
     /// For a write of key-value data through the control API.
@@ -96,7 +97,7 @@ pub(super) struct Once<'a> {
 }
 
 impl Once<'_> {
-    fn key(self) -> Key {
+    pub fn key(self) -> Key {
         receipts_of(self.hash, self.token.incarnation).number(self.token.number)
     }
 
@@ -129,7 +130,11 @@ impl Once<'_> {
             return Ok(Some(Err(Code::KeyReused.because(detail))));
         }
         let (first, then): (T, Option<u64>) = rows::decode_extended(&stored)?;
+        let is_countersigned = |now| {
+            self.tenant.map_or(Ok(false), |it| countersign::is_kept(rows, it, self.token, now))
+        };
         Ok(Some(match (self.ownership(rows)?.filter(|_| was_done(&first)), then) {
+            (Some((0, now @ 1..)), None) if is_countersigned(now)? => Ok(first),
             (Some((0, 1..)), None) => Err(Problem {
                 executed: Executed::Maybe,
                 ..Code::KeyReused.because(
@@ -224,8 +229,22 @@ pub(super) fn is_one_too_many(
         && rows.scan(&all.0, &all.end().0, KEYS_MAX)?.len() == KEYS_MAX)
 }
 
-/// Refuses one more keyed request about a name that would leave no audit entry, and so cost its tenant nothing.
-pub(super) fn refuse_uncharged(rows: &impl Rows, once: Once) -> Result<Option<Problem>, DiskError> {
-    let detail = format_args!("the domain has had {KEYS_MAX} requests with keys in 24 hours");
-    Ok(is_one_too_many(rows, once)?.then(|| Code::QuotaExceeded.because(detail)))
+/// Counts a keyed request about a name that leaves no audit entry, and so costs its tenant nothing. It is refused
+/// if that tenant has too many.
+pub(super) fn count_uncharged(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    once: Once,
+) -> Result<Option<Problem>, DiskError> {
+    let Some(tenant) = once.tenant.filter(|_| once.token.is_a_clients()) else { return Ok(None) };
+    let all = Key::new(Space::Once).number(once.hash.0).number(Hash::of_tenant(tenant).0).name("");
+    let mark = all.clone().number(once.token.number);
+    if rows.get(&mark.0)?.or(rows.get(&once.key().0)?).is_some() {
+        return Ok(None);
+    }
+    if rows.scan(&all.0, &all.end().0, KEYS_MAX)?.len() == KEYS_MAX {
+        let detail = format_args!("the domain has had {KEYS_MAX} such requests in 24 hours");
+        return Ok(Some(Code::QuotaExceeded.because(detail)));
+    }
+    clock.keep(rows, mark, &(), clock.now + Token::CLIENT_RETENTION, None).map(|()| None)
 }

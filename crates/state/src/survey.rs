@@ -39,6 +39,9 @@ pub enum Topic {
     CopiedStandings,
     /// Those of the services with these hashes.
     Domains(RangeInclusive<Hash>),
+    /// As `Holdings`, for a tenant that may have become full. Each leader also asks for its quota grant, as one
+    /// whose shard is idle has no other cause to.
+    Recount(Name),
 }
 
 impl Topic {
@@ -64,7 +67,7 @@ impl Survey {
     pub(super) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
         Ok(ShardResponse::Survey(match &self.topic {
             Topic::Tenants => self.tenants(rows)?,
-            Topic::Holdings(tenant) => self.holdings(rows, tenant)?,
+            Topic::Holdings(tenant) | Topic::Recount(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
             Topic::Standings => self.standings(rows)?,
             Topic::CopiedStandings => Standing::copies(rows, &self.after, self.limit)?,

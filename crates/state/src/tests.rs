@@ -108,7 +108,9 @@ impl Group {
         let terms = (command.takes_terms(format::FORMAT) && !self.is_unconfirmed).then_some(terms);
         let position = LogPosition { term: 1, index: self.index };
         let entry = LogEntry { position, data: encode_with(self.time, &command, terms, None) };
-        apply(self, &entry, Default::default()).unwrap()
+        let applied = apply(self, &entry, Default::default()).unwrap();
+        applied.countersign.iter().for_each(|it| _ = self.run((**it).clone()));
+        applied
     }
 
     fn upload(&mut self, name: &str, code: &str, memory_bytes_min: u64) {

@@ -37,6 +37,9 @@ struct Demands {
     /// Exit with 5 if there were fewer calls [default: 1, with either of those]
     #[arg(long, value_name = "N")]
     min_calls: Option<u64>,
+    /// Give a verdict however many calls were given up or lost, as all endless streams are
+    #[arg(long)]
+    allow_hang_ups: bool,
 }
 
 fn percentage(text: &str) -> Result<f64, &'static str> {
@@ -71,7 +74,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
 
 impl Demands {
     fn judge(&self, stats: &Stats) -> anyhow::Result<()> {
-        if let Demands { max_failed: None, max_p99: None, min_calls: None } = self {
+        if let Demands { max_failed: None, max_p99: None, min_calls: None, .. } = self {
             return Ok(());
         }
         // A request that Torpor has turned down shows nothing of the service.
@@ -84,7 +87,9 @@ impl Demands {
             undecided(format!("there were {calls} calls, and it takes {min_calls}"))
         );
         self.check(stats.all)?;
-        if let Some(Err(breach)) = stats.at_worst.map(|it| self.check(it)) {
+        if let Some(Err(breach)) =
+            stats.at_worst.filter(|_| !self.allow_hang_ups).map(|it| self.check(it))
+        {
             bail!(undecided(format!("calls were given up or lost, and at worst {breach}")));
         }
         ensure!(!stats.partial, undecided("some calls may be missing".into()));

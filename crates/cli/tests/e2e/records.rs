@@ -210,6 +210,17 @@ fn a_stream_is_recorded_as_it_ends_and_a_call_whose_client_leaves_too() {
         assert_eq!([&record["status"], &record["generation"]], [status, 1]);
         assert!(status == 499 || ms(&record, "/total_us") >= 600, "{record}");
     }
+    assert_verdict(cluster.cli(&["stats", "--max-failed=50"]), 5, "given up or lost");
+    cluster
+        .cli(&[
+            "stats",
+            "--max-failed=50",
+            "--since=1s",
+            "--min-calls=0",
+            "--status=499",
+            "--allow-hang-ups",
+        ])
+        .ok();
 }
 
 #[test]

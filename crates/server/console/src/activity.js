@@ -141,7 +141,7 @@ export function failing(title, worst) {
     .slice(0, FAILING_SHOWN)
     .map(({ tenant, service }, at) => [
       link(place(tenant, service), service ? `${tenant}/${service}` : tenant),
-      meter(calls[at] / calls[0], count(calls[at]), "var(--guest_trapped)"),
+      meter(calls[at] / Math.max(...calls), count(calls[at]), "var(--guest_trapped)"),
     ]);
   return rows.length
     ? table([title, "Calls"], rows)

@@ -168,7 +168,9 @@ export function logs(tenant, path, signal) {
     }
     // All lines of one call have the same time, and its last ones may be here.
     const here = lines.querySelectorAll(`[data-us="${firstUs}"]:not([hidden])`).length;
-    return earlier.slice(0, Math.max(0, earlier.length - here));
+    return earlier.filter(
+      (it, at) => Number(it.dataset.us) < firstUs || at < earlier.length - here,
+    );
   }
 
   /** The latest lines at first, and then all that follow, as far as they fit. */
@@ -196,6 +198,7 @@ export function logs(tenant, path, signal) {
       lines.replaceChildren();
       isCut = false;
     }
+    if (!drawn && filter.value) queueMicrotask(search);
     drawn = batch;
     keepingEnd(() => {
       lines.append(...entries.map((it) => ("cause" in it ? gapRow(it) : row(it))));

@@ -144,3 +144,19 @@ visit(
     assert.deepEqual(await dialog.getByRole("button").allInnerTexts(), ["Close"]);
   },
 );
+
+visit(
+  "a search finds a line though later ones are gone",
+  "#/tenants/a/services/two",
+  async (page) => {
+    await deploy("a", "two");
+    await print(0, "two.a", "error needle", 1);
+    for (let turn = 0; turn < 6; turn++) await print(1, "two.a", "error hay");
+    await signIn(page);
+    await shows(page, "Logs", "earlier lines are left out");
+    await page.getByLabel("Follow").uncheck();
+    for (let turn = 0; turn < 16; turn++) await print(1, "two.a", "later");
+    await page.getByLabel("Filter the lines").fill("error");
+    await shows(page, "Lines", "needle");
+  },
+);

@@ -154,8 +154,8 @@ mod tests {
     #[test]
     fn no_single_clock_revives_a_token_or_ends_it() {
         use super::{TenantAction, act};
-        for (node, error_ms) in [1, 2, 3].into_iter().flat_map(|it| [(it, -600_000), (it, 600_000)])
-        {
+        let errors = [1, 2, 3].into_iter().flat_map(|it| [(it, -600_000), (it, 600_000)]);
+        for ((node, error_ms), mut is_one_down) in errors.flat_map(|it| [(it, false), (it, true)]) {
             let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
             world.nodes().for_each(|node| world.start(node));
             world.wait_until_ready().unwrap();
@@ -168,6 +168,11 @@ mod tests {
             let check = ControlRequest::CheckToken { tenant, token };
             let refusals = [4, 8].map(|seconds| {
                 world.run_for(secs(seconds));
+                if is_one_down {
+                    world.stop(NodeId(node % 3 + 1), secs(600));
+                    world.run_for(secs(3));
+                    is_one_down = false;
+                }
                 world.ask(Some(NodeId(node)), &check).unwrap().err().map(|it| it.code)
             });
             assert_eq!(refusals, [None, Some(Code::Unauthorized)], "n{node}, {error_ms} ms");

@@ -135,7 +135,7 @@ impl CertificateChange {
         let once =
             Once { hash: self.hash(), token, tenant: owner.as_ref().map(|it| &it.tenant), terms };
         if let (CertificateChange::Edit { edit: Edit::Renew, .. }, Some(_)) = (&self, terms)
-            && let Some(refusal) = once::refuse_uncharged(rows, once)?
+            && let Some(refusal) = once::count_uncharged(rows, clock, once)?
         {
             return Ok(ShardResponse::Rejected(refusal));
         }

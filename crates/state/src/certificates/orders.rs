@@ -169,10 +169,7 @@ pub(super) fn claim(
             (stage, None) => {
                 let has_turn = stage == Stage::HasTurn || planted.has(Bug::UnpacedOrders);
                 match if has_turn { now_ms } else { take_turn(rows, tenant, now_ms, terms)? } {
-                    due_ms if due_ms > now_ms && terms.is_some() => {
-                        // Renewals go first.
-                        Order { due_ms: due_ms + u64::from(record.exact.is_none()), ..order }
-                    }
+                    due_ms if due_ms > now_ms && terms.is_some() => Order { due_ms, ..order },
                     due_ms if due_ms > now_ms => Order { due_ms, stage: Stage::HasTurn, ..order },
                     _ => Order { due_ms: after(now_ms, CLAIM_TIME), stage: claimed, ..order },
                 }
@@ -188,7 +185,7 @@ pub(super) fn claim(
 }
 
 /// When the tenant's next order may start. Its row is a leaky bucket: a time, and what it held then.
-/// Only an order that starts now fills it.
+/// Only an order that starts now fills it. Each other comes due just after the last, so they keep their places in line.
 fn take_turn(
     rows: &mut impl RowsMut,
     tenant: &Name,
@@ -196,13 +193,17 @@ fn take_turn(
     terms: Option<&Terms>,
 ) -> Result<u64, DiskError> {
     let key = Key::new(Space::OrderPace).name(tenant.as_str());
-    let (then_ms, held): (u64, Duration) = key.get(rows)?.unwrap_or_default();
+    let ((then_ms, held), last_due_ms): ((u64, Duration), Option<u64>) =
+        key.get_extended(rows)?.unwrap_or_default();
     let held = if terms.is_some() { held.min(ORDER_GAP * ORDERS_AT_ONCE) } else { held };
     let held = held.saturating_sub(Duration::from_millis(now_ms.saturating_sub(then_ms)));
     let wait = held.saturating_sub(ORDER_GAP * (ORDERS_AT_ONCE - 1));
-    let is_taken = wait.is_zero() || terms.is_none();
-    key.put(rows, &(now_ms, held + ORDER_GAP * u32::from(is_taken)))?;
-    Ok(after(now_ms, wait))
+    if wait.is_zero() || terms.is_none() {
+        return key.put(rows, &(now_ms, held + ORDER_GAP)).map(|()| after(now_ms, wait));
+    }
+    let last_due_ms = last_due_ms.filter(|_| then_ms <= now_ms).unwrap_or(0);
+    let due_ms = after(now_ms, wait).max(last_due_ms + 1);
+    key.put(rows, &((now_ms, held), due_ms)).map(|()| due_ms)
 }
 
 pub(super) fn advance(

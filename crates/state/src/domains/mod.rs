@@ -122,9 +122,14 @@ pub(crate) fn owner(rows: &impl Rows, host: &Host) -> Result<Option<ServiceId>, 
     Ok(binding(rows, host)?.map(|it| it.service))
 }
 
-/// Its row counts how often the tenant has lost the name or given it up. It names neither, and outlasts both.
-fn losses_key(tenant: &Name, host: &Host) -> Key {
-    Key::new(Space::LostDomain).number(Hash::of_host(host).0).number(Hash::of_tenant(tenant).0)
+/// Its row has the hash of the last tenant that has lost the name or given it up, until any tenant gets the name.
+fn former_owner_key(host: &Host) -> Key {
+    Key::new(Space::LostDomain).number(Hash::of_host(host).0)
+}
+
+/// Its row counts how often the name has passed from the tenant to another. It outlasts both.
+fn losses_key(tenant: Hash, host: &Host) -> Key {
+    former_owner_key(host).number(tenant.0)
 }
 
 /// A record that a former owner has left in DNS must not take the name from its next one.
@@ -134,12 +139,8 @@ pub(crate) fn challenge(
     host: &Host,
     seed: Digest,
 ) -> Result<ShardResponse, DiskError> {
-    let seed = match (owner(rows, host)?, losses_key(tenant, host).get::<u64>(rows)?) {
-        (Some(owner), Some(losses)) if owner.tenant != *tenant => {
-            Digest::of_parts(&[&seed.0, &losses.to_be_bytes()])
-        }
-        _ => seed,
-    };
+    let losses: Option<u64> = losses_key(Hash::of_tenant(tenant), host).get(rows)?;
+    let seed = losses.map_or(seed, |it| Digest::of_parts(&[&seed.0, &it.to_be_bytes()]));
     Ok(ShardResponse::Domains(DomainResponse::Seed(seed)))
 }
 
@@ -156,9 +157,17 @@ pub(crate) fn replace(
     }
     if earlier.as_ref().map(|it| &it.tenant) != next.map(|it| &it.service.tenant) {
         if let Some(ServiceId { tenant, .. }) = earlier.as_ref().filter(|_| leaves_traces) {
-            let losses = losses_key(tenant, host);
-            losses.put(rows, &(losses.get(rows)?.unwrap_or(0) + 1u64))?;
+            former_owner_key(host).put(rows, &Hash::of_tenant(tenant))?;
             once::void_certificates(rows, Hash::of_host(host))?;
+        }
+        if let Some(next) = next.filter(|_| leaves_traces)
+            && let Some(former) = former_owner_key(host).get::<Hash>(rows)?
+        {
+            rows.delete(&former_owner_key(host).0)?;
+            if former != Hash::of_tenant(&next.service.tenant) {
+                let losses = losses_key(former, host);
+                losses.put(rows, &(losses.get(rows)?.unwrap_or(0) + 1u64))?;
+            }
         }
         earlier.iter().try_for_each(|_| certificates::released(rows, host))?;
         next.iter().try_for_each(|_| certificates::acquired(rows, host))?;
@@ -265,6 +274,13 @@ impl DomainCommand {
         terms: Option<&Terms>,
     ) -> Result<ShardResponse, DiskError> {
         let leaves_traces = terms.is_some();
+        if let (DomainCommand::Bind { host, binding, token, .. }, true) = (&self, leaves_traces)
+            && owner(rows, host)?.as_ref() == Some(&binding.service)
+            && let receipt = receipt(host, &binding.service.tenant, *token, terms)
+            && let Some(refusal) = once::count_uncharged(rows, clock, receipt)?
+        {
+            return Ok(ShardResponse::Rejected(refusal));
+        }
         let mut once =
             |rows: &mut R, (host, tenant), (author, token), change: &dyn Fn(&mut R) -> Changed| {
                 let (once, earlier) = (receipt(host, tenant, token, terms), owner(rows, host)?);
@@ -284,13 +300,6 @@ impl DomainCommand {
             }
             DomainCommand::Open(service) => retirement::open(rows, service, terms.is_some()),
             DomainCommand::Bind { host, binding, is_proven, token, author } => {
-                if leaves_traces
-                    && owner(rows, host)?.as_ref() == Some(&binding.service)
-                    && let receipt = receipt(host, &binding.service.tenant, *token, terms)
-                    && let Some(refusal) = once::refuse_uncharged(rows, receipt)?
-                {
-                    return Ok(ShardResponse::Rejected(refusal));
-                }
                 let author = Author { token: *author, unix_ms: binding.created_unix_ms };
                 once(rows, (host, &binding.service.tenant), (author, *token), &|rows| {
                     bind(rows, host, binding, *is_proven, leaves_traces)

@@ -157,6 +157,8 @@ fn a_name_keeps_only_so_many_receipts_that_cost_nothing_and_can_still_change_han
         rejection(group.run(Command::Domain(bind.into())))
     };
     assert_eq!([bind("s"), bind("other")], [Some(Code::QuotaExceeded), None]);
+    group.bind(0, &ServiceId::from_host("s.rival.d", "d").unwrap(), true).unwrap();
+    assert_eq!(rejection(group.run(renewal(9999))), None);
 }
 
 #[test]
@@ -202,4 +204,28 @@ fn each_return_to_a_name_that_another_tenant_has_takes_a_new_proof() {
         group.bind(0, &rival, true).unwrap();
         assert!(seeds.insert(seed(&group)));
     }
+    let last = seed(&group);
+    for _ in 0..2 {
+        crate::domains::replace(&mut group, &host(0), None, true).unwrap();
+        assert_eq!(seed(&group), last, "a time with no owner changes nothing");
+        group.bind(0, &service("s"), true).unwrap();
+    }
+}
+
+#[test]
+fn orders_keep_their_places_in_line_whatever_their_names() {
+    let mut group = Group::default();
+    let claim = |group: &mut Group, unix_ms| {
+        let token = Token { incarnation: Incarnation(2), number: group.index };
+        let claim = CertificateChange::Claim { shard: Hash(0), unix_ms };
+        let found = group.run(Command::Certificates(claim.into(), token));
+        let ShardResponse::Certificates(found) = found else { panic!("{found:?}") };
+        if let CertificateReply::Claimed(it) = *found { Some(it.host) } else { None }
+    };
+    for number in (10..20).chain([99, 98, 97]) {
+        group.bind(number, &service("s"), true).unwrap();
+        claim(&mut group, 1000);
+    }
+    let later = Vec::from_iter((2..200).filter_map(|second| claim(&mut group, second * 1000)));
+    assert_eq!(later, [99, 98, 97].map(host));
 }

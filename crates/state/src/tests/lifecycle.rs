@@ -225,7 +225,8 @@ pub(super) fn rejection(found: ShardResponse) -> Option<Code> {
 
 #[test]
 fn a_receipt_is_replayed_only_to_the_owner_that_it_was_made_for() {
-    let mut group = Group::default();
+    // So this owner's receipts are as version 0.4 wrote them.
+    let mut group = Group { is_unconfirmed: true, ..Group::default() };
     group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
     assert_eq!([(); 2].map(|()| group.send_keyed_requests()), [[None; 5]; 2]);
     assert_eq!(group.history().len(), 2);
@@ -233,6 +234,7 @@ fn a_receipt_is_replayed_only_to_the_owner_that_it_was_made_for() {
     let tenants_own =
         Command::Change(ChangeCommand { author, ..command("s", deploy("a", 100), 999) });
     group.run(tenants_own.clone());
+    group.is_unconfirmed = false;
     for number in [3, 5] {
         group.pass_name_on(number, format::FORMAT);
         assert_eq!(group.send_keyed_requests(), [Some(Code::KeyReused); 5]);
@@ -339,4 +341,24 @@ fn a_deletion_ends_the_receipts_of_a_certificate_whose_domain_was_removed_before
     group.pass_name_on(1, format::FORMAT);
     let [.., certificate] = group.send_keyed_requests();
     assert_eq!(certificate, Some(Code::KeyReused));
+}
+
+#[test]
+fn a_later_owners_repeats_are_replayed_before_the_format_is_confirmed() {
+    let mut group = Group { is_unconfirmed: true, ..Group::default() };
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    let answers = [(); 2].map(|()| group.send_keyed_requests());
+    assert_eq!((answers[0], group.history().len()), ([None; 5], 2));
+    assert_eq!(answers[1], [None; 5]);
+    group.is_unconfirmed = false;
+    assert_eq!(group.send_keyed_requests(), [None; 5]);
+}
+
+#[test]
+fn a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody() {
+    let mut group = with_keyed_requests();
+    group.pass_name_on(1, format::FORMAT);
+    let late = Query::Growth(command("s", deploy("a", 100), u64::MAX).into());
+    let free = ShardResponse::Growth { growth: Default::default(), is_deploy: false };
+    assert_eq!(query(&group, &late).unwrap(), free);
 }

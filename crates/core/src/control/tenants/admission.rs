@@ -23,7 +23,7 @@ use torpor_state::{
     ShardResponse, TenantAction, TenantQuery, Token, UploadQuery,
 };
 
-use super::gathering::count;
+use super::gathering::{count, recount};
 use super::{Admitted, Ending, Heard, Step};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::control::{ControlReply, ControlRequest};
@@ -134,7 +134,10 @@ impl Admission {
             {
                 self.census = Census { counted: Holdings::default(), charged: account.charged };
                 self.basis = account.census_basis();
-                count(&self.tenant, Bytes::new())
+                match self.subject {
+                    Some(_) => count(&self.tenant, Bytes::new()),
+                    None => recount(&self.tenant),
+                }
             }
             Heard::ShardResponse(ShardResponse::QuotaAccount(account)) => self.open(&account),
             Heard::ShardResponse(ShardResponse::Growth { growth, is_deploy }) => {

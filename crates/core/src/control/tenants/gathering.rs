@@ -56,6 +56,12 @@ pub(super) fn count(tenant: &Name, after: Bytes) -> Step {
     Step::Survey(Survey { topic: Topic::Holdings(tenant.clone()), after, limit: PAGE_ITEMS_MAX })
 }
 
+/// The first page of a count that the tenant's leader has asked for.
+pub(super) fn recount(tenant: &Name) -> Step {
+    let topic = Topic::Recount(tenant.clone());
+    Step::Survey(Survey { topic, after: Bytes::new(), limit: PAGE_ITEMS_MAX })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

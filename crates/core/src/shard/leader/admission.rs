@@ -3,7 +3,9 @@
 use torpor_fair::{Turn, may_take};
 use torpor_model::{Code, Instant};
 use torpor_state::planted::Bug;
-use torpor_state::{CodeCommand, Command, Premise, Query, ShardResponse, Terms, Token};
+use torpor_state::{
+    CodeCommand, Command, Premise, Query, ShardResponse, Survey, Terms, Token, Topic,
+};
 
 use super::requests::{Rejection, Requester, accessor, write_fence};
 use super::{Leader, Purpose, turns};
@@ -11,6 +13,7 @@ use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
 use crate::schedule::Undated;
 use crate::telemetry::note::Note;
+use crate::tenancy::quota_grant;
 use crate::wire::{Guard, Op, Rpc};
 
 impl Leader {
@@ -119,6 +122,9 @@ impl Leader {
         }
         if let Op::Query(Query::Upload(upload)) = &mut rpc.op {
             self.storage.admit_upload(upload, io);
+        }
+        if let Op::Query(Query::Survey(Survey { topic: Topic::Recount(tenant), .. })) = &rpc.op {
+            quota_grant::grew(tenant, io);
         }
         if let Some(rpc) = self.look_up(requester, rpc, io) {
             self.carry_out(requester, rpc.op, io);

@@ -40,15 +40,16 @@ impl Leader {
         self.found_at(u64::MAX, requester, found, io);
     }
 
-    /// A token is good while a quorum of the group's clocks is before its end.
+    /// No single clock decides it.
     fn check_expiry(&self, token: &TokenSummary, io: &Io) -> Result<(), Problem> {
         let Some(end_ms) = token.expires_unix_ms else { return Ok(()) };
-        match WallTime::of(self.group, io) {
-            Some(time) if time.latest_ms < end_ms => Ok(()),
-            Some(_) => Err(Code::Unauthorized.because("the token has expired")),
-            None => {
-                Err(Code::ShardUnavailable.because("the token's shard cannot tell the time yet"))
-            }
+        let is_clear = |it: &WallTime| it.latest_ms < end_ms || it.unix_ms() >= end_ms;
+        let heard = WallTime::of(self.group, io).filter(is_clear);
+        match heard.map_or_else(|| WallTime::agreed(self.group, io), Ok) {
+            Ok(time) if time.unix_ms() < end_ms => Ok(()),
+            Ok(_) => Err(Code::Unauthorized.because("the token has expired")),
+            Err(doubt) => Err(Code::ShardUnavailable
+                .because(format_args!("the token's shard cannot tell the time: {doubt}"))),
         }
     }
 

@@ -61,7 +61,8 @@ impl Scope {
             Op::Query(
                 Query::Services { tenant, .. }
                 | Query::Survey(Survey {
-                    topic: Topic::Holdings(tenant) | Topic::Audit(tenant), ..
+                    topic: Topic::Holdings(tenant) | Topic::Recount(tenant) | Topic::Audit(tenant),
+                    ..
                 }),
             ) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
             Op::Query(Query::Survey(survey)) if survey.topic.is_of_refresh() => None,

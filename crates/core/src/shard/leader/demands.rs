@@ -48,6 +48,7 @@ struct Recounts {
     begun: u32,
     /// The number of the census before the last of them.
     after_census: u64,
+    was_full: bool,
 }
 
 struct Holding {
@@ -174,14 +175,20 @@ impl Demands {
         now: Instant,
     ) -> bool {
         let (earlier, after_census) = (self.recounted.get(tenant), account.last_census());
+        // A count also has every shard's leader hear that the tenant has become full.
+        let is_full = account.is_storage_full() == Some(true);
         let allows_another = |it: &Recounts| {
-            account.is_in_doubt() && it.after_census != after_census && it.begun < RECOUNTS_MAX
+            let is_in_doubt = account.is_in_doubt() && it.after_census != after_census;
+            (is_in_doubt || is_full && !it.was_full) && it.begun < RECOUNTS_MAX
         };
         if !account.needs_census(recovery_epoch) || !earlier.is_none_or(allows_another) {
             return false;
         }
         let (first, begun) = earlier.map_or((now, 1), |it| (it.first, it.begun + 1));
-        self.recounted.insert(tenant.clone(), Recounts { first, last: now, begun, after_census });
+        self.recounted.insert(
+            tenant.clone(),
+            Recounts { first, last: now, begun, after_census, was_full: is_full },
+        );
         true
     }
 

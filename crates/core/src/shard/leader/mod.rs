@@ -117,6 +117,7 @@ enum Purpose {
     /// The query must see every entry before this one.
     Query(Requester, Box<Query>),
     Chore(Chore),
+    Countersign,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -429,6 +430,7 @@ impl Leader {
     fn drop_proposal(&mut self, purpose: Purpose, now: Instant) {
         self.clock.withdraw(now);
         match purpose {
+            Purpose::Countersign => {}
             Purpose::Request(requester) | Purpose::Query(requester, _) => {
                 self.turns.end(requester, 0, now);
                 self.requests.forget(requester);
@@ -527,7 +529,9 @@ impl Leader {
             };
             self.scheduler.applied(step, *outlook, io);
         }
+        applied.countersign.iter().for_each(|it| self.propose(it, Purpose::Countersign, io));
         match purpose {
+            Purpose::Countersign => {}
             Purpose::Request(requester) => {
                 if let Some(turn) = self.requests.turns.remove(&requester)
                     && let Some(rest) = io.rpcs.log_window.rest(io.now - proposed_at, io.now)

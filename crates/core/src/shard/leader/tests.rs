@@ -26,6 +26,7 @@ struct Lone {
 
 fn applied(work_bytes: usize) -> Applied {
     Applied {
+        countersign: None,
         segment: 0,
         earlier_timeout: None,
         found: ShardResponse::Nothing,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use torpor_model::api::Change;
 use torpor_model::{Instant, Name};
 use torpor_state::Command;
+use torpor_state::certificates::{CertificateChange, Edit};
 
 use super::Requester;
 use crate::config::TICK;
@@ -45,6 +46,12 @@ pub(super) fn weigh(op: &Op) -> Option<(&Name, usize)> {
             Some((&command.service.tenant, if searches { TENANT_WEIGHT_MAX } else { 1 }))
         }
         Op::Command(Command::Prune(prune), _) => Some((&prune.service.tenant, TENANT_WEIGHT_MAX)),
+        // These may count all receipts of their name.
+        Op::Command(bind @ Command::Domain(_), _) => Some((bind.growing_tenant()?, 1)),
+        Op::Command(Command::Certificates(change, _), _) => match &**change {
+            CertificateChange::Edit { by, edit: Edit::Renew, .. } => Some((by.as_ref()?, 1)),
+            _ => None,
+        },
         _ => None,
     }
 }

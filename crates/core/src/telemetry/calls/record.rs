@@ -211,9 +211,11 @@ impl Kind {
     /// Whether such a call may have hung or failed in the revision that is chosen, and its counts do not show that.
     pub(super) fn is_in_doubt(&self, selection: &Selection) -> bool {
         let is_lost = self.code.is_some_and(|it| it.executed() == Executed::Maybe);
+        if self.side.is_some() {
+            return self.status == HUNG_UP && self.is_in(selection);
+        }
         let generation = selection.generation.filter(|_| self.generation.is_some());
-        self.side.is_none()
-            && (self.status == HUNG_UP || (is_lost && !self.is_in(selection)))
+        (self.status == HUNG_UP || (is_lost && !self.is_in(selection)))
             && self.is_in(&Selection { generation, revision: None, canary: None, ..*selection })
     }
 

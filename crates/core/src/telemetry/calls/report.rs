@@ -77,7 +77,7 @@ pub struct Report {
     pub(super) nodes: Vec<NodeActivity>,
     /// Calls, problems and successes.
     pub(super) busiest: Vec<(Name, [u64; 3])>,
-    /// Calls that did not succeed, and those of them that failed.
+    /// Calls that failed, and others that did not succeed.
     pub(super) failing_tenants: Vec<(Name, [u64; 2])>,
     pub(super) failing_services: Vec<(ServiceId, [u64; 2])>,
 
@@ -162,9 +162,9 @@ impl Report {
             problems,
             succeeded,
         };
-        let calls = |[all, failed]: [u64; 2]| Unsuccessful {
+        let calls = |[failed, unserved]: [u64; 2]| Unsuccessful {
             failed,
-            unserved: (all - failed).try_into().ok(),
+            unserved: unserved.try_into().ok(),
         };
         let tenant = |(tenant, counts)| FailingTenant { tenant, calls: calls(counts) };
         let service = |(service, counts)| FailingService { service, calls: calls(counts) };
@@ -217,7 +217,7 @@ pub(super) fn rank<K: Ord, const N: usize>(
     all: impl Iterator<Item = (K, [u64; N])>,
     limit: usize,
 ) -> Vec<(K, [u64; N])> {
-    let mut ranked: Vec<_> = all.filter(|(_, counts)| counts[0] > 0).collect();
+    let mut ranked: Vec<_> = all.filter(|(_, counts)| *counts != [0; N]).collect();
     ranked.sort_unstable_by(|a, b| b.1.cmp(&a.1).then_with(|| a.0.cmp(&b.0)));
     ranked.truncate(limit);
     ranked

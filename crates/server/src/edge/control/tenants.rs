@@ -5,7 +5,7 @@ use http::request::Parts;
 use serde_json::json;
 use torpor_core::control::{ControlRequest, TenantRequest};
 use torpor_model::tenant::{self, TenantState, TokenBody, TokenId};
-use torpor_model::{Code, Invalid, Name, Problem, ServiceId};
+use torpor_model::{Code, Invalid, Name, Problem};
 use torpor_state::{TenantAction, TokenTerms};
 
 use super::route::Route;
@@ -94,14 +94,14 @@ impl ControlEdge {
             Route::Upload(it, _) | Route::UploadFiles(it, _) | Route::Change(it) => &it.tenant,
             _ => return Ok(()),
         };
-        let address = format!("{tenant}.{}", self.health.domain);
-        let Ok(shadowed) = ServiceId::from_host(&address, &self.health.domain) else {
+        if !tenant.as_str().contains("--") {
             return Ok(());
-        };
+        }
         let standing = ControlRequest::Tenant(TenantRequest::Standing { tenant: tenant.clone() });
         match seat.steps().ask(standing).await {
             Err(problem) if problem.code == Code::NotFound => Err(invalid(format!(
-                "a new tenant's name cannot have \"--\": {address} is the address of {shadowed}"
+                "a new tenant's name cannot have \"--\": shop--acme.{} is the address of acme/shop",
+                self.health.domain
             ))),
             found => found.map(drop),
         }

@@ -131,8 +131,7 @@ fn a_first_quota_holds_while_a_shard_is_down() {
     lose(&mut halves.world, &halves.away);
     limit_storage(&mut halves.world, &service.tenant, 10 * ITEM_BYTES);
     let stored = halves.fill(&service);
-    assert!((10..=16).contains(&stored), "{stored}");
-    torpor_check::expect_failure("each leader first has to hear of it", || assert!(stored <= 12));
+    assert!((10..=12).contains(&stored), "{stored}");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! How close to its quota on storage a tenant is stopped.
 
-use torpor_check::expect_failure;
 use torpor_core::control::ControlRequest;
 use torpor_state::map::{GroupId, Hash};
 
@@ -90,9 +89,7 @@ fn a_shard_that_was_idle_passes_the_quota_by_two_items_at_most() {
 #[test]
 fn a_shard_that_was_idle_stops_at_the_quota() {
     let beyond = items_beyond_with_idle_shards(2);
-    expect_failure("it goes by its last standing until the next has come", || {
-        assert_eq!(beyond, 0)
-    });
+    assert_eq!(beyond, 0);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use super::series::MINUTE;
 use super::service::Service;
 use super::tenant::Tenant;
 use super::{Clock, FINE_SECONDS, History, settled_seconds};
+use crate::telemetry::calls::record::Kind;
 use crate::telemetry::calls::report::{NODE_RANKED_MAX, rank};
 use crate::telemetry::calls::{Question, Report, Survey, Surveyed};
 
@@ -62,11 +63,12 @@ impl History {
         let Some(Service { counts, .. }) = self.service(id) else { return report };
         let first = from.as_secs() / step * step;
         let wants_all = matches!(selection.start, Some(Start::Made(_)));
-        let earlier = counts.within(0..if wants_all { first } else { 0 });
+        // Whatever the clocks say, the generation was there by its first call.
+        let ran = |kind: &Kind| wants_all && kind.generation == selection.generation;
+        let first = counts.first_with(ran).map_or(first, |start| start.min(first));
         counts
             .within(first..u64::MAX)
             .filter(|(kind, _)| kind.is_in(selection) || kind.is_in_doubt(selection))
-            .chain(earlier.filter(|(kind, _)| kind.is_in(selection)))
             .for_each(|(kind, tally)| report.count(kind, tally));
         report
     }
@@ -112,11 +114,11 @@ impl History {
         let from = (settled - settled % window.step_seconds).saturating_sub(window.failing_seconds);
         let is_coarse = settled - from > FINE_SECONDS;
         let lately = from - if is_coarse { from % MINUTE } else { 0 }..u64::MAX;
-        let figures = [|it: &Tally| it.calls - it.succeeded(), Tally::failed];
+        let figures = [Tally::failed, |it: &Tally| it.calls - it.succeeded() - it.failed()];
         let failed = |it: &Tenant| figures.map(|of| it.counts.count(lately.clone(), of));
         let failing: Vec<_> = match tenant {
             Some(name) => self.tenants.get_key_value(name).into_iter().collect(),
-            None => self.tenants.iter().filter(|(_, it)| failed(it)[0] > 0).collect(),
+            None => self.tenants.iter().filter(|(_, it)| failed(it) != [0; 2]).collect(),
         };
         let services = failing.iter().flat_map(|(tenant, it)| {
             it.services.iter().map(|(service, it)| {

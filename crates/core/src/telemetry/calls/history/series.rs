@@ -61,6 +61,11 @@ impl<K: Copy + Ord> Series<K> {
         steps.map(|(place, tally)| (place.key, tally))
     }
 
+    /// The start of the first step that has such a key.
+    pub fn first_with(&self, is_wanted: impl Fn(&K) -> bool) -> Option<u64> {
+        self.steps.iter().find(|(place, _)| is_wanted(&place.key)).map(|(place, _)| place.start)
+    }
+
     pub fn count(&self, seconds: Range<u64>, of: impl Fn(&Tally) -> u64) -> u64 {
         self.within(seconds).map(|(_, tally)| of(tally)).sum()
     }

@@ -225,11 +225,27 @@ fn services_are_ranked_over_the_time_that_a_reader_asks_for() {
     let mut node = Node::new();
     node.call("s.t", &ran(1, 500), 1);
     node.call("s.t", &Reply::unrecorded(Code::QuotaExceeded.because(""), false), 1);
+    (0..9).for_each(|_| {
+        node.call("a.t", &Reply::unrecorded(Code::QuotaExceeded.because(""), false), 1)
+    });
     node.collect();
     node.pass(890);
     let ranked = [300, 900].map(|failing_seconds| {
         let window = Window { failing_seconds, ..Window::new(15, 3) };
         node.history.failing(None, window, settled_seconds(node.clock.unix)).failing_services
     });
-    assert_eq!(ranked, [vec![], vec![(id("s.t"), [2, 1])]]);
+    assert_eq!(ranked, [vec![], vec![(id("s.t"), [1, 1]), (id("a.t"), [0, 9])]]);
+}
+
+#[test]
+fn hang_ups_count_from_a_generations_first_call_though_it_is_dated_later() {
+    let mut node = Node::new();
+    node.call("s.t", &ran(2, 200), 1);
+    let begun = Begun::by_client(CallIds::new(1), ("GET", "/"), None, node.clock.now);
+    node.batch.add(Some(id("s.t")), begun.hung_up(None, node.clock.now));
+    node.pass(30);
+    let start = torpor_model::call::requests::Start::Made(node.clock.unix.as_millis() as u64);
+    let all =
+        Selection { start: Some(start), generation: Some(Generation(2)), ..Default::default() };
+    assert_eq!(node.history.stats(&id("s.t"), &all, node.clock).kinds.len(), 2);
 }
