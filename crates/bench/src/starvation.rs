@@ -46,11 +46,14 @@ impl Starvation {
     pub fn watch(pids: Vec<Arc<AtomicU32>>) -> Starvation {
         let (mut threads, mut cores) = (Counters::default(), Counters::default());
         let mut waited = vec![Duration::ZERO; pids.len()];
+        let mut last_began = clock::now();
         let mut sample = move || {
             let (began, stolen) = (clock::now(), stolen(&mut cores));
             for (waited, pid) in waited.iter_mut().zip(&pids) {
-                *waited += stolen + queued(pid.load(Ordering::Relaxed), &mut threads);
+                let waits = queued(pid.load(Ordering::Relaxed), &mut threads);
+                *waited += stolen + at_least_one_waited(&waits, clock::now() - last_began);
             }
+            last_began = began;
             Sample { began, ended: clock::now(), waited: waited.clone() }
         };
         let (mut samples, (stop, stopped)) = (vec![sample()], mpsc::channel());
@@ -79,10 +82,15 @@ impl Starvation {
     }
 }
 
-/// Since the last time, by all threads together.
-fn queued(pid: u32, threads: &mut Counters) -> Duration {
+/// Waits that ended within `span` overlap, as far as they add up to more. One may have begun before it.
+fn at_least_one_waited(waits: &[Duration], span: Duration) -> Duration {
+    waits.iter().sum::<Duration>().min(waits.iter().copied().fold(span, Duration::max))
+}
+
+/// Since the last time, for each thread.
+fn queued(pid: u32, threads: &mut Counters) -> Vec<Duration> {
     let delays = process::threads(pid).filter_map(|it| Some((it.tid, it.schedstat().ok()?)));
-    delays.map(|(id, stat)| threads.rise(id, Duration::from_nanos(stat.run_delay))).sum()
+    delays.map(|(id, stat)| threads.rise(id, Duration::from_nanos(stat.run_delay))).collect()
 }
 
 /// Since the last time, from the core that lost the most.
@@ -122,6 +130,15 @@ mod tests {
     }
 
     #[test]
+    fn threads_that_wait_together_excuse_no_more_than_the_time_that_passed() {
+        let of = |waits: [u64; 3]| at_least_one_waited(&waits.map(Duration::from_millis), INTERVAL);
+        assert_eq!(
+            [[1, 2, 3], [15, 15, 15], [90, 80, 0]].map(|it| of(it).as_millis()),
+            [6, 20, 90]
+        );
+    }
+
+    #[test]
     fn a_process_waits_while_it_shares_a_core_and_not_while_it_stands_still() {
         let (one, _) = split_cores(&sched_getaffinity(None).unwrap(), 1);
         sched_setaffinity(None, &one).unwrap();
@@ -130,12 +147,12 @@ mod tests {
         let (mut threads, mut shared) = (Counters::default(), Duration::ZERO);
         let give_up = clock::now() + Duration::from_secs(60);
         while shared < INTERVAL && clock::now() < give_up {
-            shared += queued(spinner.pid, &mut threads);
+            shared += queued(spinner.pid, &mut threads)[0];
         }
         spinner.freeze().unwrap();
         queued(spinner.pid, &mut threads);
         thread::sleep(INTERVAL);
-        let frozen = queued(spinner.pid, &mut threads);
+        let frozen = queued(spinner.pid, &mut threads)[0];
         spinner.kill().unwrap();
         assert!(shared >= INTERVAL && frozen.is_zero(), "{shared:?} {frozen:?}");
     }

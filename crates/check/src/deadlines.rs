@@ -46,7 +46,7 @@ pub fn check(
         let (delay, stall) = (measured.of_observer(), measured.entry + stall_during(call, faults));
         // A connection that ends before the deadline was broken, and not given up.
         let is_explained =
-            is_late || overdue > rules.allowance || may_have_lost_connection(call, faults);
+            is_late || overdue > rules.allowance || may_have_lost_connection(call, faults, rules);
         if is_late && overdue <= rules.allowance {
             findings.excused().allowance += 1;
         } else if overdue > rules.allowance && overdue <= rules.allowance + delay {
@@ -89,9 +89,12 @@ fn stall_during(call: &Call, faults: &Faults) -> Duration {
     total
 }
 
-/// A freeze breaks no connection.
-fn may_have_lost_connection(call: &Call, faults: &Faults) -> bool {
-    stalls(call, faults).any(|fault| matches!(fault.kind, FaultKind::Down | FaultKind::Slow))
+/// Neither a freeze nor catching up breaks a connection.
+fn may_have_lost_connection(call: &Call, faults: &Faults, rules: &Rules) -> bool {
+    faults.of(call.entry).any(|fault| {
+        matches!(fault.kind, FaultKind::Down | FaultKind::Slow)
+            && fault.touches(call.start - rules.allowance, call.end)
+    })
 }
 
 #[cfg(test)]
@@ -123,6 +126,8 @@ mod tests {
         assert_eq!(during(0, FaultKind::Down, 60), [Rule::NoAnswer]);
         assert_eq!(during(0, FaultKind::Cut, 40), [Rule::NoAnswer]);
         assert_eq!(during(1, FaultKind::Down, 40), [Rule::NoAnswer]);
+        let restarted = fault(0, FaultKind::Down, 0, 999);
+        assert_eq!(broken![call(1, 1000, 1050), restarted], [Rule::NoAnswer]);
     }
 
     #[test]

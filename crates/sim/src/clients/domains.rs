@@ -16,13 +16,13 @@ const HOST: &str = "www.moving.example";
 
 pub struct Domain {
     service: Register<Option<ServiceId>>,
-    /// All that lookups have found. An edge may go by any of them.
-    found: Vec<ServiceId>,
+    /// By the latest lookup that found one.
+    found: Option<ServiceId>,
 }
 
 impl Default for Domain {
     fn default() -> Domain {
-        Domain { service: Register::new(None), found: Vec::new() }
+        Domain { service: Register::new(None), found: None }
     }
 }
 
@@ -41,7 +41,7 @@ impl World {
     fn change_domain(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
         let (host, key, author) = (host(), Some(self.new_key()), Default::default());
-        let bound = self.clients.domain.found.last().cloned();
+        let bound = self.clients.domain.found.clone();
         let (request, value) = match bound.filter(|_| self.dice.percent(25)) {
             Some(service) => (DomainRequest::Unbind { service, host, key, author }, None),
             None => {
@@ -60,9 +60,9 @@ impl World {
 
     fn visit_domain(&mut self, entry: NodeId) {
         let start = self.now;
-        if let Some(guess) = self.dice.choose(&self.clients.domain.found)
-            && self.dice.percent(50)
-        {
+        // An edge may go by what it found any time ago.
+        if self.dice.percent(40) {
+            let guess = self.any_service();
             return self.call_domain(entry, &guess);
         }
         let then = move |world: &mut World, result| {
@@ -71,8 +71,7 @@ impl World {
             if world.up_nodes().contains(&entry) {
                 world.call_domain(entry, &service);
             }
-            world.clients.domain.found.push(service);
-            world.clients.domain.found.dedup();
+            world.clients.domain.found = Some(service);
         };
         self.control(entry, ControlRequest::LookUp(host()), Box::new(then));
     }

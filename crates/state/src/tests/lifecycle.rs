@@ -89,10 +89,19 @@ fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
     let before = others(&group);
     assert!(group.erase("t2", 1).unwrap() > 5 && others(&group) == before);
 
+    let count =
+        |group: &Group, space: Space| group.rows.keys().filter(|key| key[0] == space as u8).count();
+    let changes = count(&group, Space::Receipt);
     group.stand(1, TenantState::Deleting);
     group.erase("t", 1).unwrap();
     // The receipts of writes and the traces of changes name nobody, and last no longer than they would have.
     assert!(!group.rows.keys().any(|key| key.windows(3).any(|it| it == b"t\0s")));
+    // Those of writes last seconds. Then only a trace of each change is left, with its expiry.
+    group.time = GroupTime(15_000);
+    group.run(Command::Sweep);
+    let lasting = [Space::Clock, Space::Timeline, Space::Standing].map(|it| count(&group, it));
+    assert_eq!([Space::Once, Space::Expiry].map(|it| count(&group, it)), [changes; 2]);
+    assert_eq!(group.rows.len(), 2 * changes + lasting.iter().sum::<usize>());
     group.time = GroupTime(60_000);
     group.run(Command::Sweep);
     let left: BTreeSet<u8> = group.rows.keys().map(|key| key[0]).collect();
