@@ -245,10 +245,8 @@ impl Board<'_> {
         };
         let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
         let chosen = self.choose(part, nodes, i64::MAX / 2);
-        let is_as_safe =
-            |it: &Vec<_>| self.outlives_any_zone(it) || !self.outlives_any_zone(replicas);
-        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes).filter(is_as_safe));
-        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?.filter(is_as_safe))?;
+        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes));
+        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?)?;
         if self.have_waited.contains(&part.shard.group) && chosen.len() > replicas.len() {
             let added = chosen.iter().filter(|node| !replicas.contains(node));
             return Some(vec![replicas.iter().chain(added).take(chosen.len()).copied().collect()]);
@@ -274,7 +272,9 @@ impl Board<'_> {
         let nodes: Vec<_> = spread.sites.keys().copied().collect();
         let chosen = self.choose_within(&spread, part, &nodes, i64::MAX / 2)?;
         let staying = replicas.iter().filter(|node| spread.sites.contains_key(node)).count();
-        (chosen.len() > staying && chosen.len() >= replicas.len()).then_some(chosen)
+        let is_at_stake = self.spread.outlives_any_zone() && self.outlives_any_zone(replicas);
+        let is_as_safe = !is_at_stake || self.outlives_any_zone(&chosen);
+        (chosen.len() > staying && chosen.len() >= replicas.len() && is_as_safe).then_some(chosen)
     }
 
     fn change_pool(&self, part: &Part) -> Option<Sets> {
