@@ -10,6 +10,9 @@ These were added to the path of calls. None has been timed alone.
 Together, the first of them cost a plain call nothing that shows. `versus` with 64 clients ran on `c180eaa9` and `20cd6146` alternately, three times each, on a quiet machine.
 The medians were 29,039 and 29,045 calls a second, 55.0 and 53.3 µs of CPU, and 3.47 and 3.52 ms at p99. That load has no domains, streams or sockets.
 
+The next ones, among them reading every connection in a flood, cost about 3%. `b37930c7` and `2c68be6a` ran in the same way, with `examples/hello` on one core.
+Over HTTP/1.1 they served 18,434 to 19,227 and 16,964 to 18,255 calls a second. Over HTTP/2 it was 16,034 to 17,278 and 15,788 to 16,817.
+
 A tester found parsing ISO dates with microseconds in JavaScript about 17 times slower: 374 ms against 22 ms for 5,000, in one run on a busy machine.
 
 In availability:
