@@ -15,4 +15,11 @@
 **Cost.** A call that comes before any node has answered the new process waits 250 ms. If none has answered by then, it goes to any node that has not failed.
 The old process stays for up to 60 s more. Each node's check now has a backend of its own.
 
-**Tests.** The two named `the_process_that_a_reload_…`, with a real HAProxy.
+**A regression,** found by the fix's tester: while no node had ever been ready, port 80 closed connections in place of a 503. It now does so only in the first 3 s.
+
+**Open,** by the same tester:
+
+- The old process checks no more. So the last call on each kept connection can hang at a node that froze after the reload. The fix stays, as the old bug lost calls in every reload. To try: pass those calls to the new process.
+- A body that fills HAProxy's buffer ends the wait of 250 ms, so in the first milliseconds it can still go to a frozen node. No test can hit that moment reliably.
+
+**Tests.** The three named `the_process_that_a_reload_…`, of which one is expected to fail, and `a_process_that_has_found_no_node_ready_says_so`.

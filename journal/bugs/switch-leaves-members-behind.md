@@ -15,6 +15,8 @@
 
 A sixth, a replaced program file, had been fixed before.
 
+**A regression,** found by the fix's tester: after going back by hand, putting the next program in place switched that node alone. A node now looks again only while it has no links to a majority. A restart still gives way.
+
 **Not taken.** Ending the switch by a further order, once all have installed it: in a large cluster no node hears all others.
 Comparing the two files' times: a machine that joins gets them in any order. Requiring a dead member for `--back`: the new release may be why it is down.
 

@@ -261,3 +261,30 @@ fn the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node() {
     }
     process::signal(cluster.pid(0), Signal::CONT);
 }
+
+#[test]
+fn a_process_that_has_found_no_node_ready_says_so() {
+    let cluster = Cluster::start(3);
+    // Nothing answers this with 200.
+    let haproxy = Haproxy::start(&cluster, |line| line.replace("/readyz", "/absent"));
+    let ask = Ask::new(&haproxy.plain, "a.b.localhost", "/");
+    wait_until("HAProxy's own refusal", || ask.once().is_ok_and(|it| it.status == 503));
+}
+
+#[test]
+fn the_process_that_a_reload_ends_notices_a_node_that_freezes() {
+    let cluster = Cluster::start(1);
+    let haproxy = following_the_map(&cluster);
+    let (mut kept, request) = (raw::connect(&haproxy.plain), b"GET / HTTP/1.1\r\nHost: a\r\n\r\n");
+    raw::send(&mut kept, request);
+    raw::body_of_http1(&mut kept);
+    process::signal(haproxy.process.pid(), Signal::USR1);
+    process::signal(cluster.pid(0), Signal::STOP);
+    let two_checks = std::time::Duration::from_secs(5);
+    std::thread::sleep(two_checks);
+    kept.set_read_timeout(Some(two_checks)).unwrap();
+    raw::send(&mut kept, request);
+    let answer = kept.peek(&mut [0]);
+    process::signal(cluster.pid(0), Signal::CONT);
+    torpor_check::expect_failure("it checks no more", || assert_eq!(answer.ok(), Some(1)));
+}

@@ -89,6 +89,10 @@ impl Follower {
                 Err(error) => self.report(order, Err(error)).await,
             }
             let _nothing_changed = timeout(FIND_AGAIN_AFTER, changed).await;
+            // The operator has then gone back by hand, and a program that is put in place is for a later switch.
+            while (self.links.peers_linked() + 1) * 2 > self.links.map().members.len() {
+                tokio::time::sleep(FIND_AGAIN_AFTER).await;
+            }
         }
     }
 

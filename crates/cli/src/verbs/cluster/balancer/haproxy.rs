@@ -50,7 +50,7 @@ const PLAIN: Door = Door {
     mode tcp
     tcp-request inspect-delay 30s
     # So is any connection until a node has passed a check, as only then can it wait for that.
-    tcp-request content accept unless { var(proc.passed) -m found }
+    tcp-request content accept if new !{ var(proc.passed) -m found }
     tcp-request content switch-mode http if { req.len ge 4 } !{ req.payload(0,4) -m str \"PRI \" }\n",
     exceptions: "    use_backend tls-any unless { var(txn.all) -m found }\n",
     host: "req.hdr(host)",
@@ -119,7 +119,7 @@ impl Door {
         let mut text = format!(
             "
 frontend {name} from {name}
-{first}    bind :{port}
+{IS_NEW}{first}    bind :{port}
 {ipv6}    {rule} set-var(txn.host) {host},lower
     # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
     {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
@@ -140,7 +140,7 @@ frontend {name} from {name}
     {rule} set-var(txn.spread) var(txn.most) if {{ var(txn.spread),sub(txn.most) -m int gt 0 }}
     {rule} set-var(txn.spread) int({POSITIONS}) if {{ var(txn.spread) -m int gt {POSITIONS} }}
     {rule} set-var(txn.position) rand({RANDOM_STEPS}),mul(txn.spread),div({RANDOM_STEPS}),add(txn.position),and({last}) if {{ var(txn.spread) -m int gt {per_node} }}
-{exceptions}{IS_NEW}"
+{exceptions}"
         );
         for (set, (holders, ranges)) in sets.iter().enumerate() {
             for (range, _) in ranges {

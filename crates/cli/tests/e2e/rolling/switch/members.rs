@@ -112,3 +112,16 @@ fn a_dead_member_holds_up_a_switch_but_not_the_way_back() {
     assert!(cluster.cli(BACK).ok().contains("n3 did not answer"));
     cluster.cli(UPGRADE).fails(4, "start n3 or remove it");
 }
+
+#[test]
+fn a_cluster_that_went_back_by_hand_waits_for_the_next_order() {
+    let (mut cluster, old) = with_own_program();
+    install(&cluster, "torpor.next", 2, 1);
+    cluster.cli(UPGRADE).ok();
+    fs::rename(cluster.path("torpor.next"), cluster.path("aside")).unwrap();
+    cluster.power_cut();
+    wait_until("it to miss the program", || log(&cluster, 0).contains("UpgradeFailed"));
+    fs::rename(cluster.path("aside"), cluster.path("torpor.next")).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert_eq!(running(&cluster, 0), Some(old));
+}
