@@ -6,6 +6,6 @@
 
 **Cause.** Only a replica that stays inherits a lease. If none stays, the heir's first lease takes a write of the map, an election and an entry, which is longer than a call waits for a holder.
 
-**Not fixed.** We tried no fix. Waiting longer would break the promised 500 ms. Planning each such move as two that keep a replica should work, but there was no time to test a change of the planner.
+**Not fixed.** Waiting longer would break the promised 500 ms. Planning each such move as two that keep a replica was tried. Two of the test's eight seeds still had one refusal each, which was not traced, so it was not kept.
 
 **Test.** `no_call_is_refused_at_a_move_that_keeps_no_replica` in the simulator is expected to fail.

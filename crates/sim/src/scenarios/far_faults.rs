@@ -1,5 +1,8 @@
 //! Faults and moves that are far from a call, and that it must outlive.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use torpor_core::config::LEASE;
