@@ -6,7 +6,7 @@
 
 **Cause.** A quorum outvoted the command's clock even if another node bore that out. And only the earlier of the two times barred its ticks for good.
 
-**Fix.** Schedules wait for the command's time, unless no clock that counts has reached it. A replica that was never heard gets 5 s: waiting for it without end let one wrong clock hold all ticks back. The nodes' time bars its ticks for good if it is up to a day ahead of the command's, or up to a minute on a single node.
+**Fix.** Schedules wait for the command's time, unless no clock that counts has reached it. A replica that was never heard gets 5 s: waiting for it without end let one wrong clock hold all ticks back. A tester then started the one right node later, and ticks ran twice. So a lead of up to a minute is waited out. The nodes' time bars its ticks for good if it is up to a day ahead of the command's, or up to a minute on a single node.
 
 **Cost.** If the command's clock was ahead, schedules wait while a node shares its error. The leader logs that. A quorum that is up to a day ahead at a restore or a recovery makes the ticks of that long missed.
 

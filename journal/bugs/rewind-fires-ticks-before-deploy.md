@@ -14,7 +14,10 @@ but still missed ticks that 0.4.0 ran, and a tester showed that a second rewind 
 
 **Not chosen.** A floor at the start silences a schedule that was deployed while the clocks were ahead. Skipping whenever the clocks have passed the start loses that schedule's ticks in a short outage.
 
-**What no design can tell.** While the clocks are behind, that looks just like clocks that were ahead at the deploy, so ticks that come due meanwhile fire. A step while the shard has no leader counts as an outage.
+**What no design can tell.** While the clocks are behind, that looks just like clocks that were ahead at the deploy, so ticks that come due meanwhile fire.
+
+**Open.** A step while the shard has no leader counts as an outage, as in 0.4.0, so ticks from before the deploy run. Only after a reboot of all replicas is there nothing to measure it by.
+`clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy` is expected to fail.
 
 **Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
 

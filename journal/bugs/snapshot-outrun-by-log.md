@@ -19,3 +19,4 @@ That leaves a shard a copy short, so [large entries now slow down](../fair-shard
 
 **Tests.** The scenario `outrun-snapshot`, which allows one snapshot for each shard, and `changes.rs` among the store's tests.
 `a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other` and `a_rebuild_ends_beside_writes_that_are_faster_than_its_link` cover the slowing.
+`a_rebuild_ends_beside_small_writes_that_are_faster_than_its_link` is expected to fail.

@@ -426,6 +426,7 @@ pub fn apply(
     let (mut route, mut outlook) = (None, None);
     let (mut learned, mut earlier_timeout, mut standing) = (None, None, None);
     let concerns_orders = entry.data.is_empty()
+        || matches!(command, Command::Recovery(RecoveryCommand::CheckStanding(..)))
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
     let concerns_certificates = entry.data.is_empty()

@@ -42,6 +42,8 @@ const SET_BACK_MIN_MS: u64 = 60_000;
 const LASTING_TICKS: u32 = 20;
 /// After a restore or a recovery, a replica gets this long to bear out the operator's clock.
 const UNHEARD_TICKS_MAX: u32 = 50;
+/// If that clock is no further ahead than this, they wait for it instead.
+const OUTWAITED_MS: u64 = 60_000;
 /// How long outcomes are gathered, unless a batch is full or claims wait for room.
 const RECORD_AFTER: Duration = Duration::from_millis(50);
 
@@ -166,7 +168,8 @@ impl Scheduler {
         }
         let is_refuted = !time.is_alone
             && WallTime::are_all_before(open.operator_ms, self.group, io)
-            && (WallTime::are_all_known(self.group, io) || self.ticks >= UNHEARD_TICKS_MAX);
+            && (WallTime::are_all_known(self.group, io)
+                || self.ticks >= UNHEARD_TICKS_MAX && latest_ms + OUTWAITED_MS < open.operator_ms);
         if latest_ms < open.operator_ms && !is_refuted {
             return Resuming::Waits;
         }

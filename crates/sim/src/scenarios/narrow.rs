@@ -191,6 +191,19 @@ mod tests {
         assert!(is_ready);
     }
 
+    #[test]
+    fn a_rebuild_ends_beside_small_writes_that_are_faster_than_its_link() {
+        let (mut world, service, leader, victim) = rebuilding().unwrap();
+        for _ in 0..3000 {
+            let shard = world.shard_of(&service);
+            let key = key_in(&mut world, &service, shard);
+            record(&mut world, leader, &service, key, 7 * KIB);
+            world.run_for(ms(7));
+        }
+        let is_ready = world.is_ready(victim);
+        torpor_check::expect_failure("only large entries slow down", || assert!(is_ready));
+    }
+
     /// Beside a tenant that records twice as many bytes a second as the links carry.
     fn modest_keys_failed(seed: u64) -> Script<usize> {
         let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(seed), None);

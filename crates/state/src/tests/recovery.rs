@@ -101,3 +101,13 @@ fn a_restored_shard_has_given_up_none_of_the_old_clusters_moves() {
     }
     assert_eq!(Learned::load(&restored).unwrap(), None);
 }
+
+#[test]
+fn a_leader_hears_at_once_of_the_order_that_outbids_a_copied_standing() {
+    let (tenant, copy) = (service("s").tenant, Standing { number: 1, ..Standing::default() });
+    let check = Command::Recovery(RecoveryCommand::CheckStanding(tenant.clone(), copy));
+    let position = LogPosition { term: 1, index: 1 };
+    let entry = LogEntry { position, data: crate::encode(GroupTime(0), &check) };
+    let applied = apply(&mut Group::default(), &entry, Default::default()).unwrap();
+    assert_eq!(applied.pending_orders, Some(vec![PendingOrder { tenant, done_in: None }]));
+}

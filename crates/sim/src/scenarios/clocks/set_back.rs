@@ -68,3 +68,19 @@ fn a_tick_that_clocks_leapt_over_fires_when_they_go_back_to_just_before_it() {
         Ok(())
     });
 }
+
+#[test]
+fn clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy() {
+    holds(|world, service, leader| {
+        let change = uploaded(world, service, ("* * * * *", "/echo"), |revision| {
+            revision.schedules[0].grace = Span(secs(3600));
+        })?;
+        made(world, leader, &change)?;
+        step(world, &[(-1800, 6)]);
+        world.nodes().for_each(|node| world.stop(node, secs(1)));
+        step(world, &[(0, 20)]);
+        let fired = world.read_schedules(service)?.remove(0).fired;
+        torpor_check::expect_failure("no leader saw the leap", || assert!(fired <= 2));
+        Ok(())
+    });
+}
