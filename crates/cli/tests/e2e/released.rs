@@ -299,14 +299,18 @@ fn assert_recovered_data(cluster: &Cluster) {
     }
 }
 
-/// `up` would wait for the members that are gone.
 fn start_recovered(cluster: &mut Cluster, members: usize) {
+    start_first(cluster, members);
+    cluster.nodes().for_each(|node| cluster.wait_ready(node));
+}
+
+/// `up` would wait for the members that are gone.
+fn start_first(cluster: &mut Cluster, members: usize) {
     cluster.file.token = fs::read_to_string(cluster.path(".torpor/operator.token")).unwrap();
     cluster.file.token.truncate(cluster.file.token.trim_end().len());
     for name in &NODES[..members] {
         members::start_by_file(cluster, &format!(".torpor/{name}.toml"));
     }
-    cluster.nodes().for_each(|node| cluster.wait_ready(node));
     let file = serde_json::to_vec(&cluster.file).unwrap();
     fs::write(cluster.path(".torpor/cluster.json"), file).unwrap();
 }

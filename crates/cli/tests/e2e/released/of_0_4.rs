@@ -116,7 +116,13 @@ fn its_backup_is_restored() {
 #[test]
 fn its_recovered_cluster_opens_whole_and_takes_a_member() {
     let mut cluster = unpack(ALONE);
-    start_recovered(&mut cluster, 1);
+    start_first(&mut cluster, 1);
+    // It has invited a member, and this copy of its disk may be from before that one took over.
+    wait_until("it to wait for that member", || {
+        cluster.cli(&["cluster", "status"]).stdout.contains("waits for")
+    });
+    cluster.cli(&["cluster", "trust-disks"]).ok();
+    cluster.wait_ready(0);
     assert_recovered_data(&cluster);
     join_recorded(&mut cluster);
     cluster.power_cut();
