@@ -113,6 +113,13 @@ impl Budget {
         units <= self.lock().room(tenant, 0, limit)
     }
 
+    /// How many units other tenants would have to return, for `tenant` to get a large permit of `units`.
+    pub fn shortfall(&self, tenant: &Tenant, units: usize) -> usize {
+        let state = self.lock();
+        let left_free = (state.queue.held_by(tenant) + units).div_ceil(LARGE_GREED);
+        (state.queue.held() + units + left_free).saturating_sub(state.bound)
+    }
+
     pub fn held(&self, tenant: &Tenant) -> usize {
         self.lock().queue.held_by(tenant)
     }

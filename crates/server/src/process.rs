@@ -193,12 +193,14 @@ fn serve(
     };
     let paths = Paths::new(inputs.clone(), secret_key.clone(), control.handle().clone());
     let recorder = start_recorder(&config, sizing, inputs.clone(), paths)?;
+    let outbound = Outbound::start(&config.outbound, sizing, inputs.clone())?;
+    let outbound_budgets = outbound.budgets();
     let outputs = Outputs {
         recorder: recorder.clone(),
         links: links.clone(),
         disk,
         hosts,
-        outbound: Outbound::start(&config.outbound, sizing, inputs.clone())?,
+        outbound,
         room: room.clone(),
         code: code.clone(),
         read_ahead,
@@ -243,6 +245,7 @@ fn serve(
         room,
         metrics,
         calls_queued_max,
+        outbound_budgets,
         data: config.data.clone(),
         certificates,
         orderer,

@@ -4,7 +4,6 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use torpor_check::expect_failure;
 use torpor_model::Digest;
 use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX};
 
@@ -135,7 +134,7 @@ fn upload_beside_stalled_transfers(stall: fn(&Cluster, &str, &[u8]) -> TcpStream
     }
     wait_until("their room to be free", || upload_bytes(&cluster, "depth") == 0);
     let _stalled = tenants.map(|tenant| stall(&cluster, tenant, &component));
-    // By now a tenant's own would count as stalled, and its refused upload would end them.
+    // By now they count as stalled, and a refused upload ends them.
     std::thread::sleep(Duration::from_secs(3));
     let is_stored = (0..3).any(|_| {
         let answer = upload(&cluster, "default", &component).once();
@@ -143,16 +142,16 @@ fn upload_beside_stalled_transfers(stall: fn(&Cluster, &str, &[u8]) -> TcpStream
             .inspect(|it| assert!([201, 503].contains(&it.status)))
             .is_ok_and(|it| it.status == 201)
     });
-    expect_failure("they keep their room", || assert!(is_stored));
+    assert!(is_stored);
 }
 
 #[test]
-fn known_issue_other_tenants_silent_uploads_keep_a_large_one_out() {
+fn other_tenants_silent_uploads_give_way_to_a_large_one() {
     upload_beside_stalled_transfers(silent_upload);
 }
 
 #[test]
-fn known_issue_other_tenants_unread_downloads_keep_a_large_upload_out() {
+fn other_tenants_unread_downloads_give_way_to_a_large_upload() {
     upload_beside_stalled_transfers(|cluster, tenant, component| {
         let mut socket = begin_transfer(cluster, "GET", tenant, Digest::of(component), 0);
         assert_eq!(&status_of(&mut socket), b"HTTP/1.1 200");

@@ -16,6 +16,7 @@ use super::arrival::{ArrivalTime, ArrivalTimes, StallDetector};
 use super::connection_table::Charge;
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
+use super::headway::Headway;
 use super::resets::Resets;
 use super::transfer::Transfer;
 
@@ -31,6 +32,8 @@ const BLOCKED_BYTES: usize = 96 << 10;
 const BACKLOG_BYTES: usize = 64 << 10;
 /// Only answers over this size are each given a time in which to be taken.
 const TIMED_BYTES_MIN: usize = 2 << 10;
+/// Between two steps in which the kernel takes a slow download.
+const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// A parsed header, beside its text.
 const FIELD_BYTES: usize = 128;
 
@@ -57,6 +60,7 @@ pub(super) struct Activity {
     head_since: Option<Instant>,
     /// When its client last helped an upload or an answer along.
     moved_at: Option<Instant>,
+    headway: Headway,
     /// Their `Exchange`s keep them alive.
     transfers: Vec<Weak<Transfer>>,
 
@@ -131,6 +135,7 @@ impl Shared {
             was_used: false,
             head_since: None,
             moved_at: None,
+            headway: Headway::until(Instant::now()),
             transfers: Vec::new(),
             tenant: None,
             is_http2: false,
@@ -205,7 +210,7 @@ impl Activity {
 
     /// What its client could make the node let go of.
     pub fn backlog_bytes(&self) -> usize {
-        self.unfinished_bytes + self.unsent_bytes + self.exchange_bytes + self.resets.bytes()
+        self.unfinished_bytes + self.unsent_bytes + self.exchange_bytes
     }
 
     /// More requests would only add to the answers that the client does not read.
@@ -238,7 +243,7 @@ impl Activity {
         let blocked =
             if self.output == Output::Blocked { BLOCKED_BYTES + self.gathered_bytes } else { 0 };
         let buffers = self.input_growth + self.output_growth + self.small_frame_bytes;
-        self.fixed_bytes + buffers + self.backlog_bytes() + blocked
+        self.fixed_bytes + buffers + self.resets.bytes() + self.backlog_bytes() + blocked
     }
 
     /// Hyper has been given `bytes` more of HTTP/1.
@@ -322,14 +327,15 @@ impl Activity {
         self.task.iter().for_each(|(waker, _)| waker.wake_by_ref());
     }
 
-    /// Its calls are running, and nothing but its full socket tells against it.
+    /// Its calls are running, and nothing but its full socket or its past resets tells against it.
     pub fn is_streaming(&self) -> bool {
         self.is_working() && self.backlog_since.is_none()
     }
 
     /// None if it must stay. One whose calls are running may go only for what its client makes it hold.
     pub fn candidate(&self, now: Instant) -> Option<Candidate> {
-        if self.is_streaming() && self.output == Output::Flushed {
+        let holds_little = self.output == Output::Flushed && self.resets.bytes() <= BACKLOG_BYTES;
+        if self.is_streaming() && holds_little {
             return None;
         }
         let since = |then| self.waited(then, now);
@@ -349,7 +355,8 @@ impl Activity {
         };
         let tenant = self.tenant.clone().filter(|_| !is_idle);
         let (bytes, is_young) = (self.charged_bytes, waited < STALLED_AFTER);
-        Some(Candidate { tenant, bytes, pace, stalled_for, is_young })
+        let makes_headway = !is_idle && self.headway.lasts(now);
+        Some(Candidate { tenant, bytes, pace, stalled_for, makes_headway, is_young })
     }
 
     /// When the connection is to close, if its client still owes a request or the taking of an answer.
@@ -385,6 +392,12 @@ impl Activity {
             let moved_at = transfer.progress().moved_at;
             (self.waited(moved_at, now), transfer)
         })
+    }
+
+    /// Its transfers that made no headway when its thread last looked at the sockets.
+    pub fn laggards(&self, now: Instant) -> impl Iterator<Item = Arc<Transfer>> {
+        self.transfers()
+            .filter(move |it| !it.progress().headway.lasts(it.began + self.waited(it.began, now)))
     }
 
     /// Frees the bytes of one of its transfers. The connection closes only if nothing else does that.
@@ -467,9 +480,13 @@ impl Exchange {
         self.transfer.as_ref()
     }
 
-    pub fn note_progress(&self) {
-        self.activity().note_progress();
-        self.transfer.iter().for_each(|it| it.progress().moved_at = Instant::now());
+    pub fn note_progress(&self, bytes: usize) {
+        let (mut activity, now) = (self.activity(), Instant::now());
+        activity.moved_at = Some(now);
+        if let Some(transfer) = &self.transfer {
+            activity.headway.add(bytes, PAUSE_MAX, now);
+            transfer.note_progress(bytes, now);
+        }
     }
 }
 

@@ -198,9 +198,10 @@ impl Body {
         };
         let Body { unread, read, trailers, exchange, arrival, .. } = self;
         let incoming = unread.as_mut().expect("it is not read");
-        let claimed = AtomicUsize::new(claim.as_ref().map_or(0, Permit::units));
+        let claimed = claim.as_ref().map_or(0, Permit::units).into();
+        let counts = Counts { claimed, fresh: 0.into() };
         let mut collect = pin!(async {
-            collect(incoming, trailers, bytes_max, claim, &claimed).await.inspect(|_| *read = true)
+            collect(incoming, trailers, bytes_max, claim, &counts).await.inspect(|_| *read = true)
         });
         exchange.enter(Stage::Running);
         // Most bodies came with their heads, and are not worth a timer. Hyper may need a poll more.
@@ -220,10 +221,10 @@ impl Body {
             }
             // Only more of the body wakes it, and its deadline.
             if std::mem::replace(&mut was_polled, true) {
-                exchange.note_progress();
+                exchange.note_progress(counts.fresh.swap(0, Relaxed));
             }
             let polled = collect.as_mut().poll(context);
-            transfer.progress().bytes = claimed.load(Relaxed);
+            transfer.progress().bytes = counts.claimed.load(Relaxed);
             if polled.is_pending() {
                 waits(transfer)?;
             }
@@ -239,12 +240,19 @@ impl Body {
     }
 }
 
+/// Bytes of a body that is being collected.
+struct Counts {
+    claimed: AtomicUsize,
+    /// Those that have come since its progress was last noted.
+    fresh: AtomicUsize,
+}
+
 async fn collect(
     Unread { start, rest: incoming }: &mut Unread,
     trailers: &mut Headers,
     bytes_max: usize,
     mut claim: Option<Permit>,
-    claimed: &AtomicUsize,
+    counts: &Counts,
 ) -> Result<Bytes, Problem> {
     let too_large = || {
         let limit = Size(bytes_max as u64);
@@ -280,10 +288,11 @@ async fn collect(
             if claim.as_mut().is_some_and(|claim| !claim.try_grow(capacity - bytes.capacity())) {
                 return Err(no_room_for("bodies"));
             }
-            claimed.store(claim.as_ref().map_or(0, Permit::units), Relaxed);
+            counts.claimed.store(claim.as_ref().map_or(0, Permit::units), Relaxed);
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(&data);
+        counts.fresh.fetch_add(data.len(), Relaxed);
     }
     Ok(held(bytes, claim))
 }

@@ -306,6 +306,32 @@ impl ConnectionTable {
         register.reclaimed_at = Some(Instant::now());
     }
 
+    /// Gives up all of a tenant's transfers that make no headway, and then other tenants', until `bytes` are free.
+    /// The largest go first. Those of no tenant stay.
+    pub(super) fn give_up_laggards(&self, tenant: &Tenant, bytes: usize) {
+        let (mut register, now) = (self.register(), Instant::now());
+        if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
+            return;
+        }
+        let mut lagging = Vec::new();
+        for shared in register.present.values() {
+            let activity = shared.lock();
+            lagging.extend(
+                activity.laggards(now).filter(|it| it.tenant.is_some()).map(|it| (it, shared)),
+            );
+        }
+        lagging.sort_by_cached_key(|(it, _)| (it.tenant != *tenant, Reverse(it.progress().bytes)));
+        let mut freed = 0;
+        for (transfer, shared) in lagging {
+            let held = transfer.progress().bytes;
+            if held > 0 && (freed < bytes || transfer.tenant == *tenant) {
+                shared.lock().give_up(&transfer, now);
+                freed += held;
+            }
+        }
+        register.reclaimed_at = Some(Instant::now());
+    }
+
     fn register(&self) -> MutexGuard<'_, Register> {
         self.register.lock().expect("a panic ends the process")
     }

@@ -3,8 +3,9 @@
 //! Idle ones go first, then stalled ones, and last those that move. Within each kind, a tenant that
 //! holds much loses before one that holds little. A little room is kept for the idle and stalled
 //! connections of those who hold little, so that a flood which moves cannot have them all closed.
-//! A steady download looks stalled between the kernel's steps. So the tenants that move much share
-//! half of the bound, and what they hold beyond it goes before the stalled connections of others.
+//! A steady download looks stalled between the kernel's steps. So half of the bound is first for the transfers
+//! that make [headway](super::headway). The tenants that move much share a half too, and what they hold beyond it
+//! goes before the stalled connections of others.
 
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ pub(super) struct Candidate {
     pub pace: Pace,
     /// For how long the node has waited for its client in vain.
     pub stalled_for: Duration,
+    pub makes_headway: bool,
     /// It counts as closed if it has no room, but is left open for now.
     pub is_young: bool,
 }
@@ -71,18 +73,21 @@ pub(super) fn choose<T>(
     let most = staying.plus(bound.sixteenths(2)).within(bound.sixteenths(13), bound.sixteenths(15));
     let reserve = staying.plus(bound.sixteenths(1)).within(Crowd::default(), most);
     let (half, any) = (bound.bytes / 2, usize::MAX);
-    for (paces, held_max, room) in [
-        (&[Pace::Stalled, Pace::Idle][..], any, reserve),
-        (&[Pace::Moving], half / moving_much.max(1), most),
-        (&[Pace::Stalled], half, most),
-        (&[Pace::Moving], any, most),
+    let for_headway = reserve.plus(bound.sixteenths(8)).within(Crowd::default(), most);
+    let turns: [(fn(&Candidate) -> bool, _, _); _] = [
+        (|it| it.pace != Pace::Moving, any, reserve),
+        (|it| it.makes_headway, half, for_headway),
+        (|it| it.pace == Pace::Moving, half / moving_much.max(1), most),
+        (|it| it.pace == Pace::Stalled, half, most),
+        (|it| it.pace == Pace::Moving, any, most),
         // A flood's newest connections are idle and nameless too, and can fill the reserve.
-        (&[Pace::Idle], much, most),
-        (&[Pace::Stalled], any, most),
-        (&[Pace::Idle], any, most),
-    ] {
+        (|it| it.pace == Pace::Idle, much, most),
+        (|it| it.pace == Pace::Stalled, any, most),
+        (|it| it.pace == Pace::Idle, any, most),
+    ];
+    for (is_meant, held_max, room) in turns {
         ranked.retain(|((held, _), (it, _))| {
-            let has_turn = paces.contains(&it.pace) && *held < held_max;
+            let has_turn = is_meant(it) && *held < held_max;
             let stays = has_turn && !staying.with(it.bytes).reaches(room);
             if stays {
                 staying = staying.with(it.bytes);
@@ -104,7 +109,14 @@ mod tests {
     fn one(name: &str, kib: usize, pace: Pace, stalled_ms: u64) -> Candidate {
         let tenant = (pace != Idle).then(|| tenant(name)).flatten();
         let stalled_for = Duration::from_millis(stalled_ms);
-        Candidate { tenant, bytes: kib << 10, pace, stalled_for, is_young: false }
+        Candidate {
+            tenant,
+            bytes: kib << 10,
+            pace,
+            stalled_for,
+            makes_headway: false,
+            is_young: false,
+        }
     }
 
     /// Checks that room is made, and only at the cost of the `flood`.
@@ -119,13 +131,16 @@ mod tests {
     #[test]
     fn one_tenants_flood_costs_no_other_a_connection_however_slow_that_is() {
         for pace in [Moving, Stalled] {
-            for kib in [24, 1024] {
+            for (kib, makes_headway) in [(24, false), (1024, false), (24, true), (1024, true)] {
                 let others = vec![
                     one("other", 320, Moving, 99),
                     one("slow", 320, Stalled, 50_000),
                     one("", 24, Idle, 50_000),
                 ];
-                assert_spared(others, |_| one("flood", kib, pace, 1));
+                assert_spared(others, |_| Candidate {
+                    makes_headway,
+                    ..one("flood", kib, pace, 1)
+                });
             }
         }
     }
@@ -133,17 +148,18 @@ mod tests {
     /// The kernel takes a steady download in steps, between which it looks stalled.
     #[test]
     fn a_flood_that_trickles_costs_no_other_its_downloads() {
-        (1..8).for_each(trickle_beside_downloads);
+        let download = || one("other", 120, Stalled, 600);
+        for names in 1..8 {
+            trickle_beside(names, download);
+        }
+        for names in [8, 16, 1000] {
+            trickle_beside(names, || Candidate { makes_headway: true, ..download() });
+        }
     }
 
-    fn trickle_beside_downloads(names: usize) {
-        let downloads = (0..16).map(|_| one("other", 120, Stalled, 600)).collect();
+    fn trickle_beside(names: usize, download: impl Fn() -> Candidate) {
+        let downloads = (0..16).map(|_| download()).collect();
         assert_spared(downloads, |index| one(&format!("flood{}", index % names), 24, Moving, 40));
-    }
-
-    #[test]
-    fn known_issue_a_trickle_of_many_tenants_beats_a_download() {
-        torpor_check::expect_failure("none of them holds much", || trickle_beside_downloads(16));
     }
 
     #[test]

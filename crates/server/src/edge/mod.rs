@@ -14,6 +14,7 @@ mod early_refusals;
 mod eviction;
 mod frames;
 mod gathering;
+mod headway;
 mod hpack;
 mod huffman;
 mod linger;

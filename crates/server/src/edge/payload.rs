@@ -105,7 +105,7 @@ impl Buf for Unwritten {
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
         match &self.keeper {
-            Keeper::Exchange(exchange) => exchange.note_progress(),
+            Keeper::Exchange(exchange) => exchange.note_progress(count),
             Keeper::Flow(flow) => flow.moved.notify_one(),
         }
     }

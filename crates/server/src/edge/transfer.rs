@@ -7,9 +7,18 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use tokio::time::Instant;
 use torpor_fair::Tenant;
+
+use super::connection::CLIENT_TIMEOUT;
+use super::headway::Headway;
+
+/// Any transfer may stand still for this long, and keep its [`Headway`].
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// The kernel takes up to so much of an answer at a time.
+const STEP_BYTES: usize = 256 << 10;
 
 thread_local! {
     /// Hyper passes nothing from a service to the task that runs it.
@@ -21,12 +30,14 @@ pub(super) struct Transfer {
     pub tenant: Tenant,
     pub is_answer: bool,
     pub began: Instant,
+    pause_max: Duration,
     progress: Mutex<Progress>,
 }
 
 pub(super) struct Progress {
     pub bytes: usize,
     pub moved_at: Instant,
+    pub headway: Headway,
     pub cut_at: Option<Instant>,
     /// Woken when it is cut or over.
     task: Option<Waker>,
@@ -35,8 +46,19 @@ pub(super) struct Progress {
 impl Transfer {
     pub fn new(tenant: Tenant, is_answer: bool, bytes: usize) -> Arc<Transfer> {
         let began = Instant::now();
-        let progress = Mutex::new(Progress { bytes, moved_at: began, cut_at: None, task: None });
-        Arc::new(Transfer { tenant, is_answer, began, progress })
+        // An answer whose steps take longer would not be taken in time.
+        let step = CLIENT_TIMEOUT / (1 + bytes / STEP_BYTES) as u32;
+        let pause_max = if is_answer { step.max(PAUSE_MAX) } else { PAUSE_MAX };
+        let headway = Headway::until(began + pause_max);
+        let progress =
+            Progress { bytes, moved_at: began, headway, cut_at: None, task: None }.into();
+        Arc::new(Transfer { tenant, is_answer, began, pause_max, progress })
+    }
+
+    pub fn note_progress(&self, bytes: usize, now: Instant) {
+        let mut progress = self.progress();
+        progress.moved_at = now;
+        progress.headway.add(bytes, self.pause_max, now);
     }
 
     pub fn progress(&self) -> MutexGuard<'_, Progress> {

@@ -38,8 +38,8 @@ use crate::driver::Inputs;
 pub(super) struct Client {
     pub dialer: Dialer,
     idle: Mutex<Idle<Connection>>,
-    requests: Budget,
-    bytes: Budget,
+    pub requests: Budget,
+    pub bytes: Budget,
 }
 
 type Failed<T> = Result<T, HostFailure>;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::task::AbortHandle;
 use torpor_core::event::Event;
+use torpor_fair::Budget;
 use torpor_model::MachineTime;
 use torpor_model::host_call::{Egress, HostCallId};
 use torpor_model::tenant::Owner;
@@ -94,6 +95,12 @@ impl Outbound {
         let watched = shared.clone();
         runtime.spawn(async move { watched.client.dialer.watch_listeners().await });
         Ok(Outbound { runtime: Some(runtime), shared })
+    }
+
+    /// With the names of their queues.
+    pub fn budgets(&self) -> [(&'static str, Budget); 2] {
+        let Client { requests, bytes, .. } = &self.shared.client;
+        [("outbound_connections", requests.clone()), ("outbound_bytes", bytes.clone())]
     }
 
     pub fn follow(&self, map: &ClusterMap) {

@@ -1,7 +1,6 @@
 //! Gives a tenant back the very bytes that it uploaded to a service.
 
 use http::StatusCode;
-use torpor_cell::now;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::files::UploadKind;
 use torpor_model::{Code, Digest, Problem, ServiceId};
@@ -26,7 +25,7 @@ impl ControlEdge {
             unreachable!("{reply:?} for a component");
         };
         let read = async {
-            let permit = self.uploads.acquire(tenant, size_bytes as usize, now()).await;
+            let permit = self.room_for_download(tenant, size_bytes as usize).await;
             Some(tie(self.code.original(component, &replicas).await?, permit))
         };
         let bytes = tokio::time::timeout(COMPONENT_TIME_MAX, read).await.ok().flatten();

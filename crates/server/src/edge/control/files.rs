@@ -6,7 +6,6 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, StatusCode};
 use serde_json::json;
-use torpor_cell::now;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_files::{LISTING_BYTES_MAX, PART_BYTES_MAX};
 use torpor_model::files::Role;
@@ -65,7 +64,7 @@ impl ControlEdge {
             return Ok(answer_of(StatusCode::OK, content_type, Bytes::new()));
         }
         let read = async {
-            let permit = self.uploads.acquire(tenant, size_bytes as usize, now()).await;
+            let permit = self.room_for_download(tenant, size_bytes as usize).await;
             Some(tie(self.code.uploaded_files((kind, digest), replicas).await?, permit))
         };
         let bytes = tokio::time::timeout(READ_TIME_MAX, read).await.ok().flatten();

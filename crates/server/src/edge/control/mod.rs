@@ -17,6 +17,7 @@ mod parse;
 mod recovery;
 mod render;
 mod requests;
+mod room;
 mod route;
 mod schedules;
 mod secrets;
@@ -57,7 +58,6 @@ use crate::budget::{no_room_for, tie};
 use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
-use crate::responses::Wanted;
 use crate::setup::keyring::Keyring;
 
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
@@ -65,8 +65,6 @@ const LARGE_ANSWER_BYTES: usize = 1 << 20;
 const CHANGES: Pace = Pace { bytes_per_second: 2 << 20, wait_max: Duration::from_secs(5) };
 const JSON_TIME_MAX: Duration = Duration::from_secs(30);
 const COMPONENT_TIME_MAX: Duration = Duration::from_secs(600);
-/// How long a body may stand still while its tenant lacks memory.
-const STALL_MAX: Duration = Duration::from_secs(2);
 
 /// The body of `/healthz` and `/readyz`. It tells a client where to send calls.
 #[derive(Serialize)]
@@ -153,6 +151,7 @@ impl ControlEdge {
                     route.owner().cloned(),
                     body.arrival.earliest..expires,
                 )?;
+                seat.tenant().iter().for_each(|tenant| body.count_for(tenant));
                 let takes_turns = head.method.is_safe() && route.reads_records();
                 let shard = route.home().map(|hash| self.watched.links.map().shard_of(hash));
                 let (tenant, ask) = (seat.tenant(), self.ask(route, seat, head, body));
@@ -160,7 +159,7 @@ impl ControlEdge {
                     let read = self.inputs.reads.in_turn(tenant.clone(), shard, Box::pin(ask));
                     read.await.and_then(|answer| self.with_permit(tenant, answer))
                 } else {
-                    ask.await.inspect_err(|problem| reclaim_for(tenant, problem, slot))
+                    ask.await
                 }
             }
         };
@@ -326,9 +325,15 @@ impl ControlEdge {
         bytes_max: usize,
         time_max: Duration,
     ) -> Result<Bytes, Problem> {
-        seat.tenant().iter().for_each(|tenant| body.count_for(tenant));
+        let length = body.declared_length().map_or(bytes_max, |it| it as usize);
         let reading = body.read(bytes_max, time_max, self.uploads.open(seat.tenant()));
-        let bytes = expiry::await_client(&mut seat.expires, reading).await?;
+        let bytes =
+            expiry::await_client(&mut seat.expires, reading).await.inspect_err(|problem| {
+                // So a repeat gets through.
+                if *problem == no_room_for("bodies") {
+                    self.make_room(&seat.tenant(), length);
+                }
+            })?;
         self.confirm(seat.bearer.as_ref().expect("only a token gets a body read")).await?;
         Ok(bytes)
     }
@@ -388,14 +393,6 @@ impl ControlEdge {
         health["shut_out"] = json!(self.watched.links.is_shut_out());
         health["removed"] = map.removed.iter().map(|member| member.name.as_str()).collect();
         render::json(StatusCode::OK, &health)
-    }
-}
-
-/// A body that found no memory ends its tenant's stalled ones, whose clients may be gone, so that a
-/// repeat gets through. The transfers of no tenant stay, since every download is among them.
-fn reclaim_for(tenant: Tenant, refusal: &Problem, slot: &ConnectionSlot) {
-    if tenant.is_some() && *refusal == no_room_for("bodies") {
-        slot.table.reclaim(Wanted { tenant, bytes: usize::MAX, stalled_for: STALL_MAX });
     }
 }
 

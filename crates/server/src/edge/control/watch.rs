@@ -27,6 +27,7 @@ pub(crate) struct Watched {
     pub data: PathBuf,
     pub certificates: Arc<Certificates>,
     pub orderer: Arc<Orderer>,
+    pub outbound_budgets: [(&'static str, torpor_fair::Budget); 2],
     pub exporter: Option<Arc<Exporter>>,
 }
 
@@ -42,6 +43,7 @@ impl ControlEdge {
             data,
             certificates,
             orderer,
+            outbound_budgets,
             exporter,
         } = &self.watched;
         self.inputs.greet_members().await;
@@ -54,6 +56,7 @@ impl ControlEdge {
             "control_connection_bytes",
         ]));
         levels.extend(room.levels());
+        levels.extend(outbound_budgets.iter().map(|(queue, it)| Level::of(queue, it)));
         levels.extend(links.levels());
         levels.extend(certificates.stored.levels());
         levels.extend(self.code.levels());

@@ -339,6 +339,26 @@ async fn a_connection_whose_resets_fill_the_memory_is_closed() {
 }
 
 #[tokio::test]
+async fn a_connection_with_a_running_call_is_not_closed_for_its_past_resets() {
+    let address = start(32, &Budget::new(MIB)).await;
+    let mut proxy = Proxy::to(address).await;
+    proxy.stream = 1 << 30 | 1;
+    let (running, [method, scheme, _]) = (proxy.next_stream(), POST);
+    let forever = block(&[method, scheme, (b":path", b"/a?forever")]);
+    proxy.send(&frame(HEADERS, END_HEADERS | END_STREAM, running, &forever)).await;
+    proxy.send(&provoke_resets(0..200)).await;
+    assert_eq!(proxy.ask(&block(&POST)).await, got(1));
+    let mut crowd = Vec::new();
+    for tenant in 0..100 {
+        let head = format!("POST /t{tenant} HTTP/1.1\r\ncontent-length: 2\r\n\r\n1");
+        let stream = crowd.push_mut(TcpStream::connect(address).await.unwrap());
+        stream.write_all(head.as_bytes()).await.unwrap();
+    }
+    assert!(post(address, "", 1).await.ends_with("got 1"));
+    proxy.finish().await;
+}
+
+#[tokio::test]
 async fn a_client_that_reads_no_resets_is_not_read_either() {
     let mut proxy = Proxy::start().await;
     proxy.stream = 1 << 30 | 1;

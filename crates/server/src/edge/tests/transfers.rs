@@ -120,3 +120,21 @@ async fn no_transfer_is_given_up_for_another_tenant() {
     table.reclaim(wanted);
     assert_eq!(download.collect().await.unwrap().to_bytes().len(), MIB);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_in_large_steps_makes_headway_and_a_trickle_does_not() {
+    use crate::edge::activity::{Shared, Stage};
+    for (bytes, pause_ms, makes_headway) in [(64 << 10, 1500, true), (1, 40, false)] {
+        let activity = Shared::new();
+        activity.lock().begin_poll(std::task::Waker::noop());
+        let mut exchange = activity.begin(Stage::Uploading, 0).0;
+        exchange.begin_transfer(false, 0);
+        for _ in 0..120_000 / pause_ms {
+            exchange.note_progress(bytes);
+            tokio::time::advance(Duration::from_millis(pause_ms)).await;
+        }
+        let (activity, now) = (activity.lock(), tokio::time::Instant::now());
+        assert_eq!(activity.candidate(now).unwrap().makes_headway, makes_headway);
+        assert_eq!(activity.laggards(now).count(), usize::from(!makes_headway));
+    }
+}
