@@ -62,4 +62,6 @@ Padded `DATA` frames passed as they were, so 100 that held only padding ended a 
 
 - A head of over 384 KiB as sent ends its connection, since a head is held until it is whole. The node announces 96 KiB.
 - Trailers that come over 5 s after their stream was reset end it too, as RFC 9113 allows.
-- On a crowded node, a connection that once had over 128 resets in 5 s can be evicted although it has running calls.
+- Connections with running calls are evicted for [their past resets](bugs/past-resets-evict-running-calls.md) if they fill the listener by themselves.
+
+The first two need some limit in any design: no other frame may come until a head ends, and reset streams cannot be remembered for ever.

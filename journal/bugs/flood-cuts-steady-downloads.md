@@ -7,10 +7,8 @@
 **Fix.** What a tenant holds beyond half of the bound goes before the stalled connections of others. Another audit split the flood between two tenants, whose halves filled the listener.
 So all tenants that move an eighth of the bound or more now share that half.
 
-**Not taken.** A least rate for counting as moving. Whatever the rate, a flood can just pass it.
-
 **Cost.** Tenants whose moving transfers hold over half of the bound can lose those above the half to a flood of stalled connections under many names.
 
-**Left.** A trickle of eight tenants or more still beats a download that looks stalled. Each then holds no more than the one that downloads, and nothing else tells them apart.
+**Many tenants.** A trickle of eight or more still won, as each held no more than the one that downloads. Now half of the bound is first for transfers that keep up 8 KiB a second, with pauses of up to 4 s. A flood that passes that rate is real load, and shares that half by tenant.
 
-**Test.** `eviction::tests::a_flood_that_trickles_costs_no_other_its_downloads`, and `known_issue_a_trickle_of_many_tenants_beats_a_download`, an expected failure.
+**Test.** `eviction::tests::a_flood_that_trickles_costs_no_other_its_downloads`, and `a_transfer_in_large_steps_makes_headway_and_a_trickle_does_not`.

@@ -6,9 +6,8 @@
 
 **Fix.** When the control listener refuses a body for lack of room, it ends those of the same tenant that have stalled for 2 s. The command's next attempt then gets through.
 
-**Left.** One tenant's transfers are [never given up for another](moving-download-is-cut.md). So two tenants' unread downloads can refuse a third's large upload for 60 s, and their silent uploads for 10 minutes.
-A large download waits behind its own tenant's silent upload, and does not end it.
+**Other tenants.** At first no transfer was [given up for another tenant](moving-download-is-cut.md), so two tenants' silent uploads refused a third's for 10 minutes. Now a body that is refused, or a download that waits, also ends as many of other tenants' transfers as it needs, if those make no headway (`edge/headway.rs`). Each 8 KiB buy a second, up to 2 s. An answer may pause for as long as would still let it be taken in time, in the kernel's steps.
 
-**Cost.** A live upload that stalls for 2 s, while another of its tenant finds no room, gets `overloaded` and starts again.
+**Cost.** A live upload that stalls for 2 s or is slower than 8 KiB a second, while another finds no room, gets `overloaded` and starts again.
 
-**Tests.** `memory::a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays`. The two tests named `known_issue_other_tenants_*` beside it are expected to fail.
+**Tests.** `memory::a_silent_upload_gives_way_to_its_tenants_next_and_anothers_stays`. The two named `other_tenants_*` beside it.

@@ -34,6 +34,8 @@ const BACKLOG_BYTES: usize = 64 << 10;
 const TIMED_BYTES_MIN: usize = 2 << 10;
 /// Between two steps in which the kernel takes a slow download.
 const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// A client that pauses for less is still at work, and its next request could cross a close.
+const UNUSED_AFTER: Duration = Duration::from_secs(5);
 /// A parsed header, beside its text.
 const FIELD_BYTES: usize = 128;
 
@@ -66,6 +68,8 @@ pub(super) struct Activity {
 
     /// That of its latest request.
     pub tenant: Tenant,
+    /// Its client is a proxy, which counts on the time for which an idle connection is kept.
+    pub is_shared: bool,
     pub is_http2: bool,
     /// It is HTTP/1, and its last request was answered before the end of its body.
     pub is_draining: bool,
@@ -106,6 +110,8 @@ pub(super) struct Activity {
     task: Option<(Waker, Arc<StallDetector>)>,
     /// It is to close, to make room.
     is_evicted: bool,
+    /// The same, unless its next poll finds it in use after all.
+    gives_way: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -138,6 +144,7 @@ impl Shared {
             headway: Headway::until(Instant::now()),
             transfers: Vec::new(),
             tenant: None,
+            is_shared: false,
             is_http2: false,
             is_draining: false,
             is_shut: false,
@@ -163,6 +170,7 @@ impl Shared {
             polls: 0,
             task: None,
             is_evicted: false,
+            gives_way: false,
         })))
     }
 
@@ -317,6 +325,26 @@ impl Activity {
     pub fn evict(&mut self) {
         self.is_evicted = true;
         self.wake();
+    }
+
+    /// None unless it may give way.
+    pub fn unused_since(&self) -> Option<Instant> {
+        let may_go =
+            !self.is_shared && self.count(Stage::Lingering) == 0 && self.head_since.is_none();
+        (may_go && self.has_been_idle_for(UNUSED_AFTER)).then_some(self.idle_since)
+    }
+
+    /// If it stays open, its next request needs a new place.
+    pub fn give_way(&mut self) {
+        (self.charge, self.gives_way) = (Charge::Nobody, true);
+        self.wake();
+    }
+
+    /// The kernel may still hold the end of its last answer, which a close could lose.
+    pub fn close_if_giving_way(&mut self, is_delivered: impl FnOnce() -> bool) {
+        if std::mem::take(&mut self.gives_way) && self.unused_since().is_some() && is_delivered() {
+            self.evict();
+        }
     }
 
     pub fn is_evicted(&self) -> bool {

@@ -120,6 +120,7 @@ pub(super) async fn serve(
     let scheme = if tls.is_some() || start.was_secure { Scheme::Https } else { Scheme::Http };
     slot.private = tls.is_some() || peer.to_canonical().is_loopback();
     slot.client = Client::new(start.address, scheme, &proxies);
+    slot.activity.lock().is_shared = proxies.include(start.address);
     arrivals.opened(tls.is_some());
     let (connection, socket) = (Arc::new(Connection { edge, slot }), Lingering::new(socket));
     let Some(tls) = tls else { return connection.run(http, socket, arrivals, plain).await };

@@ -7,7 +7,7 @@
 //!
 //! A connection also counts for the tenant of its latest request, so that one tenant's running calls
 //! cannot make others unwelcome. Where memory is the tighter bound, it counts by all the bytes that it holds.
-//! No request is refused for the places of idle connections.
+//! Before a request is refused for that, connections that have long been idle give way.
 
 use std::cmp::Reverse;
 use std::future::poll_fn;
@@ -26,7 +26,6 @@ use torpor_model::{Name, Problem};
 
 use super::activity::{Activity, CONNECTION_BYTES, Shared};
 use super::closing::Closing;
-use super::eviction::Pace;
 use super::{Client, eviction};
 use crate::budget::no_room_for;
 use crate::metrics::Level;
@@ -93,8 +92,8 @@ struct Register {
     /// When it last evicted, and whether those that had to stay left room.
     verdict: Option<(Instant, bool)>,
     reclaimed_at: Option<Instant>,
-    /// When it last took the places of all idle connections.
-    all_busy_at: Option<Instant>,
+    /// The tenants for which no more idle connections were found just now.
+    searched_at: HashMap<Tenant, Instant>,
 }
 
 /// One connection's place in the table.
@@ -239,43 +238,41 @@ impl ConnectionTable {
             return match self.tenants.try_acquire(tenant.clone(), places) {
                 Some(claim) => Ok(Charge::Tenant(claim)),
                 None if self.tenants.held(tenant) <= few => Ok(Charge::Nobody),
-                None if self.free_idle_places(few) => continue,
+                None if self.free_idle_places(tenant) => continue,
                 None => Err(no_room_for("connections")),
             };
         }
     }
 
-    /// Closes the connections that have been idle for the longest. One that has only just been used, or whose tenant
-    /// holds `few` places, stays open and counts for nobody. Says whether there was any.
-    fn free_idle_places(&self, few: usize) -> bool {
+    /// Has some connections give way that have long been idle, of `tenant` or of those that hold more. Says whether
+    /// there was any.
+    fn free_idle_places(&self, tenant: &Tenant) -> bool {
         let (mut register, now) = (self.register(), Instant::now());
-        if register.all_busy_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
+        register.searched_at.retain(|_, at| now < *at + EVICTION_INTERVAL);
+        if register.searched_at.contains_key(tenant) {
             return false;
         }
-        let rank = |activity: &Activity| {
+        let held = self.tenants.held(tenant);
+        let unused_since = |activity: &Activity| {
             let Charge::Tenant(permit) = &activity.charge else { return None };
-            let idle = activity.candidate(now).filter(|it| it.pace == Pace::Idle)?;
-            Some((
-                idle.is_young,
-                self.tenants.held(permit.tenant()) <= few,
-                Reverse(idle.stalled_for),
-            ))
+            activity
+                .unused_since()
+                .filter(|_| self.tenants.held(permit.tenant()) >= held || permit.tenant() == tenant)
         };
         let mut idle = Vec::from_iter(
-            register.present.values().filter_map(|it| Some((rank(&it.lock())?, it))),
+            register.present.values().filter_map(|it| Some((unused_since(&it.lock())?, it))),
         );
-        idle.sort_unstable_by_key(|&((_, holds_few, since), _)| (holds_few, since));
-        let batch = self.tenants.bound().div_ceil(BATCH_PARTS);
-        for (_, shared) in idle.iter().take(batch) {
+        idle.sort_unstable_by_key(|(since, _)| *since);
+        let (found, batch) = (idle.len(), self.tenants.bound().div_ceil(BATCH_PARTS));
+        for (_, shared) in idle.into_iter().take(batch) {
             let mut activity = shared.lock();
-            let Some((is_young, holds_few, _)) = rank(&activity) else { continue };
-            activity.charge = Charge::Nobody;
-            if !is_young && !holds_few {
-                activity.evict();
+            if unused_since(&activity).is_some() {
+                activity.give_way();
             }
         }
-        let found = idle.len();
-        register.all_busy_at = (found < batch).then(Instant::now);
+        if found < batch {
+            register.searched_at.insert(tenant.clone(), Instant::now());
+        }
         found > 0
     }
 
@@ -346,6 +343,7 @@ impl ConnectionSlot {
     pub(super) fn serve(&self, tenant: Option<&Name>) -> Result<(), Problem> {
         super::turns::note(tenant);
         let mut activity = self.activity.lock();
+        activity.is_shared |= activity.tenant.as_ref().is_some_and(|last| Some(last) != tenant);
         activity.tenant = tenant.cloned();
         let places = self.table.places_for(activity.bytes());
         let is_counted =

@@ -199,11 +199,15 @@ async fn connections_that_are_at_work_cannot_fill_the_memory_with_buffers_that_o
 
 #[tokio::test]
 async fn a_tenant_cannot_keep_every_connection() {
+    keep_connections_after(b"GET /flood HTTP/1.1\r\n\r\n").await;
+    keep_connections_after(b"GET /flood HTTP/1.1\r\n\r\nGET /flood?forever HTTP/1.1\r\n\r\n").await;
+}
+
+async fn keep_connections_after(requests: &[u8]) {
     let address = start(64, &Budget::new(MIB)).await;
     let mut kept = Vec::new();
     let refusal = loop {
         let mut stream = TcpStream::connect(address).await.unwrap();
-        let requests = b"GET /flood HTTP/1.1\r\n\r\nGET /flood?forever HTTP/1.1\r\n\r\n";
         stream.write_all(requests).await.unwrap();
         let mut answer = [0; 12];
         stream.read_exact(&mut answer).await.unwrap();

@@ -108,37 +108,63 @@ async fn one_tenants_large_open_requests_leave_connections_to_others() {
 }
 
 async fn visit(address: SocketAddr, tenant: &str) -> TcpStream {
-    let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), [0; 1024]);
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    ask_again(&mut stream, tenant).await;
+    stream
+}
+
+async fn ask_again(stream: &mut TcpStream, tenant: &str) {
+    let mut answer = [0; 1024];
     stream.write_all(format!("GET /{tenant} HTTP/1.1\r\n\r\n").as_bytes()).await.unwrap();
     let bytes = stream.read(&mut answer).await.unwrap();
     assert!(answer[..bytes].ends_with(b"got 0"), "{}", answer[..bytes].escape_ascii());
-    stream
+}
+
+/// So many come, and then ten seconds pass.
+async fn visitors(address: SocketAddr, tenant: &str, count: usize) -> Vec<TcpStream> {
+    let mut idle = Vec::new();
+    for _ in 0..count {
+        idle.push(visit(address, tenant).await);
+    }
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(10)).await;
+    tokio::time::resume();
+    idle
 }
 
 #[tokio::test]
 async fn a_tenants_idle_connections_give_way_to_its_new_visitors_and_anothers_stays() {
     let address = start(64, &Budget::new(MIB)).await;
-    let (mut others, mut idle) = (visit(address, "other").await, Vec::new());
-    for _ in 0..100 {
-        idle.push(visit(address, "acme").await);
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    let (mut others, mut shared) = (visit(address, "other").await, visit(address, "other").await);
+    ask_again(&mut shared, "acme").await;
+    let mut idle = visitors(address, "acme", 40).await;
+    let _new = visitors(address, "acme", 40).await;
     assert_eq!(idle[0].read(&mut [0]).await.unwrap(), 0);
-    others.write_all(b"GET /other HTTP/1.1\r\n\r\n").await.unwrap();
-    others.read_exact(&mut [0]).await.unwrap();
+    ask_again(&mut others, "other").await;
+    ask_again(&mut shared, "acme").await;
 }
 
 #[tokio::test]
-async fn idle_connections_take_nothing_of_another_tenants_share() {
-    let (address, mut idle) = (start(64, &Budget::new(MIB)).await, Vec::new());
-    for _ in 0..48 {
-        idle.push(visit(address, "other").await);
+async fn idle_connections_give_way_to_a_tenant_that_holds_less() {
+    let address = start(64, &Budget::new(MIB)).await;
+    let _idle = visitors(address, "other", 48).await;
+    visitors(address, "acme", 24).await;
+}
+
+#[tokio::test]
+async fn a_connection_does_not_give_way_while_the_kernel_holds_its_answers() {
+    const ANSWERS: usize = 100;
+    let address = start(64, &Budget::new(MIB)).await;
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1).unwrap();
+    let mut slow = socket.connect(address).await.unwrap();
+    slow.write_all(&b"GET /acme HTTP/1.1\r\n\r\n".repeat(ANSWERS)).await.unwrap();
+    let _idle = [visitors(address, "acme", 48).await, visitors(address, "acme", 48).await];
+    let mut answers = Vec::new();
+    while answers.windows(5).filter(|it| it == b"got 0").count() < ANSWERS {
+        assert!(slow.read_buf(&mut answers).await.unwrap() > 0);
     }
-    let mut working = Vec::new();
-    for _ in 0..32 {
-        let stream = working.push_mut(visit(address, "acme").await);
-        stream.write_all(b"GET /acme?forever HTTP/1.1\r\n\r\n").await.unwrap();
-    }
+    ask_again(&mut slow, "acme").await;
 }
 
 /// Answers each request with how many came before it.
