@@ -8,6 +8,8 @@
 
 **Fix.** A call whose request streams counts from its admission, and needs room in its tenant's share whichever service it is for.
 
-**Cost.** A tenant whose streams have their share gets `overloaded` for a body of over 16 KiB to any of its streaming services.
+**First try.** A call beyond that share was refused at once. A tester's burst of short uploads then lost a third, where all had waited and succeeded. Now they wait in line for a cell.
+
+**Cost.** Such calls have seven eighths of the cells.
 
 **Test.** `bodies_that_are_withheld_from_streaming_services_leave_cells_to_others`.

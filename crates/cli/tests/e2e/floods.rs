@@ -363,6 +363,10 @@ fn bodies_that_are_withheld_from_streaming_services_leave_cells_to_others() {
         }
     }
     assert_eq!(cluster.busy_cells(0), CELLS / 8 * 7);
+    let mut last = withheld.last().unwrap();
+    last.set_nonblocking(false).unwrap();
+    let refusal = raw::body_of_http1(&mut last);
+    assert!(!refusal.contains("streams have their share"), "it did not wait in line: {refusal}");
     cluster.call(0, "probe", "/counter").send().text();
 }
 

@@ -303,8 +303,8 @@ impl ConnectionTable {
         register.reclaimed_at = Some(Instant::now());
     }
 
-    /// Gives up all of a tenant's transfers that make no headway, and then other tenants', until `bytes` are free.
-    /// The largest go first. Those of no tenant stay.
+    /// Gives up all of a tenant's transfers that make no headway. If it has none, other tenants' go until `bytes`
+    /// are free, the largest first. Those of no tenant stay.
     pub(super) fn give_up_laggards(&self, tenant: &Tenant, bytes: usize) {
         let (mut register, now) = (self.register(), Instant::now());
         if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
@@ -318,12 +318,12 @@ impl ConnectionTable {
             );
         }
         lagging.sort_by_cached_key(|(it, _)| (it.tenant != *tenant, Reverse(it.progress().bytes)));
-        let mut freed = 0;
+        let mut wanted = bytes;
         for (transfer, shared) in lagging {
             let held = transfer.progress().bytes;
-            if held > 0 && (freed < bytes || transfer.tenant == *tenant) {
+            if held > 0 && (wanted > 0 || transfer.tenant == *tenant) {
                 shared.lock().give_up(&transfer, now);
-                freed += held;
+                wanted = if transfer.tenant == *tenant { 0 } else { wanted.saturating_sub(held) };
             }
         }
         register.reclaimed_at = Some(Instant::now());

@@ -8,7 +8,6 @@ use torpor_fair::may_take;
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::limits::{Limits, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
-use torpor_model::stream::Streams;
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
 
@@ -36,9 +35,17 @@ impl Cells {
         may_take(self.queue.held_by(tenant), free_cells) && self.next_in_line(free_cells).is_none()
     }
 
+    fn may_start(&self, pinned: &PinnedCall) -> bool {
+        self.has_cell_for(pinned.accepted.tenant(), 0)
+            && !self.open_streams.hold_up(&pinned.accepted.call)
+    }
+
     /// The call whose turn it is, and since when it has waited, if its tenant may have one of the free cells.
     pub(super) fn next_in_line(&self, free_cells: usize) -> Option<(CallId, Instant)> {
-        let head = self.queue.heads().next()?;
+        let is_held_up = |id| {
+            self.jobs.get(id).is_some_and(|it| self.open_streams.hold_up(&it.pinned.accepted.call))
+        };
+        let head = self.queue.heads().find(|it| !is_held_up(*it.item))?;
         may_take(head.held, free_cells).then_some((*head.item, head.since))
     }
 
@@ -54,7 +61,7 @@ impl Cells {
         let part = queue_wait / STANDING_PARTS;
         let patience = if self.progress.stood_lately(io.now) { part } else { queue_wait - part };
         let timeout = patience.min(pinned.accepted.deadline.refuse_by() - io.now);
-        if self.has_cell_for(tenant, 0) {
+        if self.may_start(pinned) {
             return None;
         }
         let judged_at = self.progress.judged_at(io.now);
@@ -76,7 +83,7 @@ impl Cells {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if pinned.files().is_some() || self.has_cell_for(pinned.accepted.tenant(), 0) {
+        if pinned.files().is_some() || self.may_start(&pinned) {
             return self.start(pinned, repairs, io.now, leases, io);
         }
         if let Some(problem) = self.refusal(&pinned, io) {
@@ -115,8 +122,7 @@ impl Cells {
         if pinned.files().is_some() {
             return self.serve_files(pinned, io);
         }
-        let streams = pinned.accepted.call.request.streams == Streams::Both;
-        if !self.open_streams.leave_room_for(&pinned.accepted.call.service, streams) {
+        if !self.open_streams.leave_room_for(&pinned.accepted.call.service) {
             return refuse(pinned, Overload::StreamCells.into(), io);
         }
         let key = io.config.secret_key.as_ref();
@@ -160,9 +166,7 @@ impl Cells {
         self.hosts.occupy(host);
         self.queue.hold(pinned.accepted.tenant(), 1);
         let call = &pinned.accepted.call;
-        if streams {
-            self.open_streams.add(activation, &call.service);
-        }
+        self.open_streams.start(activation, call);
         let payer = (call.service.clone(), pinned.record.generation, pinned.record.ownership);
         self.activations.insert(activation, (host, id, payer, call.ids));
         let stage = Stage::Running { host, activation, entered, since: io.now };
