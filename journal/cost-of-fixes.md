@@ -32,3 +32,5 @@ In availability:
 - Streams get small windows sooner: on a node of 1 GiB, about 13 of a tenant's downloads have 1 MiB under way, where 48 had.
 - Calls whose requests stream share seven eighths of the cells, where they had all.
 - A tenant is counted once more as it becomes full. A domain's proof takes 4 s if the first DNS server is dead.
+- An upload to the control listener that stalls for 2 s, or is slower than 8 KiB a second, can be ended for another tenant's.
+- A tenant that has its share of connections loses those that have been idle for 5 s.
