@@ -8,4 +8,6 @@
 
 **Fix.** Only bytes that have credit take room, and those leave whatever the guest does. A stream that finds no room goes on in pieces of 2 KiB, one at a time, for which every call is allowed. A socket is read only as far as its credit. Hyper's pieces cannot be chosen, so the rest of one stays with its connection.
 
-**Test.** `connections_with_unread_data_hold_up_no_other`.
+**A regression.** At first a client's upload waited for credit with the rest of a piece, where what hyper buffered meanwhile was not counted. A tester grew a node by 200 MiB so. An upload now waits in one place.
+
+**Test.** `stalled_uploads_to_a_streaming_service_count_with_what_hyper_buffers`, and `connections_with_unread_data_hold_up_no_other`.

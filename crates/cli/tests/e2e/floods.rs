@@ -371,6 +371,17 @@ fn bodies_that_are_withheld_from_streaming_services_leave_cells_to_others() {
 }
 
 #[test]
+fn stalled_uploads_to_a_streaming_service_count_with_what_hyper_buffers() {
+    let cluster = small_node();
+    cluster.deploy("flow", "guests/flow.wasm", "streaming = true\nlimits.timeout = '15m'");
+    let ask = cluster.call(0, "flow", "/echo").method("POST").version(http::Version::HTTP_2);
+    let mut unread = crate::harness::Flow::admitted(&ask, |_| {});
+    unread.write(vec![0; 32 << 20]);
+    // One for the window of the response, and one for the upload.
+    wait_until("2 MiB to count", || level(&cluster, "body_bytes", "depth") >= f64::from(2 << 20));
+}
+
+#[test]
 fn streams_whose_clients_all_fall_behind_leave_the_listener_open() {
     let cluster = small_node();
     deploy_site(&cluster);

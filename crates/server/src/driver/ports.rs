@@ -131,21 +131,32 @@ impl End {
     }
 
     /// Returns once all of `bytes` have had credit, or the end is closed. Until then they count as their connection's.
-    ///
-    /// They then take their tenant's memory until they have left this process. If there is none, they leave in
-    /// small pieces, one at a time. So no stream waits for another.
     pub async fn write(&self, mut bytes: Bytes, tenant: &Name, budget: &Budget) {
         while !bytes.is_empty()
             && let Some(credit) = self.credit().await
         {
-            let (wanted, mut permit) = (credit.min(bytes.len()), budget.open(Some(tenant.clone())));
-            let least = wanted.min(FREE_BYTES);
-            let piece = match permit.grow_up_to(wanted) {
-                granted if granted >= least => tie(bytes.split_to(granted), permit),
-                _ => tie(bytes.split_to(least), self.free_piece.clone().lock_owned().await),
-            };
-            self.with(|it| it.duplex.writer.push(piece));
+            self.write_piece((&mut bytes, credit), tenant, budget).await;
         }
+    }
+
+    /// Takes the first of `bytes`, within `credit`. They take their tenant's memory until they have left this process.
+    /// If there is none, they leave in small pieces, one at a time. So no stream waits for another.
+    pub async fn write_piece(
+        &self,
+        (bytes, credit): (&mut Bytes, usize),
+        tenant: &Name,
+        budget: &Budget,
+    ) {
+        let (wanted, mut permit) = (credit.min(bytes.len()), budget.open(Some(tenant.clone())));
+        let least = wanted.min(FREE_BYTES);
+        let piece = match permit.grow_up_to(wanted) {
+            granted if granted >= least => tie(bytes.split_to(granted), permit),
+            _ => {
+                let turn = self.free_piece.clone().lock_owned().await;
+                tie(bytes.split_to(least), turn)
+            }
+        };
+        self.with(|it| it.duplex.writer.push(piece));
     }
 
     /// Waits until some bytes would leave at once, and says how many. None if the end is closed first.

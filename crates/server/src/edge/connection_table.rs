@@ -304,7 +304,7 @@ impl ConnectionTable {
     }
 
     /// Gives up all of a tenant's transfers that make no headway. If it has none, other tenants' go until `bytes`
-    /// are free, the largest first. Those of no tenant stay.
+    /// are free, the largest first, if they hold that much. Those of no tenant stay.
     pub(super) fn give_up_laggards(&self, tenant: &Tenant, bytes: usize) {
         let (mut register, now) = (self.register(), Instant::now());
         if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
@@ -318,7 +318,8 @@ impl ConnectionTable {
             );
         }
         lagging.sort_by_cached_key(|(it, _)| (it.tenant != *tenant, Reverse(it.progress().bytes)));
-        let mut wanted = bytes;
+        let at_hand: usize = lagging.iter().map(|(it, _)| it.progress().bytes).sum();
+        let mut wanted = if bytes <= at_hand { bytes } else { 0 };
         for (transfer, shared) in lagging {
             let held = transfer.progress().bytes;
             if held > 0 && (wanted > 0 || transfer.tenant == *tenant) {

@@ -80,14 +80,17 @@ impl Upload {
     }
 
     async fn send(&self, Unread { start, rest }: &mut Unread) -> Result<Option<()>, Problem> {
-        while self.credit(rest.size_hint().upper()).await?.is_some() {
+        loop {
+            let unread = if start.1.is_some() { Some(0) } else { rest.size_hint().upper() };
+            let left = unread.map(|it| it + start.0.len() as u64);
+            let Some(credit) = self.credit(left).await? else { break };
             let write = async {
-                let (bytes, end) = match std::mem::take(start) {
-                    (bytes, None) if bytes.is_empty() => poll_fn(|it| poll_gather(rest, it)).await,
-                    start => start,
-                };
-                self.end.write(bytes, &self.tenant, &self.budget).await;
-                end
+                if matches!(start, (bytes, None) if bytes.is_empty()) {
+                    *start = poll_fn(|it| poll_gather(rest, it)).await;
+                }
+                let (bytes, end) = &mut *start;
+                self.end.write_piece((bytes, credit), &self.tenant, &self.budget).await;
+                end.take_if(|_| bytes.is_empty())
             };
             tokio::select! {
                 biased;
@@ -101,8 +104,8 @@ impl Upload {
         Ok(None)
     }
 
-    async fn credit(&self, bytes_left: Option<u64>) -> Result<Option<()>, Problem> {
-        let mut credit = pin!(self.end.writer_is(Writer::has_credit));
+    async fn credit(&self, bytes_left: Option<u64>) -> Result<Option<usize>, Problem> {
+        let mut credit = pin!(self.end.credit());
         if !self.is_http2 {
             return Ok(credit.await);
         }
