@@ -17,7 +17,7 @@ use torpor_fair::Budget;
 use torpor_http::headers;
 use torpor_model::call::Headers;
 use torpor_model::stream::{Duplex, FREE_BYTES, Frame, PIECE_BYTES_MAX, Reader, Writer};
-use torpor_model::{Name, Problem};
+use torpor_model::{Code, Name, Problem};
 
 use super::{Input, Inputs};
 use crate::budget::tie;
@@ -132,9 +132,11 @@ impl End {
 
     /// Returns once all of `bytes` have had credit, or the end is closed. Until then they count as their connection's.
     pub async fn write(&self, mut bytes: Bytes, tenant: &Name, budget: &Budget) {
-        while !bytes.is_empty()
-            && let Some(credit) = self.credit().await
-        {
+        while !bytes.is_empty() {
+            let Some(credit) = self.credit().await else {
+                // Only the first end counts, so the body cannot look complete.
+                return self.finish(Err(Code::LeaseLost.because("the body's stream was closed")));
+            };
             self.write_piece((&mut bytes, credit), tenant, budget).await;
         }
     }

@@ -74,7 +74,8 @@ pub(super) fn choose<T>(
     let reserve = staying.plus(bound.sixteenths(1)).within(Crowd::default(), most);
     let (half, any) = (bound.bytes / 2, usize::MAX);
     let for_headway = reserve.plus(bound.sixteenths(8)).within(Crowd::default(), most);
-    let turns: [(fn(&Candidate) -> bool, _, _); _] = [
+    type Kind = fn(&Candidate) -> bool;
+    let turns: [(Kind, _, _); _] = [
         (|it| it.pace != Pace::Moving, any, reserve),
         (|it| it.makes_headway, half, for_headway),
         (|it| it.pace == Pace::Moving, half / moving_much.max(1), most),
