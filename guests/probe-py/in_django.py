@@ -16,6 +16,9 @@ conf.settings.configure(
 
 def view(_: object) -> object:
     day = forms.DateField().clean("03/04/2024")
+    # Babel opens by itself what `gettext` finds.
+    with open(f"{conf.__path__[0]}/locale/fr/LC_MESSAGES/django.mo", mode="rb") as file:
+        assert file.read()
     with translation.override("de"):
         words = map(translation.gettext, ["Yes", "today"])
         return http.HttpResponse(" ".join([str(day), *words]))

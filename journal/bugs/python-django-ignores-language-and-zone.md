@@ -6,6 +6,10 @@
 
 **Fix.** The build keeps Django's formats, and the catalogs of the project and of its loaded packages. It fails for a Django project with a local zone and no `USE_TZ`. Raising for a missing catalog would have been smaller, but gives a 500 to each browser that asks for another language.
 
+**What failed.** At first only `gettext` could open the catalogs that it found. A tester showed that Flask-Babel then gave 500.
+
+**Open.** `FORMAT_MODULE_PATH`, and catalogs in a deeper or a relative folder of the project, are still passed over.
+
 **Cost.** A Django service carries its catalogs, compressed.
 
 **Test.** `django_has_its_languages_and_gives_no_utc_for_a_local_time`.

@@ -1,9 +1,12 @@
 """Keeps the translations of the project and of its packages. `gettext` and Django hide that they find none."""
 
+import builtins
+import io
 import os
 import sys
 from functools import partial
 from importlib import import_module
+from typing import Any
 
 from .stand_ins import replace
 from .top_level import PROJECT
@@ -29,7 +32,10 @@ def keep() -> None:
     def is_kept(path: object) -> bool:
         return isinstance(path, str | os.PathLike) and os.path.normpath(path) in paths
 
-    replace(os.path, "exists", lambda it: is_kept(it) or exists(it))
-    vars(sys.modules["gettext"])["open"] = lambda it, _: files.open(
-        os.path.normpath(it)
-    )
+    def open_file(file: Any, mode: str = "r", *given: Any, **named: Any) -> Any:
+        if mode == "rb" and is_kept(file):
+            return files.open(os.path.normpath(file))
+        return io.open(file, mode, *given, **named)
+
+    replace(os.path, "exists", lambda path: is_kept(path) or exists(path))
+    replace(builtins, "open", open_file)

@@ -36,4 +36,10 @@ def adapt(threading: Any) -> None:
 
 
 def adapt_queue(queue: Any) -> None:
+    plain_get = queue._PySimpleQueue.get
+
+    def get(self: object, block: bool = True, timeout: float | None = None) -> Any:
+        return plain_get(self, block, timeout if block else None)
+
     queue.SimpleQueue = queue._PySimpleQueue
+    queue.SimpleQueue.get = get
