@@ -34,3 +34,4 @@ In availability:
 - A tenant is counted once more as it becomes full. A domain's proof takes 4 s if the first DNS server is dead.
 - An upload to the control listener that stalls for 2 s, or is slower than 8 KiB a second, can be ended for another tenant's.
 - A tenant that has its share of connections loses those that have been idle for 5 s.
+- A node whose reserve is in use cannot switch to another engine, and a failed check compiles all again.

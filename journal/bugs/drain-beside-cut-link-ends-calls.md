@@ -6,4 +6,6 @@
 
 **Cause.** By reading: n1 comes to lead the successor of n2's shard, and a lingering lease is renewed only by a direct message to that leader (`shard/lease/holder.rs`).
 
-**Open.** No fix was tried. Any replica of the successor could pass the renewal on.
+**Fix.** Calls in flight need no later route, so they need no leader. They go on while a quorum of the successor's replicas answers.
+
+**Test.** `a_drain_beside_a_cut_link_ends_no_call` in the simulator.

@@ -6,6 +6,8 @@
 
 **Cause.** Compiling ahead stopped only at a sixteenth of the disk, inside the reserve, and kept its folder for the next try.
 
-**Open.** This fix passed its test, but came too late to be checked in full. It stops at the reserve, and a check that fails removes the folder. That is the new program's code, so it holds for a switch from 0.4.0.
+**Fix.** It stops at the reserve, and a check that fails removes the folder. That is the new program's code, so it holds for a switch from 0.4.0.
 
-**Its cost.** A failed check compiles all again. A node whose reserve is in use cannot switch to another engine.
+**Cost.** A failed check compiles all again. A node whose reserve is in use cannot switch to another engine.
+
+**Test.** `compiling_ahead_stops_at_the_reserve_and_gives_its_room_back`.

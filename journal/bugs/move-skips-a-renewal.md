@@ -11,8 +11,7 @@ after 300 ms, which leaves 370 ms. Moves caused that in each of six seeds, in th
 | A holder that knows no replica to serve the new group asks one anyway | 5 of 100 |
 | It then asks again on each tick | 1 of 100, where the replica left the shard as it was asked |
 
-**Still open.** We kept none of these, as they are three rules for one cause. The simpler way is to ask again after a round trip and a tick.
-A fixed 350 ms did much the same, and made slow networks [send more](../quiet-network.md#figures), so it needs the counts on large clusters again.
+**Fix.** Every renewal gets an answer. A replica that must read the route answers afterwards, and one that has no lease declines. A holder that is declined, or knows nobody to ask, asks all on its next tick.
+A slow network brings neither about. A shorter timer would have made those [send more](../quiet-network.md#figures).
 
-**Later.** The scenario passed 300 seeds of 0.4.0 and 400 of a later build, so the refusal is much rarer than one in 30. The cause is unchanged.
-Another fix to try needs no timer: ask again once the replica has echoed the renewal's envelope with no grant, which a slow network does not bring about.
+**Not shown.** The scenario had passed 700 seeds before this change, so no test fails without it.

@@ -6,4 +6,10 @@
 
 **Cause.** Only the leader of the tenant's shard carries out an order, by direct requests to all other leaders (`control/tenants/order.rs`). By reading, deletions, counts of storage and the retirement of domains are alike.
 
-**Open.** No fix was tried. Each step can be repeated, so the node that is asked could carry it out too.
+**Fix.** Each step can be repeated. A leader that has orders or retirements, and has known no leader of some shard for a second, has all its replicas carry them out too.
+
+**Left.** An order waits if no replica of the tenant's shard reaches all leaders. So does a count of storage, which only the leader makes. Neither has a test.
+
+**Cost.** While a shard is down, every replica repeats an open order.
+
+**Test.** `one_cut_link_stops_no_order` in the simulator.

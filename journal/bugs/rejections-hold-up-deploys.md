@@ -6,8 +6,8 @@
 
 **Cause.** A leader keeps each rejection for 10 s, so that a repeat cannot take effect. A change was dropped unless there was room for its rejection. Its upload expired meanwhile, so it was rejected in turn.
 
-**Open.** This fix passed its test, but came too late to be checked in full. No change waits for that room. A rejection that finds none leaves only the highest such RPC of its tenant and its sender. An RPC up to that gets `outcome_unavailable` at once.
+**Fix.** No change waits for that room. A rejection that finds none leaves only the highest such RPC of its tenant and its sender. An RPC up to that gets `outcome_unavailable` at once.
 
 **Not taken.** Refusing the change: an earlier attempt may have taken effect. A receipt in the log: rejected changes could fill the disk.
 
-**Test.** `rejected_changes_hold_up_no_other` in the simulator is expected to fail.
+**Test.** `rejected_changes_hold_up_no_other` in the simulator.

@@ -6,8 +6,8 @@
 
 **Cause.** A suspended tenant's route is not cached, so no renewal of a sublease got an answer. One sublease covered both starting calls and going on with them.
 
-**Open.** This fix passed its test, but came too late to be checked in full. A renewal waits for the route's read. If that finds the tenant suspended, the answer prolongs the run and lets nothing start. A deletion gets no such answer.
+**Fix.** A renewal waits for the route's read. If that finds the tenant suspended, the answer prolongs the run and lets nothing start. A deletion gets no such answer.
 
-**Its cost.** While such calls run, each renewal reads a row.
+**Cost.** While such calls run, each renewal reads a row.
 
-**Test.** `a_hot_services_calls_outlast_a_suspension_but_no_deletion` in the simulator is expected to fail.
+**Test.** `a_hot_services_calls_outlast_a_suspension_but_no_deletion` in the simulator.

@@ -37,10 +37,6 @@ impl<K: Copy + Ord + Hash, V: OfTenant> Shared<K, V> {
         self.tally.has_room(tenant, bound)
     }
 
-    pub fn holds_none(&self, tenant: &Name) -> bool {
-        self.tally.held(tenant) == 0
-    }
-
     pub fn insert(&mut self, key: K, due: Instant, value: V) {
         self.tally.add(value.tenant());
         self.table.insert(key, due, value);

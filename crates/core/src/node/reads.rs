@@ -5,6 +5,7 @@ use torpor_state::disk::{ReadId, ReadResult};
 
 use super::Node;
 use crate::io::Reader;
+use crate::shard::lease::route_read;
 
 impl Node {
     pub(super) fn read(&mut self, id: ReadId, result: ReadResult) {
@@ -13,7 +14,7 @@ impl Node {
             // It is read again once the handover is written.
             (Reader::Route(service), _) if self.reshape.is_ending(&service, io) => {}
             (Reader::Route(service), ReadResult::Query(found)) => {
-                self.resolver.read(id, &service, found, &self.leases, io);
+                route_read(id, &service, found, &mut self.leases, &mut self.resolver, io);
             }
             (Reader::Leader { group, term, requester }, result) => {
                 let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());

@@ -311,6 +311,7 @@ impl Replica {
                 self.try_clear(None, io);
                 self.stand_as_first_successor();
             }
+            GroupMessage::StepIn => unreachable!("its group takes that"),
             GroupMessage::Vouch(position) => self.try_clear(Some(position), io),
             GroupMessage::Snapshot(SnapshotMessage::Pull(request)) => match self.leads() {
                 true => self.offers.request(self.group, from, request, self.applied.index, io),

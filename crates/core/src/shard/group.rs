@@ -19,6 +19,9 @@ use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 use crate::wire::{GroupMessage, LeaderMessage, SuccessorReport, TelemetryMessage};
 
+/// A leader that is merely quiet has answered by then.
+const STEP_IN_AFTER: Duration = Duration::from_secs(1);
+
 pub(crate) struct Group {
     id: GroupId,
     pub replica: Replica,
@@ -32,6 +35,8 @@ pub(crate) struct Group {
     /// The tenants whose orders its leader is to carry out.
     pending_orders: Vec<PendingOrder>,
     retirements: Vec<torpor_state::Retirement>,
+    /// Since when it has led with any of those, and known no leader of some shard.
+    hindered_since: Option<Instant>,
 }
 
 impl Group {
@@ -45,6 +50,7 @@ impl Group {
             reported: None,
             pending_orders: Vec::new(),
             retirements: Vec::new(),
+            hindered_since: None,
         }
     }
 
@@ -101,6 +107,10 @@ impl Group {
         if !is_member || self.is_deaf(map) {
             return;
         }
+        if matches!(message, GroupMessage::StepIn) {
+            self.carry_out_orders(io);
+            return;
+        }
         if let (GroupMessage::RollCall { silent: true, .. }, Some(leader)) =
             (&message, &mut self.leader)
         {
@@ -136,17 +146,37 @@ impl Group {
         self.leader.iter_mut().for_each(|leader| leader.tick(self.replica.applied(), io));
         leases.tick(self.id, self.replica.leader().filter(|_| self.replica.votes()), io);
         let next_leader = self.next_leader(io);
+        self.tick_orders(io);
         if let Some(leader) = &mut self.leader {
-            let present = Some(io.recovery_epoch);
-            let forgets = io.planted(Bug::RecoveryUndoesOrders);
-            let open = self.pending_orders.iter().filter(|it| it.done_in != present);
-            let open = open.filter(|it| !forgets || it.done_in.is_none());
-            open.for_each(|it| io.signal(Signal::CarryOut(it.tenant.clone())));
-            self.retirements.iter().for_each(|it| io.signal(Signal::Retire(it.clone())));
             leader.scheduler.paused =
                 next_leader.is_some() || io.stopping.closed || leader.standings.are_awaited();
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));
         }
+    }
+
+    /// An order needs every shard's leader, and each of its steps can be repeated. So any replica may carry it out.
+    fn tick_orders(&mut self, io: &mut Io) {
+        let is_hindered = self.leader.is_some()
+            && self.carry_out_orders(io)
+            && io.config.map.shards.iter().any(|it| io.leader(it.group).is_none());
+        self.hindered_since = is_hindered.then(|| self.hindered_since.unwrap_or(io.now));
+        if self.hindered_since.is_some_and(|since| io.now - since > STEP_IN_AFTER) {
+            for &replica in io.config.map.clone().replicas(self.id) {
+                io.send(replica, crate::wire::Message::Group(GroupMessage::StepIn, self.id));
+            }
+        }
+    }
+
+    /// Returns whether there are any.
+    fn carry_out_orders(&self, io: &mut Io) -> bool {
+        let (present, forgets) = (Some(io.recovery_epoch), io.planted(Bug::RecoveryUndoesOrders));
+        let open = self.pending_orders.iter().filter(|it| it.done_in != present);
+        let open = open.filter(|it| !forgets || it.done_in.is_none());
+        let orders = open.map(|it| Signal::CarryOut(it.tenant.clone()));
+        let mut all = orders.chain(self.retirements.iter().cloned().map(Signal::Retire)).peekable();
+        let are_any = all.peek().is_some();
+        all.for_each(|signal| io.signal(signal));
+        are_any
     }
 
     /// Who should lead in place of this node, if it is stopping. One that does not take over within a

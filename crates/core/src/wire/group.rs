@@ -19,6 +19,8 @@ pub enum GroupMessage {
     /// The leader has committed this entry without the receiver.
     Vouch(LogPosition),
     Snapshot(SnapshotMessage),
+    /// The leader cannot reach another shard's, so the receiver is to try its orders too.
+    StepIn,
 }
 
 impl GroupMessage {

@@ -25,6 +25,10 @@ pub enum LeaseMessage {
     NotBegun { successor: GroupId, asked: Instant },
     /// Gets `LetGo`, if no change in `successor` need wait for the receiver's lease on its parent.
     AskLetGo { successor: GroupId },
+    /// Gets `GoOn`, if the receiver votes in `shard`, whose ancestor has calls in flight at the sender.
+    AskGoOn { shard: GroupId, asked: Instant },
+    /// `asked` is the receiver's own stamp, returned.
+    GoOn { shard: GroupId, asked: Instant },
 }
 
 impl LeaseMessage {
@@ -57,4 +61,10 @@ pub enum SubleaseMessage {
     },
     /// The epoch is over, so no change need wait for its sublease.
     End,
+    /// The tenant is suspended. Calls in flight may go on until then, on the receiver's clock.
+    Prolong {
+        until: Instant,
+    },
+    /// This replica cannot renew it, so another should be asked at once.
+    Declined,
 }

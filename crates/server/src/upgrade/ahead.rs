@@ -1,27 +1,44 @@
 //! Compiling a running node's code for this program's engine, before this program takes over.
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use torpor_cell::artifact::fingerprint;
 use torpor_cell::{Source, parts};
 use torpor_packs::{Listed, Options, Packs, list_records};
+use torpor_state::room::DiskSpace;
 
 use crate::code::{CodeFiles, Compiles};
 use crate::driver::disk::disk_bytes;
+use crate::durable::remove_folder;
 
 pub(crate) fn folder(data: &Path) -> PathBuf {
     data.join("code.next")
 }
 
-/// Goes on from where an earlier run has stopped. The second pass is for what was deployed during the first.
+/// A check that fails gives back the room that it took.
 pub(crate) async fn compile(
     data: &Path,
     compiles: &Compiles,
     at_once: usize,
 ) -> anyhow::Result<()> {
+    compile_all(data, compiles, at_once).await.inspect_err(|_| _ = remove_folder(&folder(data)))
+}
+
+/// The running node needs its reserve.
+fn check_room(data: &Path) -> anyhow::Result<()> {
+    let disk = rustix::fs::statvfs(data)?;
+    let [total_bytes, free_bytes] = [disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize);
+    let is_short = DiskSpace { total_bytes, free_bytes, rows_bytes: 0 }.is_short();
+    ensure!(!is_short, "the disk has no room for a second copy of the code");
+    Ok(())
+}
+
+/// Goes on from where an earlier run was stopped. The second pass is for what was deployed during the first.
+async fn compile_all(data: &Path, compiles: &Compiles, at_once: usize) -> anyhow::Result<()> {
     let (files, engine) = (CodeFiles::new(data), fingerprint());
     let ahead = Packs::open(&folder(data), Options::new(engine).within(disk_bytes(data)))?;
     let usable = list_records(files.dir())?.filter(|it| it.header.engine == Some(engine));
@@ -33,7 +50,7 @@ pub(crate) async fn compile(
         futures_util::stream::iter(lacking)
             .map(|listed| compile_one(listed, compiles, &ahead))
             .buffer_unordered(at_once)
-            .try_collect::<()>()
+            .try_for_each(|()| ready(check_room(data)))
             .await?;
     }
     Ok(ahead.checkpoint()?)

@@ -425,3 +425,21 @@ fn a_late_repeat_of_a_step_changes_nothing() {
         assert!(cluster.cli(BACK).ok().contains("All members run"));
     });
 }
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+#[ignore = "needs unshare, nsenter and leave to mount"]
+fn compiling_ahead_stops_at_the_reserve_and_gives_its_room_back() {
+    const DISK_BYTES: u64 = 256 << 20;
+    let (cluster, disks) = crate::harness::SmallDisks::start(1, DISK_BYTES);
+    cluster.deploy_hello("kept");
+    install_next(&cluster);
+    cluster.configure(0, "cpu_baseline", "x86-64-v3");
+    let data = format!("/proc/{}/root{}", cluster.pid(0), cluster.data(0).display());
+    let filler = vec![1; (disks.available_bytes(0) - DISK_BYTES / 9) as usize];
+    fs::write(format!("{data}/filler"), filler).unwrap();
+    cluster.cli(UPGRADE).fails(3, "no room for a second copy");
+    assert!(!fs::exists(format!("{data}/code.next")).unwrap());
+    disks.unfill(0);
+    cluster.cli(UPGRADE).ok();
+}

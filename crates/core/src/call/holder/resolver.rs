@@ -31,6 +31,8 @@ use crate::wire::CallMessage;
 
 /// A stamp that is older than so many of a service's timeouts takes over an eighth of one.
 const STAMP_AGES: u32 = 4;
+/// With fewer under way, the load is not why a read outlasts a deadline.
+const FEW_READS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
@@ -251,7 +253,12 @@ impl Resolver {
             {
                 lookup.calls.retain(|id| self.waiting.get(*id).is_some());
             }
-            accepted.reject(Overload::RouteWait.into(), io);
+            let is_hasty = io.now >= accepted.deadline.refuse_by();
+            let problem = match is_hasty && self.lookups.len() < FEW_READS {
+                true => Code::RouteUnavailable.because("the route was not read by the deadline"),
+                false => Overload::RouteWait.into(),
+            };
+            accepted.reject(problem, io);
         }
     }
 }

@@ -17,7 +17,13 @@ impl Node {
                 }
             }
             LeaseMessage::NotBegun { successor, asked } => {
-                self.leases.interim.not_begun(from, successor, asked)
+                self.leases.interim.not_begun.agreed(from, successor, asked)
+            }
+            LeaseMessage::AskGoOn { shard, asked } => {
+                let is_sound = self.groups.get(&shard).is_some_and(|it| it.replica.votes());
+                if is_sound && !io.gossip.known().is_sealed(shard) {
+                    io.send(from, LeaseMessage::GoOn { shard, asked });
+                }
             }
             LeaseMessage::AskLetGo { successor } => {
                 if self.leases.has_let_go(successor, io) {
@@ -25,12 +31,20 @@ impl Node {
                 }
             }
             // A renewal must not hide a gap in its lease. Each is asked for again on the next tick.
-            LeaseMessage::Grant { asked, .. } | LeaseMessage::ClaimsRenewed { asked, .. }
+            LeaseMessage::Grant { asked, .. }
+            | LeaseMessage::ClaimsRenewed { asked, .. }
+            | LeaseMessage::GoOn { asked, .. }
                 if !io.peers.clock.may_renew(asked) => {}
-            LeaseMessage::Sublease(_, _, SubleaseMessage::Grant { .. })
-                if io.peers.stranger_since(from).is_some() => {}
+            LeaseMessage::Sublease(
+                _,
+                _,
+                SubleaseMessage::Grant { .. } | SubleaseMessage::Prolong { .. },
+            ) if io.peers.stranger_since(from).is_some() => {}
             LeaseMessage::Grant { group, asked, index, time } => {
                 self.leases.granted(group, asked, index, time, io)
+            }
+            LeaseMessage::GoOn { shard, asked } => {
+                self.leases.interim.going_on.agreed(from, shard, asked)
             }
             LeaseMessage::ClaimsRenewed { claims, asked } => {
                 io.claims.renewed(&claims, asked, io.now)

@@ -7,7 +7,7 @@ use torpor_state::{
     CodeCommand, Command, Premise, Query, ShardResponse, Survey, Terms, Token, Topic,
 };
 
-use super::requests::{Rejection, Requester, accessor, write_fence};
+use super::requests::{Requester, accessor, write_fence};
 use super::{Leader, Purpose, turns};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
@@ -69,8 +69,8 @@ impl Leader {
         {
             return;
         }
-        if let Some(Rejection { problem, .. }) = self.requests.rejected.get(requester) {
-            return self.send_answer(requester, ShardResponse::Rejected(problem.clone()), io);
+        if let Some(problem) = self.requests.rejected.of_repeat(requester, &rpc.op) {
+            return self.send_answer(requester, ShardResponse::Rejected(problem), io);
         }
         if let Some(quota_grant) = self.demands.foresee(&rpc.op) {
             return self.send_answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
@@ -175,12 +175,6 @@ impl Leader {
         match op {
             // Work that is already done is never turned away. The holders' bounds bound it.
             Op::Command(Command::Finish(_), _) => true,
-            Op::Command(Command::Change(change), _) => {
-                let left = bound.saturating_sub(self.requests.open.len());
-                let (rejected, tenant) = (&self.requests.rejected, &change.service.tenant);
-                // A tenant with no rejection waits for nobody's, so its first ones may lie beyond the bound.
-                rejected.has_room(tenant, left) || (left > 0 && rejected.holds_none(tenant))
-            }
             Op::Command(Command::Begin(begin), _)
                 if self.is_behind(io.now)
                     && self.requests.calls.holds_much(&begin.service.tenant) =>

@@ -15,6 +15,7 @@ mod lines;
 mod log_window;
 mod patient;
 mod reads;
+mod rejections;
 mod replays;
 mod requests;
 mod standings;
@@ -162,7 +163,7 @@ impl Leader {
             barrier: Barrier::new(position.index),
             claims: Claims::new(io.now),
             demands: Demands::new(first.limited),
-            requests: Requests::default(),
+            requests: Requests::new(io.config.bounds.leader_requests),
             reads: Reads::new(position.index),
             turns: Turns::default(),
             awaiting_turn: Lines::default(),

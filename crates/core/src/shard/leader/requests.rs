@@ -8,9 +8,10 @@ use torpor_state::map::NodeId;
 use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
 
 use super::barrier::Scope;
+use super::rejections::Rejections;
 use super::replays::Lookup;
 use super::storage::Promise;
-use crate::shares::{OfTenant, Shared};
+use crate::shares::OfTenant;
 use crate::wire::{Guard, Op, Rpc, RpcId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,9 +42,7 @@ pub(super) struct Requests {
     pub fences: BTreeSet<(Instant, Requester)>,
     /// What those writes may add, for each tenant with any that may add something.
     pub growth_bytes: BTreeMap<Name, u64>,
-    /// A rejected change leaves no receipt in the log. A repeat of it must still be rejected, for as
-    /// long as one can come.
-    pub rejected: Shared<Requester, Rejection>,
+    pub rejected: Rejections,
 }
 
 pub(super) struct Rejection {
@@ -82,6 +81,10 @@ pub(super) enum Subject {
 }
 
 impl Requests {
+    pub fn new(rejections_max: usize) -> Requests {
+        Requests { rejected: Rejections::new(rejections_max), ..Requests::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.open.len() + self.rejected.len()
     }
@@ -132,7 +135,7 @@ impl Requests {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        while self.rejected.pop_due(now).is_some() {}
+        self.rejected.tick(now);
     }
 }
 

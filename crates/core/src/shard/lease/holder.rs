@@ -133,7 +133,12 @@ impl RouteLeases {
                 continue;
             };
             let later = match self.lingering.get(group) {
-                Some((range, _)) => self.interim.ends(known.shard_at(*range.start()), config),
+                Some((range, _)) => {
+                    let successor = known.shard_at(*range.start());
+                    self.interim
+                        .ends(successor, config)
+                        .max(self.interim.going_on.ends(successor, config))
+                }
                 // Calls start under it, so it must have each route that the parent has changed.
                 None => {
                     let range = config.map.range(*group);

@@ -1,9 +1,12 @@
-//! Keeping leases and claims alive from a shard's release until its successor has a leader.
+//! Keeping leases and claims alive by the word of a quorum, while no leader renews them.
 //!
-//! Nobody can renew them meanwhile, and on slow disks that takes longer than they last. But a successor's
+//! None does from a shard's release until its successor has a leader, which on slow disks outlasts them. But a successor's
 //! leaders honour all of them for a lease from its first commit. So a holder asks the successor's replicas
 //! whether their logs have *begun*. If a quorum's have not, the first commit comes after the question,
 //! and the holder may count a lease from when it asked.
+//!
+//! The successor's leader may then be out of one holder's reach. No call starts under a lease that lingers, so
+//! those in flight need no leader. They *go on* for as long as a quorum of the successor answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +24,14 @@ const LEFT_MAX: Duration = Duration::from_millis(1400);
 
 #[derive(Default)]
 pub(crate) struct Interim {
-    /// For each successor that is being asked, the latest question that each replica has answered.
+    pub not_begun: Canvass,
+    pub going_on: Canvass,
+}
+
+/// One question to the replicas of shards.
+#[derive(Default)]
+pub(crate) struct Canvass {
+    /// For each shard that is being asked, the latest question that each replica has agreed to.
     answers: BTreeMap<GroupId, BTreeMap<NodeId, Instant>>,
     /// Since the last questions.
     wanted: BTreeSet<GroupId>,
@@ -34,31 +44,41 @@ pub(super) fn runs_short(ends: Instant, now: Instant) -> bool {
 
 impl Interim {
     /// Until when no leader of `successor` can take an earlier lease or claim for ended, if that is known.
-    /// A recovery's successor honours none.
     pub(super) fn ends(&mut self, successor: &Shard, config: &Config) -> Option<Instant> {
-        successor.origin.filter(|_| !config.map.missed_recovery_of(successor))?;
-        self.wanted.insert(successor.group);
-        let mut asked: Vec<_> = self.answers.get(&successor.group)?.values().copied().collect();
+        successor.origin.and_then(|_| self.not_begun.ends(successor, config))
+    }
+
+    pub(super) fn ask(&mut self, io: &mut Io) {
+        let asked = io.now;
+        self.not_begun.ask(|successor| LeaseMessage::AskBegun { successor, asked }, io);
+        self.going_on.ask(|shard| LeaseMessage::AskGoOn { shard, asked }, io);
+    }
+}
+
+impl Canvass {
+    /// A lease after the latest question that a quorum has agreed to. A recovery's successor honours no lease.
+    pub(super) fn ends(&mut self, shard: &Shard, config: &Config) -> Option<Instant> {
+        (!config.map.missed_recovery_of(shard)).then_some(())?;
+        self.wanted.insert(shard.group);
+        let mut asked: Vec<_> = self.answers.get(&shard.group)?.values().copied().collect();
         asked.sort();
         let is_hasty = config.planted.has(Bug::InterimWithoutQuorum);
-        let others = if is_hasty { 0 } else { successor.replicas.len() / 2 };
+        let others = if is_hasty { 0 } else { shard.replicas.len() / 2 };
         Some(*asked.iter().rev().nth(others)? + LEASE)
     }
 
-    /// Asks about each successor whose `ends` were wanted, and forgets the others.
-    pub(super) fn ask(&mut self, io: &mut Io) {
+    /// Asks about each shard whose `ends` were wanted, and forgets the others.
+    fn ask(&mut self, question: impl Fn(GroupId) -> LeaseMessage, io: &mut Io) {
         let (known, wanted) = (io.gossip.known().clone(), std::mem::take(&mut self.wanted));
-        self.answers.retain(|successor, _| wanted.contains(successor));
-        for successor in wanted {
-            self.answers.entry(successor).or_default();
-            for &replica in known.replicas(successor) {
-                io.send(replica, LeaseMessage::AskBegun { successor, asked: io.now });
-            }
+        self.answers.retain(|shard, _| wanted.contains(shard));
+        for shard in wanted {
+            self.answers.entry(shard).or_default();
+            known.replicas(shard).iter().for_each(|replica| io.send(*replica, question(shard)));
         }
     }
 
-    pub fn not_begun(&mut self, replica: NodeId, successor: GroupId, asked: Instant) {
-        if let Some(answers) = self.answers.get_mut(&successor) {
+    pub fn agreed(&mut self, replica: NodeId, shard: GroupId, asked: Instant) {
+        if let Some(answers) = self.answers.get_mut(&shard) {
             let latest = answers.entry(replica).or_default();
             *latest = asked.max(*latest);
         }

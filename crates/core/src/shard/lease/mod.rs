@@ -25,7 +25,10 @@ pub use holder::LeaseRun;
 pub(crate) use holder::RouteLeases;
 pub(crate) use parent::ParentLeases;
 pub(crate) use sublessor::SubleaseEpoch;
-use torpor_model::ServiceId;
+use torpor_model::tenant::TenantState;
+use torpor_model::{Generation, Problem, ServiceId};
+use torpor_state::disk::ReadId;
+use torpor_state::{ShardResponse, Standing};
 
 use crate::call::Resolver;
 use crate::io::Io;
@@ -51,21 +54,64 @@ pub(crate) fn receive_sublease(
             leases.sublessor.confirm(epoch, floor)
         }
         SubleaseMessage::End => leases.sublessor.end(&service, epoch),
-        SubleaseMessage::Grant { .. } => false,
+        SubleaseMessage::Grant { .. }
+        | SubleaseMessage::Prolong { .. }
+        | SubleaseMessage::Declined => false,
     };
     if ends_holdup && let Some((leader, _)) = io.leader(group) {
         leases.confirm(group, leader, io);
     }
     match message {
-        SubleaseMessage::Renew { known, listings, .. } => {
+        SubleaseMessage::Renew { known, listings, floor } => {
             leases.sublessor.keep_listings(listings, io.now);
             if let Some((record, lease_ends)) = resolver.current(&service, leases, io) {
                 leases.sublessor.grant(service, epoch, known, &record, lease_ends, io);
+            } else if floor == Generation(0) {
+                // No call runs under it yet, and it will ask again.
+            } else if leases.current(group, io.now).is_some() {
+                leases.sublessor.await_route(service, epoch, known, io.now);
+            } else {
+                epoch.tell(&service, SubleaseMessage::Declined, io);
             }
         }
         SubleaseMessage::Confirm { .. } | SubleaseMessage::End => {}
         SubleaseMessage::Grant { generation, record, until } => {
             leases.subleases.granted(&service, epoch.number, generation, record, until, io);
         }
+        // There is no such generation, so nothing starts under it.
+        SubleaseMessage::Prolong { until } => {
+            leases.subleases.granted(&service, epoch.number, Generation(0), None, until, io);
+        }
+        SubleaseMessage::Declined => leases.subleases.declined(&service, epoch.number),
     }
+}
+
+/// Gives the resolver what it has read, and answers the renewals of subleases that waited for that.
+pub(crate) fn route_read(
+    read: ReadId,
+    service: &ServiceId,
+    found: ShardResponse,
+    leases: &mut RouteLeases,
+    resolver: &mut Resolver,
+    io: &mut Io,
+) {
+    let is_suspended = matches!(&found, ShardResponse::Rejected(it) if is_suspension(it, service));
+    resolver.read(read, service, found, leases, io);
+    for (epoch, known) in leases.sublessor.take_awaiting(service) {
+        let run = leases.current(io.shard_of(service), io.now).filter(|_| is_suspended);
+        if let Some(ends) = run.and_then(|run| leases.ends(run, io.now)) {
+            let until = io.peers.translate(epoch.node, ends.min(io.now + SUBLEASE), io.now);
+            epoch.tell(service, SubleaseMessage::Prolong { until }, io);
+        } else if let Some((record, lease_ends)) = resolver.current(service, leases, io) {
+            leases.sublessor.grant(service.clone(), epoch, known, &record, lease_ends, io);
+        } else {
+            epoch.tell(service, SubleaseMessage::Declined, io);
+        }
+    }
+}
+
+/// A deletion has the same code, and does end calls.
+fn is_suspension(refusal: &Problem, service: &ServiceId) -> bool {
+    let suspended = Standing { state: TenantState::Suspended, ..Standing::default() };
+    suspended.refusal(&service.tenant).as_ref() == Some(refusal)
 }

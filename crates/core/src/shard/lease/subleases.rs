@@ -49,6 +49,8 @@ struct HeldSublease {
     run: Option<LeaseRun>,
     /// Renewals since the last grant. Each goes to another replica.
     unanswered: usize,
+    /// The last renewal is known to have brought nothing.
+    is_declined: bool,
     serving: Option<Sublease>,
     /// A newer generation, which lacks some of its code.
     next: Option<Sublease>,
@@ -115,7 +117,7 @@ impl HeldSubleases {
         let Some(hosted) = self.services.get_mut(service).filter(|it| it.epoch == epoch) else {
             return;
         };
-        hosted.unanswered = 0;
+        (hosted.unanswered, hosted.is_declined) = (0, false);
         hosted.end_lapsed_run(&mut self.runs, io);
         if io.now < until {
             let start = || LeaseRun::sublet(io.shard_of(service), io.number());
@@ -130,6 +132,12 @@ impl HeldSubleases {
         held.filter(|it| it.record.generation == generation)
             .for_each(|it| it.until = it.until.max(until));
         hosted.advance(service, floor, io);
+    }
+
+    /// Of a renewal with all replicas, another may have granted it.
+    pub fn declined(&mut self, service: &ServiceId, epoch: u64) {
+        let hosted = self.services.get_mut(service).filter(|it| it.epoch == epoch);
+        hosted.into_iter().for_each(|hosted| hosted.is_declined |= hosted.unanswered > 0);
     }
 
     pub fn code_fetched(&mut self, component: Digest, whole: bool, io: &mut Io) {
@@ -181,9 +189,9 @@ impl HeldSubleases {
                 return false;
             }
             hosted.advance(service, hosted.floor(), io);
-            let newest = hosted.next.as_ref().or(hosted.serving.as_ref());
-            let left = newest.map_or(Duration::ZERO, |it| it.until - io.now);
-            let is_overdue = hosted.run.is_some() && left <= SUBLEASE - OVERDUE_AFTER;
+            let left = hosted.run.map(|run| self.runs[&run] - io.now);
+            let is_overdue =
+                left.is_some_and(|it| hosted.is_declined || it <= SUBLEASE - OVERDUE_AFTER);
             if is_overdue && !is_pool_late(service, io) {
                 hosted.renew_with_all(service, io);
             } else if is_due || (hosted.run.is_none() && !io.peers.is_crowd()) {
@@ -221,6 +229,7 @@ impl HeldSublease {
             warm_until: io.now + COOLING,
             run: None,
             unanswered: 0,
+            is_declined: false,
             serving: None,
             next: None,
             lacking: BTreeSet::new(),
@@ -298,6 +307,8 @@ impl HeldSublease {
         if let Some(replica) = home(hash, self.unanswered, &replicas) {
             io.send(replica, self.renewal(service));
             self.unanswered += 1;
+        } else {
+            self.is_declined = true;
         }
     }
 

@@ -27,6 +27,14 @@ pub(crate) struct SubleaseEpoch {
     pub number: u64,
 }
 
+impl SubleaseEpoch {
+    pub fn tell(self, service: &ServiceId, message: SubleaseMessage, io: &mut Io) {
+        if io.peers.incarnation(self.node) == Some(self.incarnation) {
+            io.send(self.node, LeaseMessage::Sublease(service.clone(), self.number, message));
+        }
+    }
+}
+
 pub(crate) struct Sublessor {
     /// Until then, subleases from this node's last incarnation may still run.
     inherited_until: Instant,
@@ -37,6 +45,14 @@ pub(crate) struct Sublessor {
     holdups: Vec<Holdup>,
     /// The listings that sublease holders serve files of, and until when each is kept for that.
     listings: BTreeMap<Digest, Instant>,
+    /// Renewals that wait for a route to be read. Reads are bounded, and each node has one place.
+    awaiting: BTreeMap<ServiceId, BTreeMap<NodeId, Renewal>>,
+}
+
+struct Renewal {
+    epoch: SubleaseEpoch,
+    known: Generation,
+    came: Instant,
 }
 
 /// A change that this replica has applied, and may not confirm yet.
@@ -57,6 +73,7 @@ impl Sublessor {
             count: 0,
             holdups: Vec::new(),
             listings: BTreeMap::new(),
+            awaiting: BTreeMap::new(),
         }
     }
 
@@ -103,6 +120,30 @@ impl Sublessor {
             *latest = ends.max(*latest);
             self.count += usize::from(!renewed);
         }
+    }
+
+    pub fn await_route(
+        &mut self,
+        service: ServiceId,
+        epoch: SubleaseEpoch,
+        known: Generation,
+        came: Instant,
+    ) {
+        self.awaiting
+            .entry(service)
+            .or_default()
+            .insert(epoch.node, Renewal { epoch, known, came });
+    }
+
+    pub fn take_awaiting(
+        &mut self,
+        service: &ServiceId,
+    ) -> impl Iterator<Item = (SubleaseEpoch, Generation)> + use<> {
+        self.awaiting
+            .remove(service)
+            .unwrap_or_default()
+            .into_values()
+            .map(|it| (it.epoch, it.known))
     }
 
     /// The entry at `index` made `record`.
@@ -169,6 +210,7 @@ impl Sublessor {
             epochs.retain(|_, ends| now < *ends);
             !epochs.is_empty()
         };
+        self.awaiting.retain(|_, renewals| renewals.values().any(|it| now - it.came < SUBLEASE));
         self.listings.retain(|_, until| now < *until);
         self.services.retain(|_, epochs| expire(epochs));
         self.count = self.services.values().map(BTreeMap::len).sum();
@@ -186,14 +228,12 @@ fn send_grant(
     ends: Instant,
     io: &mut Io,
 ) {
-    if io.peers.incarnation(epoch.node) == Some(epoch.incarnation) {
-        let grant = SubleaseMessage::Grant {
-            generation: record.generation,
-            record: (known < record.generation).then(|| record.clone()),
-            until: io.peers.translate(epoch.node, ends, io.now),
-        };
-        io.send(epoch.node, LeaseMessage::Sublease(service.clone(), epoch.number, grant));
-    }
+    let grant = SubleaseMessage::Grant {
+        generation: record.generation,
+        record: (known < record.generation).then(|| record.clone()),
+        until: io.peers.translate(epoch.node, ends, io.now),
+    };
+    epoch.tell(service, grant, io);
 }
 
 #[cfg(test)]

@@ -421,9 +421,7 @@ fn an_idle_cluster_is_not_overloaded_because_a_route_is_slow_to_read() {
             codes.push(answer(world, NodeId(1), &draft)?.code);
             world.run_for(ms(500));
         }
-        torpor_check::expect_failure("a read that is late counts as overload", || {
-            assert!(!codes.contains(&Some(Code::Overloaded)));
-        });
+        assert!(!codes.contains(&Some(Code::Overloaded)));
         world.run_for(secs(10));
         Ok(())
     });

@@ -44,88 +44,80 @@ fn call_long(world: &mut World, entry: NodeId, service: &ServiceId, span: Durati
 
 #[test]
 fn a_hot_services_calls_outlast_a_suspension_but_no_deletion() {
-    torpor_check::expect_failure("no sublease is renewed", || {
-        use TenantState::{Deleting, Suspended};
-        for (last, code) in [(Suspended, None), (Deleting, Some(Code::LeaseLost))] {
-            holds(10, |world, services| {
-                let service = &services[0];
-                let replicas = world.map.replicas(world.shard_of(service)).to_vec();
-                let holder = world.nodes().find(|it| !replicas.contains(it)).unwrap();
-                spread(world, service, &[holder], secs(3))?;
-                let since = world.now;
-                call_long(world, holder, service, secs(20));
-                world.run_for(secs(3));
-                order(world, holder, service, Suspended)?;
-                world.run_for(secs(3));
-                order(world, holder, service, last)?;
-                world.wait_for_answers()?;
-                let long = calls(world).find(|it| it.start == since && it.timeout_ms > 20_000);
-                assert_eq!(long.unwrap().answer().unwrap().code, code);
-                Ok(())
-            });
-        }
-    });
+    use TenantState::{Deleting, Suspended};
+    for (last, code) in [(Suspended, None), (Deleting, Some(Code::LeaseLost))] {
+        holds(10, |world, services| {
+            let service = &services[0];
+            let replicas = world.map.replicas(world.shard_of(service)).to_vec();
+            let holder = world.nodes().find(|it| !replicas.contains(it)).unwrap();
+            spread(world, service, &[holder], secs(3))?;
+            let since = world.now;
+            call_long(world, holder, service, secs(20));
+            world.run_for(secs(3));
+            order(world, holder, service, Suspended)?;
+            world.run_for(secs(3));
+            order(world, holder, service, last)?;
+            world.wait_for_answers()?;
+            let long = calls(world).find(|it| it.start == since && it.timeout_ms > 20_000);
+            assert_eq!(long.unwrap().answer().unwrap().code, code);
+            Ok(())
+        });
+    }
 }
 
 #[test]
 fn a_drain_beside_a_cut_link_ends_no_call() {
-    torpor_check::expect_failure("only the successor's leader renews its lease", || {
-        for other in [1, 3, 4].map(NodeId) {
-            holds(4, |world, services| {
-                let drained = NodeId(2);
-                let held = |world: &World| {
-                    world.map.shards.iter().filter(|it| it.replicas.contains(&drained)).count()
-                };
-                let held_before = held(world);
-                cut(world, drained, other);
-                services.iter().for_each(|service| call_long(world, drained, service, secs(120)));
-                let third = world.nodes().find(|it| ![drained, other].contains(it));
-                world.ask(third, &churn::drain(drained))?.unwrap();
-                world.run_for(secs(120));
-                world.wait_for_answers()?;
-                assert!(held(world) < held_before);
-                forbid(world, "a call failed", |call| !succeeded(call))
-            });
-        }
-    });
+    for other in [1, 3, 4].map(NodeId) {
+        holds(4, |world, services| {
+            let drained = NodeId(2);
+            let held = |world: &World| {
+                world.map.shards.iter().filter(|it| it.replicas.contains(&drained)).count()
+            };
+            let held_before = held(world);
+            cut(world, drained, other);
+            services.iter().for_each(|service| call_long(world, drained, service, secs(120)));
+            let third = world.nodes().find(|it| ![drained, other].contains(it));
+            world.ask(third, &churn::drain(drained))?.unwrap();
+            world.run_for(secs(120));
+            world.wait_for_answers()?;
+            assert!(held(world) < held_before);
+            forbid(world, "a call failed", |call| !succeeded(call))
+        });
+    }
 }
 
 #[test]
 fn one_cut_link_stops_no_order() {
-    torpor_check::expect_failure("only the leader carries it out", || {
-        for skipped in 0..2 {
-            holds(3, |world, services| {
-                let shard = world.map.shard_of(Hash::of_tenant(&services[0].tenant));
-                let carrier = world.leader_of(shard).unwrap();
-                let others: Vec<_> = world.nodes().filter(|it| *it != carrier).collect();
-                cut(world, carrier, others[skipped]);
-                let states = [TenantState::Suspended, TenantState::Active, TenantState::Deleting];
-                states
-                    .into_iter()
-                    .try_for_each(|it| order(world, others[1 - skipped], &services[0], it))
-            });
-        }
-    });
+    for skipped in 0..2 {
+        holds(3, |world, services| {
+            let shard = world.map.shard_of(Hash::of_tenant(&services[0].tenant));
+            let carrier = world.leader_of(shard).unwrap();
+            let others: Vec<_> = world.nodes().filter(|it| *it != carrier).collect();
+            cut(world, carrier, others[skipped]);
+            let states = [TenantState::Suspended, TenantState::Active, TenantState::Deleting];
+            states
+                .into_iter()
+                .try_for_each(|it| order(world, others[1 - skipped], &services[0], it))
+        });
+    }
 }
 
 #[test]
 fn rejected_changes_hold_up_no_other() {
-    torpor_check::expect_failure("a change needs room for its rejection", || {
-        let mut setup = Setup::calm(3);
-        setup.bounds.iter_mut().for_each(|bounds| bounds.leader_requests = 1);
-        (setup.weather.delay_max, setup.weather.duplicate_percent) = (ms(5), 100);
-        let mut world = World::new(Default::default(), setup, Dice::new(0), None);
-        world.nodes().for_each(|node| world.start(node));
-        let service = prepare(&mut world).unwrap().remove(0);
-        let since = world.now;
-        for entry in [1, 2, 3, 1].map(NodeId) {
-            let change = torpor_model::api::Change::Rollback { to: torpor_model::Generation(1000) };
-            let request = world.keyed_change(service.clone(), change);
-            let rejection = world.ask(Some(entry), &request).unwrap().unwrap_err();
-            assert_eq!(rejection.code, Code::GenerationNotFound);
-            world.deploy(&service, Some(entry)).unwrap();
-        }
-        assert!(world.now - since < secs(9), "{:?}", world.now - since);
-        assert_eq!((world.audit(), world.report.failures), (Ok(()), Vec::new()));
-    });
+    let mut setup = Setup::calm(3);
+    setup.bounds.iter_mut().for_each(|bounds| bounds.leader_requests = 1);
+    (setup.weather.delay_max, setup.weather.duplicate_percent) = (ms(5), 100);
+    let mut world = World::new(Default::default(), setup, Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    let service = prepare(&mut world).unwrap().remove(0);
+    let since = world.now;
+    for entry in [1, 2, 3, 1].map(NodeId) {
+        let change = torpor_model::api::Change::Rollback { to: torpor_model::Generation(1000) };
+        let request = world.keyed_change(service.clone(), change);
+        let rejection = world.ask(Some(entry), &request).unwrap().unwrap_err();
+        assert_eq!(rejection.code, Code::GenerationNotFound);
+        world.deploy(&service, Some(entry)).unwrap();
+    }
+    assert!(world.now - since < secs(9), "{:?}", world.now - since);
+    assert_eq!((world.audit(), world.report.failures), (Ok(()), Vec::new()));
 }
