@@ -22,3 +22,5 @@ but still missed ticks that 0.4.0 ran, and a tester showed that a second rewind 
 **Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
 
 **Formats.** Claims, rewinds and resumptions are new kinds of entry in store format 6. Until an upgrade from 0.4.0 is confirmed, leaders log the old kinds, which keep this bug.
+
+Fresh seeds then failed `TickUnaccounted` in 3 of 1,500: the step forward to the deploy was a `rewound` event that `rewinds` did not count. It now counts.

@@ -143,7 +143,8 @@ impl Lifecycle {
         copy: Standing,
     ) -> Result<(), DiskError> {
         let own = Lifecycle::load(rows, tenant)?;
-        if own.standing.number > 0 {
+        // A shard that is deleting may have erased only the newest generations.
+        if own.standing.number > 0 || copy.state == TenantState::Deleting {
             return Ok(());
         }
         let standing = Standing { number: copy.number + 1, ..own.standing };

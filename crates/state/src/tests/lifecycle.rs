@@ -371,3 +371,14 @@ fn a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody() {
     let free = ShardResponse::Growth { growth: Default::default(), is_deploy: false };
     assert_eq!(query(&group, &late).unwrap(), free);
 }
+
+#[test]
+fn a_recovery_outbids_a_lost_suspension_but_no_erasure_that_may_have_begun() {
+    for (state, is_outbid) in [(TenantState::Suspended, true), (TenantState::Deleting, false)] {
+        let (mut group, tenant) = (Group::default(), service("s").tenant);
+        let copy = Standing { number: 1, state, ..Standing::default() };
+        let before = group.rows.clone();
+        Lifecycle::check_copy(&mut group, &tenant, copy).unwrap();
+        assert_eq!(group.rows != before, is_outbid);
+    }
+}

@@ -101,6 +101,7 @@ impl Progress {
         skipped.push((self.due.tick_ms, until_ms));
         skipped.drain(..skipped.len().saturating_sub(SKIPPED_MAX));
         self.status.next_tick_unix_ms = tick_after(&self.status.schedule, until_ms);
+        self.status.rewinds += 1;
         self.report(ScheduleEvent::Rewound { to_unix_ms: until_ms });
         true
     }
