@@ -8,6 +8,8 @@
 
 **Fix.** A run that finds the disk full frees all that no manifest names, and tries once more. Doing that before each run would read all kept code each night, and drop what a run that was broken off had copied.
 
+**Open.** A tester of the fix found that a pack which is 70% live is never rewritten, so its garbage stays. No test shows that yet.
+
 **Cost.** A run on a disk that is too small fails twice.
 
 **Test.** `a_run_that_finds_its_disk_full_frees_the_code_of_backups_that_were_deleted`.
