@@ -28,7 +28,6 @@ In availability:
 - A token that has an expiry gets 503 until its shard's leader has heard a quorum of clocks.
 - Each certificate's order that waits for its turn is written again once a minute.
 - A switch to the next program waits for dead, drained and invited members too.
-- A connection that comes in the first milliseconds of a new HAProxy process waits 250 ms, and goes to any ready node.
 - Streams get small windows sooner: on a node of 1 GiB, about 13 of a tenant's downloads have 1 MiB under way, where 48 had.
 - Calls whose requests stream share seven eighths of the cells, where they had all.
 - A tenant is counted once more as it becomes full. A domain's proof takes 4 s if the first DNS server is dead.

@@ -23,3 +23,6 @@ The old process stays for up to 60 s more. Each node's check now has a backend o
 - A body that fills HAProxy's buffer ends the wait of 250 ms, so in the first milliseconds it can still go to a frozen node. No test can hit that moment reliably.
 
 **Tests.** The three named `the_process_that_a_reload_…`, of which one is expected to fail, and `a_process_that_has_found_no_node_ready_says_so`.
+
+**Undone.** The fix and its tests are taken out again. With it the old process checked no nodes, the script for a frozen node failed on the last build, and two tests of the balancer failed in CI.
+Probably connections that come before the first check stay in TCP mode. `9424774d` and `2f621ff5` have the attempt.

@@ -3,13 +3,13 @@
 //! On a busy machine HAProxy may take a node for dead, so each check waits for a round without that.
 
 use std::collections::BTreeSet;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 use std::process::Command;
 
 use crate::harness::process::{self, Signal};
 use crate::harness::{
-    Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, raw, repo, run, wait_for, wait_until,
+    Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, repo, run, wait_for, wait_until,
 };
 use crate::members::{invite, join};
 
@@ -226,65 +226,4 @@ fn haproxy_passes_what_a_node_takes_and_a_hang_up() {
     });
     drop(client);
     cluster.wait_busy(0, 0);
-}
-
-#[test]
-fn the_process_that_a_reload_ends_answers_a_last_call_on_each_kept_connection() {
-    let cluster = Cluster::start(1);
-    let haproxy = following_the_map(&cluster);
-    let request = b"HEAD / HTTP/1.1\r\nHost: a.b.localhost\r\n\r\n";
-    let is_last = |client: &mut TcpStream| {
-        raw::send(client, request);
-        let mut head = Vec::new();
-        while !head.ends_with(b"\r\n\r\n") {
-            assert_eq!(client.take(1).read_to_end(&mut head).unwrap(), 1, "it hung up");
-        }
-        String::from_utf8(head).unwrap().contains("connection: close")
-    };
-    let [mut idle, mut busy] = [(); 2].map(|()| raw::connect(&haproxy.plain));
-    assert!(!is_last(&mut idle) && !is_last(&mut busy));
-    process::signal(haproxy.process.pid(), Signal::USR1);
-    wait_until("it to begin stopping", || is_last(&mut busy));
-    assert!(is_last(&mut idle));
-}
-
-#[test]
-fn the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node() {
-    let cluster = Cluster::start(3);
-    process::signal(cluster.pid(0), Signal::STOP);
-    cluster.cli(&["tenant", "create", "elected"]).ok();
-    for door in 0..2 {
-        [1, 2].into_iter().for_each(|node| cluster.wait_ready(node));
-        let haproxy = haproxy(&cluster);
-        let counts = entered((&cluster, &[1, 2]), doors(&haproxy)[door], &services(30));
-        assert_eq!(counts.map(|it| it.iter().sum()), Some(30u64));
-    }
-    process::signal(cluster.pid(0), Signal::CONT);
-}
-
-#[test]
-fn a_process_that_has_found_no_node_ready_says_so() {
-    let cluster = Cluster::start(3);
-    // Nothing answers this with 200.
-    let haproxy = Haproxy::start(&cluster, |line| line.replace("/readyz", "/absent"));
-    let ask = Ask::new(&haproxy.plain, "a.b.localhost", "/");
-    wait_until("HAProxy's own refusal", || ask.once().is_ok_and(|it| it.status == 503));
-}
-
-#[test]
-fn the_process_that_a_reload_ends_notices_a_node_that_freezes() {
-    let cluster = Cluster::start(1);
-    let haproxy = following_the_map(&cluster);
-    let (mut kept, request) = (raw::connect(&haproxy.plain), b"GET / HTTP/1.1\r\nHost: a\r\n\r\n");
-    raw::send(&mut kept, request);
-    raw::body_of_http1(&mut kept);
-    process::signal(haproxy.process.pid(), Signal::USR1);
-    process::signal(cluster.pid(0), Signal::STOP);
-    let two_checks = std::time::Duration::from_secs(5);
-    std::thread::sleep(two_checks);
-    kept.set_read_timeout(Some(two_checks)).unwrap();
-    raw::send(&mut kept, request);
-    let answer = kept.peek(&mut [0]);
-    process::signal(cluster.pid(0), Signal::CONT);
-    torpor_check::expect_failure("it checks no more", || assert_eq!(answer.ok(), Some(1)));
 }

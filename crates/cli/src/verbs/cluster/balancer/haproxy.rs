@@ -12,8 +12,6 @@ use super::Server;
 
 /// One connection carries any number of calls, so a few are reason enough for a further node.
 const CONNECTIONS_PER_NODE_MIN: u64 = 4;
-/// Whether a node's first check, which ends within a second, may still be running.
-const IS_NEW: &str = "    acl new date,sub(proc.started) -m int 0:2\n";
 const RANDOM_STEPS: u64 = 1 << 16;
 
 /// One of the two ways in. Each has a frontend, and backends of its own.
@@ -49,8 +47,6 @@ const PLAIN: Door = Door {
     first: "    # HTTP/2 is passed on untouched, as HAProxy 2.6 would give a broken stream a clean end.
     mode tcp
     tcp-request inspect-delay 30s
-    # So is any connection until a node has passed a check, as only then can it wait for that.
-    tcp-request content accept if new !{ var(proc.passed) -m found }
     tcp-request content switch-mode http if { req.len ge 4 } !{ req.payload(0,4) -m str \"PRI \" }\n",
     exceptions: "    use_backend tls-any unless { var(txn.all) -m found }\n",
     host: "req.hdr(host)",
@@ -68,58 +64,27 @@ pub(super) fn configuration(map: &RoutingMap, servers: &[Server], ipv6: bool) ->
         sets.entry(holders).or_default().push((format!("{}:{last}", range.start), &range.home));
     }
     let mut text = String::from(include_str!("haproxy.cfg"));
-    // The servers that track these do the logging. Here each failure would be an emergency.
-    text += "\ndefaults readiness from common\n    no log\n";
+    text += "\nbackend readiness from common\n    option httpchk GET /readyz\n";
     text += "    default-server check inter 1s fall 2 rise 2\n";
     for Server { name, control, .. } in servers {
-        text += &format!(
-            "
-backend readiness-{name} from readiness
-    option httpchk GET /readyz
-    http-check expect status 200
-    http-check set-var(proc.passed) bool(1)
-    http-check set-var({}) bool(1)
-    server {name} {control}
-",
-            has_passed(name)
-        );
+        text += &format!("    server {name} {control}\n");
     }
     for door in [TLS, PLAIN] {
-        text += &door.frontend(&sets, servers, ipv6);
+        text += &door.frontend(&sets, servers.len() as u64, ipv6);
         text += &door.backends(&sets, servers);
     }
     text
 }
 
-/// The variable that a node's first good check sets.
-fn has_passed(name: &Name) -> String {
-    format!("proc.passed.{}", name.as_str().replace('-', "_"))
-}
-
-/// A backend's servers. A new process draws among those that have passed, and failing that takes the first of them.
-fn server_lines(servers: &[&Server]) -> String {
-    let mut text = String::new();
-    let rule =
-        |name| format!("    use-server {name} if new {{ var({}) -m found }}", has_passed(name));
-    for (before, Server { name, .. }) in servers.iter().enumerate() {
-        text += &format!("{} {{ rand({}) eq 0 }}\n", rule(*name), servers.len() - before);
-    }
-    for Server { name, calls, .. } in servers {
-        text +=
-            &format!("{}\n    server {name} {calls} track readiness-{name}/{name}\n", rule(*name));
-    }
-    text
-}
-
 impl Door {
-    fn frontend(&self, sets: &Sets, servers: &[Server], ipv6: bool) -> String {
+    fn frontend(&self, sets: &Sets, members: u64, ipv6: bool) -> String {
         let Door { name, port, rule, first, exceptions, host, per_node_min } = self;
         let ipv6 = if ipv6 { format!("    bind [::]:{port} v6only\n") } else { String::new() };
-        let (per_node, last) = (POSITIONS / servers.len() as u64, POSITIONS - 1);
+        let (per_node, last) = (POSITIONS / members, POSITIONS - 1);
         let mut text = format!(
             "
 frontend {name} from {name}
-{IS_NEW}{first}    bind :{port}
+{first}    bind :{port}
 {ipv6}    {rule} set-var(txn.host) {host},lower
     # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
     {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
@@ -142,15 +107,11 @@ frontend {name} from {name}
     {rule} set-var(txn.position) rand({RANDOM_STEPS}),mul(txn.spread),div({RANDOM_STEPS}),add(txn.position),and({last}) if {{ var(txn.spread) -m int gt {per_node} }}
 {exceptions}"
         );
-        for (set, (holders, ranges)) in sets.iter().enumerate() {
+        for (set, ranges) in sets.values().enumerate() {
             for (range, _) in ranges {
                 text += &format!("    acl set{set} var(txn.position) -m int {range}\n");
             }
             let backend = format!("{name}-set{set}");
-            for holder in holders {
-                text += &format!("    acl passed{set} var({}) -m found\n", has_passed(holder));
-            }
-            text += &format!("    use_backend {name}-any if new set{set} !passed{set}\n");
             text += &format!("    use_backend {backend} if set{set} {{ nbsrv({backend}) gt 0 }}\n");
         }
         text + &format!("    default_backend {name}-any\n")
@@ -158,22 +119,19 @@ frontend {name} from {name}
 
     fn backends(&self, sets: &Sets, servers: &[Server]) -> String {
         let door = self.name;
-        let mut text = format!("\nbackend {door}-any from {door}\n    balance leastconn\n{IS_NEW}");
-        text += "    tcp-request inspect-delay 250ms\n";
-        text +=
-            "    tcp-request content accept if !new || { var(proc.passed) -m found } || WAIT_END\n";
-        text += &server_lines(&Vec::from_iter(servers));
+        let line = |Server { name, calls, .. }: &Server| {
+            format!("    server {name} {calls} track readiness/{name}\n")
+        };
+        let mut text = format!("\nbackend {door}-any from {door}\n    balance leastconn\n");
+        text.extend(servers.iter().map(line));
         for (set, (holders, ranges)) in sets.iter().enumerate() {
-            text += &format!("\nbackend {door}-set{set} from {door}\n{IS_NEW}");
+            text += &format!("\nbackend {door}-set{set} from {door}\n");
             let is_listed = |home: &Name| servers.iter().any(|server| server.name == home);
             for (range, home) in ranges.iter().filter(|(_, home)| is_listed(home)) {
-                let is_there = format!("{{ var(txn.position) -m int {range} }}");
-                let passed = format!("{{ var({}) -m found }}", has_passed(home));
-                text += &format!("    use-server {home} if {is_there} {passed}\n");
+                text +=
+                    &format!("    use-server {home} if {{ var(txn.position) -m int {range} }}\n");
             }
-            text += &server_lines(&Vec::from_iter(
-                servers.iter().filter(|it| holders.contains(it.name)),
-            ));
+            text.extend(servers.iter().filter(|it| holders.contains(it.name)).map(line));
         }
         text
     }
