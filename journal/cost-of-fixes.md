@@ -34,3 +34,4 @@ In availability:
 - An upload to the control listener that stalls for 2 s, or is slower than 8 KiB a second, can be ended for another tenant's.
 - A tenant that has its share of connections loses those that have been idle for 5 s.
 - A node whose reserve is in use cannot switch to another engine, and a failed check compiles all again.
+- A tenant whose responses of 2 to 16 KiB meet a stall of over 300 ms between two nodes has calls refused that would have waited.

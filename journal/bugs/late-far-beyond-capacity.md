@@ -22,7 +22,17 @@ tenant's calls were then late. We suspect that lane's window, which is 1 MiB for
 
 **Left.** A machine that cannot even read and refuse what its clients send still answers late. Only the last row was run again.
 
-**Open.** The last row's test passed on its one seed by chance. Once other changes had shifted that, we ran 12: in four, 2 to 57 of the other tenant's calls were late.
-That is not traced, and we did not run those seeds on an earlier build. The test is now an expected failure over those seeds.
+**What that left.** The last row's test had passed on its one seed by chance. In four of 12 seeds, 2 to 57 of the other tenant's calls were late.
 
-**Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood`, and `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` for the milder case.
+**Its cause.** We logged the queue before each node's link. Half of the nodes had none, and the others up to 860 ms. The gate goes by the lower quartile of the holders, so it
+took the way for clear, and a trial that ended let hundreds of calls go at once. Responses of up to 16 KiB take no credit, so nothing else bounded them. A call from one such node to another waited in both queues.
+
+**Its fix.** Each dispatch says how far its entry has read the holder's results (`membership/peers/backlog.rs`). Once a tenant's responses are 100 ms late, the holder holds that tenant to a window on
+each way for 500 ms: what that way has carried in 300 ms. It refuses the other calls unrun. That takes no further envelope, and distance does not count.
+
+**What failed.** A window only on the way that was late, and only for responses already sent, left three seeds of 12 with late calls: a burst is admitted before its first response exists.
+Without the dispatch's own wait in the lateness, none was late in 15 seeds, but the p99 reached 917 ms. With it, none was in 24, and the p99 was 259 to 596 ms.
+
+**Cost.** About 6 bytes in each dispatch, and a few lookups at the holder. A tenant whose responses meet a stall of the network of over 300 ms has calls refused that would have waited.
+
+**Tests.** `no_call_runs_out_its_deadline_beside_a_far_larger_flood`, and `a_modest_tenant_is_served_beside_a_flood_that_fills_the_links` for the milder case. Those of `backlog.rs` show who is not refused.

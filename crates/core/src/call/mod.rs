@@ -317,8 +317,13 @@ impl AcceptedCall {
         id.send_ahead(Parcel { sequel, body, start_by: wanted_until, expires: wanted_until }, io);
     }
 
-    pub fn refuse_for_room(&self, io: &mut Io) {
-        self.reject(Overload::PeerBodies.into(), io);
+    /// Takes room for its response on the way back to its entry, if there is any.
+    pub fn finds_way_back(&self, io: &mut Io) -> bool {
+        io.peers.admits_response(self.id.entry, self.arrival.tenant, io.now)
+    }
+
+    pub fn refuse(&self, cause: Overload, io: &mut Io) {
+        self.reject(cause.into(), io);
     }
 
     fn reject(&self, problem: Problem, io: &mut Io) {

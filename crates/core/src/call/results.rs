@@ -16,7 +16,7 @@ use crate::io::{Io, Waiter};
 use crate::shard::lease::{LeaseRun, RouteLeases};
 use crate::telemetry::note::Note;
 use crate::timed::Timed;
-use crate::wire::CallMessage;
+use crate::wire::{CallMessage, is_large};
 
 /// Each waits for a lease at most, and its call counts toward its entry's bound meanwhile.
 #[derive(Default)]
@@ -154,6 +154,12 @@ impl LastWord {
         }
         let LastWord { id: call, fenced, written, arrival, .. } = self;
         let FencedResult { reply, valid_until, still_running } = fenced;
+        if let Outcome::Success(it) = &reply.outcome
+            && !is_large(&it.body)
+        {
+            let bytes = it.body.len() + it.headers.text_bytes();
+            io.peers.responded(call.entry, arrival.tenant, bytes, io.now);
+        }
         let result = CallMessage::Result {
             id: call.request,
             reply,

@@ -178,6 +178,11 @@ impl<T> Forwarding<T> {
         self.limit.iter_mut().for_each(|limit| limit.names.learn(tenant, exists));
     }
 
+    /// Whether this node has stalled just now, or is making up for that.
+    pub fn is_catching_up(&self, now: Instant) -> bool {
+        self.stalls.is_overdue(TICK, now) || self.stalls.is_catching_up(now)
+    }
+
     /// How much longer this transit is than that of the last round.
     pub fn excess(&self, transit: Duration) -> Duration {
         transit.saturating_sub(self.transits.latest)

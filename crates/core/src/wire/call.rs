@@ -137,4 +137,6 @@ pub struct CallTiming {
     pub call_lease: Instant,
     /// The holder has the body already, and the time that it took is part of `waited`.
     pub body_is_ahead: bool,
+    /// The holder's stamp until which the entry has read the lane for calls.
+    pub read_until: Instant,
 }

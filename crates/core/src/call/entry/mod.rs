@@ -218,8 +218,21 @@ impl Entry {
         let call_lease = io.peers.translate(holder, dispatched.call_lease, io.now);
         let arrived = io.peers.estimate(holder, io.now + Duration::from_nanos(1), io.now) - waited;
         let (sent, stamp_age) = (io.now, io.peers.stamp_age(holder, io.now));
-        let timing =
-            CallTiming { sent, waited, arrived, stamp_age, accept_by, call_lease, body_is_ahead };
+        // Results that a stall of this node has held up say nothing about the way.
+        let read_until = match self.is_catching_up(io.now) {
+            true => arrived + waited,
+            false => io.peers.calls_read_until(holder),
+        };
+        let timing = CallTiming {
+            sent,
+            waited,
+            arrived,
+            stamp_age,
+            accept_by,
+            call_lease,
+            body_is_ahead,
+            read_until,
+        };
         io.send(holder, CallMessage::Dispatch { id, call, timing });
         if holder != io.config.node {
             self.questions.earn();
@@ -277,6 +290,10 @@ impl Entry {
 
     fn count_out(&mut self, dispatched: &Dispatched) {
         self.at_holders.get_mut(&dispatched.holder).expect("it was counted").calls -= 1;
+    }
+
+    pub fn is_catching_up(&self, now: Instant) -> bool {
+        self.gate.is_catching_up(now)
     }
 
     pub fn count_unread(&mut self, calls: u32, now: Instant) {

@@ -8,6 +8,7 @@
 //! that the map spreads. All other pairs send only their work, and each keeps the other's last status as a
 //! hint. A node tells those that it is in touch with when that changes, and an older hint is not relied on.
 
+mod backlog;
 mod behind;
 mod clock;
 mod contact;
@@ -30,6 +31,7 @@ use torpor_model::api::Membership;
 use torpor_state::Incarnation;
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 
+use self::backlog::Fillers;
 use self::behind::Behind;
 pub(crate) use self::clock::Clock;
 use self::clock::Witness;
@@ -66,6 +68,7 @@ pub(crate) struct Peers {
     pub recovery_epoch: RecoveryEpoch,
     pub load: Load,
     behind: Behind,
+    fillers: Fillers,
     node: NodeId,
     incarnation: Incarnation,
     pub clock: Clock,
@@ -125,6 +128,7 @@ impl Peers {
             recovery_epoch: config.map.recovery_epoch(),
             load: Load::default(),
             behind: Behind::default(),
+            fillers: Fillers::default(),
             node: config.node,
             incarnation: config.incarnation,
             clock: Clock::new(config),
@@ -253,6 +257,7 @@ impl Peers {
         peer.contact.is_hail_lost = true;
         if let Some(session) = &mut peer.session {
             (session.broke_at, peer.told) = (Some(now), 0);
+            session.backlog = Default::default();
         }
     }
 
@@ -389,6 +394,7 @@ impl Peers {
     pub fn heartbeat(&mut self, now: Instant) {
         self.ticks += 1;
         self.reports.tick(now);
+        self.fillers.tick(now);
         if self.is_crowd() {
             self.behind.tick(now);
         } else {

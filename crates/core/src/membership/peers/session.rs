@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 use torpor_state::Incarnation;
 
+use super::backlog::Backlog;
 use super::clock::Watch;
 use super::window::Window;
 use crate::config::{LEASE, min_elapsed};
@@ -34,6 +35,9 @@ pub(super) struct Session {
     their_clock_at: Instant,
     pub watch: Watch,
     pub window: Window,
+    pub backlog: Backlog,
+    /// The newest stamp on the lane for calls, on the peer's clock.
+    pub calls_read_until: Instant,
     pub peer_status: PeerStatus,
     pub status_at: Option<Instant>,
     peer_status_sequence: u64,
@@ -89,6 +93,8 @@ impl Session {
             their_clock_at: now,
             watch: Watch::new(now),
             window: Window::default(),
+            backlog: Backlog::default(),
+            calls_read_until: Instant(0),
             peer_status: PeerStatus::default(),
             status_at: None,
             peer_status_sequence: 0,
@@ -145,6 +151,9 @@ impl Session {
         if arrivals.is_some_and(|lane| !lane.is_first(sequence)) {
             return;
         }
+        if lane == Lane::Calls {
+            self.calls_read_until = self.calls_read_until.max(sent.at);
+        }
         for message in messages {
             match message {
                 Message::Membership(MembershipMessage::PeerStatus(peer_status))
@@ -161,6 +170,7 @@ impl Session {
                     // Word that the call was given up may be what overtook it, so it is only refused.
                     timing.accept_by = if overtaken { Instant(0) } else { timing.accept_by };
                     timing.waited += lag;
+                    self.backlog.hear(&timing, now);
                     received.messages.push(Message::Call(CallMessage::Dispatch {
                         id,
                         call,

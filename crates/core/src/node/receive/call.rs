@@ -5,6 +5,7 @@ mod stream;
 
 use std::collections::BTreeSet;
 
+use torpor_model::overload::Overload;
 use torpor_model::{Instant, Outcome};
 use torpor_state::map::NodeId;
 
@@ -27,7 +28,11 @@ impl Node {
                     || admit(&mut call, (from, id), timing.body_is_ahead, io);
                 let accepted = AcceptedCall::new(call_id(id), call, timing, io.now);
                 match has_room {
-                    false => accepted.refuse_for_room(io),
+                    false => accepted.refuse(Overload::PeerBodies, io),
+                    // What a stall of this node has held up says nothing about the way.
+                    true if !self.entry.is_catching_up(io.now) && !accepted.finds_way_back(io) => {
+                        accepted.refuse(Overload::Network, io)
+                    }
                     true => self.resolver.dispatch(accepted, &self.leases, io),
                 }
             }

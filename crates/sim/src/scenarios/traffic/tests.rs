@@ -55,12 +55,9 @@ fn a_modest_tenant_is_served_beside_a_flood_that_fills_the_links() {
 
 #[test]
 fn no_call_runs_out_its_deadline_beside_a_far_larger_flood() {
-    let mut floods = (0..12).map(|seed| beside_flood(seed, 15_000, 3000));
-    let calls = floods.find(|calls| count_late(calls) > 0).unwrap_or_default();
-    let late = count_late(&calls);
-    // Without the window of forwarded calls, a quarter are late.
-    assert!(late * 6 <= calls.len(), "{late} of {}", calls.len());
-    torpor_check::expect_failure("late calls beside a flood", || assert_eq!(late, 0));
+    for seed in 0..12 {
+        assert_eq!(count_late(&beside_flood(seed, 15_000, 3000)), 0, "seed {seed}");
+    }
 }
 
 #[test]
