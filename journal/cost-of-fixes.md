@@ -35,3 +35,4 @@ In availability:
 - A tenant that has its share of connections loses those that have been idle for 5 s.
 - A node whose reserve is in use cannot switch to another engine, and a failed check compiles all again.
 - A tenant whose responses of 2 to 16 KiB meet a stall of over 300 ms between two nodes has calls refused that would have waited.
+- A stop waits up to 60 s, within `stop_timeout`, for a client that has yet to receive an answer which is in the kernel. A switch waits its full 1.3 s for it.

@@ -60,8 +60,6 @@ Padded `DATA` frames passed as they were, so 100 that held only padding ended a 
 
 ## What is left
 
-- A head of over 384 KiB as sent ends its connection, since a head is held until it is whole. The node announces 96 KiB.
-- Trailers that come over 5 s after their stream was reset end it too, as RFC 9113 allows.
+- A head of over 43,690 frames ends its connection. No other frame may come until a head ends, so any design needs a limit. [Long heads and late trailers](bugs/long-head-ends-shared-connection.md) end none.
 - Connections with running calls are evicted for [their past resets](bugs/past-resets-evict-running-calls.md) if they fill the listener by themselves.
-
-The first two need some limit in any design: no other frame may come until a head ends, and reset streams cannot be remembered for ever.
+  Only a close frees that memory. If they stayed until their calls ended, a few clients could shut the listener for 15 minutes.

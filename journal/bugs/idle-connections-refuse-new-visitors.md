@@ -12,6 +12,6 @@
 
 **Cost.** A request can cross such a close, as at any close of an idle connection.
 
-**Left.** More visitors within 5 s than the share holds are still refused. A crowded listener can still close a connection whose last answer is in the kernel.
+**Left.** More visitors within 5 s than the share holds are still refused.
 
 **Tests.** `a_tenants_idle_connections_give_way_to_its_new_visitors_and_anothers_stays` and the two after it. `a_tenant_cannot_keep_every_connection`.

@@ -31,7 +31,7 @@ impl TcpSilence {
 }
 
 /// Of all that was written to the socket, whether it has been sent or not.
-pub fn unacknowledged_bytes(socket: BorrowedFd) -> io::Result<usize> {
+pub fn unacknowledged_bytes(socket: impl AsRawFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;
     // SAFETY: the kernel writes one integer.
     match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {

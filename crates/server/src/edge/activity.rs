@@ -3,6 +3,7 @@
 //! Hyper does not say what it holds, so the bytes are estimates from above, by what went in and what
 //! has not come out. `journal/client-memory.md` compares them with measurements.
 
+use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use torpor_fair::Tenant;
 
 use super::arrival::{ArrivalTime, ArrivalTimes, StallDetector};
 use super::connection_table::Charge;
+use super::delivery::Delivery;
 use super::eviction::{Candidate, Pace, STALLED_AFTER};
 use super::headers;
 use super::headway::Headway;
@@ -81,6 +83,9 @@ pub(super) struct Activity {
     pub is_quiet: bool,
     pub output: Output,
     was_clogged: bool,
+    /// None until its protocol has begun.
+    pub socket: Option<RawFd>,
+    delivery: Delivery,
     pub arrival_times: ArrivalTimes,
     /// Hyper has had all that arrived before this.
     passed_until: torpor_model::Instant,
@@ -152,6 +157,8 @@ impl Shared {
             is_quiet: true,
             output: Output::Flushed,
             was_clogged: false,
+            socket: None,
+            delivery: Delivery::Unknown,
             arrival_times: ArrivalTimes::default(),
             passed_until: Default::default(),
             late_requests: Vec::new(),
@@ -327,6 +334,32 @@ impl Activity {
         self.wake();
     }
 
+    /// For one that was chosen as a [`Candidate`]. If it only seemed idle, it stays until the next choice.
+    pub fn evict_as_chosen(&mut self) {
+        let seemed_idle = self.has_been_idle_for(Duration::ZERO) && !self.delivery.is_pending();
+        if !seemed_idle || self.is_delivered() {
+            self.evict();
+        }
+    }
+
+    /// Whether its client has every answer. It may ask the kernel.
+    pub fn is_delivered(&mut self) -> bool {
+        if !self.has_been_idle_for(Duration::ZERO) {
+            return false;
+        }
+        if self.delivery != Delivery::Done {
+            let before = self.delivery;
+            self.delivery = self.socket.map_or(Delivery::Done, Delivery::of);
+            if let (Delivery::Pending(before), Delivery::Pending(left)) = (before, self.delivery)
+                && left < before
+            {
+                self.note_progress();
+                self.headway.add(before - left, PAUSE_MAX, Instant::now());
+            }
+        }
+        self.delivery == Delivery::Done
+    }
+
     /// None unless it may give way.
     pub fn unused_since(&self) -> Option<Instant> {
         let may_go =
@@ -340,9 +373,11 @@ impl Activity {
         self.wake();
     }
 
-    /// The kernel may still hold the end of its last answer, which a close could lose.
-    pub fn close_if_giving_way(&mut self, is_delivered: impl FnOnce() -> bool) {
-        if std::mem::take(&mut self.gives_way) && self.unused_since().is_some() && is_delivered() {
+    pub fn close_if_giving_way(&mut self) {
+        if std::mem::take(&mut self.gives_way)
+            && self.unused_since().is_some()
+            && self.is_delivered()
+        {
             self.evict();
         }
     }
@@ -361,13 +396,15 @@ impl Activity {
     }
 
     /// None if it must stay. One whose calls are running may go only for what its client makes it hold.
-    pub fn candidate(&self, now: Instant) -> Option<Candidate> {
+    pub fn candidate(&mut self, now: Instant) -> Option<Candidate> {
         let holds_little = self.output == Output::Flushed && self.resets.bytes() <= BACKLOG_BYTES;
         if self.is_streaming() && holds_little {
             return None;
         }
+        let is_delivering = self.delivery.is_pending() && !self.is_delivered();
         let since = |then| self.waited(then, now);
-        let is_idle = self.is_idle() && self.unsent_bytes == 0 && !self.is_draining;
+        let is_idle =
+            self.is_idle() && self.unsent_bytes == 0 && !self.is_draining && !is_delivering;
         let waited = match self.backlog_since {
             Some(backlog) if is_idle => since(backlog.min(self.idle_since)),
             backlog => since(backlog.unwrap_or(self.idle_since)),
@@ -523,6 +560,6 @@ impl Drop for Exchange {
         let mut activity = self.activity.lock();
         activity.stages[self.stage as usize] -= 1;
         activity.exchange_bytes -= self.bytes;
-        activity.idle_since = Instant::now();
+        (activity.idle_since, activity.delivery) = (Instant::now(), Delivery::Unknown);
     }
 }

@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
 use torpor_model::call::Scheme;
 
-use super::activity::{request_weight, weight};
+use super::activity::{Activity, request_weight, weight};
 use super::arrival::Arrivals;
 use super::body::Body;
 use super::call::Download;
@@ -167,6 +167,7 @@ impl<E: Edge> Connection<E> {
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
     ) {
+        self.slot.activity.lock().socket = Some(socket.tcp().as_raw_fd());
         let service = service_fn(|request| self.clone().respond(request));
         let socket = TokioIo::new(ConnectionWriter::new(
             socket,
@@ -177,13 +178,16 @@ impl<E: Edge> Connection<E> {
         tokio::select! {
             biased;
             _ = slot.unless_evicted(served.as_mut()) => return,
-            () = self.dawdled(KEEP_ALIVE) => served.as_mut().graceful_shutdown(),
-            () = self.overstayed(), if slot.is_unwelcome() => served.as_mut().graceful_shutdown(),
-            () = dismissed(slot, PASSING_GRACE) => match plain {
-                Some((socket, origin)) if slot.pass_on(socket, origin) => return,
-                _ => served.as_mut().graceful_shutdown(),
-            },
+            () = self.dawdled(KEEP_ALIVE) => {}
+            () = self.overstayed(), if slot.is_unwelcome() => {}
+            () = dismissed(slot, PASSING_GRACE) => {
+                if plain.is_some_and(|(socket, origin)| slot.pass_on(socket, origin)) {
+                    return;
+                }
+            }
         }
+        let _known_before_the_farewell = slot.activity.lock().is_delivered();
+        served.as_mut().graceful_shutdown();
         let mut served = slot.unless_evicted(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
@@ -222,7 +226,8 @@ impl<E: Edge> Connection<E> {
     /// A stopping node does not wait for a client that has its answers, and is slow to hang up.
     async fn finished(&self) {
         self.slot.table.closing.begun().await;
-        while !self.slot.activity.lock().has_been_idle_for(GRACE) {
+        let is_done = |it: &mut Activity| it.has_been_idle_for(GRACE) && it.is_delivered();
+        while !is_done(&mut self.slot.activity.lock()) {
             tokio::time::sleep(GRACE).await;
         }
     }

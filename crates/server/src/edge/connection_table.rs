@@ -138,8 +138,8 @@ impl ConnectionTable {
         self.closing.begin();
     }
 
-    pub(super) fn all(&self, test: impl Fn(&Activity) -> bool) -> bool {
-        self.register().present.values().all(|activity| test(&activity.lock()))
+    pub(super) fn all(&self, test: impl Fn(&mut Activity) -> bool) -> bool {
+        self.register().present.values().all(|activity| test(&mut activity.lock()))
     }
 
     pub(super) async fn vacated(&self) {
@@ -214,7 +214,7 @@ impl ConnectionTable {
         let (mut staying, mut candidates) = (Crowd::default(), Vec::new());
         let mut streams = Vec::new();
         for shared in present {
-            let activity = shared.lock();
+            let mut activity = shared.lock();
             match activity.candidate(now) {
                 _ if activity.is_evicted() => {}
                 None => staying = staying.with(activity.charged_bytes),
@@ -228,7 +228,8 @@ impl ConnectionTable {
         for (bytes, _) in all.into_iter().filter(|(_, it)| !it.lock().is_evicted()) {
             staying = staying.with(bytes);
         }
-        eviction::choose(candidates, staying, self.bound).for_each(|it| it.lock().evict());
+        eviction::choose(candidates, staying, self.bound)
+            .for_each(|it| it.lock().evict_as_chosen());
         !staying.reaches(self.crowded)
     }
 

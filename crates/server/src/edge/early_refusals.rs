@@ -20,7 +20,8 @@ use super::{headers, reply};
 /// No refusal's body is larger.
 const BODY_BYTES_MAX: usize = 1 << 10;
 const UNFINISHED_STREAMS_MAX: usize = 1024;
-const STREAM_BYTES: usize = 16;
+/// In a set of streams.
+pub(super) const STREAM_BYTES: usize = 16;
 /// The setting for the window of each new stream.
 const STREAM_WINDOW: [u8; 2] = [0, 4];
 
@@ -79,6 +80,11 @@ pub(super) struct EarlyRefusals {
 impl EarlyRefusals {
     pub fn bytes(&self) -> usize {
         STREAM_BYTES * self.unfinished.len()
+    }
+
+    /// Whether a head of that stream would not be its first.
+    pub fn has_seen(&self, stream: u32) -> bool {
+        stream <= self.last_stream && stream % 2 == 1
     }
 
     /// Must be shown each complete head, and the start of each other frame. Says whether it is of a refused stream.

@@ -7,6 +7,8 @@ use httlib_hpack::table::Table;
 /// The protocol's default, which the node does not change.
 const TABLE_BYTES_MAX: u32 = 4096;
 const HUFFMAN: u8 = 0x80;
+/// No code has over 30 bits, so a string that takes this many bytes is too large for the table.
+const LONG_BYTES: usize = 4 * TABLE_BYTES_MAX as usize;
 
 pub(super) struct Decoder(Table<'static>);
 
@@ -48,6 +50,51 @@ impl Decoder {
         }
         Some(())
     }
+
+    /// For the start of a block whose fields are not wanted. Returns a short start that does the same to the table.
+    pub fn shorten(&mut self, mut block: &[u8]) -> Option<Vec<u8>> {
+        loop {
+            let (mut rest, mut shortened) = (block, Vec::new());
+            if copy_field(&mut rest, &mut shortened).is_none() {
+                return Some(shortened);
+            }
+            self.decode(&shortened, |_, _| {})?;
+            block = rest;
+        }
+    }
+}
+
+/// Copies as much of the next field as has come, with its long strings cut. None if that is not all of it.
+fn copy_field(block: &mut &[u8], to: &mut Vec<u8>) -> Option<()> {
+    let (bits, has_value) = match block.first()? {
+        0x80.. => (7, false),
+        0x40..0x80 => (6, true),
+        0x20..0x40 => (5, false),
+        ..0x20 => (4, true),
+    };
+    let index = copy_integer(block, bits, to)?;
+    let strings = if has_value { 1 + usize::from(index == 0) } else { 0 };
+    for _ in 0..strings {
+        let start = to.len();
+        let length = copy_integer(block, 7, to)? as usize;
+        let bytes = block.split_off(..length.min(block.len()))?;
+        let kept = bytes.len().min(LONG_BYTES);
+        if kept < bytes.len() {
+            to.truncate(start);
+            put_length(length - bytes.len() + kept, to);
+        }
+        to.extend_from_slice(&bytes[..kept]);
+        (bytes.len() == length).then_some(())?;
+    }
+    Some(())
+}
+
+/// Copies all that is left, if no integer can be read.
+fn copy_integer(block: &mut &[u8], bits: u32, to: &mut Vec<u8>) -> Option<u32> {
+    let before = *block;
+    let number = integer(block, bits);
+    to.extend_from_slice(&before[..before.len() - number.map_or(0, |_| block.len())]);
+    number
 }
 
 /// It begins in the low `bits` of the next byte.
@@ -85,15 +132,20 @@ fn string<'a, 'b: 'a>(block: &mut &'b [u8], buffer: &'a mut Vec<u8>) -> Option<&
 pub(super) fn encode_plain(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
     block.push(0);
     for string in [name, value] {
-        block.push(string.len().min(0x7f) as u8);
-        if let Some(mut rest) = string.len().checked_sub(0x7f) {
-            while rest >= 0x80 {
-                block.push(rest as u8 | 0x80);
-                rest >>= 7;
-            }
-            block.push(rest as u8);
-        }
+        put_length(string.len(), block);
         block.extend_from_slice(string);
+    }
+}
+
+/// For a string that is not coded.
+fn put_length(length: usize, block: &mut Vec<u8>) {
+    block.push(length.min(0x7f) as u8);
+    if let Some(mut rest) = length.checked_sub(0x7f) {
+        while rest >= 0x80 {
+            block.push(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        block.push(rest as u8);
     }
 }
 
@@ -133,6 +185,25 @@ mod tests {
         assert_eq!(lines(decoder, "0f2f01631f2f0164be").unwrap(), "a=c;a=d;a=b;");
         assert_eq!(lines(decoder, "203fe11f").unwrap(), "");
         assert_eq!(lines(decoder, "be"), None);
+    }
+
+    #[test]
+    fn a_block_that_is_shortened_at_any_byte_leaves_the_same_table() {
+        let mut long = Vec::new();
+        encode_plain(b"n", &[b'v'; LONG_BYTES + 200], &mut long);
+        let joining = [&[0x40], &long[1..]].concat();
+        let block =
+            [b"\x40\x01a\x01a", &joining[..], b"\x40\x01b\x01b\xbe", &long, b"\x7e\x01c"].concat();
+        let cuts =
+            (0..300).chain(LONG_BYTES..LONG_BYTES + 300).chain(block.len() - 300..block.len());
+        for (start, rest) in cuts.map(|at| block.split_at(at)) {
+            let decoder = &mut Decoder::default();
+            let start = decoder.shorten(start).unwrap();
+            assert!(start.len() < LONG_BYTES + 16);
+            fields(decoder, &[&start, rest].concat()).unwrap();
+            assert_eq!(lines(decoder, "bebf").unwrap(), "b=c;b=b;");
+            assert_eq!(lines(decoder, "c0"), None);
+        }
     }
 
     #[test]

@@ -2,17 +2,21 @@
 //!
 //! Closing with unread input resets the connection, and a client that is still sending would lose
 //! the answer that tells it why. So a shutdown discards input until the client closes, or time is up.
+//! A client that is still [taking its answer](super::delivery) has more time.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep, sleep};
 use tokio_rustls::server::TlsStream;
 
+use super::connection::CLIENT_TIMEOUT;
+use super::delivery::Delivery;
 use super::reader::Socket;
 
 pub(super) const LINGER_MAX: Duration = Duration::from_secs(10);
@@ -22,7 +26,7 @@ const DISCARD_BYTES: usize = 16 << 10;
 
 pub(super) struct Lingering {
     stream: TcpStream,
-    closing: Option<Pin<Box<Sleep>>>,
+    closing: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl Lingering {
@@ -83,9 +87,19 @@ impl AsyncWrite for Lingering {
         if closing.is_none() {
             ready!(Pin::new(&mut *stream).poll_shutdown(cx))?;
         }
-        let deadline = closing.get_or_insert_with(|| Box::pin(tokio::time::sleep(LINGER_MAX)));
+        let (began, deadline) =
+            closing.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(LINGER_MAX))));
         let mut discarded = [0; DISCARD_BYTES];
-        while deadline.as_mut().poll(cx).is_pending() {
+        loop {
+            if deadline.as_mut().poll(cx).is_ready() {
+                if began.elapsed() >= CLIENT_TIMEOUT
+                    || !Delivery::of(stream.as_raw_fd()).is_pending()
+                {
+                    break;
+                }
+                deadline.as_mut().reset(Instant::now() + LINGER_MAX);
+                continue;
+            }
             let mut buf = ReadBuf::new(&mut discarded);
             ready!(Pin::new(&mut *stream).poll_read(cx, &mut buf))?;
             if buf.filled().is_empty() {

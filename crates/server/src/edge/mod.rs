@@ -10,6 +10,7 @@ mod closing;
 mod connection;
 mod connection_table;
 mod control;
+mod delivery;
 mod early_refusals;
 mod eviction;
 mod frames;

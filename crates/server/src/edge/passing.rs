@@ -98,8 +98,9 @@ impl ConnectionTable {
     /// Returns once no request is open, and none can come.
     pub async fn drained(&self) {
         let began = tokio::time::Instant::now();
-        let is_over = |it: &Activity| {
-            it.is_shut || (it.is_left_open() && began.elapsed() > PASSING_GRACE + CROSSING)
+        let is_over = |it: &mut Activity| {
+            let is_silent = it.is_left_open() && began.elapsed() > PASSING_GRACE + CROSSING;
+            (it.is_shut || is_silent) && it.is_delivered()
         };
         self.until_all(is_over).await;
     }
@@ -108,7 +109,7 @@ impl ConnectionTable {
         self.until_all(|it| it.is_shut || it.is_left_open()).await;
     }
 
-    async fn until_all(&self, test: impl Fn(&Activity) -> bool) {
+    async fn until_all(&self, test: impl Fn(&mut Activity) -> bool) {
         while !self.all(&test) {
             tokio::time::sleep(LOOK_INTERVAL).await;
         }

@@ -5,11 +5,13 @@
 //! faulty one it gets a stand-in, for which it fails only that stream. Only a fault in the framing or
 //! in the compression, which is the proxy's own, ends the connection. See `journal/shared-http2.md`.
 
+use std::collections::BTreeSet;
+
 use bytes::{Buf, BytesMut};
 use http::Method;
 use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 
-use super::early_refusals::{EarlyRefusals, Judge};
+use super::early_refusals::{EarlyRefusals, Judge, STREAM_BYTES};
 use super::frames::{
     ACK, Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_BYTES_MAX, HEADER_BYTES,
     HEADERS, Header, PADDED, Piece, RESET, SETTINGS, WINDOW_UPDATE, put_frame,
@@ -24,8 +26,10 @@ const FIELD_OVERHEAD_BYTES: usize = 32;
 /// its map, at a cost that can grow with the square of their number.
 pub(super) const HEADER_LIST_BYTES_MAX: usize =
     HEADER_BYTES_MAX + FIELD_OVERHEAD_BYTES * HEADERS_MAX;
-/// A head has to be held until it is whole. One that goes on beyond this ends its connection.
+/// A longer head is too large however it is coded, so it is not held until it is whole.
 const COMPRESSED_BYTES_MAX: usize = 4 * HEADER_LIST_BYTES_MAX;
+/// No other frame may come until a head ends. One that goes on beyond this ends its connection.
+const HEAD_FRAMES_MAX: usize = COMPRESSED_BYTES_MAX / HEADER_BYTES;
 /// A field in hyper's map, beside its text.
 const PARSED_FIELD_BYTES: usize = 80;
 const PRIORITY: u8 = 0x20;
@@ -40,6 +44,8 @@ pub(super) struct Screen {
     unpadder: Unpadder,
     small_frames: SmallFrames,
     refusals: EarlyRefusals,
+    /// The streams whose bodies hyper still takes.
+    uploads: BTreeSet<u32>,
     way: Way,
     /// Frames that hyper knows nothing of. Nothing more is read from a client that does not read these.
     pub to_client: BytesMut,
@@ -64,8 +70,9 @@ enum Way {
 struct Head {
     first: Header,
     block: Vec<u8>,
-    /// With its frames' headers, so that empty frames cannot go on for ever.
-    sent_bytes: usize,
+    frames: usize,
+    /// Some of its fields were dropped.
+    is_oversized: bool,
 }
 
 impl Screen {
@@ -103,12 +110,13 @@ impl Screen {
         self.refusals.hyper_wrote(frame);
         if frame.kind() == RESET {
             self.small_frames.note_reset(frame.stream());
+            self.uploads.remove(&frame.stream());
         }
     }
 
     /// What it holds for streams that have begun.
     pub fn stream_bytes(&self) -> usize {
-        self.small_frames.bytes() + self.refusals.bytes()
+        self.small_frames.bytes() + self.refusals.bytes() + STREAM_BYTES * self.uploads.len()
     }
 
     pub fn release_small_frames(&mut self) {
@@ -170,6 +178,11 @@ impl Screen {
                 if frame.kind() == HEADERS {
                     head.drop_padding_and_priority()?;
                 }
+                if head.block.len() > COMPRESSED_BYTES_MAX {
+                    let shortened = self.decoder.shorten(&head.block);
+                    head.block = shortened.filter(|it| it.len() <= COMPRESSED_BYTES_MAX)?;
+                    head.is_oversized = true;
+                }
                 if let Some(head) = self.head.take_if(|_| frame.has(END_HEADERS)) {
                     self.finish(head, allowance, judge)?;
                 }
@@ -186,9 +199,12 @@ impl Screen {
             SETTINGS => !frame.has(ACK),
             kind => kind == WINDOW_UPDATE,
         };
+        if frame.kind() == RESET || (frame.kind() == DATA && frame.has(END_STREAM)) {
+            self.uploads.remove(&frame.stream());
+        }
         match frame.kind() {
             HEADERS => {
-                let head = Head { first: frame, block: Vec::new(), sent_bytes: 0 };
+                let head = Head { first: frame, block: Vec::new(), frames: 0, is_oversized: false };
                 return self.head.insert(head).expect_frame(frame);
             }
             CONTINUATION => return None,
@@ -214,12 +230,14 @@ impl Screen {
     }
 
     fn finish(&mut self, head: Head, allowance: &mut Allowance, judge: Judge) -> Option<()> {
-        let mut fields = Fields { plain: Vec::with_capacity(512), ..Fields::default() };
+        let list_bytes = if head.is_oversized { HEADER_LIST_BYTES_MAX } else { 0 };
+        let mut fields = Fields { plain: Vec::with_capacity(512), list_bytes, ..Fields::default() };
         self.decoder.decode(&head.block, |name, value| fields.add(name, value))?;
         let stream = head.first.stream();
         if self.refusals.drops(head.first) {
             return Some(());
         }
+        let is_awaited = self.uploads.remove(&stream);
         // These are trailers.
         if self.small_frames.has(stream) {
             match head.first.has(END_STREAM) && !fields.is_malformed {
@@ -231,6 +249,10 @@ impl Screen {
             }
             return Some(());
         }
+        // Hyper may have forgotten the stream that it reset, and would end the connection for its trailers.
+        if self.refusals.has_seen(stream) && !is_awaited && !fields.has_method {
+            return Some(());
+        }
         let (count, plain) = (fields.count, fields.into_block());
         // A few bytes can stand for a large head.
         let growth = plain.len().saturating_sub(head.block.len());
@@ -239,6 +261,9 @@ impl Screen {
             // The allowance of frames is bound enough for these.
             allowance.heads += 1;
             return Some(());
+        }
+        if !head.first.has(END_STREAM) {
+            self.uploads.insert(stream);
         }
         self.parsed_bytes += plain.len() + PARSED_FIELD_BYTES * count;
         put_head(head.first, &plain, &mut self.output);
@@ -261,8 +286,8 @@ fn put_head(first: Header, mut block: &[u8], output: &mut BytesMut) {
 
 impl Head {
     fn expect_frame(&mut self, frame: Header) -> Option<()> {
-        self.sent_bytes += HEADER_BYTES + frame.length();
-        (frame.length() <= FRAME_BYTES_MAX && self.sent_bytes <= COMPRESSED_BYTES_MAX).then_some(())
+        self.frames += 1;
+        (frame.length() <= FRAME_BYTES_MAX && self.frames <= HEAD_FRAMES_MAX).then_some(())
     }
 
     /// For when the block is all of the first frame's payload.
@@ -288,11 +313,13 @@ struct Fields {
     list_bytes: usize,
     /// A bit for each pseudo-header that can no longer come.
     closed: u8,
+    has_method: bool,
     is_malformed: bool,
 }
 
 impl Fields {
     fn add(&mut self, name: &[u8], value: &[u8]) {
+        self.has_method |= name == b":method";
         self.list_bytes += name.len() + value.len() + FIELD_OVERHEAD_BYTES;
         if self.list_bytes < HEADER_LIST_BYTES_MAX && !self.is_malformed {
             self.is_malformed = !self.admit(name, value);

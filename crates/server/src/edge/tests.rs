@@ -3,6 +3,7 @@
 mod crowds;
 mod generated;
 mod hang_ups;
+mod last_bytes;
 mod refusals;
 mod shared;
 mod transfers;

@@ -6,14 +6,12 @@
 //! On HTTP/2 its small writes are [gathered](super::gathering). And the screen's own frames go between its frames.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep_until};
-use torpor_cell::unacknowledged_bytes;
 use torpor_model::Problem;
 use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
@@ -152,8 +150,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         }
         activity.is_quiet = activity.is_idle() && !activity.is_http2;
         activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
-        activity
-            .close_if_giving_way(|| !matches!(unacknowledged_bytes(stream.tcp().as_fd()), Ok(1..)));
+        activity.close_if_giving_way();
         if flushed.is_ready() && reader.waits_for_flush(&activity) {
             cx.waker().wake_by_ref();
         }

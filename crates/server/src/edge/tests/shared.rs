@@ -174,6 +174,44 @@ async fn a_head_that_is_too_large_fails_only_itself() {
 }
 
 #[tokio::test]
+async fn a_head_that_is_too_long_to_hold_fails_only_itself_and_keeps_the_table_right() {
+    let mut proxy = Proxy::start().await;
+    let with = |parts: &[&[u8]]| [block(&POST), parts.concat()].concat();
+    let (long, good, bad) = (vec![b'x'; MIB], b"\x40\x01y\x01y", b"\x40\x01x\x01\x01");
+    let many = block(&[(b"x", &long[..1000])]).repeat(1000);
+    // As Huffman's code, each zero byte holds the digit 0 more than once.
+    let mut coded = block(&[(b"x", &vec![0; 5 * MIB])]);
+    coded[3] |= 0x80;
+    for fields in [block(&[(b"x", &long)]), block(&[(&long, &long)]), many, coded] {
+        assert_eq!(proxy.ask(&with(&[bad, &fields, good])).await, End::Bare);
+        assert_eq!(proxy.ask(&with(&[b"\xbe"])).await, got(1));
+        assert_eq!(proxy.ask(&with(&[b"\xbf"])).await, End::Reset);
+    }
+    // A field that is larger than the table empties it.
+    let mut joining = block(&[(b"x", &long)]);
+    joining[0] = 0x40;
+    assert_eq!(proxy.ask(&with(&[&joining, good])).await, End::Bare);
+    assert_eq!(proxy.ask(&with(&[b"\xbe"])).await, got(1));
+    assert_eq!(proxy.ask(&with(&[b"\xbf"])).await, End::GoAway);
+}
+
+#[tokio::test]
+async fn trailers_of_a_stream_that_was_reset_long_ago_end_no_connection() {
+    let mut proxy = Proxy::start().await;
+    let quoted = block(&[POST[0], POST[1], (b":path", b"/a?ids=[\"a\"]")]);
+    let late = proxy.next_stream();
+    proxy.send(&frame(HEADERS, END_HEADERS, late, &quoted)).await;
+    for _ in 0..300 {
+        assert_eq!(proxy.ask(&quoted).await, End::Reset);
+    }
+    // Hyper forgets them by the machine's clock, which a test cannot move.
+    tokio::time::sleep(Duration::from_millis(5500)).await;
+    assert_eq!(proxy.ask(&block(&POST)).await, got(1));
+    proxy.send(&frame(HEADERS, END_HEADERS | END_STREAM, late, &block(&[(b"x", b"1")]))).await;
+    proxy.finish().await;
+}
+
+#[tokio::test]
 async fn faulty_trailers_fail_only_their_request() {
     let mut proxy = Proxy::start().await;
     for (value, expected) in [(b"\x01", End::Reset), (b"1", got(0))] {

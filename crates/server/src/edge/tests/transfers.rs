@@ -133,7 +133,7 @@ async fn a_transfer_in_large_steps_makes_headway_and_a_trickle_does_not() {
             exchange.note_progress(bytes);
             tokio::time::advance(Duration::from_millis(pause_ms)).await;
         }
-        let (activity, now) = (activity.lock(), tokio::time::Instant::now());
+        let (mut activity, now) = (activity.lock(), tokio::time::Instant::now());
         assert_eq!(activity.candidate(now).unwrap().makes_headway, makes_headway);
         assert_eq!(activity.laggards(now).count(), usize::from(!makes_headway));
     }
