@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use torpor_model::api::{ClusterStatus, DiskTrouble, GroupStatus, LostCode, MemberStatus};
+use torpor_model::api::{
+    ClusterStatus, DiskTrouble, GroupStatus, LostCode, MemberStatus, Membership,
+};
 
 use crate::local::readiness::WAITING_ADVICE;
 use crate::output;
@@ -44,7 +46,16 @@ pub fn obstacles(status: &ClusterStatus) -> BTreeSet<String> {
              Upload that again, or prune the generations that name it."
         )
     });
-    disks.chain(lost).collect()
+    let is_staying = |member: &&MemberStatus| member.membership < Membership::Draining;
+    let is_draining = status.members.iter().any(|it| !is_staying(&it) && it.alive && it.groups > 0);
+    let silent = status.members.iter().filter(is_staying).filter(|it| is_draining && !it.alive);
+    let silent = silent.map(|MemberStatus { name, .. }| {
+        format!(
+            "{name} is silent. A shard that needs it to keep its zones or machines apart does not \
+             move until it answers, or is removed."
+        )
+    });
+    disks.chain(lost).chain(silent).collect()
 }
 
 fn member(member: &MemberStatus) -> [String; 8] {

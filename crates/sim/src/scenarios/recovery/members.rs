@@ -199,7 +199,15 @@ fn a_removal_ends_beside_a_stopped_member_and_a_new_one() {
                 NodeId(if world.plan.seed < 4 { 4 } else { world.plan.seed as u16 % 3 + 1 });
             change_members(world, churn::remove(removed))?;
             let bound = world.setup.bounds[0].replace_after + RECOVERY * 3;
-            world.wait_for("the removal", bound, |it| it.map.is_removed(removed).then_some(()))
+            let is_removed = |it: &mut World| it.map.is_removed(removed).then_some(());
+            if removed != NodeId(1) {
+                return world.wait_for("the removal", bound, is_removed);
+            }
+            // Only the stopped member shares its zone, which no group gives up until the operator does.
+            world.run_for(bound);
+            assert!(world.map.all().all(|it| it.replicas.iter().any(|node| node.0 % 3 == 1)));
+            change_members(world, churn::remove(NodeId(4)))?;
+            world.wait_for("the removal", RECOVERY * 3, is_removed)
         });
     }
 }

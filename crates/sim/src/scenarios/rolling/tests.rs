@@ -63,6 +63,11 @@ fn a_removal_does_not_wait_for_a_silent_member_to_take_its_place() {
 }
 
 #[test]
+fn a_removal_gives_up_no_zone_until_the_silent_member_of_that_zone_is_removed_too() {
+    holds(hung::with_silent_successor_in_its_zone);
+}
+
+#[test]
 fn lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other() {
     holds(lost_code::play);
 }
@@ -85,4 +90,9 @@ fn neither_compiles_nor_code_that_all_have_lost_keep_nodes_unready() {
 #[test]
 fn a_newcomer_that_is_short_of_room_makes_no_shard_drop_fresh_uploads() {
     holds(crowded::beside_fresh_uploads);
+}
+
+#[test]
+fn a_replica_that_is_short_of_room_and_cut_off_makes_no_shard_drop_fresh_uploads() {
+    holds(crowded::cut_off_beside_fresh_uploads);
 }

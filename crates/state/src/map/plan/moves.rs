@@ -12,7 +12,7 @@ use torpor_model::api::Membership;
 use super::Unfit;
 use super::pools::Pools;
 use super::spread::Spread;
-use crate::map::{ClusterMap, GroupId, Hash, Move, NodeId, Shard};
+use crate::map::{ClusterMap, GroupId, Hash, Member, Move, NodeId, Shard};
 use crate::planted::Planted;
 
 /// The throttle: moves that one node takes part in at a time.
@@ -244,9 +244,10 @@ impl Board<'_> {
             self.choose_within(&spread, part, &nodes, i64::MAX / 2)
         };
         let may_shrink = !self.absent.is_empty() && !replicas.iter().all(stays);
+        let is_safe = |chosen: &Vec<NodeId>| !self.gives_up_spread(replicas, chosen);
         let chosen = self.choose(part, nodes, i64::MAX / 2);
-        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes));
-        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?)?;
+        let chosen = chosen.or_else(|| self.choose_beside_crowded(part, nodes)).filter(is_safe);
+        let chosen = chosen.or_else(|| may_shrink.then(without_absent)?.filter(is_safe))?;
         if self.have_waited.contains(&part.shard.group) && chosen.len() > replicas.len() {
             let added = chosen.iter().filter(|node| !replicas.contains(node));
             return Some(vec![replicas.iter().chain(added).take(chosen.len()).copied().collect()]);
@@ -254,12 +255,28 @@ impl Board<'_> {
         Some(vec![chosen])
     }
 
-    fn outlives_any_zone(&self, replicas: &[NodeId]) -> bool {
-        let is_up = |node: &&NodeId| {
-            !self.silent.contains(node) && self.map.membership(**node) != Some(Membership::Dead)
+    /// Whether a move to `chosen` would leave the group unable to outlive some zone or machine, although it
+    /// can now, and could again with a member that takes no replica yet. The operator can remove that one.
+    fn gives_up_spread(&self, replicas: &[NodeId], chosen: &[NodeId]) -> bool {
+        let map = &*self.map;
+        let is_gone =
+            |node| self.absent.contains(&node) || map.membership(node) == Some(Membership::Dead);
+        let is_lost = |node| is_gone(node) && !chosen.contains(&node);
+        let is_at_stake = |place: fn(&Member) -> (&str, &str), awaited: &[Membership]| {
+            let outlives = |set: &[NodeId]| {
+                let up = || set.iter().filter(|it| !is_lost(**it)).filter_map(|it| map.member(*it));
+                let left = |lost| up().filter(|it| place(it) != place(lost)).count();
+                up().map(left).min().is_some_and(|left| left * 2 > set.len())
+            };
+            let staying =
+                map.members.iter().filter(|it| awaited.contains(&map.seats[&it.id].membership));
+            outlives(replicas)
+                && !outlives(chosen)
+                && BTreeSet::from_iter(staying.map(place)).len() >= 3
         };
-        let up = || replicas.iter().filter(is_up).filter_map(|node| self.map.member(*node));
-        up().all(|lost| up().filter(|it| it.zone != lost.zone).count() * 2 > replicas.len())
+        let (joining, active, dead) = (Membership::Joining, Membership::Active, Membership::Dead);
+        is_at_stake(|it| (&it.zone, ""), &[joining, active, dead])
+            || is_at_stake(|it| (&it.zone, it.machine()), &[joining, active])
     }
 
     /// A disk may stay short for good. So if one of `preferred` is, a group that lacks replicas takes those
@@ -272,9 +289,7 @@ impl Board<'_> {
         let nodes: Vec<_> = spread.sites.keys().copied().collect();
         let chosen = self.choose_within(&spread, part, &nodes, i64::MAX / 2)?;
         let staying = replicas.iter().filter(|node| spread.sites.contains_key(node)).count();
-        let is_at_stake = self.spread.outlives_any_zone() && self.outlives_any_zone(replicas);
-        let is_as_safe = !is_at_stake || self.outlives_any_zone(&chosen);
-        (chosen.len() > staying && chosen.len() >= replicas.len() && is_as_safe).then_some(chosen)
+        (chosen.len() > staying && chosen.len() >= replicas.len()).then_some(chosen)
     }
 
     fn change_pool(&self, part: &Part) -> Option<Sets> {

@@ -101,10 +101,6 @@ impl Spread {
         None
     }
 
-    pub fn outlives_any_zone(&self) -> bool {
-        self.per_zone <= minority(self.replicas)
-    }
-
     pub fn admits(&self, chosen: &[NodeId], node: NodeId) -> bool {
         let Some(site) = self.sites.get(&node) else { return false };
         let others = || chosen.iter().map(|other| self.sites[other]);

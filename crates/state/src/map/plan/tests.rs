@@ -314,10 +314,11 @@ fn a_newcomer_without_room_keeps_no_other_from_getting_replicas() {
 }
 
 /// The seventh member is to take the place of the only other one in its zone.
-fn drained_beside(unfit: &Unfit) -> ClusterMap {
+fn drained_beside(seventh: Membership, unfit: &Unfit) -> ClusterMap {
     let mut map = ClusterMap::found(members_in([3, 2, 1, 0]));
     let zone = map.member(NodeId(6)).unwrap().zone[1..].parse().unwrap();
     join(&mut map, zone, 7);
+    set(&mut map, 7, seventh);
     set(&mut map, 6, Membership::Draining);
     run_beside(&mut map, unfit);
     map
@@ -325,15 +326,39 @@ fn drained_beside(unfit: &Unfit) -> ClusterMap {
 
 #[test]
 fn a_drain_puts_no_quorum_into_one_zone_for_want_of_room() {
-    let mut map = drained_beside(&crowded(7));
+    let mut map = drained_beside(Membership::Active, &crowded(7));
     assert_outlives(&map, |it| &it.zone);
     run(&mut map);
     assert!(!map.nodes_in_use().contains(&NodeId(6)));
 }
 
 #[test]
-fn known_issue_a_drain_that_passes_over_an_absent_member_puts_a_quorum_into_one_zone() {
-    let seventh = || [NodeId(7)].into();
-    let map = drained_beside(&Unfit { silent: seventh(), absent: seventh(), ..Unfit::default() });
-    torpor_check::expect_failure("it waits for only 30 s", || assert_outlives(&map, |it| &it.zone));
+fn a_drain_waits_for_the_member_that_keeps_its_zones_apart_until_that_is_removed() {
+    let absent = |nodes: &[u16]| {
+        let nodes = || nodes.iter().copied().map(NodeId).collect();
+        Unfit { silent: nodes(), absent: nodes(), ..Unfit::default() }
+    };
+    for membership in [Membership::Active, Membership::Dead, Membership::Joining] {
+        // Another replica may be away too, which is no reason to give up a zone.
+        for unfit in [absent(&[7]), absent(&[7, 4])] {
+            let mut map = drained_beside(membership, &unfit);
+            assert!(map.all().all(|it| it.replicas.contains(&NodeId(6))), "{membership:?}");
+            set(&mut map, 7, Membership::Leaving);
+            run_beside(&mut map, &unfit);
+            assert!(!map.nodes_in_use().contains(&NodeId(6)), "{membership:?}");
+        }
+        let map = drained_beside(membership, &absent(&[6, 7]));
+        assert!(!map.nodes_in_use().contains(&NodeId(6)), "it is gone itself");
+    }
+}
+
+#[test]
+fn a_drain_in_one_zone_waits_for_the_member_that_keeps_its_machines_apart() {
+    let machines = [1, 1, 1, 2, 2, 3].into_iter().zip(1..);
+    let mut map = ClusterMap::found(machines.map(|(machine, id)| member(id, 0, machine)).collect());
+    join(&mut map, 0, 4);
+    set(&mut map, 7, Membership::Joining);
+    set(&mut map, 6, Membership::Draining);
+    run(&mut map);
+    assert!(map.all().all(|it| it.replicas.contains(&NodeId(6))));
 }

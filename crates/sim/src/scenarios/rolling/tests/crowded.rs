@@ -5,6 +5,7 @@ use torpor_state::map::NodeId;
 
 use crate::churn;
 use crate::dice::{ms, secs};
+use crate::faults::Fault;
 use crate::scenarios::placement::change_members;
 use crate::scenarios::prepare;
 use crate::world::{Script, World, failure};
@@ -56,14 +57,39 @@ pub fn then_freed(world: &mut World) -> Script {
     world.wait_for("a copy", secs(30), has_shard)
 }
 
-/// A new member's disk fills while it learns its first shards. Uploads wait there for their deploys.
-pub fn beside_fresh_uploads(world: &mut World) -> Script {
+/// They wait for their deploys, for longer than a shard without room would keep them.
+fn upload_ahead(world: &mut World) -> Script {
     let services = prepare(world)?;
     for service in &services {
         let (upload, _) = world.draft_deploy(service, 100);
         world.ask(None, &upload)?.map_err(|problem| failure("NoProgress", problem))?;
     }
     world.run_for(secs(20));
+    Ok(())
+}
+
+fn assert_uploads_are_kept(world: &mut World) {
+    for (hash, upload) in world.observer.uploads.clone() {
+        assert!(world.recorded_code(world.map.shard_of(hash)).contains(&upload));
+    }
+}
+
+/// A replica's disk fills while it hears nobody.
+pub fn cut_off_beside_fresh_uploads(world: &mut World) -> Script {
+    upload_ahead(world)?;
+    let short = NodeId(3);
+    world.strike(Fault::Isolate, short, secs(25));
+    world.run_for(secs(5));
+    world.machines[short].disk.contents().fill();
+    world.run_for(secs(40));
+    world.machines[short].disk.contents().filled_bytes = 0;
+    assert_uploads_are_kept(world);
+    Ok(())
+}
+
+/// A new member's disk fills while it learns its first shards.
+pub fn beside_fresh_uploads(world: &mut World) -> Script {
+    upload_ahead(world)?;
     let count = world.map.members.len();
     let small = NodeId(count as u16 + 1);
     world.setup.bounds.iter_mut().for_each(|bounds| bounds.collection.wait = secs(1));
@@ -76,9 +102,7 @@ pub fn beside_fresh_uploads(world: &mut World) -> Script {
     world.run_for(secs(30));
     (world.setup.code_time, world.machines[small].disk.contents().filled_bytes) =
         Default::default();
-    for (hash, upload) in world.observer.uploads.clone() {
-        assert!(world.recorded_code(world.map.shard_of(hash)).contains(&upload));
-    }
+    assert_uploads_are_kept(world);
     come_to_rest(world, &[])
 }
 
