@@ -99,6 +99,13 @@ impl DiskSpace {
             >= self.reserve_bytes() + (self.total_bytes / RESERVE_PARTS).min(CACHED_BYTES_MAX)
     }
 
+    /// Whether a second copy of `code_bytes` may keep the `copy_bytes` that it has taken. It must leave the
+    /// reserve, and either as much as it took or enough for a tenant that holds everything to go on.
+    pub fn affords_copy_of_code(self, code_bytes: u64, copy_bytes: u64) -> bool {
+        let needed_bytes = self.rows_bytes + (self.rows_bytes + code_bytes) / GREED;
+        self.free_bytes >= self.reserve_bytes() + needed_bytes.min(copy_bytes)
+    }
+
     /// Whether a copy of rows that has taken `bytes` must stop, to leave room for commits.
     pub fn stops_copy(self, bytes: u64) -> bool {
         self.free_bytes < bytes.min(self.reserve_bytes() / 2)
@@ -167,6 +174,25 @@ mod tests {
         }
         assert!(disk(all, 0).unneeded_bytes() > 0 && all > 600 * MIB);
         assert!(allowed([disk(all, 0); 3]) > 50 * MIB);
+    }
+
+    #[test]
+    fn a_large_copy_of_the_code_is_afforded_only_if_a_tenant_that_holds_everything_is_admitted() {
+        let sizes = || (0..1500).step_by(20).map(|it| it * MIB);
+        for (rows, code) in sizes().flat_map(|rows| sizes().map(move |code| (rows, code))) {
+            if rows + 2 * code > 1500 * MIB {
+                continue;
+            }
+            let after = disk(rows, 2 * code);
+            let is_admitted = allowed([after; 3]) + GREED > rows + code;
+            let is_small = after.free_bytes >= after.reserve_bytes() + code;
+            let is_afforded = after.affords_copy_of_code(code, code);
+            assert_eq!(
+                is_afforded,
+                !after.is_short() && (is_admitted || is_small),
+                "{rows} {code}"
+            );
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::future::ready;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -28,12 +29,14 @@ pub(crate) async fn compile(
     compile_all(data, compiles, at_once).await.inspect_err(|_| _ = remove_folder(&folder(data)))
 }
 
-/// The running node needs its reserve.
-fn check_room(data: &Path) -> anyhow::Result<()> {
+/// The running node needs its reserve, and its tenants need room. They get none back if another member fails.
+fn check_room(data: &Path, code_bytes: u64, ahead: &Packs) -> anyhow::Result<()> {
     let disk = rustix::fs::statvfs(data)?;
     let [total_bytes, free_bytes] = [disk.f_blocks, disk.f_bavail].map(|it| it * disk.f_frsize);
-    let is_short = DiskSpace { total_bytes, free_bytes, rows_bytes: 0 }.is_short();
-    ensure!(!is_short, "the disk has no room for a second copy of the code");
+    let rows_bytes = data.join("store").metadata().map_or(0, |store| store.blocks() * 512);
+    let space = DiskSpace { total_bytes, free_bytes, rows_bytes };
+    let fits = space.affords_copy_of_code(code_bytes, ahead.holding().bytes);
+    ensure!(fits, "the disk has no room for a second copy of the code");
     Ok(())
 }
 
@@ -41,7 +44,10 @@ fn check_room(data: &Path) -> anyhow::Result<()> {
 async fn compile_all(data: &Path, compiles: &Compiles, at_once: usize) -> anyhow::Result<()> {
     let (files, engine) = (CodeFiles::new(data), fingerprint());
     let ahead = Packs::open(&folder(data), Options::new(engine).within(disk_bytes(data)))?;
-    let usable = list_records(files.dir())?.filter(|it| it.header.engine == Some(engine));
+    let mut code_bytes = 0;
+    let all =
+        list_records(files.dir())?.inspect(|it| code_bytes += it.header.record_bytes() as u64);
+    let usable = all.filter(|it| it.header.engine == Some(engine));
     let mut seen: HashSet<_> = usable.map(|it| it.header.name).collect();
     for _ in 0..2 {
         let lacking = list_records(files.dir())?.filter(|Listed { header, .. }| {
@@ -50,7 +56,7 @@ async fn compile_all(data: &Path, compiles: &Compiles, at_once: usize) -> anyhow
         futures_util::stream::iter(lacking)
             .map(|listed| compile_one(listed, compiles, &ahead))
             .buffer_unordered(at_once)
-            .try_for_each(|()| ready(check_room(data)))
+            .try_for_each(|()| ready(check_room(data, code_bytes, &ahead)))
             .await?;
     }
     Ok(ahead.checkpoint()?)
