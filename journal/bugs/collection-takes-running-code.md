@@ -15,4 +15,4 @@ A listing keeps its parts. That replaces the fetch by which a sublease kept its 
 
 **Left.** A call that still waits for its key's claim is not listed. If its generation is pruned and collected in that time, it is refused without having run.
 
-**Test.** `a_download_outlasts_the_prune_and_the_collection_of_its_generation`.
+**Tests.** `a_download_outlasts_the_prune_and_the_collection_of_its_generation` and `a_running_call_keeps_the_code_of_its_pruned_generation`.

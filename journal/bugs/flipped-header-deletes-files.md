@@ -13,4 +13,7 @@ The repair seals parts and listings again from their uploaded bytes, after check
 
 **Tests.** `no_collection_deletes_what_lies_behind_a_damaged_header` in the packs, and `the_only_copy_of_a_part_is_made_whole_after_a_bit_of_its_header_flips`.
 
-**Open.** A header with more than one flipped bit is not made again from the only copy. Its pack is kept.
+**More than one bit.** Such a header was not mended, so the only copy stayed lost although its bytes were whole. Now the slot says where the record lies, and its own directory or its zstd frames say
+how it is divided. A service is tried on every base, as only its header named one. What comes of that must have the upload's digest, and is compiled or sealed again.
+A search through all bases that fails takes at most 1% of the time. Trying all pairs of flipped bits was passed over, as a bad write destroys more.
+Tests: `an_upload_is_read_from_behind_a_destroyed_header`, `the_only_copy_of_a_service_an_engine_or_a_base_outlives_its_header` and `the_only_copy_of_a_part_is_made_whole_after_many_bits_of_its_header_flip`.

@@ -10,4 +10,4 @@
 
 **Test.** `a_newcomer_that_is_short_of_room_makes_no_shard_drop_fresh_uploads` in the simulator.
 
-**Found later.** A short node that was cut off took the replicas that it did not hear for short too, and its 15 s were applied when its link came back. They now count as having room. No test in the project shows that.
+**Found later.** A short node that was cut off took the replicas that it did not hear for short too, and its 15 s were applied when its link came back. They now count as having room. `a_replica_that_is_short_of_room_and_cut_off_makes_no_shard_drop_fresh_uploads` shows that.

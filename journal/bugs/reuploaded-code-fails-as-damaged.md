@@ -10,4 +10,4 @@
 
 **Passed over.** Telling the hosts when a record is stored: a replica that missed the upload would run the old code first. Having hosts check their cache, which costs warm calls a read.
 
-**Test.** `code_that_a_host_was_told_to_forget_may_come_back_in_other_pieces` covers the host's side.
+**Tests.** `a_pruned_component_runs_when_it_is_deployed_again_on_a_shared_engine` with real processes. `code_that_a_host_was_told_to_forget_may_come_back_in_other_pieces` covers the host's side.

@@ -10,13 +10,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::os::unix::fs::MetadataExt;
 use std::{fs, io};
 
+use rustix::fs::{FallocateFlags, fallocate};
 use torpor_model::Digest;
 
 use crate::index::{Slot, Table};
-use crate::layout;
+use crate::layout::{self, PAGE_BYTES};
 use crate::packs::{Packs, lock};
-use crate::record::Record;
+use crate::record::{HEADER_BYTES, Record};
 use crate::remains::read_mended;
+use crate::walk::Walk;
 
 /// A pack is rewritten once less than this part of it is in use, in percent.
 const LIVE_PERCENT_MIN: u64 = 70;
@@ -37,6 +39,7 @@ type Lender<'a> = &'a dyn Fn(u64) -> bool;
 pub struct Marks {
     table: Table,
     keys: Vec<u64>,
+    is_thorough: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,6 +51,11 @@ pub struct Collected {
 impl Marks {
     pub fn add(&mut self, name: Digest) {
         self.keys.push(self.table.key(name).high);
+    }
+
+    /// The collection then rewrites every pack that has any garbage, however little.
+    pub fn be_thorough(&mut self) {
+        self.is_thorough = true;
     }
 
     fn sort(&mut self) {
@@ -67,7 +75,7 @@ impl Packs {
         // With the writer, so that no record is between its claims and its slot.
         self.write(|writer| {
             *lock(&self.claimed) = Some(HashSet::new());
-            Ok(Marks { table: writer.index.table, keys: Vec::new() })
+            Ok(Marks { table: writer.index.table, keys: Vec::new(), is_thorough: false })
         })
     }
 
@@ -185,12 +193,14 @@ impl Packs {
             Ok((writer.packs.clone(), writer.broken.clone(), u64::from(writer.options.pack_bytes)))
         })?;
         let mut live: BTreeMap<u32, (u64, u64)> = BTreeMap::new();
+        let mut padding: BTreeMap<u32, u64> = BTreeMap::new();
         let (lacks_named, mut lacks_shared) = (self.lacks_marked(marks)?, false);
         self.index().walk(|slots| {
             for slot in slots.iter().filter(|slot| !slot.is(Slot::SHAPE)) {
                 lacks_shared |= *slot == Slot::of_absent(slot.key);
                 let (count, bytes) = live.entry(slot.pack).or_default();
                 (*count, *bytes) = (*count + 1, *bytes + u64::from(slot.record_bytes));
+                *padding.entry(slot.pack).or_default() += layout::padding_max(slot.record_bytes);
             }
             Ok(())
         })?;
@@ -199,7 +209,9 @@ impl Packs {
             lengths.values().filter(|length| is_short(**length)).count() > SHORT_PACKS_MAX;
         let of = |pack: &u32| live.get(pack).copied().unwrap_or_default();
         let is_due = |&(pack, &length): &(&u32, &u64)| {
-            let is_wasteful = of(pack).1 * 100 < length * LIVE_PERCENT_MIN;
+            let has_garbage = of(pack).1 + padding.get(pack).unwrap_or(&0) < length;
+            let is_wasteful = of(pack).1 * 100 < length * LIVE_PERCENT_MIN
+                || (marks.is_thorough && has_garbage && self.open_to_shrink(*pack).is_ok());
             is_wasteful || (joining && is_short(length)) || broken.contains(pack)
         };
         let mut due: Vec<_> = lengths.iter().filter(is_due).map(|(pack, _)| *pack).collect();
@@ -221,7 +233,7 @@ impl Packs {
                 batch_slots += of(&pack).0;
             }
             for (&pack, slots) in batch.iter().zip(self.slots_in(&batch)?) {
-                match self.empty(pack, slots, lend) {
+                match self.empty(pack, &slots, lend) {
                     Ok(true) => freed_bytes += lengths[&pack].saturating_sub(of(&pack).1),
                     Ok(false) => {}
                     // The others may free the room that this one needs.
@@ -232,21 +244,22 @@ impl Packs {
         failure.map_or(Ok(freed_bytes), Err)
     }
 
-    /// The slots of each of `packs`.
+    /// The slots of each of `packs`, in the order in which they move.
     fn slots_in(&self, packs: &[u32]) -> io::Result<Vec<Vec<Slot>>> {
         let mut held: BTreeMap<_, _> = packs.iter().map(|pack| (*pack, Vec::new())).collect();
         self.index().walk(|slots| {
             slots.iter().for_each(|slot| _ = held.get_mut(&slot.pack).map(|it| it.push(*slot)));
             Ok(())
         })?;
+        let place = |slot: &Slot| (slot.is(Slot::SHAPE), slot.offset);
+        held.values_mut().for_each(|slots| slots.sort_by_key(place));
         Ok(packs.iter().filter_map(|pack| held.remove(pack)).collect())
     }
 
     /// Returns whether the pack is gone. It takes no more records, and `slots` are all that it has.
-    fn empty(&self, pack: u32, mut slots: Vec<Slot>, lend: Lender) -> io::Result<bool> {
-        slots.sort_by_key(|slot| (slot.is(Slot::SHAPE), slot.offset));
-        let is_emptied = match self.move_out(pack, &slots) {
-            Err(error) if layout::is_full(&error) => self.cut_down(pack, slots, lend)?,
+    fn empty(&self, pack: u32, slots: &[Slot], lend: Lender) -> io::Result<bool> {
+        let is_emptied = match self.move_out(pack, slots) {
+            Err(error) if layout::is_full(&error) => self.cut_down(pack, lend)?,
             done => done?,
         };
         if !is_emptied {
@@ -265,13 +278,15 @@ impl Packs {
     }
 
     /// Like [`Packs::move_out`], with little room: it moves the last few records, and cuts them off the pack.
-    fn cut_down(&self, pack: u32, mut slots: Vec<Slot>, lend: Lender) -> io::Result<bool> {
+    fn cut_down(&self, pack: u32, lend: Lender) -> io::Result<bool> {
+        let mut slots = self.slots_in(&[pack])?.concat();
         let end = |slot: &Slot| u64::from(slot.offset) + u64::from(slot.record_bytes);
+        let find_room = |bytes| lend(bytes) || self.hollow_out(pack, lend).is_ok();
         while let Some(length) = slots.iter().map(end).max() {
             let is_last = |slot: &mut Slot| end(slot) + MOVE_BYTES as u64 > length;
             let last: Vec<_> = slots.extract_if(.., is_last).collect();
             self.cut(pack, length, lend)?;
-            if !with_room(lend, bytes(&last), || self.move_out(pack, &last))? {
+            if !with_room(&find_room, bytes(&last), || self.move_out(pack, &last))? {
                 return Ok(false);
             }
         }
@@ -280,20 +295,41 @@ impl Packs {
 
     /// No slot may lie beyond `length`.
     fn cut(&self, pack: u32, length: u64, lend: Lender) -> io::Result<()> {
-        let file = fs::File::options().write(true).open(layout::pack_path(&self.dir, pack))?;
-        // A copy of the folder may share the file.
-        let alone = || match file.metadata()? {
-            found if found.nlink() == 1 => Ok(found.len()),
-            _ => Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full")),
-        };
-        alone()?;
+        let file = self.open_to_shrink(pack)?;
         self.write(|writer| {
             writer.changed = true;
             writer.packs.entry(pack).and_modify(|known| *known = length.min(*known));
             Ok(())
         })?;
         with_room(lend, 0, || self.checkpoint())?;
-        file.set_len(length.min(alone()?))
+        file.set_len(length.min(length_if_alone(&file)?))
+    }
+
+    /// Frees the blocks of the records that have no slot in a pack that is due to go. That takes no room. Their
+    /// headers stay, for walks.
+    fn hollow_out(&self, pack: u32, lend: Lender) -> io::Result<()> {
+        let file = self.open_to_shrink(pack)?;
+        let slots = self.slots_in(&[pack])?.concat();
+        let kept: HashSet<_> = slots.iter().map(|slot| u64::from(slot.offset)).collect();
+        with_room(lend, 0, || self.checkpoint())?;
+        let guide = self.index();
+        for (offset, header) in Walk::new(&file, pack, 0, Some(&guide))? {
+            let start = (offset + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES as u64);
+            let end = offset + header.record_bytes() as u64;
+            let bytes = (end - end % PAGE_BYTES as u64).saturating_sub(start);
+            if bytes > 0 && !kept.contains(&offset) {
+                length_if_alone(&file)?;
+                let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                fallocate(&file, punch, start, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open_to_shrink(&self, pack: u32) -> io::Result<fs::File> {
+        let path = layout::pack_path(&self.dir, pack);
+        let file = fs::File::options().read(true).write(true).open(path)?;
+        length_if_alone(&file).map(|_| file)
     }
 
     /// Returns whether the pack may go. A failure to read may pass, so a record that was thought sound
@@ -301,7 +337,7 @@ impl Packs {
     /// stays until it is replaced or dropped.
     fn move_out(&self, pack: u32, slots: &[Slot]) -> io::Result<bool> {
         let file = fs::File::open(layout::pack_path(&self.dir, pack))?;
-        let table = self.index().table;
+        let (table, place) = (self.index().table, |slot: Slot| (slot.pack, slot.offset));
         let (mut slots, mut is_emptied) = (slots.iter().copied().peekable(), true);
         while slots.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::<(Slot, Option<Record>)>::new(), 0);
@@ -314,14 +350,13 @@ impl Packs {
                 let loses_nothing = record.is_some() || slot.is(Slot::SUPPLEMENT);
                 if is_sound || slot.is(Slot::SHAPE) || (slot.is(Slot::UNUSABLE) && loses_nothing) {
                     batch.push((slot, record));
-                } else {
+                } else if self.index().get(slot.key)?.map(place) == Some(place(slot)) {
                     self.condemn(slot);
                     is_emptied = false;
                 }
                 bytes += length;
             }
             self.write(|writer| {
-                let place = |slot: Slot| (slot.pack, slot.offset);
                 let (mut current, mut records) = (Vec::new(), Vec::new());
                 for (slot, record) in batch {
                     if writer.index.get(slot.key)?.map(place) == Some(place(slot)) {
@@ -335,6 +370,14 @@ impl Packs {
             })?;
         }
         Ok(is_emptied)
+    }
+}
+
+/// A copy of the folder may share the file. Then none of its room can be freed.
+fn length_if_alone(pack: &fs::File) -> io::Result<u64> {
+    match pack.metadata()? {
+        found if found.nlink() == 1 => Ok(found.len()),
+        _ => Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is full")),
     }
 }
 
@@ -369,8 +412,8 @@ mod tests {
         let (sound, slot) = (packs.index(), packs.slot(name).unwrap());
         let file = fs::File::options().write(true).open(layout::index_path(dir.path())).unwrap();
         let give = |index| packs.write(|writer| Ok(std::mem::replace(&mut writer.index, index)));
-        give(Arc::new(Index { file, table: sound.table })).unwrap();
-        let emptied = packs.empty(slot.pack, vec![slot], &|_| false);
+        give(Arc::new(Index::new(file, sound.table))).unwrap();
+        let emptied = packs.empty(slot.pack, &[slot], &|_| false);
         give(sound).unwrap();
         assert_eq!((emptied.ok(), packs.get(name)), (None, Some(draft.seal())));
     }

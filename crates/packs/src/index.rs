@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use torpor_model::Digest;
@@ -56,6 +57,16 @@ pub(crate) struct Table {
 pub(crate) struct Index {
     pub file: File,
     pub table: Table,
+    has_failed: AtomicBool,
+}
+
+/// The index can be made again, so this is not passed on as a failure of the disk.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the index: {0}")]
+struct Unreadable(io::Error);
+
+pub(crate) fn is_unreadable(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Unreadable>())
 }
 
 impl Slot {
@@ -191,12 +202,16 @@ impl Table {
 }
 
 impl Index {
+    pub fn new(file: File, table: Table) -> Index {
+        Index { file, table, has_failed: false.into() }
+    }
+
     pub fn create(dir: &Path, seed: u64) -> io::Result<Index> {
         let table = Table { seed, buckets: BUCKETS_MIN };
         let mut bytes = table.encode();
         bytes.resize((1 + BUCKETS_MIN as usize) * PAGE_BYTES, 0);
         let file = layout::replace(&layout::index_path(dir), |mut file| file.write_all(&bytes))?;
-        Ok(Index { file, table })
+        Ok(Index::new(file, table))
     }
 
     /// None if it is absent, or plainly damaged.
@@ -206,12 +221,24 @@ impl Index {
         file.read_exact_at(&mut bytes, 0).ok()?;
         let table = Table::parse(&bytes)?;
         let length = (1 + u64::from(table.buckets)) * PAGE_BYTES as u64;
-        (file.metadata().ok()?.len() == length).then_some(Index { file, table })
+        (file.metadata().ok()?.len() == length).then_some(Index::new(file, table))
+    }
+
+    fn read(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(bytes, offset).map_err(|error| {
+            self.has_failed.store(true, Ordering::Relaxed);
+            io::Error::other(Unreadable(error))
+        })
+    }
+
+    /// Whether a read has failed since this was last asked, and one still does.
+    pub fn stays_unreadable(&self) -> bool {
+        self.has_failed.swap(false, Ordering::Relaxed) && self.walk(|_| Ok(())).is_err()
     }
 
     pub fn bucket(&self, high: u64) -> io::Result<Page> {
         let mut bucket = [0; PAGE_BYTES];
-        self.file.read_exact_at(&mut bucket, self.table.bucket_offset(high))?;
+        self.read(&mut bucket, self.table.bucket_offset(high))?;
         Ok(bucket)
     }
 
@@ -251,7 +278,7 @@ impl Index {
         let mut pages = vec![0; WALK_BUCKETS.min(self.table.buckets as usize) * PAGE_BYTES];
         let mut slots = Vec::new();
         for first in (0..u64::from(self.table.buckets)).step_by(WALK_BUCKETS) {
-            self.file.read_exact_at(&mut pages, (1 + first) * PAGE_BYTES as u64)?;
+            self.read(&mut pages, (1 + first) * PAGE_BYTES as u64)?;
             for bucket in pages.chunks_exact(PAGE_BYTES) {
                 slots.clear();
                 slots.extend(bucket.chunks_exact(SLOT_BYTES).filter_map(Slot::decode));
@@ -281,6 +308,6 @@ impl Index {
             })?;
             out.flush()
         })?;
-        Ok(Index { file, table })
+        Ok(Index::new(file, table))
     }
 }

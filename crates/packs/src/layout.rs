@@ -97,6 +97,11 @@ pub(crate) fn place(header: &Header, end: u64) -> u64 {
     if mappable { aligned(end) } else { end }
 }
 
+/// The most zeros that can lie before a record of this size.
+pub(crate) fn padding_max(record_bytes: u32) -> u64 {
+    if record_bytes >= ALIGNED_BYTES_MIN { PAGE_BYTES as u64 } else { 0 }
+}
+
 pub(crate) fn aligned(end: u64) -> u64 {
     (end + HEADER_BYTES as u64).next_multiple_of(PAGE_BYTES as u64) - HEADER_BYTES as u64
 }

@@ -4,12 +4,13 @@
 //! right to write. Neither keeps anything in memory for a record, or visits one when it starts.
 //!
 //! The packs are the truth. The index names only what is durable in them, and can be made again from
-//! them. So no pack is deleted on the index's word alone. A pack's bytes never change, though its end may be cut off unless a copy links to it, and
-//! a pack's number is never used twice.
+//! them. So no pack is deleted on the index's word alone. A record's bytes never change while it has a slot. Unless a copy links
+//! to a pack, a full disk may have its end cut off, and its dropped records hollowed out. A pack's number is never used twice.
 
 mod ahead;
 mod codec;
 mod collect;
+mod headless;
 mod index;
 mod layout;
 mod open;

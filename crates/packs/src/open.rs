@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -123,6 +123,10 @@ pub(crate) fn open(
         }
         writer.packs.insert(pack, length);
     }
+    // The owner is about to read all of it.
+    if !notes.complete {
+        writer.index.walk(|_| Ok(()))?;
+    }
     Ok((writer, notes))
 }
 
@@ -150,11 +154,13 @@ fn replay(
     // cache holds what the disk lacks.
     file.sync_data()?;
     fadvise(&file, 0, None, Advice::DontNeed)?;
+    // A collection may have hollowed out the records that it had dropped.
+    let solid = synced.end.min(seek(&file, SeekFrom::Hole(0)).unwrap_or(u64::MAX));
     let mut walk = Walk::new(&file, pack, synced.start, guide)?;
     for (offset, header) in &mut walk {
         let end = offset + header.record_bytes() as u64;
         let read = || layout::read_record(&file, offset, header.record_bytes());
-        let sound = end <= synced.end || read().is_some_and(|record| record.verify().is_ok());
+        let sound = end <= solid || read().is_some_and(|record| record.verify().is_ok());
         let slots = writer.slots(&header, pack, offset, sound)?;
         let usable = !slots[0].is(Slot::UNUSABLE);
         let earlier = writer.index.get(slots[0].key)?;

@@ -83,7 +83,11 @@ impl Packs {
     pub fn open(dir: &Path, options: Options) -> io::Result<Packs> {
         let mut seed = [0; 8];
         getrandom(&mut seed, GetRandomFlags::empty())?;
-        let (writer, notes) = open::open(dir, options, u64::from_le_bytes(seed), false)?;
+        let open = |afresh| open::open(dir, options, u64::from_le_bytes(seed), afresh);
+        let (writer, notes) = match open(false) {
+            Err(error) if index::is_unreadable(&error) => open(true)?,
+            opened => opened?,
+        };
         Ok(Packs {
             dir: dir.to_owned(),
             options,
@@ -145,8 +149,13 @@ impl Packs {
         record.filter(|_| !slot.is(Slot::UNUSABLE))
     }
 
-    pub(crate) fn is_whole(&self, record: &Record) -> bool {
-        record.verify().is_ok() && record.header().needs.iter().all(|need| self.has(*need))
+    fn is_whole(&self, record: &Record) -> bool {
+        record.verify().is_ok() && !record.header().needs.iter().any(|need| self.lacks(*need))
+    }
+
+    /// Unlike the opposite of [`Packs::has`], this is false if the index cannot be read.
+    pub(crate) fn lacks(&self, name: Digest) -> bool {
+        self.try_slot(name).is_ok_and(|slot| slot.is_none_or(|it| it.is(Slot::UNUSABLE)))
     }
 
     /// The names of a few shared records that have this shape.
@@ -160,7 +169,7 @@ impl Packs {
     }
 
     /// Syncs the index, so that the next start has less to read. Writes nothing if nothing changed.
-    /// It also notices a pack that is gone or cut short.
+    /// It also notices a pack that is gone or cut short, and an index that stays unreadable.
     pub fn checkpoint(&self) -> io::Result<()> {
         let mut stored_notes = lock(&self.stored_notes);
         let is_any_cut = lock(&self.writer).look_for_packs();
@@ -262,5 +271,45 @@ impl Packs {
             && !slot.is(Slot::SUPPLEMENT);
         self.found_damage.fetch_or(news, Ordering::Relaxed);
         news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Codec, Draft};
+
+    fn record(name: &[u8], shared: bool, needs: &[Digest]) -> Record {
+        let (name, run, run_codec, rest) = (Digest::of(name), b"run", Codec::Raw, b"rest");
+        Draft { name, engine: None, shared, shape: None, needs, run, run_codec, rest }.seal()
+    }
+
+    /// With a shared record, and one that needs it. No read of its index succeeds.
+    fn unreadable(dir: &Path) -> (Packs, Record) {
+        let (packs, shared) =
+            (Packs::open(dir, Options::new(1)).unwrap(), record(b"shared", true, &[]));
+        let needing = record(b"needing", false, &[shared.name()]);
+        packs.put(&[shared, needing.clone()]).unwrap();
+        let file = File::options().write(true).open(layout::index_path(dir)).unwrap();
+        let index = Arc::new(Index::new(file, packs.index().table));
+        packs.write(|writer| Ok(std::mem::replace(&mut writer.index, index))).unwrap();
+        (packs, needing)
+    }
+
+    #[test]
+    fn a_record_is_not_damaged_because_the_slot_of_what_it_needs_cannot_be_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let (packs, needing) = unreadable(dir.path());
+        assert!(packs.is_whole(&needing));
+    }
+
+    #[test]
+    fn an_index_that_stays_unreadable_is_made_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (packs, needing) = unreadable(dir.path());
+        // A node exits for the disk's own errors.
+        assert_eq!(packs.read_index_ahead().unwrap_err().raw_os_error(), None);
+        packs.checkpoint().unwrap();
+        assert_eq!(packs.get(needing.name()), Some(needing));
     }
 }

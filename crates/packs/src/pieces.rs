@@ -138,7 +138,7 @@ impl Pieces {
         for mut entry in directory[PREAMBLE_BYTES..].chunks(ENTRY_BYTES) {
             let section = Section::decode(&mut entry)?;
             pieces.push(Piece { section, offset: entry.get_u32_le(), place });
-            place += section.stored_bytes;
+            place = place.checked_add(section.stored_bytes).ok_or(Damaged)?;
         }
         Ok(Pieces { checksum, plain_bytes, pieces, hot, cold_end })
     }
@@ -164,6 +164,11 @@ impl Pieces {
             }
         }
         Ok(plain)
+    }
+
+    /// Of the whole `run`, with its directory.
+    pub(crate) fn stored_bytes(&self) -> usize {
+        self.pieces.last().map_or(PREAMBLE_BYTES, |piece| piece.place().end)
     }
 
     pub fn hot(&self) -> &[Piece] {

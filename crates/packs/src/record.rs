@@ -21,7 +21,7 @@ pub const NEEDS_MAX: usize = 2;
 /// The last byte is the version.
 pub(crate) const MAGIC: [u8; 8] = *b"torpor\x01\x01";
 /// With one of each, a record still fits 32 bits after a full pack.
-const SECTION_BYTES_MAX: usize = 3 << 29;
+pub(crate) const SECTION_BYTES_MAX: usize = 3 << 29;
 pub(crate) const SECTION_FIELD_BYTES: usize = 17;
 /// In the place of a codec. Such a section has the size of its first read in the place of its stored size.
 const IN_PIECES: u8 = 0x80;
@@ -102,16 +102,25 @@ impl Draft<'_> {
 
     fn seal_around(
         self,
+        run: (Section, &[u8]),
+        first_read_bytes: Option<u32>,
+        (codec, stored): (Codec, Cow<[u8]>),
+    ) -> Record {
+        self.seal_sections(run, first_read_bytes, (Section::of(codec, self.rest, &stored), &stored))
+    }
+
+    pub(crate) fn seal_sections(
+        self,
         (run, run_stored): (Section, &[u8]),
         first_read_bytes: Option<u32>,
-        (rest_codec, rest_stored): (Codec, Cow<[u8]>),
+        (rest, rest_stored): (Section, &[u8]),
     ) -> Record {
         let Draft { name, engine, shared, shape, needs, .. } = self;
         assert!(needs.len() <= if shared { 0 } else { NEEDS_MAX });
-        let (needs, rest) = (needs.to_vec(), Section::of(rest_codec, self.rest, &rest_stored));
+        let needs = needs.to_vec();
         let header =
             Header { name, engine, shared, shape, needs, note: 0, run, first_read_bytes, rest };
-        let bytes = [&header.encode()[..], run_stored, &rest_stored].concat().into();
+        let bytes = [&header.encode()[..], run_stored, rest_stored].concat().into();
         Record { header, bytes }
     }
 }
@@ -119,7 +128,11 @@ impl Draft<'_> {
 impl Section {
     pub fn of(codec: Codec, plain: &[u8], stored: &[u8]) -> Section {
         assert!(plain.len() <= SECTION_BYTES_MAX, "compilers bound their output");
-        let (stored_bytes, plain_bytes) = (stored.len() as u32, plain.len() as u32);
+        Section::sized(codec, plain.len(), stored)
+    }
+
+    pub fn sized(codec: Codec, plain_bytes: usize, stored: &[u8]) -> Section {
+        let (stored_bytes, plain_bytes) = (stored.len() as u32, plain_bytes as u32);
         Section { codec, stored_bytes, plain_bytes, checksum: xxh3_64(stored) }
     }
 

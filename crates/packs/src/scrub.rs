@@ -140,7 +140,7 @@ impl Packs {
         };
         let is_sound = |record: Record| {
             let mut needs = record.header().needs.iter();
-            record.verify().is_ok() && needs.all(|it| self.has(*it) || is_foreign(*it))
+            record.verify().is_ok() && needs.all(|it| !self.lacks(*it) || is_foreign(*it))
         };
         let read = |file| layout::read_record(file, slot.offset.into(), slot.record_bytes as usize);
         !file.and_then(read).is_some_and(is_sound) && self.condemn(slot)

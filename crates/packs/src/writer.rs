@@ -33,7 +33,7 @@ pub(crate) struct Writer {
     /// A checkpoint failed. Linux may have dropped the slots that it could not write, and a later sync
     /// would not say so.
     pub doubts_index: bool,
-    /// A pack was found deleted, or the index cut short.
+    /// A pack was found deleted, or the index cut short or unreadable.
     pub lacks_pack: bool,
     /// A read error may have left a sound record with no slot. A search that reads all packs ends that.
     pub has_unread: bool,
@@ -53,7 +53,8 @@ impl Writer {
     /// Returns whether any is there, and shorter than it was.
     pub fn look_for_packs(&mut self) -> bool {
         let index_bytes = self.index.table.bucket_offset(u64::MAX) + PAGE_BYTES as u64;
-        self.lacks_pack = self.index.file.metadata().is_ok_and(|it| it.len() < index_bytes);
+        self.lacks_pack = self.index.file.metadata().is_ok_and(|it| it.len() < index_bytes)
+            || self.index.stays_unreadable();
         let mut is_any_cut = false;
         for (pack, length) in &self.packs {
             match layout::pack_path(&self.dir, *pack).metadata() {

@@ -46,6 +46,12 @@ impl Needs {
         let [engine, base] = header.needs[..].try_into().ok()?;
         Some(Needs { engine, base })
     }
+
+    /// Of the services that are built on this base.
+    pub fn on(base: &Record) -> Option<Needs> {
+        let engine = BaseNotes::decode(&base.rest().ok()?).ok()?.engine;
+        Some(Needs { engine, base: base.name() })
+    }
 }
 
 pub fn engine_name(skeleton: &[u8]) -> Digest {

@@ -1,6 +1,7 @@
 //! Code is read back exactly, only by its service, and is collected once nothing names it.
 
 mod files;
+mod pruned;
 mod readiness;
 
 use std::fs;

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -114,14 +114,44 @@ fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end(
 
 #[test]
 fn a_pack_that_a_copy_links_to_is_never_cut() {
-    let is_freed = collect_on_a_full_disk(true, 6 << 20);
-    torpor_check::expect_failure("a full disk waits for the operator", || assert!(is_freed));
+    assert!(!collect_on_a_full_disk(true, 6 << 20));
 }
 
 #[test]
 fn a_full_disk_frees_a_pack_with_a_record_that_is_larger_than_the_loan() {
-    let is_freed = collect_on_a_full_disk(false, 1 << 20);
-    torpor_check::expect_failure("it waits for the operator", || assert!(is_freed));
+    assert!(collect_on_a_full_disk(false, 1 << 20));
+}
+
+#[test]
+fn a_disk_on_which_nothing_can_move_still_gets_the_room_of_dropped_records() {
+    let dir = tempfile::tempdir().unwrap();
+    put_large(dir.path(), 0..8);
+    let (packs, pack) = (open(dir.path()), pack_files(dir.path()).remove(0));
+    [[2, 3], [4, 5]].into_iter().for_each(|numbers| refuse_packs(dir.path(), numbers));
+    let (mut marks, kept) = (packs.begin_collection().unwrap(), [2, 7]);
+    kept.into_iter().for_each(|number| marks.add(name(number)));
+    packs.collect(marks).unwrap_err();
+    assert!(pack.metadata().unwrap().blocks() * 512 < 3 * RUN_BYTES as u64);
+    // A new index must not take what is left of the others for sound.
+    pack_files(dir.path())[1..].iter().for_each(|device| fs::remove_file(device).unwrap());
+    fs::remove_file(dir.path().join("index")).unwrap();
+    let packs = open(dir.path());
+    assert!((0..8).filter(|number| packs.has(name(*number))).eq(kept));
+    assert!(kept.into_iter().all(|it| packs.get(name(it)) == Some(large(it))));
+}
+
+#[test]
+fn a_thorough_collection_rewrites_the_packs_with_any_garbage_that_it_can_free() {
+    let dir = tempfile::tempdir().unwrap();
+    [0..8, 8..16, 16..24].into_iter().for_each(|numbers| put_large(dir.path(), numbers));
+    let (packs, files) = (open(dir.path()), pack_files(dir.path()));
+    fs::hard_link(&files[1], dir.path().join("copy")).unwrap();
+    let (mut marks, kept) = (packs.begin_collection().unwrap(), || (1..24).filter(|it| *it != 9));
+    kept().for_each(|number| marks.add(name(number)));
+    marks.be_thorough();
+    packs.collect(marks).unwrap();
+    assert!(files.iter().map(|it| it.exists()).eq([false, true, true]));
+    assert!(kept().all(|it| packs.get(name(it)) == Some(large(it))));
 }
 
 #[test]
@@ -170,12 +200,12 @@ fn collect_on_a_full_disk(is_linked: bool, loan_bytes: u64) -> bool {
     let (mut marks, kept) = (packs.begin_collection().unwrap(), || (0..24).step_by(2));
     kept().for_each(|number| marks.add(name(number)));
     let has_shrunk = || pack.metadata().unwrap().len() < 16 * RUN_BYTES as u64;
-    let (copy, length) = (dir.path().join("copy"), pack.metadata().unwrap().len());
+    let (copy, bytes) = (dir.path().join("copy"), fs::read(&pack).unwrap());
     if is_linked {
         fs::hard_link(&pack, &copy).unwrap();
     }
     let collected = packs.collect_with(marks, &|bytes| bytes < loan_bytes && has_shrunk());
-    assert!(!is_linked || copy.metadata().unwrap().len() == length);
+    assert!(!is_linked || fs::read(copy).unwrap() == bytes);
     assert_eq!(collected.is_err(), pack.exists());
     let devices = pack_files(dir.path()).into_iter().filter(|it| it.is_symlink());
     devices.for_each(|it| fs::remove_file(it).unwrap());

@@ -24,7 +24,9 @@ impl Folder {
         match folder.backups.values().next_back().map(|it| it.manifest.as_ref()) {
             Some(Ok(newest)) => {
                 let packs = open_to_write(&newest.code_dir(dir), newest.engine)?;
-                folder.prune(NonZeroUsize::MAX, &packs)
+                let mut marks = packs.begin_collection()?;
+                marks.be_thorough();
+                folder.prune_with(NonZeroUsize::MAX, &packs, marks)
             }
             Some(Err(error)) => bail!("{error}"),
             None => Ok(folder.remove_all_but(&[])?),
@@ -45,7 +47,16 @@ impl Folder {
     /// Deletes the backups that are older than the newest `keep` that can be restored. `packs` are the newest one's.
     /// The code of another engine goes with the last backup that has it.
     pub(super) fn prune(&mut self, keep: NonZeroUsize, packs: &Packs) -> anyhow::Result<()> {
-        let (mut marks, mut code) = (packs.begin_collection()?, BTreeMap::new());
+        self.prune_with(keep, packs, packs.begin_collection()?)
+    }
+
+    fn prune_with(
+        &mut self,
+        keep: NonZeroUsize,
+        packs: &Packs,
+        mut marks: Marks,
+    ) -> anyhow::Result<()> {
+        let mut code = BTreeMap::new();
         let (mut sound, mut damaged, mut oldest) = (Vec::<Manifest>::new(), None, 0);
         for (&number, Backup { manifest, .. }) in self.backups.iter().rev() {
             if sound.len() == keep.get() {

@@ -88,8 +88,10 @@ pub async fn back_up(
     progress: impl Fn(Tally),
 ) -> anyhow::Result<Made> {
     let made = add(dir, keep, started_unix_ms, &post, &progress).await;
+    // What finds no room to finish may still have freed some.
+    let frees_room = || Folder::free_unnamed(dir).err().is_none_or(|it| is_for_lack_of_room(&it));
     match &made {
-        Err(error) if is_for_lack_of_room(error) && Folder::free_unnamed(dir).is_ok() => {
+        Err(error) if is_for_lack_of_room(error) && frees_room() => {
             add(dir, keep, started_unix_ms, &post, &progress).await
         }
         _ => made,

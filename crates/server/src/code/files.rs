@@ -2,7 +2,7 @@
 //!
 //! Everything here blocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use torpor_cell::{artifact, parts};
+use torpor_cell::artifact;
+use torpor_cell::parts::{self, Needs};
 use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Options, Packs, Record, Strays};
 
@@ -33,6 +34,8 @@ pub(crate) struct CodeFiles {
     check: Mutex<Option<Lacks>>,
     /// Held during a search.
     next_search: Mutex<Instant>,
+    /// For the services with destroyed headers for which every base was just tried in vain.
+    next_guesses: Mutex<BTreeMap<Digest, Instant>>,
     /// As of the last search that did not find what it was for.
     strays: Mutex<Arc<Strays>>,
     /// What running guests wait for, since the core was last told.
@@ -48,6 +51,7 @@ impl CodeFiles {
             packs,
             check,
             next_search,
+            next_guesses: Mutex::default(),
             strays: Mutex::default(),
             awaited: Mutex::default(),
         }
@@ -119,13 +123,33 @@ impl CodeFiles {
 
     /// The bytes that were uploaded, if enough is left of them. They do not depend on the engine.
     pub(super) fn original(&self, component: Digest) -> Option<Bytes> {
-        parts::original(component, |name| self.any_trace(name)).ok()
+        let known = parts::original(component, |name| self.any_trace(name)).ok();
+        known.or_else(|| self.has_lost_needs(component).then(|| self.on_any_base(component))?)
+    }
+
+    /// Only its header said which base a service has, so each is tried.
+    fn on_any_base(&self, component: Digest) -> Option<Bytes> {
+        let began = Instant::now();
+        if lock(&self.next_guesses).get(&component).is_some_and(|next| began < *next) {
+            return None;
+        }
+        let upload = self.portable_shared().ok()?.into_iter().find_map(|base| {
+            let Needs { engine, base } = Needs::on(&self.salvage(base)?)?;
+            let read = |name| self.any_trace(name).or_else(|| self.guess(name, &[engine, base]));
+            parts::original(component, read).ok()
+        });
+        let (mut next_guesses, now) = (lock(&self.next_guesses), Instant::now());
+        next_guesses.retain(|_, next| now < *next);
+        if upload.is_none() {
+            next_guesses.insert(component, now + began.elapsed() * SEARCH_PAUSE_FACTOR);
+        }
+        upload
     }
 
     /// What seems to be left of a record. It may be a tenant's invention, so check its digest.
     pub(super) fn any_trace(&self, name: Digest) -> Option<Record> {
         let strays = lock(&self.strays).clone();
-        self.salvage(name).or_else(|| strays.get(name, self))
+        self.salvage(name).or_else(|| strays.get(name, self)).or_else(|| self.guess(name, &[]))
     }
 }
 

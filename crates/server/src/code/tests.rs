@@ -5,7 +5,7 @@ use std::sync::Barrier;
 use tempfile::TempDir;
 use torpor_cell::{ChildCommand, Compiler, CompilerConfig, artifact};
 
-use torpor_packs::{Codec, Draft};
+use torpor_packs::{Codec, Draft, HEADER_BYTES};
 
 use super::loads::Copies;
 use super::queue::tests::capacity;
@@ -157,14 +157,30 @@ async fn a_record_for_another_engine_counts_as_an_upload_and_can_be_passed_on() 
 }
 
 #[tokio::test]
-async fn an_upload_is_read_from_behind_a_header_with_two_flipped_bits() {
-    let ((_dir, code), name) = (start(), Digest::of(b"component"));
-    code.store(vec![record(b"component")]).await.unwrap();
-    let mut pack = std::fs::read(code.reader.pack_path(1)).unwrap();
-    pack[20] ^= 3;
-    std::fs::write(code.reader.pack_path(1), pack).unwrap();
-    let upload = code.original(name, &[NODE]).await;
-    torpor_check::expect_failure("only one flipped bit of a header is corrected", || {
-        assert!(upload.is_some());
-    });
+async fn an_upload_is_read_from_behind_a_destroyed_header() {
+    let noise = |bytes| Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(bytes));
+    let run = &noise(2 << 20);
+    let repeating = &[&[7; 99_999], &run[1 << 20..]].concat();
+    let (cold, repeated) = (&[9..99_999, 99_999..200_000], Some(1 << 20..2 << 20));
+    let draft = |rest| {
+        let (name, engine) = (Digest::of(rest), Some(artifact::fingerprint()));
+        let run_codec = Codec::Lz4;
+        Draft { name, engine, shared: false, shape: None, needs: &[], run, run_codec, rest }
+    };
+    let incompressible = &noise(999);
+    let cases = [
+        (record(b"component"), 20..21),
+        (record(&[7; 999]), 0..HEADER_BYTES),
+        (draft(incompressible).seal_with_cold(cold, None), 0..HEADER_BYTES),
+        (draft(repeating).seal_with_cold(cold, repeated), 0..HEADER_BYTES),
+        (draft(repeating).seal_with_cold(cold, None), 0..4096),
+    ];
+    for (record, damage) in cases {
+        let (_dir, code) = start();
+        code.store(vec![record.clone()]).await.unwrap();
+        let mut pack = std::fs::read(code.reader.pack_path(1)).unwrap();
+        pack[damage].iter_mut().for_each(|byte| *byte ^= 3);
+        std::fs::write(code.reader.pack_path(1), pack).unwrap();
+        assert!(code.original(record.name(), &[NODE]).await == record.rest().ok());
+    }
 }

@@ -345,17 +345,35 @@ fn a_run_that_finds_its_disk_full_loses_nothing_and_leaves_no_rows() {
 fn a_run_that_finds_its_disk_full_frees_the_code_of_backups_that_were_deleted() {
     let cluster = Cluster::start(1);
     deploy_with_data(&cluster);
-    back_up(&cluster, &[]).ok();
-    erase(&cluster);
-    back_up(&cluster, &[]).ok();
-    let [manifest, rows] = files_of(&cluster, 1);
+    assert_frees_what_is_erased(&cluster);
+}
+
+#[test]
+fn a_run_that_finds_its_disk_full_frees_code_that_is_a_small_part_of_its_pack() {
+    let cluster = Cluster::start(1);
+    fs::create_dir(cluster.path("site")).unwrap();
+    for (service, bytes) in [("shop", 1 << 20), ("kept", 4 << 20)] {
+        let noise = Vec::from_iter(std::iter::repeat_with(rand::random::<u8>).take(bytes));
+        fs::write(cluster.path("site/file"), noise).unwrap();
+        let manifest = format!("name = '{service}'\n[[routes]]\nroute = '/'\nfiles = 'site'\n");
+        fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+        cluster.change(&["deploy"]);
+    }
+    assert_frees_what_is_erased(&cluster);
+}
+
+fn assert_frees_what_is_erased(cluster: &Cluster) {
+    back_up(cluster, &[]).ok();
+    erase(cluster);
+    back_up(cluster, &[]).ok();
+    let [manifest, rows] = files_of(cluster, 1);
     fs::remove_file(manifest).and_then(|()| fs::remove_dir_all(rows)).unwrap();
     cluster.deploy_hello("new");
     fs::create_dir(cluster.path("disk")).unwrap();
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", ON_SMALL_DISK]);
     run(command.args([env!("CARGO_BIN_EXE_torpor"), "16"]).current_dir(cluster.path(""))).ok();
-    assert_eq!(sound(&cluster), [3]);
+    assert_eq!(sound(cluster), [3]);
 }
 
 #[test]

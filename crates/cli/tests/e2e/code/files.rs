@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use torpor_model::Digest;
 use torpor_model::files::part_name;
 
+pub(super) use self::storing::collect_hastily;
 use crate::harness::process::{self, Owned};
 use crate::harness::{
     Ask, Cluster, Flow, HELLO, HELLO_P3, Haproxy, PROBE, repo, wait_for, wait_until,

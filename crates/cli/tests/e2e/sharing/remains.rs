@@ -36,6 +36,19 @@ fn a_flipped_bit_in_the_header_of_a_shared_record_loses_nothing() {
 }
 
 #[test]
+fn the_only_copy_of_a_service_an_engine_or_a_base_outlives_its_header() {
+    for kind in 0..4 {
+        let mut cluster = deployed_on(1);
+        let Needs { engine, base } = stored(&cluster, 0, TENANTS[3]).0.unwrap();
+        let [first, last] = [0, 3].map(|tenant| Digest::of(&upload_of(TENANTS[tenant])));
+        let name = [first, last, engine, base][kind];
+        spoil(&cluster, name, |bytes, _| bytes[..HEADER_BYTES].fill(0xff));
+        cluster.restart(0);
+        wait_served(&cluster, 0, &TENANTS);
+    }
+}
+
+#[test]
 fn code_behind_a_destroyed_header_outlives_its_index() {
     let mut cluster = deployed_on(1);
     let first = Digest::of(&upload_of(TENANTS[0]));

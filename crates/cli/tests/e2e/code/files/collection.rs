@@ -12,6 +12,15 @@ use crate::harness::{Cluster, Flow, wait_until};
 
 #[test]
 fn the_only_copy_of_a_part_is_made_whole_after_a_bit_of_its_header_flips() {
+    a_part_outlives_flips_in_its_header(4);
+}
+
+#[test]
+fn the_only_copy_of_a_part_is_made_whole_after_many_bits_of_its_header_flip() {
+    a_part_outlives_flips_in_its_header(0xff);
+}
+
+fn a_part_outlives_flips_in_its_header(bits: u8) {
     let (cluster, page) = (Cluster::start(1), noise(1, PART_BYTES));
     manifest(&cluster, "");
     write(&cluster, "page", &page);
@@ -20,7 +29,7 @@ fn the_only_copy_of_a_part_is_made_whole_after_a_bit_of_its_header_flips() {
     let pack = fs::File::options().read(true).write(true).open(reader.pack_path(found.pack));
     let (pack, mut byte) = (pack.unwrap(), [0]);
     pack.read_exact_at(&mut byte, found.offset + 20).unwrap();
-    pack.write_all_at(&[byte[0] ^ 4], found.offset + 20).unwrap();
+    pack.write_all_at(&[byte[0] ^ bits], found.offset + 20).unwrap();
 
     let digest = Digest::of(&page);
     cluster.control(0, &format!("S/site/parts/{digest}")).once().unwrap();

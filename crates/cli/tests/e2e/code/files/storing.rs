@@ -28,7 +28,7 @@ pub(super) fn wait_for_copies(cluster: &Cluster, part: &[u8], copies: usize) {
     wait_until("a part to come or go", || count() == copies);
 }
 
-pub(super) fn collect_hastily(cluster: &mut Cluster) {
+pub fn collect_hastily(cluster: &mut Cluster) {
     let hasty = "pause = '1s'\nwait = '1s'\nkeep_unused = '1s'".parse::<toml::Table>().unwrap();
     cluster.nodes().for_each(|node| cluster.configure(node, "collection", hasty.clone()));
     cluster.power_cut();
