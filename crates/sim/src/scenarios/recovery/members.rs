@@ -204,8 +204,11 @@ fn a_removal_ends_beside_a_stopped_member_and_a_new_one() {
                 return world.wait_for("the removal", bound, is_removed);
             }
             // Only the stopped member shares its zone, which no group gives up until the operator does.
+            let groups = |it: &World| Vec::from_iter(it.map.groups_of(removed));
+            world.run_for(secs(10));
+            let kept = groups(world);
             world.run_for(bound);
-            assert!(world.map.all().all(|it| it.replicas.iter().any(|node| node.0 % 3 == 1)));
+            assert!(!kept.is_empty() && groups(world) == kept);
             change_members(world, churn::remove(NodeId(4)))?;
             world.wait_for("the removal", RECOVERY * 3, is_removed)
         });
