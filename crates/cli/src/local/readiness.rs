@@ -23,8 +23,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub const SHUT_OUT: &str = "a recovery has shut it out, so it serves nothing";
 pub const WAITING_ADVICE: &str = "After a reboot, a node cannot tell by itself whether its disk was \
-    put back in time. Start the members that are waited for. If they cannot come back, and no disk \
-    was put back, run `torpor cluster trust-disks`.";
+    put back in time. Start the members that are waited for. If they cannot come back, or the \
+    wait goes on although they run, and no disk was put back, run `torpor cluster trust-disks`.";
 
 pub struct Ready {
     /// The one that the nodes take. After a rotation that was interrupted, it may be the next one in the folder.

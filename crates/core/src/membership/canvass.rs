@@ -2,6 +2,9 @@
 //!
 //! It has no other replica to ask, but any member may hold a successor. So its node waits until each of them has shown a map
 //! that is no newer than its own. The store then keeps that finding for as long as it is witnessed.
+//!
+//! That proves something only because the root plans every handover, and so some of its other replicas would know. A root that
+//! is this node alone can invite members and hand over to them while all others sleep. Then only the operator ends the wait.
 
 use std::collections::BTreeSet;
 
@@ -61,11 +64,12 @@ impl Io {
 
     /// Returns whether it has ended. Until then it must be called on every tick.
     pub fn canvass(&mut self) -> bool {
+        let would_know = self.config.map.root.replicas != [self.config.node];
         for node in self.uncanvassed() {
             let theirs = self.peers.peer_status(node, self.now).map(|it| it.map);
             let has_no_news = theirs.is_some_and(|it| it <= self.config.map.version());
             match &mut self.gossip.canvass {
-                Canvass::Open { heard } if has_no_news => _ = heard.insert(node),
+                Canvass::Open { heard } if has_no_news && would_know => _ = heard.insert(node),
                 _ => self.peers.want(node, self.now),
             }
         }

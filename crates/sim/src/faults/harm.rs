@@ -49,12 +49,15 @@ impl World {
     }
 
     /// Whether a copy of its disk would make a cluster of one, whatever the map is when that comes back.
-    /// A member that is joining may not be on that disk yet, and may miss the handover to later ones.
+    /// A member that is joining may not be on that disk yet, and only a node that runs can say that it is.
     fn may_know_nobody(&self, node: NodeId) -> bool {
-        let mut others = self.map.seats.iter().filter(|(other, _)| **other != node);
+        let process = self.machines[node].process.as_ref();
+        let known = process.map_or(Vec::new(), |it| it.node.cluster_status().members);
+        let mut others = self.map.members.iter().filter(|it| it.id != node);
         self.map.all().any(|shard| shard.replicas == [node])
-            && others.all(|(_, seat)| {
-                matches!(seat.membership, Membership::Joining | Membership::Leaving)
+            && others.all(|other| match self.map.seats[&other.id].membership {
+                Membership::Joining => known.iter().all(|it| it.name != other.name),
+                membership => membership == Membership::Leaving,
             })
     }
 
@@ -102,6 +105,19 @@ impl World {
         let done = Box::new(|world: &mut World, _| world.faults.overrulings -= 1);
         self.control(entry, ControlRequest::TrustDisks(Default::default()), done);
         true
+    }
+
+    /// Nobody else can vouch for the disk of a root's only replica, so the operator does.
+    pub(super) fn overrule_lone_root(&mut self) {
+        let &[lone] = &self.map.root.replicas[..] else { return };
+        let replicas = self.status(lone).map_or(Vec::new(), |it| it.replicas);
+        let waits = replicas.iter().any(|it| it.group == 0 && !it.waits_for.is_empty());
+        if waits && self.faults.overrulings == 0 {
+            self.overrule(lone);
+        }
+        if !self.is_ready(lone) {
+            self.after(ms(200), World::overrule_lone_root);
+        }
     }
 
     /// Goes beyond what is promised: the group must refuse from now on.

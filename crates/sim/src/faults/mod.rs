@@ -287,6 +287,7 @@ impl World {
         self.setup.weather = crate::setup::Weather::FAIR;
         self.stop_damaged();
         self.heal();
+        self.overrule_lone_root();
         let disks_idle_at = self.machines.0.iter().map(|machine| machine.disk_idle_at).max();
         self.run_for(disks_idle_at.unwrap_or_default() - self.now);
     }

@@ -289,6 +289,54 @@ fn a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them() 
     }
 }
 
+/// The second member sleeps from the copy on, while later ones take over. Only it hears the old disk.
+#[test]
+fn a_member_that_missed_the_growth_does_not_vouch_for_a_lone_disk() {
+    for seed in 0..4 {
+        run(seed, 1, |world| {
+            let was_drained = world.plan.seed % 2 == 1;
+            let (lone, sleeper, later) = (NodeId(1), NodeId(2), [NodeId(3), NodeId(4)]);
+            let apart = |from: &[NodeId], to: &[NodeId]| {
+                let [from, to] = [from, to].map(|it| it.iter().copied().collect());
+                Barrier { from, to, both_ways: true, lane: None, holds: false }
+            };
+            let service = prepare(world)?.remove(0);
+            if was_drained {
+                change_members(world, churn::join(2))?;
+                world.run_for(secs(5));
+                change_members(world, churn::drain(sleeper))?;
+                world.wait_until_placed()?;
+            }
+            let cut = world.raise(apart(&[lone], &[sleeper]), FOR_GOOD);
+            let blind = world.raise(apart(&[sleeper], &later), FOR_GOOD);
+            let invite = |world: &mut World, number| {
+                let invited = world.ask(Some(lone), &churn::join(number))?;
+                invited.map(drop).map_err(|it| failure("NoProgress", it))
+            };
+            if !was_drained {
+                invite(world, 2)?;
+            }
+            world.run_for(secs(2));
+            world.copy_disk(lone);
+            [3, 4].into_iter().try_for_each(|number| invite(world, number))?;
+            world.wait_for("the growth", RECOVERY * 6, |world| {
+                world.map.all().all(|it| it.replicas.len() == 3).then_some(())
+            })?;
+            world.deploy(&service, Some(lone))?;
+
+            let silence = world.raise(apart(&[lone], &later), FOR_GOOD);
+            world.strike(Fault::OldMachine, lone, ms(10));
+            world.run_for(secs(1));
+            world.lift(cut);
+            world.run_for(secs(10));
+            assert!(!first_serves(world, &service)?, "drained: {was_drained}");
+            [silence, blind].into_iter().for_each(|it| world.lift(it));
+            world.run_for(secs(3));
+            expect_latest(world, lone, &service)
+        });
+    }
+}
+
 #[test]
 fn a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot() {
     run(0, 1, |world| {
@@ -309,6 +357,9 @@ fn a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot() {
         assert!(!serves_after(world, World::reboot)?);
         connect(world);
         world.run_for(secs(5));
+        assert!(!first_serves(world, &service)?);
+        world.ask(Some(lone), &ControlRequest::TrustDisks(Default::default()))?.unwrap();
+        world.wait_until_placed()?;
         expect_latest(world, lone, &service)
     });
 }
