@@ -266,14 +266,19 @@ mod tests {
     use crate::Plan;
     use crate::dice::Dice;
 
-    /// Restores to three nodes, of which so many are `behind`. The command's clock is right.
-    fn no_tick_runs_twice(behind: usize) {
+    fn ticking_with_backup() -> (World, backup::Backup) {
         let mut old = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
         old.start(NodeId(1));
         prepare(&mut old).unwrap();
         start_ticking(&mut old).unwrap();
         let taking = backup::plan(&mut old, ms(100));
         let backup = backup::finish(&mut old, &taking).unwrap();
+        (old, backup)
+    }
+
+    /// Restores to three nodes, of which so many are `behind`. The command's clock is right.
+    fn no_tick_runs_twice(behind: usize) {
+        let (mut old, backup) = ticking_with_backup();
         old.run_for(secs(20));
         let ticks = |world: &World| BTreeSet::from_iter(firings(world).map(|it| it.tick_unix_ms));
         let restored = backup::with_restored(&mut old, &backup, Setup::calm(3), |new, old| {
@@ -288,12 +293,7 @@ mod tests {
 
     #[test]
     fn a_commands_clock_that_is_ahead_is_outvoted_while_a_replica_is_down() {
-        let mut old = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
-        old.start(NodeId(1));
-        prepare(&mut old).unwrap();
-        start_ticking(&mut old).unwrap();
-        let taking = backup::plan(&mut old, ms(100));
-        let backup = backup::finish(&mut old, &taking).unwrap();
+        let (mut old, backup) = ticking_with_backup();
         let restored = backup::with_restored(&mut old, &backup, Setup::calm(5), |new, _| {
             backup.found(new, true_unix_ms(new.now) + 3_600_000);
             new.stop(NodeId(5), FOR_GOOD);
