@@ -27,7 +27,7 @@ use crate::membership::peers::Peers;
 use crate::node::Stopping;
 use crate::recovery::History;
 use crate::recovery::exports::Exports;
-use crate::schedule::{FormerFirings, WallClocks};
+use crate::schedule::{FormerFirings, Leaps, WallClocks};
 use crate::shard::leader::Requester;
 use crate::shard::lease::HeldClaims;
 use crate::shard::rpc::{RpcCaller, Rpcs};
@@ -156,6 +156,7 @@ pub(crate) struct Io {
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
+    pub leaps: Leaps,
     pub disk: DiskSpace,
     pub rpcs: Rpcs,
     pub claims: HeldClaims,
@@ -188,6 +189,7 @@ impl Io {
             upgrade: Upgrade::new(config.program),
             config,
             wall_clocks: WallClocks::default(),
+            leaps: Leaps::default(),
             disk: DiskSpace::AMPLE,
             claims: HeldClaims::default(),
             former_firings: FormerFirings::default(),

@@ -47,7 +47,7 @@ use crate::io::{Io, Signal};
 use crate::membership::canvass::Canvass;
 use crate::names::Names;
 use crate::raft::Replica;
-use crate::schedule;
+use crate::schedule::{self, Leaps};
 use crate::shard::lease::{RouteLeases, renew_claims};
 use crate::telemetry::calls::{Gathering, OwnCalls};
 use crate::telemetry::logs::Logs;
@@ -98,6 +98,8 @@ impl Node {
         io.history.is_blank = is_blank;
         io.gossip.canvass =
             Canvass::new(recovered.groups.remove(&GroupId::CANVASS).unwrap_or_default().trust);
+        io.leaps =
+            Leaps::new(recovered.groups.remove(&GroupId::WALL_CLOCK).unwrap_or_default(), &io);
         io.effects.push(Effect::Map(map.clone()));
         let mut node = Node {
             name,
@@ -364,6 +366,7 @@ impl Node {
         self.tell_short_timeouts();
         self.tick_overruling();
         self.tick_sync_times();
+        self.io.watch_for_leaps();
         let is_catching_up = self.is_catching_up();
         let io = &mut self.io;
         self.entry.tick(io);

@@ -121,10 +121,12 @@ impl Node {
         } else if self.reshape.store_at.take_if(|at| self.io.now >= *at).is_some()
             || self.map_check.is_unstored()
             || self.io.gossip.canvass.is_unstored()
+            || self.io.leaps.is_unstored()
         {
             write.map = Some(self.io.config.map.clone());
             self.map_check.store_with(&mut write);
             self.io.gossip.canvass.store_with(&mut write);
+            self.io.leaps.store_with(&mut write);
         } else {
             let splits = self.planned_splits();
             let mut successors = splits.iter().flat_map(|split| &split.parts);

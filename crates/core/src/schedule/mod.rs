@@ -27,7 +27,7 @@ use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleComman
 pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::{Firings, is_firing};
 pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
-use self::leaps::Leaps;
+pub(crate) use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::io::Io;
@@ -70,7 +70,6 @@ pub(crate) struct Scheduler {
     disputed_ticks: u32,
     /// At which of those ticks each recent change arrived.
     undated: BTreeMap<Requester, u32>,
-    leaps: Leaps,
     /// When to look at the outlook again.
     advance_at: Instant,
     /// The last claim, and the time by which it was made, which also times its firings.
@@ -117,7 +116,6 @@ impl Scheduler {
             has_just_expired: false,
             ticks: 0,
             behind_ticks: 0,
-            leaps: Leaps::default(),
             advance_at: Instant(0),
             disputed_ticks: 0,
             undated: BTreeMap::new(),
@@ -233,8 +231,8 @@ impl Scheduler {
 
     fn advance(&mut self, io: &mut Io) -> Option<ScheduleCommand> {
         let time = WallTime::of(self.group, io).filter(|_| !self.paused)?;
-        self.leaps.watch(time.unix_ms(), self.outlook.rewound_from_ms, io.now);
-        if let Some(leap) = self.leaps.command(self.outlook.leapt_to_ms) {
+        io.leaps.watch(self.group, time.unix_ms(), io.now);
+        if let Some(leap) = io.leaps.command(self.group, &self.outlook) {
             return Some(leap);
         }
         if self.outlook.resumption.is_some() {

@@ -291,6 +291,7 @@ impl Group {
             if let Some(outlook) = applied.certificates.take() {
                 io.certificates.set(self.id, *outlook, &io.config.map);
             }
+            applied.schedules.iter().for_each(|outlook| io.leaps.applied(outlook));
             if let Some(tenants) = applied.pending_orders.take() {
                 self.pending_orders = tenants;
             }

@@ -47,6 +47,8 @@ impl GroupId {
     pub const MAP: GroupId = GroupId(u32::MAX as u128);
     /// No group either. It is whole once no member was found to have a successor of a group that this node has alone.
     pub const CANVASS: GroupId = GroupId(u32::MAX as u128 - 1);
+    /// Nor this. While it is whole, the term of its vote is when the machine booted, by the wall clock as it was last read.
+    pub const WALL_CLOCK: GroupId = GroupId(u32::MAX as u128 - 2);
     const ROOT_SUCCESSOR_BIT: u128 = 1 << 30;
 
     /// What operators know it by.

@@ -69,18 +69,45 @@ fn a_tick_that_clocks_leapt_over_fires_when_they_go_back_to_just_before_it() {
     });
 }
 
+/// The clocks are half an hour behind, and return during the `outage`. Returns how many ticks of a new schedule have fired then.
+fn fired_after_return(
+    (world, service, leader): (&mut World, &ServiceId, NodeId),
+    outage: impl FnOnce(&mut World),
+) -> Script<u64> {
+    let change = uploaded(world, service, ("* * * * *", "/echo"), |revision| {
+        revision.schedules[0].grace = Span(secs(3600));
+    })?;
+    made(world, leader, &change)?;
+    step(world, &[(-1800, 6)]);
+    outage(world);
+    step(world, &[(0, 20)]);
+    Ok(world.read_schedules(service)?.remove(0).fired)
+}
+
 #[test]
 fn clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy() {
     holds(|world, service, leader| {
-        let change = uploaded(world, service, ("* * * * *", "/echo"), |revision| {
-            revision.schedules[0].grace = Span(secs(3600));
-        })?;
-        made(world, leader, &change)?;
-        step(world, &[(-1800, 6)]);
-        world.nodes().for_each(|node| world.stop(node, secs(1)));
-        step(world, &[(0, 20)]);
-        let fired = world.read_schedules(service)?.remove(0).fired;
-        torpor_check::expect_failure("no leader saw the leap", || assert!(fired <= 2));
+        let restart = |world: &mut World| world.nodes().for_each(|it| world.stop(it, secs(1)));
+        assert!(fired_after_return((world, service, leader), restart)? <= 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_do_clocks_that_return_while_the_leader_reboots() {
+    holds(|world, service, leader| {
+        let reboot = |world: &mut World| world.reboot(leader, secs(5));
+        assert!(fired_after_return((world, service, leader), reboot)? <= 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_do_clocks_that_return_while_all_machines_reboot() {
+    holds(|world, service, leader| {
+        let reboot = |world: &mut World| world.nodes().for_each(|it| world.reboot(it, secs(1)));
+        let fired = fired_after_return((world, service, leader), reboot)?;
+        torpor_check::expect_failure("nothing has timed the outage", || assert!(fired <= 2));
         Ok(())
     });
 }
