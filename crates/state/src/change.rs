@@ -14,6 +14,7 @@ use torpor_model::{
 };
 
 use super::catalog::{self, Route, StoredGeneration, generation_key};
+use super::countersign::OfErasure;
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
 use super::once::{Trace, used_by_earlier_owner};
@@ -161,6 +162,15 @@ impl ChangeCommand {
         Ok(Some(ShardResponse::Changed { generation: made, replayed: true, missing_secrets }))
     }
 
+    /// Whether an erasure in format 5 has dropped it. An entry of that format must make the change all the same, so the
+    /// node that takes one asks for its `growth` first.
+    pub(super) fn lost_its_receipt(&self, rows: &impl Rows) -> Result<bool, DiskError> {
+        let key = self.receipt_key().0;
+        Ok(self.author.is_none()
+            && OfErasure::dropped(&key).is_kept(rows)?
+            && rows.get(&key)?.is_none())
+    }
+
     fn digest(&self) -> Digest {
         Digest::of(&rows::encode(&self.change))
     }
@@ -175,6 +185,9 @@ impl ChangeCommand {
         rows: &impl Rows,
         rules: Rules,
     ) -> Result<ShardResponse, DiskError> {
+        if self.lost_its_receipt(rows)? {
+            return Ok(ShardResponse::Rejected(used_by_earlier_owner()));
+        }
         if self.replay(rows)?.is_some() {
             return Ok(ShardResponse::Growth { growth: Holdings::default(), is_deploy: false });
         }

@@ -52,3 +52,8 @@ pub fn records_refreshes(format: u32) -> bool {
 pub fn resumes_prunes(format: u32) -> bool {
     format >= 6
 }
+
+/// Whether the entry of a change is rejected if it repeats one of the name's last owner. Otherwise only a query is.
+pub fn rejects_late_changes(format: u32) -> bool {
+    format >= 6
+}

@@ -186,7 +186,8 @@ impl KeyValueCommand {
         let mut write =
             |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
         let tenant = Some(&self.access.service.tenant);
-        let once = Once { hash: self.access.hash(), token: self.token, tenant, terms };
+        let once = Once { hash: self.access.hash(), token: self.token, tenant, terms }
+            .for_any_owner_if(rows, || Ok(Stop::settle(self.is_in_effect(rows))? == Ok(true)))?;
         let was_done = |it: &Result<_, _>| it.is_ok() && !planted.has(Bug::ShortOwnersReceipt);
         let result = match planted.has(Bug::WriteWithoutReceipt) {
             false => once.apply(rows, clock, write, was_done)?.flatten(),
@@ -198,6 +199,16 @@ impl KeyValueCommand {
         // Whoever gets the answer reports the growth, and each of a client's repeats gets one.
         let is_reported = self.token.is_from_a_key() && !has_written;
         Ok(found(result.map(|it| if is_reported { Accessed { grown_bytes: 0, ..it } } else { it })))
+    }
+
+    fn is_in_effect(&self, rows: &impl Rows) -> Result<bool, Stop> {
+        let (_, store) = self.access.open(rows)?;
+        for (key, value) in edits(rows, &store, &self.access.call.op)?.0 {
+            if get(rows, &store, key)? != value {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.

@@ -386,8 +386,8 @@ pub struct Applied {
     /// Of what tenants store here. Their accounts have yet to hear of it, unless it `is_accounted`.
     pub growth: Steps,
     pub is_accounted: bool,
-    /// The leader logs it next.
-    pub countersign: Option<Box<Command>>,
+    /// The leader logs them next.
+    pub countersigns: Vec<Command>,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
 }
@@ -414,7 +414,8 @@ pub fn apply(
         Some(terms) if !terms.premise.holds(&command, rows)? => Held::Refused(Premise::outdated()),
         _ => limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?,
     };
-    let countersign = if terms.is_none() { command.countersign(rows)? } else { None };
+    let mut countersigns =
+        Vec::from_iter(if terms.is_none() { command.countersign(rows)? } else { None });
     let is_accounted = command.is_accounted_by_sender();
     if entry.data.is_empty() {
         storage::complete(rows)?;
@@ -434,11 +435,16 @@ pub fn apply(
             command,
             Command::Certificates(..)
                 | Command::Domain(_)
+                | Command::Standing(..)
                 | Command::Erase(_)
                 | Command::EraseWithoutTraces(_)
         );
     let concerns_standings = entry.data.is_empty() || matches!(command, Command::Recovery(_));
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
+    let is_last_owners = match (&command, terms) {
+        (Command::Change(change), Some(_)) => change.lost_its_receipt(rows)?,
+        _ => false,
+    };
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
         earlier_timeout = earlier.as_ref().and_then(|it| it.longest_timeout());
@@ -475,19 +481,30 @@ pub fn apply(
         Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
         Command::Change0_3(command) => change(command, Rules::V0_3)?,
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
+        Command::Change(_) if is_last_owners => {
+            ShardResponse::Rejected(once::used_by_earlier_owner())
+        }
         Command::Change(command) => change(command, Rules::Current)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
         Command::KeyValue(command) => command.apply(rows, &mut clock, terms, planted)?,
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4, None)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
+        Command::Standing(tenant, ordered)
+            if terms.is_some() && Erasure::holds_up(ordered, rows, &mut clock, &tenant)? =>
+        {
+            ShardResponse::Nothing
+        }
         Command::Standing(tenant, ordered) => {
             let copy;
             (copy, standing) = ordered.adopt(rows, tenant, terms.is_some())?;
             ShardResponse::Standing(copy)
         }
-        Command::EraseWithoutTraces(erasure) => erasure.apply(rows, &mut clock, false)?,
+        Command::EraseWithoutTraces(erasure) => {
+            erasure.apply(rows, &mut clock, false, &mut countersigns)?
+        }
         Command::Erase(erasure) => {
-            erasure.apply(rows, &mut clock, !planted.has(Bug::ErasureWithoutTraces))?
+            let leaves_traces = !planted.has(Bug::ErasureWithoutTraces);
+            erasure.apply(rows, &mut clock, leaves_traces, &mut Vec::new())?
         }
         Command::Domain(command) => command.apply(rows, &mut clock, terms)?,
         Command::Certificates(change, token) => {
@@ -520,8 +537,9 @@ pub fn apply(
     let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;
     let found = held.explain(found);
+    countersigns.retain(|_| !matches!(found, ShardResponse::Rejected(_)));
     Ok(Applied {
-        countersign: countersign.filter(|_| !matches!(found, ShardResponse::Rejected(_))),
+        countersigns,
         found,
         standing: standing.map(Box::new),
         missing_standings: concerns_standings

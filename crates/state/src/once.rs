@@ -25,6 +25,7 @@ use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::tenants::erased;
 use crate::certificates::CertificateReply;
+use crate::countersign::OfErasure;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
 use crate::{Incarnation, Standing, Terms, countersign};
@@ -116,6 +117,22 @@ impl Once<'_> {
         };
         let traced = erased::number(rows, tenant)?;
         Ok(Some((traced, traced.max(Standing::load(rows, tenant)?.deletion))))
+    }
+
+    /// Version 0.4 left no way to tell whose its receipts are, if it also deleted the name's last owner. Such a receipt
+    /// is replayed if the command `is_in_effect`, as that answer is then right for either owner.
+    pub fn for_any_owner_if(
+        self,
+        rows: &impl Rows,
+        is_in_effect: impl FnOnce() -> Result<bool, DiskError>,
+    ) -> Result<Self, DiskError> {
+        let (Some(tenant), Some((0, deletion @ 1..))) = (self.tenant, self.ownership(rows)?) else {
+            return Ok(self);
+        };
+        let is_anyones = rows.get(&self.key().0)?.is_some()
+            && !OfErasure::ended(tenant, deletion).is_kept(rows)?
+            && is_in_effect()?;
+        Ok(Once { tenant: self.tenant.filter(|_| !is_anyones), ..self })
     }
 
     /// The answer to a repeat, if the command has a receipt.

@@ -60,7 +60,12 @@ impl PruneCommand {
     ) -> Result<ShardResponse, DiskError> {
         let mut inner = *clock;
         let (hash, tenant) = (Hash::of_service(&self.service), Some(&self.service.tenant));
-        let once = Once { hash, token: self.token, tenant, terms };
+        let once =
+            Once { hash, token: self.token, tenant, terms }.for_any_owner_if(rows, || {
+                let keep = self.keep.max(1) as usize;
+                let history = catalog::generations(rows, &self.service, catalog::NEWEST, keep + 1)?;
+                Ok((1..=keep).contains(&history.len()))
+            })?;
         if is_one_too_many(rows, once)? {
             let detail = format_args!("{} was pruned {KEYS_MAX} times in 24 hours", self.service);
             return Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(detail)));

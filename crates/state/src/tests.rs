@@ -32,6 +32,8 @@ struct Group {
     time: GroupTime,
     /// Its entries are of store format 5.
     is_unconfirmed: bool,
+    /// Its leader logs no countersigns.
+    is_led_by_0_4: bool,
     /// As in a store that has merged nothing yet, with how many of them scans have passed over.
     deletions: BTreeSet<Vec<u8>>,
     deletions_passed: Cell<usize>,
@@ -109,7 +111,8 @@ impl Group {
         let position = LogPosition { term: 1, index: self.index };
         let entry = LogEntry { position, data: encode_with(self.time, &command, terms, None) };
         let applied = apply(self, &entry, Default::default()).unwrap();
-        applied.countersign.iter().for_each(|it| _ = self.run((**it).clone()));
+        let countersigns = if self.is_led_by_0_4 { &[][..] } else { &applied.countersigns };
+        countersigns.iter().for_each(|it| _ = self.run(it.clone()));
         applied
     }
 

@@ -85,9 +85,9 @@ impl BindQuery {
     pub(crate) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
         let (host, tenant) = (&self.host, &self.binding.service.tenant);
         for token in self.tokens {
-            if let Some(answer @ (Ok(Ok(_)) | Err(_))) =
-                receipt(host, tenant, token, None).replay(rows, Result::is_ok)?
-            {
+            let is_bound = || Ok(owner(rows, host)?.as_ref() == Some(&self.binding.service));
+            let receipt = receipt(host, tenant, token, None).for_any_owner_if(rows, is_bound)?;
+            if let Some(answer @ (Ok(Ok(_)) | Err(_))) = receipt.replay(rows, Result::is_ok)? {
                 return Ok(respond(answer.flatten()));
             }
         }
@@ -267,6 +267,15 @@ impl DomainCommand {
         }
     }
 
+    /// Given the service that its name leads to.
+    fn is_in_effect(&self, owner: &Option<ServiceId>) -> bool {
+        match self {
+            DomainCommand::Bind { binding, .. } => owner.as_ref() == Some(&binding.service),
+            DomainCommand::Unbind { service, .. } => owner.as_ref() != Some(service),
+            _ => false,
+        }
+    }
+
     pub(crate) fn apply<R: RowsMut>(
         self,
         rows: &mut R,
@@ -284,6 +293,7 @@ impl DomainCommand {
         let mut once =
             |rows: &mut R, (host, tenant), (author, token), change: &dyn Fn(&mut R) -> Changed| {
                 let (once, earlier) = (receipt(host, tenant, token, terms), owner(rows, host)?);
+                let once = once.for_any_owner_if(rows, || Ok(self.is_in_effect(&earlier)))?;
                 // A receipt is stored, and so holds no `ShardResponse`.
                 let result = once.apply(rows, clock, change, Result::is_ok)?;
                 record(rows, clock, (host, earlier), (author, token))?;

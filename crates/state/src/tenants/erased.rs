@@ -13,6 +13,11 @@ fn key(tenant: &Name) -> Key {
     Key::new(Space::Standing).name(tenant.as_str()).name("erased")
 }
 
+/// Has the next step of an erasure whose order a recovery has lost.
+pub(super) fn abandoned_key(tenant: &Name) -> Key {
+    key(tenant).name("abandoned")
+}
+
 pub(super) fn begin(
     rows: &mut impl RowsMut,
     tenant: &Name,

@@ -10,10 +10,13 @@ use torpor_model::{Code, Generation, Name};
 
 use super::{Standing, erased};
 use crate::audit::StoredEntry;
+use crate::countersign::OfErasure;
 use crate::map::Hash;
 use crate::once::Trace;
 use crate::rows::{DiskError, Key, Row, RowsMut, Space};
-use crate::{CallRecord, GroupClock, ShardResponse, catalog, change, domains, expiry, home};
+use crate::{
+    CallRecord, Command, GroupClock, ShardResponse, catalog, change, domains, expiry, home,
+};
 
 /// About a millisecond of work, where each read of the store counts as `READ_BYTES` more.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -69,12 +72,42 @@ pub struct Erasure {
 }
 
 impl Erasure {
-    /// An entry of store format 5 `leaves_traces` of nothing.
+    /// The newest generations go first, so a tenant that is half erased must not come back. If `ordered` would bring one
+    /// back, this takes the erasure a step further. Returns whether that leaves some of it for a repeat of the order.
+    pub(crate) fn holds_up(
+        ordered: Standing,
+        rows: &mut impl RowsMut,
+        clock: &mut GroupClock,
+        tenant: &Name,
+    ) -> Result<bool, DiskError> {
+        let Standing { number, state, floor, deletion: ended } = Standing::load(rows, tenant)?;
+        let deletion = match erased::number(rows, tenant)? {
+            // One of format 5 has left only the floor, which nothing else raises for a name's first owner.
+            0 if ended.max(ordered.deletion) == 0 && floor > ordered.floor => number,
+            begun => begun,
+        };
+        let revives = state == TenantState::Deleting
+            && ordered.state != TenantState::Deleting
+            && ordered.number > number;
+        if !revives || deletion <= ended.max(ordered.deletion) {
+            return Ok(false);
+        }
+        let (key, tenant) = (erased::abandoned_key(tenant), tenant.clone());
+        let first = Erasure { tenant, number, deletion, floor, shard: Hash(0), from: Bytes::new() };
+        let step = key.get(rows)?.filter(|it: &Erasure| it.number == number).unwrap_or(first);
+        match step.apply(rows, clock, true, &mut Vec::new())? {
+            ShardResponse::Erased { next: Some(next), .. } => key.put(rows, &next).map(|()| true),
+            _ => rows.delete(&key.0).map(|()| false),
+        }
+    }
+
+    /// An entry of store format 5 `leaves_traces` of nothing, and adds to `countersigns` instead.
     pub(crate) fn apply(
         self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         leaves_traces: bool,
+        countersigns: &mut Vec<Command>,
     ) -> Result<ShardResponse, DiskError> {
         let standing = Standing::load(rows, &self.tenant)?;
         if standing.deletion >= self.deletion {
@@ -93,10 +126,15 @@ impl Erasure {
             spares_above,
             clock,
             leaves_traces,
+            dropped: Vec::new(),
             bytes: 0,
         };
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
+        if !leaves_traces {
+            let ended = from.is_none().then(|| OfErasure::ended(&self.tenant, self.deletion));
+            countersigns.extend(walk.dropped.iter().chain(&ended).map(OfErasure::command));
+        }
         let deletion = if from.is_none() { self.deletion } else { standing.deletion };
         Standing { floor, deletion, ..standing }.store(rows, &self.tenant)?;
         let next = from.map(|from| Box::new(Erasure { from: from.0.into(), ..self }));
@@ -110,6 +148,8 @@ struct Walk<'a> {
     spares_above: Option<Generation>,
     clock: &'a mut GroupClock,
     leaves_traces: bool,
+    /// The operator's receipts that have left no trace.
+    dropped: Vec<OfErasure>,
     bytes: usize,
 }
 
@@ -229,6 +269,9 @@ impl Walk<'_> {
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
+            (Some(Space::Receipt), _) if change::may_be_operators(rows, &row.key)? => {
+                self.dropped.push(OfErasure::dropped(&row.key));
+            }
             (Some(Space::DomainListing), _) => {
                 let host = crate::rows::decode(&row.value)?;
                 return domains::replace(rows, &host, None, self.leaves_traces);

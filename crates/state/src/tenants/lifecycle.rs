@@ -143,8 +143,7 @@ impl Lifecycle {
         copy: Standing,
     ) -> Result<(), DiskError> {
         let own = Lifecycle::load(rows, tenant)?;
-        // A shard that is deleting may have erased only the newest generations.
-        if own.standing.number > 0 || copy.state == TenantState::Deleting {
+        if own.standing.number > 0 {
             return Ok(());
         }
         let standing = Standing { number: copy.number + 1, ..own.standing };

@@ -205,7 +205,8 @@ impl TenantCommand {
             token: self.token,
             tenant: (!is_deleting).then_some(&self.tenant),
             terms,
-        };
+        }
+        .for_any_owner_if(rows, || self.is_in_effect(rows))?;
         let verdict = once.apply(rows, clock, act, was_done)?.unwrap_or_else(Verdict::Rejected);
         if let TenantAction::Reserve(charge, reservation) = self.action.without_basis()
             && is_first
@@ -227,6 +228,25 @@ impl TenantCommand {
             Verdict::Done { created } => ShardResponse::Stored { created },
             Verdict::Rejected(problem) => ShardResponse::Rejected(problem),
             Verdict::Uncounted => ShardResponse::Nothing,
+        })
+    }
+
+    fn is_in_effect(&self, rows: &impl Rows) -> Result<bool, DiskError> {
+        let tenant = &self.tenant;
+        let exists = rows.get(&tenant_key(tenant).0)?.is_some();
+        Ok(match &self.action {
+            TenantAction::Put { quotas, .. } => {
+                let present = QuotaAccount::load(rows, tenant)?.quotas;
+                exists && quotas.iter().all(|(quota, limit)| present.get(quota) == limit.as_ref())
+            }
+            TenantAction::AddToken { token, .. } | TenantAction::AddLimitedToken { token, .. } => {
+                rows.get(&token_key(tenant, *token).0)?.is_some()
+            }
+            TenantAction::RevokeToken { id, .. } => tokens::row(rows, tenant, *id)?.is_none(),
+            TenantAction::Order { state, .. } => {
+                exists && Lifecycle::load(rows, tenant)?.state() == *state
+            }
+            _ => false,
         })
     }
 

@@ -82,7 +82,7 @@ pub(super) fn change(
     action: AuditAction,
     dated: (u64, Rules),
 ) -> Result<Verdict, DiskError> {
-    let Some(row) = scan(rows, tenant, id.0, 1)?.pop().filter(|row| id_of(row) == id) else {
+    let Some(row) = row(rows, tenant, id)? else {
         let detail = format_args!("{tenant} has no token with the ID {id}");
         return Ok(Verdict::Rejected(Code::NotFound.because(detail)));
     };
@@ -102,6 +102,10 @@ pub(super) fn list(
 ) -> Result<Vec<TokenSummary>, DiskError> {
     let from = after.map_or(0, |after| after.0.saturating_add(1));
     scan(rows, tenant, from, limit)?.iter().map(summary).collect()
+}
+
+pub(super) fn row(rows: &impl Rows, tenant: &Name, id: TokenId) -> Result<Option<Row>, DiskError> {
+    Ok(scan(rows, tenant, id.0, 1)?.pop().filter(|row| id_of(row) == id))
 }
 
 fn scan(rows: &impl Rows, tenant: &Name, from: u64, limit: usize) -> Result<Vec<Row>, DiskError> {

@@ -328,14 +328,12 @@ fn a_deletion_before_the_format_is_confirmed_ends_the_tenants_receipts() {
     group.run(Command::Domain(
         DomainCommand::Bind { host, binding, is_proven: true, token, author: None }.into(),
     ));
-    let answers = group.send_keyed_requests();
-    assert_eq!(answers[1..], [Some(Code::KeyReused); 4]);
-    torpor_check::expect_failure(
-        "that erasure may leave nothing that version 0.4 would not",
-        || {
-            assert_eq!(answers, [Some(Code::KeyReused); 5]);
-        },
-    );
+    // Until the format is confirmed, the node that takes a change asks this first.
+    let late = Query::Growth(command("s", deploy("a", 100), u64::MAX).into());
+    assert_eq!(rejection(query(&group, &late).unwrap()), Some(Code::KeyReused));
+    let mut confirmed = Group { rows: group.rows.clone(), ..Group::default() };
+    assert_eq!(confirmed.send_keyed_requests(), [Some(Code::KeyReused); 5]);
+    assert_eq!(group.send_keyed_requests()[1..], [Some(Code::KeyReused); 4]);
 }
 
 #[test]
@@ -364,6 +362,32 @@ fn a_later_owners_repeats_are_replayed_before_the_format_is_confirmed() {
 }
 
 #[test]
+fn what_version_0_4_did_for_a_later_owner_is_replayed() {
+    let mut group = Group { is_unconfirmed: true, is_led_by_0_4: true, ..Group::default() };
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    assert_eq!(group.send_keyed_requests(), [None; 5]);
+    group.is_led_by_0_4 = false;
+    let [others @ .., certificate] = group.send_keyed_requests();
+    assert_eq!(others, [None; 4]);
+    torpor_check::expect_failure("nothing shows whose renewal it was", || {
+        assert_eq!(certificate, None);
+    });
+}
+
+#[test]
+fn what_version_0_4_did_for_an_earlier_owner_is_not_acknowledged_undone() {
+    let mut group = with_keyed_requests();
+    (group.is_unconfirmed, group.is_led_by_0_4) = (true, true);
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    group.is_led_by_0_4 = false;
+    let [deploy, write, _, bind, _] = group.send_keyed_requests();
+    assert_eq!([write, bind], [Some(Code::KeyReused); 2]);
+    torpor_check::expect_failure("its erasure has left nothing of that receipt", || {
+        assert_eq!(deploy, Some(Code::KeyReused));
+    });
+}
+
+#[test]
 fn a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody() {
     let mut group = with_keyed_requests();
     group.pass_name_on(1, format::FORMAT);
@@ -373,12 +397,56 @@ fn a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody() {
 }
 
 #[test]
-fn a_recovery_outbids_a_lost_suspension_but_no_erasure_that_may_have_begun() {
-    for (state, is_outbid) in [(TenantState::Suspended, true), (TenantState::Deleting, false)] {
+fn a_recovery_outbids_a_lost_suspension_and_a_lost_deletion() {
+    for state in [TenantState::Suspended, TenantState::Deleting] {
         let (mut group, tenant) = (Group::default(), service("s").tenant);
         let copy = Standing { number: 1, state, ..Standing::default() };
-        let before = group.rows.clone();
-        Lifecycle::check_copy(&mut group, &tenant, copy).unwrap();
-        assert_eq!(group.rows != before, is_outbid);
+        let checked = group.apply(Command::Recovery(RecoveryCommand::CheckStanding(tenant, copy)));
+        assert_eq!(checked.pending_orders.unwrap().len(), 1);
     }
+}
+
+#[test]
+fn a_tenant_is_revived_whole_or_else_once_its_erasure_has_ended() {
+    for (format, entries) in [5, 6].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 20)]) {
+        let (mut group, tenant) = (Group::default(), service("s").tenant);
+        group.fill_tenant();
+        group.stand(1, TenantState::Deleting);
+        let (floor, from) = Default::default();
+        let mut erasure =
+            Erasure { tenant: tenant.clone(), number: 1, deletion: 1, floor, shard: Hash(0), from };
+        for _ in 0..entries {
+            let erased = group.run(Command::Erase(erasure).lowered_to(format));
+            let ShardResponse::Erased { next: Some(next), .. } = erased else { panic!("it ended") };
+            erasure = *next;
+        }
+        let named = |group: &Group| {
+            group.rows.keys().filter(|key| key.windows(3).any(|it| it == b"t\0s")).count()
+        };
+        let before = named(&group);
+        let is_active = |group: &mut Group| {
+            group.stand(2, TenantState::Active);
+            Standing::load(group, &tenant).unwrap().state == TenantState::Active
+        };
+        assert!((0..1000).any(|_| is_active(&mut group)));
+        assert_eq!(named(&group), if entries == 0 { before } else { 0 }, "{format} {entries}");
+        group.upload("s", "a", 0);
+        assert!(group.change(deploy("a", 100)).unwrap() > 5);
+    }
+}
+
+#[test]
+fn a_tenant_is_not_revived_half_erased_before_the_format_is_confirmed() {
+    let mut group = Group { is_unconfirmed: true, ..Group::default() };
+    group.fill_tenant();
+    group.stand(1, TenantState::Deleting);
+    let (tenant, (floor, from)) = (service("s").tenant, Default::default());
+    let erasure =
+        Erasure { tenant: tenant.clone(), number: 1, deletion: 1, floor, shard: Hash(0), from };
+    group.run(Command::EraseWithoutTraces(erasure));
+    group.stand(2, TenantState::Active);
+    let state = Standing::load(&group, &tenant).unwrap().state;
+    torpor_check::expect_failure("version 0.4 must apply that order alike", || {
+        assert_eq!(state, TenantState::Deleting);
+    });
 }

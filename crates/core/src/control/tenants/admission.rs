@@ -20,7 +20,7 @@ use torpor_model::{Code, Name, Problem};
 use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::{
     Census, CensusBasis, ChangeCommand, Charge, Limit, Premise, Query, QuotaAccount, Reservation,
-    ShardResponse, TenantAction, TenantQuery, Token, UploadQuery,
+    ShardResponse, TenantAction, TenantQuery, Token, UploadQuery, format,
 };
 
 use super::gathering::{count, recount};
@@ -48,6 +48,8 @@ pub(super) struct Admission {
     limits_holdings: bool,
     quotas: Quotas,
     pauses: u32,
+    /// The store's format leaves it to the question about growth to find a repeat of the last owner's change.
+    looks_for_repeat: bool,
 }
 
 pub(in crate::control) enum Subject {
@@ -71,7 +73,10 @@ impl Admission {
     pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
         let (charge, census, basis, limits_holdings, quotas, pauses) = Default::default();
         let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
+        let looks_for_repeat = !format::rejects_late_changes(io.store_format())
+            && matches!(&subject, Some(Subject::Change(it)) if it.1.author.is_none());
         let mut admission = Admission {
+            looks_for_repeat,
             tenant,
             subject,
             stage,
@@ -140,6 +145,11 @@ impl Admission {
                 }
             }
             Heard::ShardResponse(ShardResponse::QuotaAccount(account)) => self.open(&account),
+            Heard::ShardResponse(ShardResponse::Growth { .. })
+                if self.looks_for_repeat && !self.is_charged() =>
+            {
+                self.end()
+            }
             Heard::ShardResponse(ShardResponse::Growth { growth, is_deploy }) => {
                 self.charge = Charge { is_deploy, growth, census: None };
                 if is_deploy || growth != Holdings::default() { self.pay() } else { self.end() }
@@ -170,9 +180,7 @@ impl Admission {
                     Query::GrowthWithin(Box::new(change.1.clone()), account.quotas.clone());
                 Step::Query(Hash::of_service(&change.1.service), growth)
             }
-            Some(Subject::Change(change))
-                if self.limits_holdings || account.quota(Quota::DeploysPerMinute).is_some() =>
-            {
+            Some(Subject::Change(change)) if self.is_charged() || self.looks_for_repeat => {
                 let growth = Query::Growth(Box::new(change.1.clone()));
                 Step::Query(Hash::of_service(&change.1.service), growth)
             }
@@ -183,6 +191,10 @@ impl Admission {
             }
             _ => self.end(),
         }
+    }
+
+    fn is_charged(&self) -> bool {
+        self.limits_holdings || self.quotas.contains_key(&Quota::DeploysPerMinute)
     }
 
     fn reservation(&self) -> Option<Reservation> {

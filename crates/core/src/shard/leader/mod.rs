@@ -530,7 +530,7 @@ impl Leader {
             };
             self.scheduler.applied(step, *outlook, io);
         }
-        applied.countersign.iter().for_each(|it| self.propose(it, Purpose::Countersign, io));
+        applied.countersigns.iter().for_each(|it| self.propose(it, Purpose::Countersign, io));
         match purpose {
             Purpose::Countersign => {}
             Purpose::Request(requester) => {

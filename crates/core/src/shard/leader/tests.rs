@@ -26,7 +26,7 @@ struct Lone {
 
 fn applied(work_bytes: usize) -> Applied {
     Applied {
-        countersign: None,
+        countersigns: Vec::new(),
         segment: 0,
         earlier_timeout: None,
         found: ShardResponse::Nothing,
