@@ -2,10 +2,16 @@
 
 **Found by** a tester of the fixes for recoveries. Calls got 200 from generation 3 where 99 had been live, and `torpor schedules` stopped two nodes, as a schedule had no row.
 
-**Cause.** The new comparison of standings outbid every copy whose order was lost, also one that said `Deleting`. That gave up an erasure which removes the newest generations first.
+**Cause.** The tenant's own shard had lost the deletion, and outbid every copy, also one that said `Deleting`. That gave up an erasure which removes the newest generations first.
 
-**Fix.** Such a copy is not outbid, so its calls stay refused.
+**What failed.** The first fix left such a copy alone. Nothing then finished the erasure, and a tenant with an earlier order still outbid it through `Progress::Outbid`.
 
-**Open.** Nothing finishes that erasure until the tenant is deleted again. By reading, an earlier order of the tenant still outbids the copy through `Progress::Outbid`. A shard should finish a begun erasure before it adopts another standing.
+**Fix.** The shard that has begun an erasure decides. Until that has ended, each order that would bring the tenant back takes the erasure one step further instead, and its sender repeats it.
+So in each shard a tenant comes back whole or with nothing. An erasure that began in format 5 has left no row, but for a name's first owner the raised floor shows it.
 
-**Test.** `lifecycle::a_recovery_outbids_a_lost_suspension_but_no_erasure_that_may_have_begun`.
+**Cost.** Such an erasure takes one step for each repeat of the order, so at most about 2.5 MB a second. The tenant's calls in that shard are refused meanwhile.
+
+**Open.** Until an upgrade from 0.4.0 is confirmed, entries must apply as they did there, so a tenant with an earlier order can come back half erased. So can a name's later owner whose erasure began before the confirmation.
+`a_tenant_is_not_revived_half_erased_before_the_format_is_confirmed` is expected to fail.
+
+**Tests.** `a_tenant_is_revived_whole_or_else_once_its_erasure_has_ended` and `a_recovery_outbids_a_lost_suspension_and_a_lost_deletion`.

@@ -35,7 +35,14 @@ That made a lone node of 0.4.0 wait at its upgrade, with no reboot, as a tester 
 **Its cost.** A lone node that reboots while an invited or drained member is down waits for that member, or for the operator.
 
 **What remains.** A disk that knows no other member sees just what a cluster that never grew sees after a reboot, and that must serve. No design can tell them apart.
-A tester of the fix showed the same with a member that was invited, and first started after others had taken over. That looks just like a first growth with a reboot in it.
 
-**Tests.** The scenario `lone-disk`, the planted bug `TrustLoneDisk`, `a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them` and
+**Found a third time** by a tester of that fix. A member was invited, and first started after others had taken over. Its blank disk had no newer map, so it ended the canvass, and a confirmed write was lost. A drained member that slept through the growth does the same.
+
+**Third fix.** The canvass proves something only because the root plans each handover, and one of its other replicas would know. Where the root is that node alone, no member's word counts, and only a newer map or the operator ends the wait.
+Leaving out blank members alone would have kept the sleeper. Making a growth wait for sleepers would have kept a lone copy alone for as long as one is down.
+
+**Its cost.** A node that reboots during its first growth, after a drain down to it, or just after a recovery gave it the root, needs `trust-disks` even if all members run.
+The simulator's operator gives that order once the faults have healed. Its random faults now leave out only a copy that may list no other member.
+
+**Tests.** The scenario `lone-disk`, the planted bug `TrustLoneDisk`, `a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them`, `a_member_that_missed_the_growth_does_not_vouch_for_a_lone_disk` and
 `a_lone_node_waits_for_those_that_it_has_invited_only_once_after_each_boot`.

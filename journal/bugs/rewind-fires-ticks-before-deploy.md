@@ -16,10 +16,13 @@ but still missed ticks that 0.4.0 ran, and a tester showed that a second rewind 
 
 **What no design can tell.** While the clocks are behind, that looks just like clocks that were ahead at the deploy, so ticks that come due meanwhile fire.
 
-**Open.** A step while the shard has no leader counts as an outage, as in 0.4.0, so ticks from before the deploy run. Only after a reboot of all replicas is there nothing to measure it by.
-`clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy` is expected to fail.
+**Found again** by a tester of that fix. Only the leader watched, for one term, so a step at a restart or an election counted as an outage, and 30 ticks from before the deploy ran.
+Now every replica watches. Once a shard has gone back, its nodes also store when their machines booted by the wall clock, and the next process of the same boot starts its watch from that. That costs one commit for each step of such a node's clock.
 
-**Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
+**Open.** If the clocks step while all replicas' machines reboot, nothing has timed the gap. It looks just like an outage after a deploy under clocks that were ahead, whose ticks must run.
+`nor_do_clocks_that_return_while_all_machines_reboot` is expected to fail.
+
+**Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy`, `clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy` and `nor_do_clocks_that_return_while_the_leader_reboots` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
 
 **Formats.** Claims, rewinds and resumptions are new kinds of entry in store format 6. Until an upgrade from 0.4.0 is confirmed, leaders log the old kinds, which keep this bug.
 
