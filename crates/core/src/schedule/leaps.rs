@@ -29,6 +29,8 @@ struct Watch {
     last: Option<(u64, Instant)>,
     /// From when to when.
     unlogged: Option<(u64, u64)>,
+    /// It began with the store's reading, and has yet to be compared with the shard's.
+    is_from_store: bool,
 }
 
 fn since_boot_ms(io: &Io) -> u64 {
@@ -40,8 +42,8 @@ impl Leaps {
     pub fn new(mark: RecoveredGroup, io: &Io) -> Leaps {
         let boot_unix_ms = (mark.trust == Trust::Whole).then_some(mark.vote.term);
         let last = boot_unix_ms.map(|it| (it + since_boot_ms(io), io.now));
-        let groups = io.config.map.groups_of(io.config.node);
-        let shards = groups.map(|group| (group, Watch { last, unlogged: None })).collect();
+        let watch = || Watch { last, unlogged: None, is_from_store: last.is_some() };
+        let shards = io.config.map.groups_of(io.config.node).map(|it| (it, watch())).collect();
         Leaps { shards, boot_unix_ms, is_unstored: false }
     }
 
@@ -66,7 +68,7 @@ impl Leaps {
 
     /// A reading may be late by a lease.
     pub(super) fn watch(&mut self, group: GroupId, unix_ms: u64, now: Instant) {
-        let Watch { last, unlogged } = self.shards.entry(group).or_default();
+        let Watch { last, unlogged, .. } = self.shards.entry(group).or_default();
         let Some((last_ms, at)) = last.replace((unix_ms, now)) else { return };
         let from_ms = last_ms + (now - at).as_millis() as u64;
         if unix_ms > last_ms + max_elapsed(now - at).as_millis() as u64 + LEASE_MS {
@@ -78,7 +80,11 @@ impl Leaps {
 
     /// It comes before any claim, until the shard's last leap is this one.
     pub(super) fn command(&mut self, group: GroupId, outlook: &Outlook) -> Option<ScheduleCommand> {
-        let unlogged = &mut self.shards.get_mut(&group)?.unlogged;
+        let Watch { unlogged, is_from_store, .. } = self.shards.get_mut(&group)?;
+        if outlook.reached_ms > 0 && std::mem::take(is_from_store) {
+            // This node's clock was behind the shard's, or its process counts from another boot time, as in a time namespace.
+            unlogged.take_if(|(from_ms, _)| *from_ms + LEASE_MS < outlook.reached_ms);
+        }
         unlogged.take_if(|(_, to_ms)| *to_ms == outlook.leapt_to_ms);
         let (from_ms, to_ms) =
             unlogged.filter(|(from_ms, _)| *from_ms < outlook.rewound_from_ms)?;
