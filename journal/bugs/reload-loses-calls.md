@@ -15,14 +15,12 @@
 **Cost.** A call that comes before any node has answered the new process waits 250 ms. If none has answered by then, it goes to any node that has not failed.
 The old process stays for up to 60 s more. Each node's check now has a backend of its own.
 
-**A regression,** found by the fix's tester: while no node had ever been ready, port 80 closed connections in place of a 503. It now does so only in the first 3 s.
+**The first attempt was undone,** and its faults were these:
 
-**Open,** by the same tester:
+- The old process checks no more, so the last call on a kept connection could hang at a node that froze after the reload. It now hands such calls to the new process, over loopback.
+- A `tcp-request content` rule that reads `date` waits for that to change. So from the third second on, each connection to port 80 waited 30 s. Most tests were over by then, and we blamed TCP mode. The age now goes through a variable.
 
-- The old process checks no more. So the last call on each kept connection can hang at a node that froze after the reload. The fix stays, as the old bug lost calls in every reload. To try: pass those calls to the new process.
-- A body that fills HAProxy's buffer ends the wait of 250 ms, so in the first milliseconds it can still go to a frozen node. No test can hit that moment reliably.
+**Open.** A body that fills HAProxy's buffer ends the wait of 250 ms, so in the first milliseconds it can still go to a frozen node: 10 of 7,376 calls, with a reload every 1.3 s. Version 2.6 has no other way to hold a connection back.
 
-**Tests.** The three named `the_process_that_a_reload_…`, of which one is expected to fail, and `a_process_that_has_found_no_node_ready_says_so`.
-
-**Undone.** The fix and its tests are taken out again. With it the old process checked no nodes, the script for a frozen node failed on the last build, and two tests of the balancer failed in CI.
-Probably connections that come before the first check stay in TCP mode. `9424774d` and `2f621ff5` have the attempt.
+**Tests.** `after_a_reload_each_kept_connection_has_a_last_call_answered_by_a_node_that_is_up`, `the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node`, `a_process_that_is_no_longer_new_holds_no_call_back`,
+`a_process_that_has_found_no_node_ready_says_so`, and `known_issue_a_large_request_waits_for_no_first_check`, which is expected to fail.

@@ -3,13 +3,13 @@
 //! On a busy machine HAProxy may take a node for dead, so each check waits for a round without that.
 
 use std::collections::BTreeSet;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
 use crate::harness::process::{self, Signal};
 use crate::harness::{
-    Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, repo, run, wait_for, wait_until,
+    Ask, Cluster, HELLO, Haproxy, LONG_SLEEP, PROBE, raw, repo, run, wait_for, wait_until,
 };
 use crate::members::{invite, join};
 
@@ -226,4 +226,103 @@ fn haproxy_passes_what_a_node_takes_and_a_hang_up() {
     });
     drop(client);
     cluster.wait_busy(0, 0);
+}
+
+/// The head of the answer to a call on a kept connection.
+fn head(client: &mut TcpStream, service: &str) -> String {
+    raw::send(client, format!("HEAD / HTTP/1.1\r\nHost: {service}.b.localhost\r\n\r\n").as_bytes());
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        assert_eq!(client.take(1).read_to_end(&mut head).unwrap(), 1, "it hung up");
+    }
+    String::from_utf8(head).unwrap()
+}
+
+/// Three nodes, and an HAProxy whose processes stay new, and wait long for a first check.
+fn slow_to_learn() -> (Cluster, Haproxy) {
+    let cluster = Cluster::start(3);
+    let slow = |line: &str| {
+        let line = line.replace("-m int 0:2", "-m int 0:3600").replace("inter 1s", "inter 1h");
+        line.replace("inspect-delay 250ms", "inspect-delay 3s")
+    };
+    let haproxy = Haproxy::start(&cluster, slow);
+    (cluster, haproxy)
+}
+
+/// Freezes the first node, and waits until the others serve without it.
+fn freeze_first(cluster: &Cluster) {
+    process::signal(cluster.pid(0), Signal::STOP);
+    cluster.cli(&["tenant", "create", "elected"]).ok();
+    [1, 2].into_iter().for_each(|node| cluster.wait_ready(node));
+}
+
+#[test]
+fn after_a_reload_each_kept_connection_has_a_last_call_answered_by_a_node_that_is_up() {
+    let (cluster, mut haproxy) = slow_to_learn();
+    let mut kept: Vec<_> =
+        services(30).into_iter().map(|it| (raw::connect(&haproxy.plain), it)).collect();
+    let is_last = |head: &str| head.contains("connection: close");
+    for (client, service) in &mut kept {
+        assert!(!is_last(&head(client, service)));
+    }
+    // The old process never learns of this.
+    freeze_first(&cluster);
+    let _old = haproxy.reload();
+    let heads = std::thread::scope(|scope| {
+        let calls: Vec<_> =
+            kept.iter_mut().map(|(client, it)| scope.spawn(|| head(client, it))).collect();
+        Vec::from_iter(calls.into_iter().map(|call| call.join().unwrap()))
+    });
+    assert!(heads.iter().all(|it| is_last(it) && it.contains("torpor-outcome")), "{heads:?}");
+    process::signal(cluster.pid(0), Signal::CONT);
+}
+
+#[test]
+fn the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node() {
+    let (cluster, mut haproxy) = slow_to_learn();
+    freeze_first(&cluster);
+    for door in 0..2 {
+        drop(haproxy.reload());
+        let counts = entered((&cluster, &[1, 2]), doors(&haproxy)[door], &services(30));
+        assert_eq!(counts.map(|it| it.iter().sum()), Some(30u64));
+    }
+    process::signal(cluster.pid(0), Signal::CONT);
+}
+
+#[test]
+fn a_process_that_is_no_longer_new_holds_no_call_back() {
+    let cluster = Cluster::start(1);
+    let haproxy = Haproxy::start(&cluster, |line| line.replace("started date", "started int(0)"));
+    for door in doors(&haproxy) {
+        assert_eq!(entered((&cluster, &[0]), door, &services(1)), Some(vec![1]));
+    }
+}
+
+#[test]
+fn a_process_that_has_found_no_node_ready_says_so() {
+    let cluster = Cluster::start(3);
+    // Nothing answers this with 200.
+    let haproxy = Haproxy::start(&cluster, |line| line.replace("/readyz", "/absent"));
+    let ask = Ask::new(&haproxy.plain, "a.b.localhost", "/");
+    wait_until("HAProxy's own refusal", || ask.once().is_ok_and(|it| it.status == 503));
+}
+
+#[test]
+fn known_issue_a_large_request_waits_for_no_first_check() {
+    let (cluster, mut haproxy) = slow_to_learn();
+    let signal =
+        |nodes: &[usize], it| nodes.iter().for_each(|at| process::signal(cluster.pid(*at), it));
+    signal(&[0, 1, 2], Signal::STOP);
+    drop(haproxy.reload());
+    let request = "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 100000\r\n\r\n".to_owned()
+        + &"x".repeat(100_000);
+    let mut clients = [(); 12].map(|()| raw::connect(&haproxy.plain));
+    clients.iter_mut().for_each(|it| raw::send(it, request.as_bytes()));
+    wait_until("all to be accepted", || haproxy.sessions("tls-new", "BACKEND") == 12);
+    signal(&[1, 2], Signal::CONT);
+    let at = |node| haproxy.sessions("tls-new", node);
+    wait_until("all to reach a node", || at("n1") + at("n2") + at("n3") == 12);
+    let at_frozen = at("n1");
+    signal(&[0], Signal::CONT);
+    torpor_check::expect_failure("a full buffer ends the wait", || assert_eq!(at_frozen, 0));
 }

@@ -1,12 +1,15 @@
 //! A real HAProxy, with the configuration that `torpor cluster balancer haproxy` prints.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use super::Cluster;
-use super::process::Owned;
+use super::process::{Owned, Signal, signal};
+use super::{Cluster, wait_until};
 
 /// What needs root or IPv6.
 const PRIVILEGED: [&str; 7] =
@@ -16,10 +19,14 @@ pub struct Haproxy {
     pub process: Owned,
     pub plain: String,
     pub tls: String,
+    /// Its configuration.
+    file: PathBuf,
+    /// The sockets of `plain` and `tls`.
+    sockets: [TcpListener; 2],
 }
 
 impl Haproxy {
-    /// Runs the configuration with each line after `edit`.
+    /// Runs the configuration with each line after `edit`, and waits until it has checked each node.
     pub fn start(cluster: &Cluster, edit: impl Fn(&str) -> String) -> Haproxy {
         Haproxy::start_at("127.0.0.1:0", &PRIVILEGED, cluster, edit)
     }
@@ -43,18 +50,45 @@ impl Haproxy {
         let [plain, tls] = [(); 2].map(|()| TcpListener::bind(address).unwrap());
         let [plain_at, tls_at] = [&plain, &tls].map(|it| it.local_addr().unwrap());
         let file = cluster.path(&format!("haproxy-{}.cfg", plain_at.port()));
-        fs::write(
-            &file,
-            text.replace("maxconn 8192", "maxconn 256\nnbthread 2\nzero-warning\nquiet"),
-        )
-        .unwrap();
-        let mut command = Command::new("haproxy");
-        command
-            .args(["-db", "-f"])
-            .arg(file)
-            .stdin(OwnedFd::from(plain))
-            .stdout(OwnedFd::from(tls));
-        let process = Owned::spawn(&mut command);
-        Haproxy { process, plain: plain_at.to_string(), tls: tls_at.to_string() }
+        let global = format!(
+            "maxconn 256\nnbthread 2\nzero-warning\nquiet\nstats socket {}",
+            file.with_extension("stats").display()
+        );
+        fs::write(&file, text.replace("maxconn 8192", &global)).unwrap();
+        let (process, sockets) = (spawn(&file, [&plain, &tls]), [plain, tls]);
+        let (plain, tls) = (plain_at.to_string(), tls_at.to_string());
+        let haproxy = Haproxy { process, plain, tls, file, sockets };
+        wait_until("HAProxy's first checks", || {
+            haproxy.stats().is_some_and(|it| !it.contains("INI,"))
+        });
+        haproxy
     }
+
+    /// Starts a new process on the same sockets, as a reload does, and returns the old one.
+    pub fn reload(&mut self) -> Owned {
+        wait_until("it to listen", || self.stats().is_some());
+        signal(self.process.pid(), Signal::USR1);
+        wait_until("it to stop listening", || self.stats().is_none());
+        std::mem::replace(&mut self.process, spawn(&self.file, self.sockets.each_ref()))
+    }
+
+    /// How many the backend has given to the server so far.
+    pub fn sessions(&self, backend: &str, server: &str) -> u64 {
+        let (stats, start) = (self.stats().unwrap_or_default(), format!("{backend},{server},"));
+        let line = stats.lines().find(|it| it.starts_with(&start));
+        line.map_or(0, |it| it.split(',').nth(7).unwrap().parse().unwrap())
+    }
+
+    fn stats(&self) -> Option<String> {
+        let mut socket = UnixStream::connect(self.file.with_extension("stats")).ok()?;
+        let mut stats = String::new();
+        socket.write_all(b"show stat\n").ok()?;
+        socket.read_to_string(&mut stats).ok()?;
+        Some(stats).filter(|it| !it.is_empty())
+    }
+}
+
+fn spawn(file: &Path, sockets: [&TcpListener; 2]) -> Owned {
+    let [plain, tls] = sockets.map(|it| OwnedFd::from(it.try_clone().unwrap()));
+    Owned::spawn(Command::new("haproxy").args(["-db", "-f"]).arg(file).stdin(plain).stdout(tls))
 }

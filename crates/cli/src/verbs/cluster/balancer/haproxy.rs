@@ -23,6 +23,8 @@ struct Door {
     rule: &'static str,
     /// Lines that come before them.
     first: &'static str,
+    /// Its rules for a connection, which HAProxy wants before all others.
+    connection: &'static str,
     /// Lines that come before its choice of a backend.
     exceptions: &'static str,
     host: &'static str,
@@ -33,6 +35,7 @@ const TLS: Door = Door {
     name: "tls",
     port: 443,
     rule: "tcp-request content",
+    connection: "",
     first: "    tcp-request inspect-delay 10s
     tcp-request content accept unless { req.ssl_hello_type 1 }\n",
     exceptions: "",
@@ -44,11 +47,18 @@ const PLAIN: Door = Door {
     name: "plain",
     port: 80,
     rule: "http-request",
+    connection: "    # From the backend `successor`.
+    tcp-request connection expect-proxy layer4 if { src 127.0.0.80 }\n",
     first: "    # HTTP/2 is passed on untouched, as HAProxy 2.6 would give a broken stream a clean end.
     mode tcp
     tcp-request inspect-delay 30s
+    # So is any connection that comes before a node has passed a check, as only then can it wait for that.
+    tcp-request content accept if new !{ var(proc.passed) -m found }
     tcp-request content switch-mode http if { req.len ge 4 } !{ req.payload(0,4) -m str \"PRI \" }\n",
-    exceptions: "    use_backend tls-any unless { var(txn.all) -m found }\n",
+    exceptions: "    acl http var(txn.all) -m found
+    use_backend tls-new if !http new unchecked
+    use_backend tls-any if !http
+    use_backend successor if { stopping }\n",
     host: "req.hdr(host)",
     per_node_min: CALLS_PER_NODE_MIN,
 };
@@ -64,26 +74,42 @@ pub(super) fn configuration(map: &RoutingMap, servers: &[Server], ipv6: bool) ->
         sets.entry(holders).or_default().push((format!("{}:{last}", range.start), &range.home));
     }
     let mut text = String::from(include_str!("haproxy.cfg"));
-    text += "\nbackend readiness from common\n    option httpchk GET /readyz\n";
-    text += "    default-server check inter 1s fall 2 rise 2\n";
     for Server { name, control, .. } in servers {
-        text += &format!("    server {name} {control}\n");
+        text += &format!(
+            "
+backend readiness-{name} from readiness
+    option httpchk GET /readyz
+    http-check expect status 200
+    http-check set-var({}) int(1)
+    http-check set-var(proc.passed) int(1)
+    server {name} {control}
+",
+            passed(name)
+        );
     }
     for door in [TLS, PLAIN] {
-        text += &door.frontend(&sets, servers.len() as u64, ipv6);
+        text += &door.frontend(&sets, servers, ipv6);
         text += &door.backends(&sets, servers);
     }
     text
 }
 
+/// The variable that a node's first good check sets.
+fn passed(name: &Name) -> String {
+    format!("proc.passed.{}", name.as_str().replace('-', "_"))
+}
+
 impl Door {
-    fn frontend(&self, sets: &Sets, members: u64, ipv6: bool) -> String {
-        let Door { name, port, rule, first, exceptions, host, per_node_min } = self;
+    fn frontend(&self, sets: &Sets, servers: &[Server], ipv6: bool) -> String {
+        let Door { name, port, rule, connection, first, exceptions, host, per_node_min } = self;
         let ipv6 = if ipv6 { format!("    bind [::]:{port} v6only\n") } else { String::new() };
-        let (per_node, last) = (POSITIONS / members, POSITIONS - 1);
+        let (per_node, last) = (POSITIONS / servers.len() as u64, POSITIONS - 1);
         let mut text = format!(
             "
 frontend {name} from {name}
+{connection}    # A node's first check ends within a second. A rule that read the date itself would wait for that to change.
+    tcp-request content set-var(txn.age) date,sub(proc.started)
+    acl new var(txn.age) -m int 0:2
 {first}    bind :{port}
 {ipv6}    {rule} set-var(txn.host) {host},lower
     # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
@@ -105,8 +131,12 @@ frontend {name} from {name}
     {rule} set-var(txn.spread) var(txn.most) if {{ var(txn.spread),sub(txn.most) -m int gt 0 }}
     {rule} set-var(txn.spread) int({POSITIONS}) if {{ var(txn.spread) -m int gt {POSITIONS} }}
     {rule} set-var(txn.position) rand({RANDOM_STEPS}),mul(txn.spread),div({RANDOM_STEPS}),add(txn.position),and({last}) if {{ var(txn.spread) -m int gt {per_node} }}
-{exceptions}"
+"
         );
+        for Server { name, .. } in servers {
+            text += &format!("    acl unchecked var({},0) -m int 0\n", passed(name));
+        }
+        text += &format!("{exceptions}    use_backend {name}-new if new unchecked\n");
         for (set, ranges) in sets.values().enumerate() {
             for (range, _) in ranges {
                 text += &format!("    acl set{set} var(txn.position) -m int {range}\n");
@@ -120,9 +150,23 @@ frontend {name} from {name}
     fn backends(&self, sets: &Sets, servers: &[Server]) -> String {
         let door = self.name;
         let line = |Server { name, calls, .. }: &Server| {
-            format!("    server {name} {calls} track readiness/{name}\n")
+            format!("    server {name} {calls} track readiness-{name}/{name}\n")
         };
         let mut text = format!("\nbackend {door}-any from {door}\n    balance leastconn\n");
+        text.extend(servers.iter().map(line));
+        // It draws among the nodes that have passed, and failing that takes the first of them.
+        text += &format!(
+            "
+backend {door}-new from {door}
+    tcp-request inspect-delay 250ms
+    tcp-request content accept if {{ var(proc.passed) -m found }} || WAIT_END
+"
+        );
+        let rule = |name| format!("    use-server {name} if {{ var({}) -m found }}", passed(name));
+        for (before, Server { name, .. }) in servers.iter().enumerate() {
+            text += &format!("{} {{ rand({}) eq 0 }}\n", rule(name), servers.len() - before);
+        }
+        text.extend(servers.iter().map(|it| rule(it.name) + "\n"));
         text.extend(servers.iter().map(line));
         for (set, (holders, ranges)) in sets.iter().enumerate() {
             text += &format!("\nbackend {door}-set{set} from {door}\n");
