@@ -1,5 +1,6 @@
 """Django passes over the formats and translations that it does not find."""
 
+import gettext
 from importlib import import_module
 
 NAMES = ["conf", "core.wsgi", "forms", "http", "urls", "utils.translation"]
@@ -8,8 +9,10 @@ conf, wsgi, forms, http, urls, translation = (
 )
 conf.settings.configure(
     ALLOWED_HOSTS=["*"],
+    FORMAT_MODULE_PATH="own",
     INSTALLED_APPS=["django.contrib.humanize"],
     LANGUAGE_CODE="en-gb",
+    LOCALE_PATHS=["conf/texts/locale"],
     ROOT_URLCONF=__name__,
 )
 
@@ -19,9 +22,11 @@ def view(_: object) -> object:
     # Babel opens by itself what `gettext` finds.
     with open(f"{conf.__path__[0]}/locale/fr/LC_MESSAGES/django.mo", mode="rb") as file:
         assert file.read()
+    own = gettext.translation("django", "conf/texts/locale", ["de"], fallback=True)
     with translation.override("de"):
-        words = map(translation.gettext, ["Yes", "today"])
-        return http.HttpResponse(" ".join([str(day), *words]))
+        days = day, forms.DateField().clean("2024|06|05")
+        words = map(translation.gettext, ["Yes", "today", "Tea"])
+        return http.HttpResponse(" ".join([*map(str, days), *words, own.gettext("Tea")]))
 
 
 urlpatterns = [urls.path("", view)]

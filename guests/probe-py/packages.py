@@ -121,14 +121,10 @@ def steady_upload() -> str:
     )
 
 
-def cpu_of_pauses() -> str:
-    start = time.process_time()
-    return str(pauses() and time.process_time() - start < 0.1)
-
 
 app = bottle.Bottle()
 app.get("/steady")(steady_upload)
-app.get("/idle")(cpu_of_pauses)
+app.get("/idle")(lambda: outcome(time.process_time))
 app.get("/")(lambda: "warm")
 app.get("/state")(state)
 app.get("/clients")(clients)

@@ -6,6 +6,8 @@
 
 **Fix.** One offset, Python's own `SimpleQueue`, names and lengths as on a disk, and no such call for a socket that has no peer.
 
-**Open.** `process_time` counts waits. The read timeout of `requests` covers a whole upload from a generator. Recursion through C traps from about 270 levels, before Python's own limit.
+`process_time` counted waits, and now raises, as WASI has no such clock. The read timeout of `requests` covered a whole upload from a generator: the node now starts the first-byte timeout again with each piece. A timer in Python would have covered the whole download in a service that does not stream.
+
+**Open.** Recursion through C traps from about 270 levels, before Python's own limit.
 
 **Test.** More checks in `packages_find_what_a_forking_server_gives_them`.

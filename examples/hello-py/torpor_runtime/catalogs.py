@@ -17,12 +17,13 @@ def keep() -> None:
     if "gettext" not in sys.modules:
         return
     modules = [getattr(it, "__dict__", {}) for it in sys.modules.values()]
-    packages = {PROJECT, *(it for one in modules for it in one.get("__path__") or ())}
+    packages = {it for one in modules for it in one.get("__path__") or ()}
+    depths = dict.fromkeys(packages, "*/*") | {PROJECT: "**"}
     glob = import_module("glob").glob
     names = {
-        os.path.join(package, it)
-        for package in packages
-        for it in glob("*/*/LC_MESSAGES/*.mo", root_dir=package)
+        os.path.join(folder, it)
+        for folder, depth in depths.items()
+        for it in glob(f"{depth}/LC_MESSAGES/*.mo", root_dir=folder, recursive=True)
     }
     if not names:
         return
@@ -30,11 +31,11 @@ def keep() -> None:
     paths = {it.rsplit(os.sep, depth)[0] for it in names for depth in range(4)}
 
     def is_kept(path: object) -> bool:
-        return isinstance(path, str | os.PathLike) and os.path.normpath(path) in paths
+        return isinstance(path, str | os.PathLike) and os.path.abspath(path) in paths
 
     def open_file(file: Any, mode: str = "r", *given: Any, **named: Any) -> Any:
         if mode == "rb" and is_kept(file):
-            return files.open(os.path.normpath(file))
+            return files.open(os.path.abspath(file))
         return io.open(file, mode, *given, **named)
 
     replace(os.path, "exists", lambda path: is_kept(path) or exists(path))

@@ -45,6 +45,10 @@ def monotonic_ns() -> int:
     return built_ns
 
 
+def no_processor_time() -> None:
+    raise OSError("there is no clock of processor time here: use time.perf_counter")
+
+
 def enter_child() -> None:
     global pid
     pid = max(int.from_bytes(os.urandom(4)) >> 1, BUILD_PID + 1)
@@ -57,6 +61,9 @@ def enter_child() -> None:
 
 vars(os).update(__getattr__=missing_from_os)
 replace(os, "getpid", lambda: pid)
-for name in ["monotonic", "perf_counter", "process_time"]:
+# The interpreter's own would count waits too.
+for name in ["process_time", "process_time_ns"]:
+    replace(time, name, no_processor_time)
+for name in ["monotonic", "perf_counter"]:
     replace(time, name, lambda: monotonic_ns() / 1e9)
     replace(time, f"{name}_ns", monotonic_ns)

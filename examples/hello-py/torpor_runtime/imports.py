@@ -121,10 +121,16 @@ def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[st
 
 def formats_of_django() -> list[str]:
     """Django computes these names, and takes American formats if it finds no module."""
-    spec = find("django.conf.locale") if "django" in sys.modules else None
-    folders = spec and spec.submodule_search_locations
-    languages = os.listdir(folders[0]) if folders else []
-    return [f"django.conf.locale.{it}.formats" for it in languages]
+    settings = getattr(sys.modules.get("django.conf"), "settings", None)
+    if settings is None:
+        return []
+    own = settings.configured and settings.FORMAT_MODULE_PATH or []
+    names = []
+    for package in ["django.conf.locale", *([own] if isinstance(own, str) else own)]:
+        spec = find(package)
+        for folder in spec and spec.submodule_search_locations or ():
+            names += [f"{package}.{it}.formats" for it in os.listdir(folder)]
+    return names
 
 
 def keep() -> None:

@@ -69,6 +69,7 @@ def import_app() -> ModuleType:
     monitoring.use_tool_id(TOOL, __name__)
     monitoring.register_callback(TOOL, monitoring.events.CALL, on_call)
     setattr(SourceFileLoader, "get_code", get_code)
+    os.chdir(PROJECT)
     app = import_module("app")
     delattr(SourceFileLoader, "get_code")
     for code in watched:

@@ -10,7 +10,7 @@ from typing import Any
 
 from . import imports
 
-UTC_NAMES = (None, "UTC", "Etc/UTC", "GMT")
+UTC_NAMES = "UTC UCT GMT GMT0 GMT+0 GMT-0 Greenwich Universal Zulu".split()
 
 
 class Files:
@@ -67,7 +67,8 @@ def keep_for_pytz(pytz: Any) -> None:
 
 def check_django(conf: Any) -> None:
     chosen = conf.settings
-    if chosen.configured and not chosen.USE_TZ and chosen.TIME_ZONE not in UTC_NAMES:
+    is_local = chosen.configured and not chosen.USE_TZ and chosen.TIME_ZONE
+    if is_local and chosen.TIME_ZONE.removeprefix("Etc/") not in UTC_NAMES:
         raise ValueError(
             "local time is always UTC here: set Django's USE_TZ, or TIME_ZONE = 'UTC'"
         )

@@ -134,9 +134,17 @@ impl Client {
                 by(connected_by, NetworkFailure::ConnectTimeout, connecting).await??;
             let (transport, whole_at) = connection.begin_request(&fence);
             request.body_mut().has_ended = Some(connection.written.has_ended.clone());
-            let first_byte_by = after(outbound.first_byte_timeout);
-            let head = connection.sender.try_send_request(request);
-            let head = by(first_byte_by, NetworkFailure::ResponseTimeout, head).await;
+            let mut progress = request.body().progress.subscribe();
+            let mut head = pin!(connection.sender.try_send_request(request));
+            // The wait starts again with each piece of the upload.
+            let (head, first_byte_by) = loop {
+                let limit = after(outbound.first_byte_timeout);
+                tokio::select! {
+                    biased;
+                    Ok(()) = progress.changed(), if limit.is_some() => {}
+                    head = by(limit, NetworkFailure::ResponseTimeout, &mut head) => break (head, limit),
+                }
+            };
             let is_whole = *connection.written.requests.borrow() == whole_at;
             let failure = match head {
                 Ok(Ok(head)) => break (connection, transport, head, whole_at, first_byte_by),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming};
+use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_fair::{Budget, Limit, Permit};
@@ -28,6 +29,8 @@ pub(super) struct Upload {
     rest: Option<Rest>,
     /// The [flag](super::written::Written::has_ended) of the connection that takes it.
     pub has_ended: Option<Arc<AtomicBool>>,
+    /// It changes as hyper takes a piece.
+    pub progress: watch::Sender<()>,
 }
 
 enum Rest {
@@ -38,12 +41,15 @@ enum Rest {
 
 impl Upload {
     pub fn whole(body: Bytes) -> Upload {
-        Upload { rest: (!body.is_empty()).then_some(Rest::Whole(body)), has_ended: None }
+        Upload::of((!body.is_empty()).then_some(Rest::Whole(body)))
     }
 
     pub fn streamed(end: Arc<End>, permit: Permit, declared: Option<u64>) -> Upload {
-        let rest = (declared != Some(0)).then_some(Rest::Stream(end, permit, declared));
-        Upload { rest, has_ended: None }
+        Upload::of((declared != Some(0)).then_some(Rest::Stream(end, permit, declared)))
+    }
+
+    fn of(rest: Option<Rest>) -> Upload {
+        Upload { rest, has_ended: None, progress: Default::default() }
     }
 }
 
@@ -71,6 +77,7 @@ impl Body for Upload {
             }
         };
         self.rest.take_if(|_| is_last);
+        self.progress.send_replace(());
         Poll::Ready(frame.map(Ok))
     }
 

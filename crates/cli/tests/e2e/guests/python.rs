@@ -80,9 +80,8 @@ fn packages_find_what_a_forking_server_gives_them() {
     assert_eq!(upload.send().whole(), "200000");
 
     let steady = cluster.call(0, "app", &format!("/steady?{}", origin.url)).send();
-    expect_failure("its timeout covers the whole upload", || assert_eq!(steady.whole(), "200"));
-    let idle = cluster.call(0, "app", "/idle").send();
-    expect_failure("WASI has no clock for CPU time", || assert_eq!(idle.whole(), "True"));
+    assert_eq!(steady.whole(), "200");
+    assert_eq!(cluster.call(0, "app", "/idle").send().whole(), "OSError");
     let deep = cluster.call(0, "app", "/deep").send();
     expect_failure("deep recursion in Python's C code traps", || {
         assert_eq!(deep.text(), "RecursionError");
@@ -94,8 +93,24 @@ fn packages_find_what_a_forking_server_gives_them() {
 fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
     let (cluster, _) = project("guests/probe-py/in_django.py");
     append(&cluster, "requirements.txt", "django==5.2.7");
+    // A catalog of one entry: its head, the length and place of each text, and the texts.
+    let head = [0x950412de_u32, 0, 1, 28, 36, 0, 0, 3, 44, 3, 48].map(u32::to_le_bytes);
+    for (file, bytes) in [
+        (
+            "conf/texts/locale/de/LC_MESSAGES/django.mo",
+            [head.as_flattened(), b"Tea\0Tee\0"].concat(),
+        ),
+        ("own/de/formats.py", b"DATE_INPUT_FORMATS = ['%Y|%d|%m']".into()),
+    ] {
+        let path = cluster.path("app").join(file);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
     cluster.cli(&["deploy", "--build", "app"]).ok();
-    assert_eq!(cluster.call(0, "app", "/").send().whole(), "2024-04-03 Ja heute");
+    assert_eq!(
+        cluster.call(0, "app", "/").send().whole(),
+        "2024-04-03 2024-05-06 Ja heute Tee Tee"
+    );
     append(&cluster, "app.py", "conf.settings.USE_TZ = False");
     cluster.cli(&["build", "app"]).fails(1, "local time is always UTC");
 }
