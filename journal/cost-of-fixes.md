@@ -28,6 +28,7 @@ In availability:
 - A canary gets no verdict while the hang-ups of both sides together could break its limits.
 - A token that has an expiry gets 503 until its shard's leader has heard a quorum of clocks.
 - Each certificate's order that waits for its turn is written again once a minute.
+- A connection that comes in the first milliseconds of a new HAProxy process waits 250 ms. While a node is down, calls take the hop for 3 s after a reload.
 - A switch to the next program waits for dead, drained and invited members too.
 - Streams get small windows sooner: on a node of 1 GiB, about 13 of a tenant's downloads have 1 MiB under way, where 48 had.
 - Calls whose requests stream share seven eighths of the cells, where they had all.

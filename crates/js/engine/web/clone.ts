@@ -8,7 +8,7 @@ const KINDS = [Map, Set, Date, RegExp, ArrayBuffer, Boolean, Number, String, Wea
 
 export function structuredClone(value: unknown, options?: { transfer?: Iterable<unknown> }): unknown {
   const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer ? it : refuse(it)));
-  const copy = copyOf(value, new Map());
+  const copy = deepCopyOf(value);
   moved.forEach((buffer) => buffer.transfer(0));
   return copy;
 }
@@ -17,31 +17,56 @@ function refuse(value: unknown): never {
   throw new DOMException(`${Object.prototype.toString.call(value)} could not be cloned`, "DataCloneError");
 }
 
-function copyOf(value: any, copies: Map<object, unknown>): any {
-  if (typeof value === "function" || typeof value === "symbol") {
-    refuse(value);
-  }
-  if (typeof value !== "object" || value === null) {
-    return value;
-  }
-  if (copies.has(value)) {
+/** It keeps a stack of its own, as the engine's would end at about 150 levels. */
+function deepCopyOf(root: unknown): unknown {
+  const copies = new Map<object, unknown>();
+  const unfilled: Iterator<unknown>[] = [];
+
+  function inner(value: any): any {
+    if (typeof value === "function" || typeof value === "symbol") {
+      refuse(value);
+    }
+    if (typeof value !== "object" || value === null) {
+      return value;
+    }
+    if (!copies.has(value)) {
+      const copy = shellOf(value, inner);
+      copies.set(value, copy);
+      unfilled.push(fill(copy, value, inner));
+    }
     return copies.get(value);
   }
-  const inner = (it: unknown) => copyOf(it, copies);
-  const copy = shellOf(value, inner);
-  const copyField = (name: string, enumerable: boolean) =>
-    Object.defineProperty(copy, name, { value: inner(value[name]), writable: true, configurable: true, enumerable });
-  copies.set(value, copy);
-  if (copy instanceof Map) {
-    Map.prototype.forEach.call(value, (entry: unknown, key: unknown) => copy.set(inner(key), inner(entry)));
-  } else if (copy instanceof Set) {
-    Set.prototype.forEach.call(value, (entry: unknown) => copy.add(inner(entry)));
-  } else if (copy instanceof Error) {
-    ["stack", "cause"].filter((name) => name in value).forEach((name) => copyField(name, false));
-  } else if (Array.isArray(copy) || copy.constructor === Object) {
-    Object.keys(value).forEach((name) => copyField(name, true));
+
+  const copy = inner(root);
+  while (unfilled.length) {
+    if (unfilled.at(-1)!.next().done) {
+      unfilled.pop();
+    }
   }
   return copy;
+}
+
+/** Yields after each part, so that this is filled before the next one. */
+function* fill(copy: object, value: any, inner: (it: unknown) => any): Iterator<unknown> {
+  const copyField = (name: string, enumerable: boolean) =>
+    Object.defineProperty(copy, name, { value: inner(value[name]), writable: true, configurable: true, enumerable });
+  if (copy instanceof Map) {
+    for (const [key, entry] of Map.prototype.entries.call(value)) {
+      yield copy.set(inner(key), inner(entry));
+    }
+  } else if (copy instanceof Set) {
+    for (const entry of Set.prototype.values.call(value)) {
+      yield copy.add(inner(entry));
+    }
+  } else if (copy instanceof Error) {
+    for (const name of ["stack", "cause"].filter((it) => it in value)) {
+      yield copyField(name, false);
+    }
+  } else if (Array.isArray(copy) || copy.constructor === Object) {
+    for (const name of Object.keys(value)) {
+      yield copyField(name, true);
+    }
+  }
 }
 
 /** An object of the same kind, without the values that could lead back to it. */

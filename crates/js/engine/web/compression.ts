@@ -68,8 +68,8 @@ class CodingStream {
   readonly writable: WritableStream;
 
   constructor(format: string, packs: boolean) {
-    // The writer may use its buffer again, and may finish a first write before anybody reads.
-    const pipe = new TransformStream({ transform: (chunk, to) => to.enqueue(bytesOf(chunk).slice()) }, {}, { highWaterMark: 1 });
+    // The writer may use its buffer again, and may finish its first writes before anybody reads.
+    const pipe = new TransformStream({ transform: (chunk, to) => to.enqueue(bytesOf(chunk).slice()) }, {}, { highWaterMark: STEP_BYTES, size: (chunk) => chunk.length });
     this.writable = pipe.writable;
     this.readable = coded(pipe.readable, format, { packs });
   }

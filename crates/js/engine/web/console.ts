@@ -8,6 +8,15 @@ const ITEMS_MAX = 100;
 const LISTS = ["Map", "Set", "Headers", "URLSearchParams", "FormData"];
 
 export function inspect(value: unknown, around: unknown[] = []): string {
+  try {
+    return inspectAny(value, around);
+  } catch {
+    // A proxy, or a getter of the service's own. A log must not fail the call.
+    return "[Unreadable]";
+  }
+}
+
+function inspectAny(value: unknown, around: unknown[]): string {
   switch (typeof value) {
     case "string":
       return around.length ? JSON.stringify(value) : value;
@@ -46,12 +55,7 @@ function inspectObject(value: object, around: unknown[]): string {
 
 function firstItems(value: object): unknown[] | undefined {
   const List = Array.isArray(value) || (ArrayBuffer.isView(value) && "length" in value) ? Array : LISTS.map((it) => Reflect.get(globalThis, it)).find((it) => it?.prototype?.isPrototypeOf(value));
-  try {
-    return List && Iterator.from(List.prototype[Symbol.iterator].call(value)).take(ITEMS_MAX + 1).toArray();
-  } catch {
-    // It only has such a prototype, as a proxy of a map does.
-    return undefined;
-  }
+  return List && Iterator.from(List.prototype[Symbol.iterator].call(value)).take(ITEMS_MAX + 1).toArray();
 }
 
 function format(given: unknown[]): string {
