@@ -47,7 +47,7 @@ of a stream that it has reset is never read. So the 2,057th faulty request with 
 | Drop the frames of reset streams | The first comes with its head, before the reset is known. And only `h2` can give their window back. |
 | A graceful `GOAWAY` near the limit | One request can still spend it all, and some clients fail their running calls on any `GOAWAY`. |
 | Join small frames until they are large or last | A slow upload then shows no progress, and claims no memory. A test of stalled transfers failed. |
-| **Join them only until hyper has written its resets** | Chosen (`edge/small_frames.rs`). Those of a reset stream are then marked as last, which costs nothing. The others are one poll late. |
+| **Join them only until hyper has written its resets** | Chosen (`edge/small_frames.rs`). Those of a reset stream are then marked as last, which costs nothing. The others are one poll late, or [20 ms beside a download](bugs/small-messages-are-held-back.md). |
 
 ## Padding
 

@@ -12,4 +12,6 @@
 
 **Cost.** Windows are small sooner. At 1 GiB a tenant's first 13 downloads get 1 MiB, where 48 did. A tenant whose streams also fill its seats has all its calls refused.
 
+**Judged again.** Both are costs. A window's size changes a stream's speed and none of its bytes, and each piece renews its `timeout`. An open stream is an open call, so it may hold a seat: the refusal is explicit, only its own tenant gets it, and a stream that nobody reads ends at its `timeout`.
+
 **Tests.** `a_few_slow_downloads_leave_room_for_their_tenants_uploads`, `no_number_of_downloads_takes_another_tenants_room_for_bodies`.

@@ -24,11 +24,11 @@ use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 
 use super::activity::{Exchange, Shared, Stage};
 use super::arrival::ArrivalTime;
+use super::backlog::claim_window;
 use super::connection::spawn_unless_done;
 use super::invalid;
-use super::linger::LINGER_MAX;
 use super::transfer::Transfer;
-use super::upload::{Unread, Upload, claim_buffered};
+use super::upload::{Unread, Upload};
 use crate::budget::{no_room_for, tie};
 use crate::driver::poll_gather;
 use crate::responses::UNCOUNTED_BYTES_MAX;
@@ -123,7 +123,7 @@ impl Body {
         if self.read || version != Version::HTTP_2 {
             return Ok(None);
         }
-        let permit = claim_buffered(self.declared_length(), tenant, budget)?;
+        let permit = claim_window(self.declared_length(), tenant, budget)?;
         self.exchange.enter(Stage::Running);
         Ok(Some(permit))
     }
@@ -141,8 +141,7 @@ impl Body {
         self.read
     }
 
-    /// Over HTTP/2 it discards the rest for a while. Dropping it would reset the stream, and some
-    /// clients then throw away the answer.
+    /// Over HTTP/2 it [discards](Unread::discard) the rest for a while.
     pub(super) fn end(self, version: Version) -> Exchange {
         let Body { mut unread, upload, read, exchange, .. } = self;
         if !read && version != Version::HTTP_2 {
@@ -156,12 +155,12 @@ impl Body {
                     _counted = None;
                     unread = upload.await.expect("a panic ends the process").ok()?;
                 }
-                let rest = &mut unread?.rest;
+                let unread = unread?;
                 if let Some(from) = discard_from {
                     tokio::time::sleep_until(from).await;
                 }
-                let discard = async { while let Some(Ok(_)) = rest.frame().await {} };
-                tokio::time::timeout(LINGER_MAX, discard).await.ok()
+                unread.discard().await;
+                Some(())
             }));
         }
         exchange

@@ -2,6 +2,7 @@
 
 mod activity;
 mod arrival;
+mod backlog;
 mod body;
 mod call;
 mod catching_up;

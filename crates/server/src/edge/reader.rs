@@ -15,7 +15,7 @@ use bytes::{Bytes, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 use torpor_cell::now;
 use torpor_model::Name;
 
@@ -46,6 +46,7 @@ const UNATTENDED_BYTES_MAX: usize = 64 << 10;
 const FRAME_BYTES: usize = 256;
 /// A balancer's connection often has one tenant twice in a row, and must not make the others wait for that one's turn.
 const MIXED_READS: u8 = 128;
+const SMALL_FRAMES_HELD_MAX: Duration = Duration::from_millis(20);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 const HANG_UP_SEEN_WITHIN: Duration = Duration::from_millis(20);
 
@@ -65,6 +66,7 @@ pub(super) struct ConnectionReader {
     allowance: Allowance,
     source: Source,
     unattended_bytes: usize,
+    holds_small_frames_since: Option<Instant>,
     /// The frames since it last had something to read, and the tenant that it served then.
     lately: (usize, Option<Name>),
     /// For so many more reads it counts as shared by several tenants.
@@ -93,6 +95,7 @@ impl ConnectionReader {
             allowance: Allowance::default(),
             source: Source::Neither,
             unattended_bytes: 0,
+            holds_small_frames_since: None,
             lately: (0, None),
             mixed_reads: 0,
             turn: None,
@@ -113,9 +116,7 @@ impl ConnectionReader {
             self.allowance = if is_full { ALLOWANCE_WHEN_FULL } else { ALLOWANCE };
             self.source = Source::Neither;
             self.line_up(socket.tcp(), activity, context);
-            if activity.output == Output::Flushed && self.may_release_small_frames() {
-                self.screen.release_small_frames();
-            }
+            self.release_small_frames(activity);
         }
         if self.may_lend_window() {
             self.screen.lend_window();
@@ -167,11 +168,16 @@ impl ConnectionReader {
     ) -> Poll<io::Result<usize>> {
         let start = buf.filled().len();
         if self.kept.is_empty() {
-            let polled = self.poll_socket(socket, (activity, edge), most, context, buf)?;
+            let polled = self.poll_socket(socket, activity, most, context, buf)?;
             if polled.is_pending() {
                 activity.pass_until(self.arrivals.read_until());
                 return Poll::Pending;
             }
+        }
+        if let read @ [_, ..] = &buf.filled()[start..] {
+            let passed = self.pass(read, edge, activity.arrival_times.all);
+            self.kept = Bytes::copy_from_slice(&read[passed..]);
+            buf.set_filled(start + passed);
         }
         if buf.filled().len() == start && !self.kept.is_empty() {
             let kept = std::mem::take(&mut self.kept);
@@ -220,6 +226,20 @@ impl ConnectionReader {
         self.screen.give(buf);
         activity.unfinished_bytes = self.screen.held_bytes();
         activity.small_frame_bytes = self.screen.stream_bytes();
+    }
+
+    /// A download can keep hyper from ever writing all that it has.
+    fn release_small_frames(&mut self, activity: &Activity) {
+        if !self.screen.has_small_frames() {
+            self.holds_small_frames_since = None;
+            return;
+        }
+        let held = self.holds_small_frames_since.get_or_insert_with(Instant::now).elapsed();
+        let is_due = activity.output == Output::Flushed || held >= SMALL_FRAMES_HELD_MAX;
+        if is_due && !self.screen.has_output() {
+            self.screen.release_small_frames(self.frames.is_between_frames());
+            self.holds_small_frames_since = None;
+        }
     }
 
     fn may_release_small_frames(&self) -> bool {
@@ -298,7 +318,7 @@ impl ConnectionReader {
     fn poll_socket(
         &mut self,
         socket: &mut impl Socket,
-        (activity, edge): (&mut Activity, Option<&impl Edge>),
+        activity: &mut Activity,
         most: usize,
         context: &mut Context,
         buf: &mut ReadBuf,
@@ -333,7 +353,6 @@ impl ConnectionReader {
                 let left = self.frames.heads_ending(&self.kept).filter(|_| is_all);
                 activity.arrival_times = ArrivalTimes { all, left };
                 buf.set_filled(start);
-                return Poll::Ready(Ok(()));
             }
             Some(Arrived::Dated(all)) => {
                 refuse_if_hung_up(socket.tcp())?;
@@ -341,13 +360,9 @@ impl ConnectionReader {
                 (self.kept, activity.arrival_times) =
                     (Bytes::copy_from_slice(read), ArrivalTimes { all, left: None });
                 buf.set_filled(start);
-                return Poll::Ready(Ok(()));
             }
             None => {}
         }
-        let passed = self.pass(read, edge, activity.arrival_times.all);
-        self.kept = Bytes::copy_from_slice(&read[passed..]);
-        buf.set_filled(start + passed);
         Poll::Ready(Ok(()))
     }
 

@@ -43,6 +43,7 @@ pub(super) struct Screen {
     head: Option<Head>,
     unpadder: Unpadder,
     small_frames: SmallFrames,
+    is_release_due: bool,
     refusals: EarlyRefusals,
     /// The streams whose bodies hyper still takes.
     uploads: BTreeSet<u32>,
@@ -119,8 +120,12 @@ impl Screen {
         self.small_frames.bytes() + self.refusals.bytes() + STREAM_BYTES * self.uploads.len()
     }
 
-    pub fn release_small_frames(&mut self) {
-        self.small_frames.release_all(&mut self.output);
+    /// Within a frame, that has to wait for the next.
+    pub fn release_small_frames(&mut self, is_between_frames: bool) {
+        self.is_release_due = !is_between_frames;
+        if is_between_frames {
+            self.small_frames.release_all(&mut self.output);
+        }
     }
 
     pub fn give(&mut self, to: &mut tokio::io::ReadBuf) {
@@ -192,6 +197,9 @@ impl Screen {
     }
 
     fn begin(&mut self, frame: Header) -> Option<()> {
+        if self.is_release_due {
+            self.release_small_frames(true);
+        }
         self.small_frames.make_room(&mut self.output);
         self.lend_window();
         let fits = frame.length() <= FRAME_BYTES_MAX;

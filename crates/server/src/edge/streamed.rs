@@ -2,7 +2,7 @@
 //!
 //! A failure is an error here, for which hyper resets the HTTP/2 stream or closes without a last chunk. But
 //! hyper asks for nothing while its client does not read. So once the call is over, that client has only
-//! a short time to take the rest.
+//! a short time to take the rest, unless the call has succeeded and the client reads on.
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
@@ -13,6 +13,7 @@ use http::Version;
 use hyper::body::Frame;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use torpor_model::Problem;
 use torpor_model::stream::Piece;
 
@@ -25,6 +26,7 @@ use super::transfer::{Transfer, answer_stream_with};
 use crate::driver::End;
 
 const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const REST_TIME_MAX: Duration = Duration::from_secs(15 * 60);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Streamed {
@@ -52,18 +54,16 @@ impl Streamed {
         let flow = Arc::new_cyclic(|flow: &Weak<Flow>| {
             let (mut _watch, end, flow) = (JoinSet::new(), download.end(), flow.clone());
             let moved = Arc::new(Notify::new());
-            let progress = tell_progress(end.clone(), moved.clone());
+            let (progress, reads) = (tell_progress(end.clone(), moved.clone()), moved.clone());
             _watch.spawn(async move {
                 let has_succeeded = tokio::select! {
                     outcome = end.outcome() => outcome?,
                     never = progress => match never {},
                 };
-                tokio::time::sleep(if has_succeeded {
-                    CLIENT_TIMEOUT
-                } else {
-                    GRACE_AFTER_FAILURE
-                })
-                .await;
+                match has_succeeded {
+                    true => until_client_stops(&reads).await,
+                    false => tokio::time::sleep(GRACE_AFTER_FAILURE).await,
+                }
                 loop {
                     let cut = |it: Arc<Flow>| {
                         it.exchange.activity().give_up(&it.transfer, tokio::time::Instant::now())
@@ -101,6 +101,12 @@ impl Streamed {
     }
 }
 
+/// Hyper may hold half a megabyte of a stream that has succeeded.
+async fn until_client_stops(moved: &Notify) {
+    let reading = async { while timeout(CLIENT_TIMEOUT, moved.notified()).await.is_ok() {} };
+    let _it_only_trickles = timeout(REST_TIME_MAX, reading).await;
+}
+
 /// Only a frame renews the call's timeout, and a slow client can read for longer than that before credit is due.
 async fn tell_progress(end: Arc<End>, moved: Arc<Notify>) -> Infallible {
     loop {
@@ -108,6 +114,30 @@ async fn tell_progress(end: Arc<End>, moved: Arc<Notify>) -> Infallible {
         if end.reader(|it| it.has_unread()) {
             end.greet();
             tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rest_of_a_stream_waits_for_a_client_that_reads_on_but_not_for_ever() {
+        for (reads, expected_s) in [(0, 60), (5, 5 * 50 + 60), (100, 15 * 60)] {
+            let (moved, began) = (Notify::new(), tokio::time::Instant::now());
+            let read = async {
+                for _ in 0..reads {
+                    tokio::time::sleep(Duration::from_secs(50)).await;
+                    moved.notify_one();
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = until_client_stops(&moved) => {}
+                () = read => {}
+            }
+            assert_eq!(began.elapsed().as_secs(), expected_s);
         }
     }
 }

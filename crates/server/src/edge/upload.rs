@@ -1,27 +1,22 @@
 //! A request's body that follows its call, for as long as its guest gives credit.
 //!
-//! Nothing is taken from hyper before the first credit or the head. So if the service turns out not to stream,
-//! the body can still be read whole.
+//! Nothing is sent before the first credit. So if the service turns out not to stream, the body can still be read whole.
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
-use hyper::body::{Body, Incoming};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use tokio::sync::watch;
-use torpor_fair::{Budget, Permit, Tenant};
+use torpor_fair::Budget;
 use torpor_model::stream::Writer;
 use torpor_model::{Name, Problem};
 
+use super::backlog::Backlog;
 use super::body::cut_short;
-use super::connection::STREAM_WINDOW_BYTES;
-use crate::budget::no_room_for;
+use super::linger::LINGER_MAX;
 use crate::driver::{End, Gathered, poll_gather};
-
-/// After this wait for credit, what hyper can buffer of an HTTP/2 body counts as its tenant's.
-const STALLED_AFTER: Duration = Duration::from_millis(10);
 
 /// What is left of a request's body.
 pub(super) struct Unread {
@@ -31,6 +26,14 @@ pub(super) struct Unread {
 }
 
 impl Unread {
+    /// For HTTP/2. Dropping it would reset the stream, and some clients then throw away the answer.
+    pub async fn discard(self) {
+        let Unread { start, mut rest } = self;
+        drop(start);
+        let discard = async { while let Some(Ok(_)) = rest.frame().await {} };
+        let _it_goes_on = tokio::time::timeout(LINGER_MAX, discard).await;
+    }
+
     async fn ask(&mut self) {
         if matches!(&self.start, (bytes, None) if bytes.is_empty())
             && let Poll::Ready(start) =
@@ -45,7 +48,8 @@ pub(super) struct Upload {
     pub end: Arc<End>,
     pub tenant: Name,
     pub budget: Budget,
-    pub is_http2: bool,
+    /// Over HTTP/1 the socket holds that.
+    pub backlog: Option<Backlog>,
     /// For a client that waits for `100 Continue`.
     pub invited: Option<watch::Receiver<()>>,
 }
@@ -70,59 +74,54 @@ impl Upload {
                 Ok(()) = invited.changed() => unread.ask().await,
             }
         }
-        let sent = self.send(&mut unread).await;
-        let left = sent
-            .map(|it| it.is_none().then_some(unread))
-            .inspect_err(|it| self.end.finish(Err(it.clone())));
+        let left = match self.send(&mut unread).await {
+            Ok(sent) => Ok(sent.is_none().then_some(unread)),
+            Err(problem) => {
+                self.end.finish(Err(problem.clone()));
+                if self.backlog.take().is_some() {
+                    tokio::spawn(unread.discard());
+                }
+                Err(problem)
+            }
+        };
         // The last piece may still lack credit, and nobody else would send it when that comes.
         self.end.writer_is(|it| it.unsent_end().is_none()).await;
         left
     }
 
-    async fn send(&self, Unread { start, rest }: &mut Unread) -> Result<Option<()>, Problem> {
-        loop {
-            let unread = if start.1.is_some() { Some(0) } else { rest.size_hint().upper() };
-            let left = unread.map(|it| it + start.0.len() as u64);
-            let Some(credit) = self.credit(left).await? else { break };
+    async fn send(&mut self, unread: &mut Unread) -> Result<Option<()>, Problem> {
+        while let Some(credit) = self.credit(unread).await? {
+            let (Upload { end: to, tenant, budget, backlog, .. }, Unread { start, rest }) =
+                (&mut *self, &mut *unread);
             let write = async {
                 if matches!(start, (bytes, None) if bytes.is_empty()) {
-                    *start = poll_fn(|it| poll_gather(rest, it)).await;
+                    *start = match backlog {
+                        Some(backlog) => backlog.gather(rest).await,
+                        None => poll_fn(|it| poll_gather(rest, it)).await,
+                    };
                 }
                 let (bytes, end) = &mut *start;
-                self.end.write_piece((bytes, credit), &self.tenant, &self.budget).await;
+                to.write_piece((bytes, credit), tenant, budget).await;
                 end.take_if(|_| bytes.is_empty())
             };
             tokio::select! {
                 biased;
                 end = write => if let Some(trailers) = end.transpose().map_err(cut_short)? {
-                    self.end.finish(Ok(trailers));
+                    to.finish(Ok(trailers));
                     return Ok(Some(()));
                 },
-                _closed = self.end.writer_is(|_| false) => break,
+                _closed = to.writer_is(|_| false) => break,
             }
         }
         Ok(None)
     }
 
-    async fn credit(&self, bytes_left: Option<u64>) -> Result<Option<usize>, Problem> {
-        let mut credit = pin!(self.end.credit());
-        if !self.is_http2 {
-            return Ok(credit.await);
+    async fn credit(&mut self, unread: &mut Unread) -> Result<Option<usize>, Problem> {
+        let Some(backlog) = &mut self.backlog else { return Ok(self.end.credit().await) };
+        tokio::select! {
+            biased;
+            credit = self.end.credit() => Ok(credit),
+            problem = backlog.hold(unread) => Err(problem),
         }
-        if let Ok(credit) = tokio::time::timeout(STALLED_AFTER, &mut credit).await {
-            return Ok(credit);
-        }
-        let _buffered = claim_buffered(bytes_left, Some(self.tenant.clone()), &self.budget)?;
-        Ok(credit.await)
     }
-}
-
-/// Memory for what hyper can buffer of an HTTP/2 body.
-pub(super) fn claim_buffered(
-    bytes_left: Option<u64>,
-    tenant: Tenant,
-    budget: &Budget,
-) -> Result<Permit, Problem> {
-    let bytes = bytes_left.unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into());
-    budget.try_acquire(tenant, bytes as usize).ok_or_else(|| no_room_for("bodies"))
 }

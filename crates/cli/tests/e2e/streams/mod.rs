@@ -1,5 +1,6 @@
 //! Services that stream: in WASI 0.2 and 0.3, run directly and as whole components, over HTTP/1.1 and HTTP/2.
 
+mod backlogs;
 mod canaries;
 mod early_answers;
 mod hops;

@@ -21,6 +21,7 @@ use super::underway::Opened;
 use super::{CallEdge, SEAT_BYTES};
 use crate::budget::tie;
 use crate::driver::{End, Inputs, OpenEnd, Seat};
+use crate::edge::backlog::Backlog;
 use crate::edge::upload::{Invitation, Upload};
 use crate::edge::{Answer, Body, Client, ConnectionSlot, reply};
 use crate::metrics::Metrics;
@@ -67,12 +68,14 @@ impl CallEdge {
         call.request.streams = Streams::Both;
         let (tenant, budget) = (call.service.tenant.clone(), self.room.bodies.clone());
         let (mut opened, is_http2) = (None, head.version == Version::HTTP_2);
+        let reserve = || Backlog::reserve(body.declared_length(), body.tenant(), &budget);
+        let backlog = is_http2.then(reserve).transpose()?;
         let arrived = body.arrival.earliest;
         let is_expecting = !is_http2 && head.headers.contains_key(EXPECT);
         let (invitation, invited) = is_expecting.then(|| watch::channel(())).unzip();
         let open = |id| {
             let end = opened.insert((id, self.inputs.open_end(Port::Client(id)))).1.0.clone();
-            body.lend(Upload { end, tenant, budget, is_http2, invited });
+            body.lend(Upload { end, tenant, budget, backlog, invited });
         };
         let (reply, place) = seat.call(call, arrived, open).await?;
         let (id, end) = opened.expect("the core has had it");

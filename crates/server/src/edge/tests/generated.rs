@@ -152,7 +152,7 @@ impl Client {
                 [frames.pass_to(piece, &mut allowance, |it, left| screen.take(it, left, None))..];
             screen.end_batch();
             if frames.is_between_frames() && (bytes.is_empty() || self.random.bool()) {
-                screen.release_small_frames();
+                screen.release_small_frames(true);
             }
         }
         let (mut output, mut buffer) = (Vec::new(), [0; 4096]);

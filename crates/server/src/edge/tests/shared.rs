@@ -287,6 +287,24 @@ async fn small_frames_of_many_uploads_all_arrive() {
 }
 
 #[tokio::test]
+async fn a_small_frame_arrives_though_no_read_ends_between_two_frames() {
+    let mut proxy = Proxy::start().await;
+    let (small, large) = (proxy.next_stream(), proxy.next_stream());
+    // Hyper resets the stream as soon as it gets the frame.
+    let too_long = [block(&POST), block(&[(b"content-length", b"1")])].concat();
+    let data = frame(DATA, 0, large, &[0; 1000]);
+    let (start, rest) = data.split_at(500);
+    let first = frame(HEADERS, END_HEADERS, small, &too_long);
+    let second = frame(HEADERS, END_HEADERS, large, &block(&POST));
+    proxy.send(&[&first, &second, &frame(DATA, 0, small, b"xx"), start].concat()).await;
+    for _ in 0..100 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        proxy.send(&[rest, start].concat()).await;
+    }
+    assert_eq!(proxy.end_of(small).await, End::Reset);
+}
+
+#[tokio::test]
 async fn a_head_may_have_padding_and_a_priority_and_come_byte_by_byte() {
     let mut proxy = Proxy::start().await;
     let (stream, fields) = (proxy.next_stream(), block(&POST));

@@ -1,0 +1,118 @@
+//! HTTP/2 uploads whose guests are behind.
+
+use std::io::Read;
+use std::time::Duration;
+
+use http::Version;
+
+use super::{FLOW, STREAMING};
+use crate::harness::{Cluster, Flow, raw};
+use crate::overload::level;
+
+const HOST: &str = "flow.default.localhost";
+const WINDOW_UPDATE: u8 = 0x8;
+
+fn small_node() -> Cluster {
+    let mut cluster = Cluster::start(1);
+    cluster.configure(0, "memory", "512MiB");
+    cluster.power_cut();
+    cluster.deploy("flow", FLOW, STREAMING);
+    cluster.call(0, "flow", "/wait/0").send().text();
+    cluster
+}
+
+#[test]
+fn streams_that_have_sent_little_take_little_room() {
+    const STREAMS: u32 = 16;
+    let cluster = small_node();
+    let ask = cluster.call(0, "flow", "/wait/600000").method("POST").version(Version::HTTP_2);
+    let _open = Vec::from_iter((1..=STREAMS).map(|count| {
+        let mut flow = Flow::open(&ask);
+        flow.write("message");
+        cluster.wait_busy(0, count.into());
+        flow
+    }));
+    assert!(level(&cluster, "body_bytes", "depth") < f64::from(1 << 20));
+}
+
+/// More than the node has windows for. Their guests fall behind, as the clients begin to read late.
+fn echo_many(is_declared: bool) {
+    const BYTES: usize = 6 << 20;
+    let (cluster, body) = (small_node(), bytes::Bytes::from(vec![0; BYTES]));
+    let mut ask = cluster.call(0, "flow", "/echo").method("POST").version(Version::HTTP_2);
+    if is_declared {
+        ask = ask.header("content-length", &BYTES.to_string());
+    }
+    let echo = || {
+        let mut flow = Flow::admitted(&ask, |it| it.write(body.clone()));
+        flow.finish();
+        std::thread::sleep(Duration::from_secs(2));
+        let (echoed, is_complete) = flow.read_to_end();
+        assert_eq!((echoed.len(), is_complete), (BYTES, true));
+    };
+    std::thread::scope(|scope| (0..48).for_each(|_| drop(scope.spawn(echo))));
+}
+
+#[test]
+fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
+    echo_many(true);
+}
+
+#[test]
+fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
+    torpor_check::expect_failure("its guest runs before its backlog shows", || echo_many(false));
+}
+
+#[test]
+fn small_messages_that_wait_for_their_guests_end_no_connection() {
+    const STREAMS: u32 = 200;
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    cluster.call(0, "flow", "/wait/0").send().text();
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    let of_all = |frame: &dyn Fn(u32) -> Vec<u8>| {
+        Vec::from_iter((0..STREAMS).flat_map(|index| frame(2 * index + 1)))
+    };
+    let heads = of_all(&|it| raw::head(it, HOST, "/wait/6000", &[], 0));
+    raw::send(&mut socket, &[raw::opening(), heads].concat());
+    // Those that come together are joined.
+    for _ in 0..400 {
+        raw::send(&mut socket, &of_all(&|it| raw::frame(raw::DATA, 0, it, b"x")));
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    raw::send(&mut socket, &of_all(&|it| raw::frame(raw::DATA, raw::END_STREAM, it, b"")));
+    assert!(raw::bodies_of_http2(&mut socket, STREAMS as usize).contains(&"waited".into()));
+}
+
+#[test]
+fn a_small_message_reaches_its_guest_while_a_download_fills_the_socket() {
+    const DOWNLOAD_BYTES: usize = 64 << 20;
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    cluster.call(0, "flow", "/wait/0").send().text();
+    let mut socket = raw::connect_narrowly(&cluster.file.nodes[0].calls);
+    let window = (1_u32 << 30).to_be_bytes();
+    let requests = [
+        raw::opening(),
+        raw::frame(raw::SETTINGS, 0, 0, &[&[0, 4], &window[..]].concat()),
+        raw::frame(WINDOW_UPDATE, 0, 0, &window),
+        raw::get(1, HOST, &format!("/bytes/{DOWNLOAD_BYTES}")),
+        raw::head(3, HOST, "/echo", &[], 0),
+    ];
+    raw::send(&mut socket, &requests.concat());
+    for count in 0.. {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).unwrap();
+        let [_, high, low, kind, flags, .., stream] = header;
+        let mut payload = vec![0; u16::from_be_bytes([high, low]).into()];
+        socket.read_exact(&mut payload).unwrap();
+        if (kind, stream) == (raw::DATA, 3) {
+            return assert_eq!(payload, b"ping");
+        }
+        assert!(stream != 1 || flags & raw::END_STREAM == 0, "it waited for the download");
+        if count == 100 {
+            raw::send(&mut socket, &raw::frame(raw::DATA, 0, 3, b"ping"));
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}

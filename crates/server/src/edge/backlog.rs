@@ -1,0 +1,97 @@
+//! The memory for what an HTTP/2 client has sent, and its guest has not read.
+//!
+//! Hyper holds up to a stream's window of that, and does not say how much. A guest that runs can no longer be refused.
+//! So an upload of a declared length claims the window before its call, and keeps it unless its client is the slower
+//! side. One of unknown length may well be a few messages. Those are taken from hyper and counted as they come, and
+//! the window is claimed only if they pile up. That also spares hyper, which ends a connection with many small frames.
+
+use std::future::{pending, poll_fn};
+use std::time::Duration;
+
+use hyper::body::{Body, Incoming};
+use tokio::time::{Instant, sleep};
+use torpor_fair::{Budget, Limit, Permit, Tenant};
+use torpor_model::Problem;
+
+use super::connection::STREAM_WINDOW_BYTES;
+use super::upload::Unread;
+use crate::budget::no_room_for;
+use crate::driver::{Gathered, poll_gather};
+use crate::responses::UNCOUNTED_BYTES_MAX;
+
+/// After this wait for credit, the guest is behind.
+const STALLED_AFTER: Duration = Duration::from_millis(10);
+/// After this much waiting for its client since then, it is not.
+const CAUGHT_UP_AFTER: Duration = Duration::from_millis(250);
+const AHEAD_BYTES_MAX: usize = 256 << 10;
+
+pub(super) struct Backlog {
+    /// For what hyper holds, and for what was taken from it ahead of the credit.
+    window: Permit,
+    ahead: Permit,
+    waited_for_client: Duration,
+}
+
+impl Backlog {
+    pub fn reserve(
+        length: Option<u64>,
+        tenant: Tenant,
+        budget: &Budget,
+    ) -> Result<Backlog, Problem> {
+        let window = claim_window(length.or(Some(0)), tenant.clone(), budget)?;
+        Ok(Backlog { window, ahead: budget.open(tenant), waited_for_client: Duration::ZERO })
+    }
+
+    /// For while the guest gives no credit. Returns only if there is no room. It may be cancelled.
+    pub async fn hold(&mut self, Unread { start, rest }: &mut Unread) -> Problem {
+        sleep(STALLED_AFTER).await;
+        self.waited_for_client = Duration::ZERO;
+        let left = rest.size_hint().upper();
+        while left.is_none() && start.1.is_none() && self.may_read_ahead(start.0.len()) {
+            let (more, end) = poll_fn(|it| poll_gather(rest, it)).await;
+            let mut bytes = Vec::from(std::mem::take(&mut start.0));
+            bytes.extend_from_slice(&more);
+            *start = (bytes.into(), end);
+        }
+        if start.1.is_some() || self.window.try_grow_to(window_bytes(left), Limit::Share) {
+            pending::<()>().await;
+        }
+        no_room_for("bodies")
+    }
+
+    /// Their buffer grows by doubling.
+    fn may_read_ahead(&mut self, bytes: usize) -> bool {
+        let counted = 2 * bytes.saturating_sub(UNCOUNTED_BYTES_MAX);
+        self.ahead.try_grow_to(counted, Limit::Share) && bytes < AHEAD_BYTES_MAX
+    }
+
+    /// For when the guest has had all that was taken from hyper.
+    pub async fn gather(&mut self, rest: &mut Incoming) -> Gathered {
+        self.ahead.resize(0);
+        let mut gathered = std::pin::pin!(poll_fn(|it| poll_gather(rest, it)));
+        if self.window.units() > 0 {
+            let (began, patience) =
+                (Instant::now(), CAUGHT_UP_AFTER.saturating_sub(self.waited_for_client));
+            let in_time = tokio::time::timeout(patience, &mut gathered).await;
+            self.waited_for_client += began.elapsed();
+            match in_time {
+                Ok(gathered) => return gathered,
+                Err(_) => self.window.resize(0),
+            }
+        }
+        gathered.await
+    }
+}
+
+fn window_bytes(left: Option<u64>) -> usize {
+    left.unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into()) as usize
+}
+
+/// Memory for what hyper can hold of a body of which so many bytes are `left`.
+pub(super) fn claim_window(
+    left: Option<u64>,
+    tenant: Tenant,
+    budget: &Budget,
+) -> Result<Permit, Problem> {
+    budget.try_acquire(tenant, window_bytes(left)).ok_or_else(|| no_room_for("bodies"))
+}

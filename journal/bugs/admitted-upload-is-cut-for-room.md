@@ -1,0 +1,15 @@
+# An admitted HTTP/2 upload was cut for want of room
+
+**Found by** an independent tester of clients. On a node of 1 GiB, 52 of 100 gRPC streams of ten bytes reached their guests broken. Twelve of 60 steady uploads were cut, and curl saw no answer. Small messages to guests that were behind ended their connection.
+
+**Cause.** Hyper buffers up to 1 MiB of each body, and does not say how much. After 10 ms without credit an upload claimed all of that, anew for each wait, and ended if it found no room. Its guest was running by then. The body was dropped, so hyper reset the stream right after the answer. And unread frames under 256 bytes spend a budget of the connection.
+
+**Fix.** An upload of a declared length claims its window before its call, where it can be refused, and keeps it unless it has waited 250 ms for its client. Of an unknown length, up to 256 KiB are taken from hyper and counted as they come, and only then is a window claimed (`edge/backlog.rs`). The rest of a failed upload is discarded as any other.
+
+**Not taken.** A claim for every stream at its start would allow 48 idle gRPC streams for each GiB. Counting beyond the bound lets admitted streams fill the node's memory. Pausing the connection frees nothing, and holds up other tenants.
+
+**Cost.** More uploads are refused at their start.
+
+**Open.** An upload with no claim is still cut if it piles up while there is no room. About 35,000 tiny frames beyond the 256 KiB still end a connection. Both need windows that start small and that the node grants itself, which hyper does not offer.
+
+**Test.** `streams::backlogs`. `known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room` is expected to fail.

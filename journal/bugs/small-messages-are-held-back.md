@@ -1,0 +1,11 @@
+# A transfer kept other streams' small messages from their guests
+
+**Found by** an independent tester of clients. Beside a download or an upload on its HTTP/2 connection, an echo of 20 bytes ran into its `timeout`.
+
+**Cause.** Small frames are held until hyper has written its resets. They were released only by a poll that began with nothing unwritten, and between two frames. A download prevents the first, and an upload the second.
+
+**Fix.** They are due after 20 ms in any case, and a release within a frame happens at the start of the next.
+
+**Cost.** While a socket stays full, a small frame of a stream whose reset is not yet written spends hyper's budget.
+
+**Test.** `a_small_message_reaches_its_guest_while_a_download_fills_the_socket` and `a_small_frame_arrives_though_no_read_ends_between_two_frames`.
