@@ -100,8 +100,7 @@ pub(crate) fn route_read(
     for (epoch, known) in leases.sublessor.take_awaiting(service) {
         let run = leases.current(io.shard_of(service), io.now).filter(|_| is_suspended);
         if let Some(ends) = run.and_then(|run| leases.ends(run, io.now)) {
-            let until = io.peers.translate(epoch.node, ends.min(io.now + SUBLEASE), io.now);
-            epoch.tell(service, SubleaseMessage::Prolong { until }, io);
+            leases.sublessor.prolong(service, epoch, ends, io);
         } else if let Some((record, lease_ends)) = resolver.current(service, leases, io) {
             leases.sublessor.grant(service.clone(), epoch, known, &record, lease_ends, io);
         } else {

@@ -38,8 +38,7 @@ impl SubleaseEpoch {
 pub(crate) struct Sublessor {
     /// Until then, subleases from this node's last incarnation may still run.
     inherited_until: Instant,
-    /// The end of each sublease.
-    services: BTreeMap<ServiceId, BTreeMap<SubleaseEpoch, Instant>>,
+    services: BTreeMap<ServiceId, BTreeMap<SubleaseEpoch, Ends>>,
     count: usize,
     /// Each lasts at most one sublease.
     holdups: Vec<Holdup>,
@@ -47,6 +46,13 @@ pub(crate) struct Sublessor {
     listings: BTreeMap<Digest, Instant>,
     /// Renewals that wait for a route to be read. Reads are bounded, and each node has one place.
     awaiting: BTreeMap<ServiceId, BTreeMap<NodeId, Renewal>>,
+}
+
+/// Of a sublease. A suspended tenant's calls go on when none starts any more.
+#[derive(Default)]
+struct Ends {
+    starts: Instant,
+    runs: Instant,
 }
 
 struct Renewal {
@@ -112,14 +118,41 @@ impl Sublessor {
         lease_ends: Instant,
         io: &mut Io,
     ) {
-        let renewed = self.services.get(&service).is_some_and(|epochs| epochs.contains_key(&epoch));
-        if renewed || self.count < SUBLEASES_MAX {
-            let ends = lease_ends.min(io.now + SUBLEASE);
-            send_grant(&service, epoch, known, record, ends, io);
-            let latest = self.services.entry(service).or_default().entry(epoch).or_default();
-            *latest = ends.max(*latest);
-            self.count += usize::from(!renewed);
+        let until = lease_ends.min(io.now + SUBLEASE);
+        if let Some(ends) = self.extend(&service, epoch, until) {
+            ends.starts = ends.starts.max(until);
+            send_grant(&service, epoch, known, record, until, io);
         }
+    }
+
+    /// Lets the calls in flight go on, and none start.
+    pub fn prolong(
+        &mut self,
+        service: &ServiceId,
+        epoch: SubleaseEpoch,
+        lease_ends: Instant,
+        io: &mut Io,
+    ) {
+        let until = lease_ends.min(io.now + SUBLEASE);
+        if self.extend(service, epoch, until).is_some() {
+            let until = io.peers.translate(epoch.node, until, io.now);
+            epoch.tell(service, SubleaseMessage::Prolong { until }, io);
+        }
+    }
+
+    /// Notes that calls may run `until` then, unless the table is full.
+    fn extend(
+        &mut self,
+        service: &ServiceId,
+        epoch: SubleaseEpoch,
+        until: Instant,
+    ) -> Option<&mut Ends> {
+        let renewed = self.services.get(service).is_some_and(|epochs| epochs.contains_key(&epoch));
+        (renewed || self.count < SUBLEASES_MAX).then_some(())?;
+        self.count += usize::from(!renewed);
+        let ends = self.services.entry(service.clone()).or_default().entry(epoch).or_default();
+        ends.runs = ends.runs.max(until);
+        Some(ends)
     }
 
     pub fn await_route(
@@ -156,11 +189,12 @@ impl Sublessor {
         io: &mut Io,
     ) {
         let Some(epochs) = self.services.get(service) else { return };
-        for (epoch, ends) in epochs {
-            send_grant(service, *epoch, Generation(0), record, *ends, io);
+        let starting = epochs.iter().map(|(epoch, ends)| (*epoch, ends.starts));
+        let stale: BTreeMap<_, _> = starting.collect();
+        for (epoch, until) in &stale {
+            send_grant(service, *epoch, Generation(0), record, *until, io);
         }
-        let (generation, stale) = (record.generation, epochs.clone());
-        self.holdups.push(Holdup { group, index: index - 1, generation, stale });
+        self.holdups.push(Holdup { group, index: index - 1, generation: record.generation, stale });
     }
 
     /// A snapshot may have changed any route after `index`, so only time ends the subleases.
@@ -168,14 +202,15 @@ impl Sublessor {
         self.outwait(group, index, |_| true);
     }
 
-    /// The entry at `index` has suspended the tenant, so none of its subleases is renewed.
+    /// The entry at `index` has suspended or deleted the tenant, so none of its subleases is renewed.
     pub fn tenant_suspended(&mut self, group: GroupId, index: u64, tenant: &Name) {
         self.outwait(group, index - 1, |service| service.tenant == *tenant);
     }
 
     fn outwait(&mut self, group: GroupId, index: u64, is_stale: impl Fn(&ServiceId) -> bool) {
         let stale = self.services.iter().filter(|(service, _)| is_stale(service));
-        let stale = stale.flat_map(|(_, epochs)| epochs.clone()).collect();
+        let stale =
+            stale.flat_map(|(_, epochs)| epochs).map(|(epoch, ends)| (*epoch, ends.runs)).collect();
         self.holdups.push(Holdup { group, index, generation: Generation(u64::MAX), stale });
         self.holdups.retain(|holdup| !holdup.stale.is_empty());
     }
@@ -212,7 +247,10 @@ impl Sublessor {
         };
         self.awaiting.retain(|_, renewals| renewals.values().any(|it| now - it.came < SUBLEASE));
         self.listings.retain(|_, until| now < *until);
-        self.services.retain(|_, epochs| expire(epochs));
+        self.services.retain(|_, epochs| {
+            epochs.retain(|_, ends| now < ends.runs);
+            !epochs.is_empty()
+        });
         self.count = self.services.values().map(BTreeMap::len).sum();
         for holdup in self.holdups.extract_if(.., |holdup| !expire(&mut holdup.stale)) {
             io.note(Note::OutpostOutlived, holdup.group);

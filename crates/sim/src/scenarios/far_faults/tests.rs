@@ -66,6 +66,32 @@ fn a_hot_services_calls_outlast_a_suspension_but_no_deletion() {
 }
 
 #[test]
+fn a_deletion_outwaits_the_prolonged_sublease_of_a_node_with_no_replica() {
+    holds(4, |world, services| {
+        let (service, holder) = (&services[0], NodeId(2));
+        world.ask(None, &churn::drain(holder))?.unwrap();
+        world.wait_for("the drain", secs(120), |world| {
+            world.map.shards.iter().all(|it| !it.replicas.contains(&holder)).then_some(())
+        })?;
+        world.run_for(secs(5));
+        spread(world, service, &[holder], secs(3))?;
+        let since = world.now;
+        call_long(world, holder, service, secs(20));
+        world.run_for(secs(3));
+        order(world, holder, service, TenantState::Suspended)?;
+        world.run_for(secs(3));
+        order(world, holder, service, TenantState::Deleting)?;
+        let deleted = world.now;
+        world.wait_for_answers()?;
+        let long = calls(world).find(|it| it.start == since && it.timeout_ms > 20_000).unwrap();
+        assert_eq!(long.answer().unwrap().code, Some(Code::LeaseLost));
+        // Its holder finds at the next tick that the sublease has ended.
+        assert!(long.end <= deleted + ms(110), "{:?}", long.end - deleted);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_drain_beside_a_cut_link_ends_no_call() {
     for other in [1, 3, 4].map(NodeId) {
         holds(4, |world, services| {
