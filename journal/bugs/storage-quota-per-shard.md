@@ -15,7 +15,7 @@ The simulator then showed up to four items beyond the quota, as each shard took 
 tenant's large items, each is reported at once and waits for a new standing. We undid that once, because a test was then refused short of the quota now and then.
 The excess had hidden [another bug](census-counts-growth-twice.md).
 
-**Left.** Calls that are running record their outcomes: 100 at once stored
+**What that left** is now [mostly fixed](keyed-calls-pass-the-quota.md). Calls that are running record their outcomes: 100 at once stored
 50 MB under 10 MB. An outcome's size is known only after its guest has acted. So a bound must either drop an outcome of a call that ran, or
 count each running call as the 1 MiB that it may answer. The first loses answers. The second would let a tenant with 10 MB left run ten calls
 with keys in the whole cluster, however small their answers, and a chain of eleven would never end. We chose neither. `concurrent_calls` bounds the excess.
@@ -25,4 +25,4 @@ standing, [which costs too much](idle-shards-pass-the-quota.md). It then passes 
 
 **Cost.** A tenant with a storage quota waits for one commit and one read each time that it has used a portion, and near the quota for a read before each large item.
 
-**Tests.** The simulator's scenario `quotas` fills a quota through all shards. `calls_that_run_together_stop_at_the_quota` is an expected failure.
+**Tests.** The simulator's scenario `quotas` fills a quota through all shards.

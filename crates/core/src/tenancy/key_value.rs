@@ -16,7 +16,7 @@ use torpor_state::{Access, Command, KeyValueCommand, Query, ShardResponse, Write
 use super::{Purpose, Silence, meter, quota_grant};
 use crate::io::{Io, Signal};
 use crate::shard::rpc::SMALL_BYTES_MAX;
-use crate::wire::{Guard, Op, RpcId};
+use crate::wire::{Growth, Guard, Op, RpcId};
 
 /// Outlasts an election, and leaves most guests time to answer for themselves.
 const ASK_FOR: Duration = Duration::from_secs(5);
@@ -47,7 +47,7 @@ pub(super) struct Operation {
 
 enum Kind {
     Read(Box<Read>),
-    /// Kept so that it can be sent again, if a stale quota refuses it.
+    /// Kept so that it can be sent again, if a stale quota or a trial refuses it.
     Write(Box<(Access, Vec<WriteClaim>)>, Basis),
 }
 
@@ -61,6 +61,8 @@ struct Read {
 #[derive(Clone, Copy)]
 pub(super) enum Basis {
     Fresh,
+    /// It has a quota on storage, so its leader may try the write with no room to grow.
+    Trial,
     Stale,
     /// The tenant's shard has not answered.
     Unknown,
@@ -122,6 +124,10 @@ impl Write {
         &self.0.tenant
     }
 
+    pub fn is_first_attempt(&self) -> bool {
+        matches!(self.0.kind, Kind::Write(_, Basis::Unknown))
+    }
+
     pub fn send(self, quota_bytes: u64, basis: Basis, io: &mut Io) {
         let Write(mut operation) = self;
         let Kind::Write(write, sent_on) = &mut operation.kind else { unreachable!("it is one") };
@@ -130,7 +136,11 @@ impl Write {
         let (hash, token, expires) = (access.hash(), io.token(), operation.expires);
         let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
-        let op = Op::Command(command, Guard::Fence(fence));
+        let guard = match basis {
+            Basis::Trial => Guard::FenceAnd(fence, Growth::MayBeNone),
+            _ => Guard::Fence(fence),
+        };
+        let op = Op::Command(command, guard);
         let rpc = super::ask(hash, op, Purpose::Operation(operation), expires, io);
         io.accounts.in_flight.writes.insert(id, (fence, Some(rpc)));
     }
@@ -171,7 +181,7 @@ impl Operation {
             answer,
             Ok(ShardResponse::Rejected(Problem { code: Code::QuotaExceeded, .. }))
         );
-        if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Stale)) {
+        if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Stale | Basis::Trial)) {
             io.accounts.in_flight.writes.entry(self.id).and_modify(|(_, rpc)| *rpc = None);
             return quota_grant::send_under_quota(Write(self), true, io);
         }

@@ -102,8 +102,10 @@ impl Known {
         FEW_ITEMS * self.item_bytes > portion
     }
 
-    fn basis(&self, now: Instant) -> Basis {
+    fn basis(&self, write: &Write, now: Instant) -> Basis {
+        let QuotaGrant { storage_bytes, is_full, .. } = self.quota_grant;
         match self.answered {
+            true if storage_bytes.is_some() && !is_full && write.is_first_attempt() => Basis::Trial,
             true if now < self.fresh_until => Basis::Fresh,
             true => Basis::Stale,
             false => Basis::Unknown,
@@ -316,7 +318,7 @@ pub(super) fn may_be_answered(tenant: &Name, io: &Io) -> bool {
     io.now - asked_at < ASK_FOR_MAX && is_leader_heard(tenant, io)
 }
 
-/// Sends a write under its tenant's quota, as soon as that is known. One that a stale quota has
+/// Sends a write under its tenant's quota, as soon as that is known. One that a stale quota or a trial has
 /// `refused` waits for a fresh one.
 pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     let tenant = write.tenant().clone();
@@ -327,7 +329,11 @@ pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     let waits = is_urgent || !known.is_younger(TRUSTED_FOR, io.now);
     match known.asking.as_mut().filter(|_| waits) {
         Some(waiting) => waiting.push(write),
-        None => write.send(known.quota_grant.key_value_bytes, known.basis(io.now), io),
+        None => {
+            let (quota_bytes, basis) =
+                (known.quota_grant.key_value_bytes, known.basis(&write, io.now));
+            write.send(quota_bytes, basis, io)
+        }
     }
 }
 
@@ -407,16 +413,19 @@ pub(crate) fn awaits_portion(tenant: &Name, io: &mut Io) -> bool {
     true
 }
 
-/// Whether a write must wait for earlier ones that may add `bytes`, as those may use up the portion.
-pub(crate) fn awaits_writes(tenant: &Name, bytes: u64, io: &mut Io) -> bool {
+/// Whether `bytes` that are on their way would use up so many of the tenant's portions, if it has any.
+pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) -> bool {
+    let grown_bytes = || io.accounts.quota_grants.known[tenant].grown_bytes;
+    bytes > SMALL_ITEM_BYTES
+        && portion(tenant, io).is_some_and(|portion| grown_bytes() + bytes > portions * portion)
+}
+
+/// Whether there may be a quota on storage for `bytes` to use up, and word of it will soon come.
+pub(crate) fn awaits_word(tenant: &Name, bytes: u64, io: &mut Io) -> bool {
     let known = io.accounts.quota_grants.known.get(tenant);
     let has_no_quota =
         known.is_some_and(|it| it.answered && it.quota_grant.storage_bytes.is_none());
-    if bytes <= SMALL_ITEM_BYTES || has_no_quota {
-        return false;
-    }
-    let may_use_up = |portion| io.accounts.quota_grants.known[tenant].grown_bytes + bytes > portion;
-    portion(tenant, io).is_some_and(may_use_up) || awaits_fresh(tenant, io)
+    bytes > SMALL_ITEM_BYTES && !has_no_quota && awaits_fresh(tenant, io)
 }
 
 pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
@@ -448,7 +457,8 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
         (known.quota_grant, known.fresh_until) = (quota_grant, asked_at + min_elapsed(FRESH_FOR));
         known.grown_bytes -= known.shown_bytes;
     }
-    let (quota_bytes, basis) = (known.quota_grant.key_value_bytes, known.basis(io.now));
+    let quota_bytes = known.quota_grant.key_value_bytes;
+    let waiting = Vec::from_iter(waiting.into_iter().map(|it| (known.basis(&it, io.now), it)));
     let recount = std::mem::take(&mut known.quota_grant.recount);
     match known.held() {
         0 => quota_grants.holding.remove(tenant),
@@ -457,6 +467,6 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     if recount {
         io.signal(Signal::Recount(tenant.clone()));
     }
-    waiting.into_iter().for_each(|write| write.send(quota_bytes, basis, io));
+    waiting.into_iter().for_each(|(basis, write)| write.send(quota_bytes, basis, io));
     give_back(tenant, io);
 }

@@ -31,7 +31,7 @@ pub use self::membership::{Load, MembershipMessage, PeerStatus};
 pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
 pub use self::recovery::RecoveryMessage;
-pub use self::rpc::{Attempt, Guard, Op, Rpc, RpcId, RpcMessage};
+pub use self::rpc::{Attempt, Growth, Guard, Op, Rpc, RpcId, RpcMessage};
 pub use self::telemetry::TelemetryMessage;
 pub use crate::call::{BodyId, BodyMessage};
 pub use crate::raft::{PieceRequest, SnapshotMessage};

@@ -70,6 +70,17 @@ pub enum Guard {
     Patient,
     /// The other guard. The leader logs the premise with the command.
     Given(Box<(torpor_state::Premise, Guard)>),
+    /// A fence, with word for a leader that holds the command to a quota on storage.
+    FenceAnd(Instant, Growth),
+}
+
+/// What only its sender knows of the room that a command needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Growth {
+    /// A write that may be tried with no room to grow. If it is rejected for a quota, another follows.
+    MayBeNone,
+    /// A claim whose outcome will have about so many bytes.
+    Outcome(u64),
 }
 
 impl Guard {
@@ -79,6 +90,10 @@ impl Guard {
 impl Op {
     pub(crate) fn is_patient(&self) -> bool {
         matches!(self, Op::Command(_, Guard::Patient))
+    }
+
+    pub(crate) fn growth(&self) -> Option<Growth> {
+        if let Op::Command(_, Guard::FenceAnd(_, growth)) = self { Some(*growth) } else { None }
     }
 
     pub(crate) fn home(&self) -> Option<Hash> {

@@ -208,7 +208,7 @@ impl World {
                 }
                 for (ask, command, guard) in envelope.messages.iter().filter_map(command_in) {
                     // A peer's instants mean nothing to this node's next boot, which drops its messages.
-                    if let (Command::KeyValue(write), Guard::Fence(fence)) = (command, guard)
+                    if let (Command::KeyValue(write), Guard::Fence(fence) | Guard::FenceAnd(fence, _)) = (command, guard)
                         && envelope.to == Some(self.process(node).node.incarnation())
                         && self.node_clock(node) < ask.expires.min(*fence)
                         // It may take the write late, but only ahead of all that began after the failure.

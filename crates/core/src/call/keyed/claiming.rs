@@ -16,7 +16,7 @@ use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 
-use super::habits::{Habit, is_bulky};
+use super::habits::{Habit, bulk_of};
 use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN, Stage, recorded_of, unavailable};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
 use crate::config::{Bounds, CHECK_LASTS, LEASE};
@@ -24,7 +24,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
-use crate::wire::{Guard, Op};
+use crate::wire::{Growth, Guard, Op};
 
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
 /// for a cell, or each call would cost a second commit just when its node is busiest.
@@ -97,7 +97,7 @@ impl Keyed {
         io: &mut Io,
     ) {
         let habit = self.habits.of(Hash::of_service(&call.request.service));
-        if habit == Some(Habit::Bulky) {
+        if let Some(Habit::Bulky { .. }) = habit {
             return self.begin(call, claimant, leases, io);
         }
         if self.is_refused(&mut call, io) {
@@ -119,7 +119,7 @@ impl Keyed {
         let ledger = io.config.map.shard_of(call.ledger);
         let patience = (call.deadline.timeout / 2).min(OUTCOME_WAIT_MAX);
         let is_refused = io.rpcs.is_backed_up(call.tenant(), patience, io.now)
-            && self.habits.of(Hash::of_service(&call.request.service)) == Some(Habit::Bulky);
+            && self.habits.bulk(Hash::of_service(&call.request.service)).is_some();
         if is_refused {
             io.note(Note::LedgerBusy, ledger);
             call.give_up(Overload::Ledger.into(), io);
@@ -152,7 +152,7 @@ impl Keyed {
         let mut begin = claimant.begin.clone();
         let mut fence = call.lease_ends(leases, io.now);
         if let (Run::Ended(ended), Some(_)) = (&claimant.run, fence)
-            && !is_bulky(&ended.reply)
+            && bulk_of(&ended.reply).is_none()
             && !(ended.is_over_quota() && claimant.is_repeat)
             && !(call.doubts_callees(io)
                 && matches!(&ended.reply.outcome, Outcome::Problem(it) if it.executed == Executed::No))
@@ -164,7 +164,13 @@ impl Keyed {
             begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
-        let guard = Guard::Fence(fence.unwrap_or_default());
+        let bulk = match &claimant.run {
+            Run::Ended(ended) => bulk_of(&ended.reply),
+            _ => self.habits.bulk(Hash::of_service(&call.request.service)),
+        };
+        let fence = fence.unwrap_or_default();
+        let guard =
+            bulk.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, Growth::Outcome(it)));
         call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest(), io);
         call.stage = Stage::Claiming(claimant);
         self.wait(call, io);

@@ -15,7 +15,7 @@ const BRIEF_RUN_MAX: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Habit {
     /// Its outcome is too large for a claim to carry, and a replay should not make it again. The claim comes first.
-    Bulky,
+    Bulky { bytes: u64 },
     /// It writes, or runs for long. The claim commits while the guest starts and reads.
     NeedsClaim,
 }
@@ -23,12 +23,16 @@ pub(super) enum Habit {
 impl Habit {
     pub fn of_run(reply: &Reply, has_written: bool) -> Option<Habit> {
         let needs_claim = has_written || reply.timing.run > BRIEF_RUN_MAX;
-        is_bulky(reply).then_some(Habit::Bulky).or(needs_claim.then_some(Habit::NeedsClaim))
+        bulk_of(reply)
+            .map(|bytes| Habit::Bulky { bytes })
+            .or(needs_claim.then_some(Habit::NeedsClaim))
     }
 }
 
-pub(super) fn is_bulky(reply: &Reply) -> bool {
-    torpor_state::size_of(&reply.outcome) > CARRIED_BYTES_MAX
+/// The size of an outcome that is too large to be carried.
+pub(super) fn bulk_of(reply: &Reply) -> Option<u64> {
+    let bytes = torpor_state::size_of(&reply.outcome);
+    (bytes > CARRIED_BYTES_MAX).then_some(bytes as u64)
 }
 
 #[derive(Default)]
@@ -37,6 +41,11 @@ pub(super) struct Habits(BTreeMap<Hash, Habit>);
 impl Habits {
     pub fn of(&self, service: Hash) -> Option<Habit> {
         self.0.get(&service).copied()
+    }
+
+    /// The size of the service's last outcome, if that was bulky.
+    pub fn bulk(&self, service: Hash) -> Option<u64> {
+        if let Habit::Bulky { bytes } = self.of(service)? { Some(bytes) } else { None }
     }
 
     /// Beyond `services_max`, another service's is forgotten.

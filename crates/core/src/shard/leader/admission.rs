@@ -8,6 +8,7 @@ use torpor_state::{
 };
 
 use super::requests::{Requester, accessor, write_fence};
+use super::storage::Storage;
 use super::{Leader, Purpose, turns};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
@@ -22,6 +23,12 @@ impl Leader {
         while let Some((requester, rpc, _)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
             self.storage.holds_back(rpc, &self.requests.growth_bytes, io).is_none()
         }) {
+            self.take(requester, rpc, io);
+        }
+        while let Some((requester, mut rpc, _)) =
+            self.awaiting_outcomes.pop(io.now, |rpc| self.outcomes.hold_back(rpc, io).is_none())
+        {
+            self.claims.update_fence(&mut rpc.op);
             self.take(requester, rpc, io);
         }
         let now = io.now;
@@ -78,6 +85,9 @@ impl Leader {
         if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
+        if let Some(tenant) = self.outcomes.hold_back(&rpc, io) {
+            return self.awaiting_outcomes.join(tenant.clone(), requester, rpc, None, io.now);
+        }
         if let Some((tenant, _)) = turns::weigh(&rpc.op)
             && !self.turns.is_open_to(tenant, io.now)
         {
@@ -115,6 +125,8 @@ impl Leader {
             }
             return;
         }
+        Storage::confine(&mut rpc.op, &self.requests.growth_bytes, io);
+        self.outcomes.admit(&mut rpc.op, io);
         self.requests.remember(requester, &rpc);
         self.requests.turns.extend(turn.map(|turn| (requester, turn)));
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut rpc.op {

@@ -58,10 +58,15 @@ impl Leader {
         &mut self,
         index: u64,
         requester: Requester,
-        found: ShardResponse,
+        mut found: ShardResponse,
         io: &mut Io,
     ) {
         let (subject, scope, promise) = &self.requests.open[&requester];
+        if let Subject::Call { claim: Some(token), .. }
+        | Subject::Call { offer: Some((token, _)), .. } = subject
+        {
+            self.outcomes.answered(*token, &mut found);
+        }
         promise.iter().for_each(|promise| self.storage.answered(*promise, &found));
         let scope = scope.filter(|_| !skips_barrier(&found, io));
         match (subject, &found) {

@@ -19,7 +19,7 @@ impl Leader {
     ) -> Result<(), Problem> {
         match (command, guard) {
             (Command::Begin(begin), guard) => {
-                let is_in_time = matches!(guard, Guard::Fence(fence) if io.now < fence);
+                let is_in_time = matches!(guard, Guard::Fence(fence) | Guard::FenceAnd(fence, _) if io.now < fence);
                 // The fence would hide the first two, which are in guards behind it.
                 if io.planted(Bug::ConfirmWithoutLease)
                     || io.planted(Bug::RefuseWhatMayCount)

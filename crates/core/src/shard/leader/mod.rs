@@ -13,6 +13,7 @@ mod guards;
 mod handover;
 mod lines;
 mod log_window;
+mod outcomes;
 mod patient;
 mod reads;
 mod rejections;
@@ -45,6 +46,7 @@ use self::handover::Handover;
 use self::lines::Lines;
 pub(crate) use self::log_window::LogWindow;
 use self::log_window::Resting;
+use self::outcomes::Outcomes;
 use self::patient::PatientRpcs;
 use self::reads::Reads;
 pub(crate) use self::requests::Requester;
@@ -76,10 +78,12 @@ pub(crate) struct Leader {
     requests: Requests,
     reads: Reads,
     turns: Turns,
-    /// Asks that wait for their tenant's turn, for word of its quota, and for room in the logs.
+    /// Asks that wait for their tenant's turn, for word of its quota, for its other outcomes, and for room in the logs.
     awaiting_turn: Lines,
     awaiting_quota_grant: Lines,
+    awaiting_outcomes: Lines,
     awaiting_log: Lines,
+    outcomes: Outcomes,
     resting: Resting,
     /// What is left of [`Replica::allowance`]. Without any, large commands wait in `awaiting_turn`.
     allowance: usize,
@@ -168,7 +172,9 @@ impl Leader {
             turns: Turns::default(),
             awaiting_turn: Lines::default(),
             awaiting_quota_grant: Lines::default(),
+            awaiting_outcomes: Lines::default(),
             awaiting_log: Lines::default(),
+            outcomes: Outcomes::default(),
             resting: Resting::default(),
             allowance: usize::MAX,
             patient: PatientRpcs::default(),
@@ -202,6 +208,7 @@ impl Leader {
                 self.claims.update_fence(&mut rpc.op);
                 if let Some(token) = crate::shard::rpc::withdrawn(&rpc.op) {
                     self.awaiting_quota_grant.withdraw(token);
+                    self.awaiting_outcomes.withdraw(token);
                     self.awaiting_log.withdraw(token);
                     self.withdraw_lookup(token);
                 }
@@ -293,6 +300,7 @@ impl Leader {
         self.requests.tick(io.now);
         self.turns.tick(io.now);
         self.storage.tick(io.now);
+        self.outcomes.tick(&self.claims, io.now);
         self.standings.tick(self.group, io);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
@@ -559,8 +567,13 @@ impl Leader {
         self.start_reads(io);
     }
 
-    fn lines(&self) -> [&Lines; 3] {
-        [&self.awaiting_turn, &self.awaiting_quota_grant, &self.awaiting_log]
+    fn lines(&self) -> [&Lines; 4] {
+        [
+            &self.awaiting_turn,
+            &self.awaiting_quota_grant,
+            &self.awaiting_outcomes,
+            &self.awaiting_log,
+        ]
     }
 
     pub fn requests(&self) -> usize {

@@ -164,7 +164,9 @@ impl Subject {
                 tenant: tenant.clone(),
                 fence: write_fence(rpc),
                 growth_bytes: match op {
-                    Op::Command(Command::KeyValue(write), _) => write.access.growth_bytes_max(),
+                    Op::Command(Command::KeyValue(write), _) if write.quota_bytes > 0 => {
+                        write.access.growth_bytes_max()
+                    }
                     _ => 0,
                 },
             }),
@@ -184,7 +186,9 @@ pub(super) fn accessor(op: &Op) -> Option<&Name> {
 /// From then on, somebody may have been told that the write will not come any more.
 pub(super) fn write_fence(rpc: &Rpc) -> Instant {
     match rpc.op {
-        Op::Command(Command::KeyValue(_), Guard::Fence(fence)) => fence.min(rpc.expires),
+        Op::Command(Command::KeyValue(_), Guard::Fence(fence) | Guard::FenceAnd(fence, _)) => {
+            fence.min(rpc.expires)
+        }
         _ => Instant::NEVER,
     }
 }

@@ -23,14 +23,14 @@ use crate::io::Io;
 use crate::shard::allowance::rooms;
 use crate::tenancy::{meter, quota_grant};
 use crate::timed::Timed;
-use crate::wire::{Op, Rpc};
+use crate::wire::{Growth, Op, Rpc};
 
 /// With its native code, a component takes about this many times its size.
 const CODE_FACTOR: u64 = 4;
 /// If so few running calls of a tenant take all its room, its next claim waits for one to end. It waits
 /// only briefly: it may be a replay, and they may be long.
 const FEW_CALLS: u64 = 8;
-const ROOM_WAIT: Duration = Duration::from_millis(200);
+pub(super) const ROOM_WAIT: Duration = Duration::from_millis(200);
 /// A write waits as long for earlier ones, or until so much has come after it that its line would overflow.
 const HELD_BYTES_MAX: u64 = lines::BYTES_MAX as u64 * 3 / 4;
 
@@ -69,6 +69,12 @@ fn is_unchecked_change(command: &Command) -> bool {
     matches!(command, Command::Change(it)
         if !matches!(it.change, Change::Deploy { .. } | Change::Delete | Change::Purge))
         || matches!(command, Command::Domain(_) | Command::Certificates(..))
+}
+
+/// What the writes in the log may add, unless this one adds nothing.
+fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
+    let may_grow = |_: &u64| write.quota_bytes > 0 && write.access.growth_bytes_max() > 0;
+    in_log.get(&write.access.service.tenant).copied().filter(may_grow).unwrap_or(0)
 }
 
 /// A wait ends at the next tick, and the RPC must have time left then.
@@ -116,22 +122,35 @@ impl Storage {
         let waits = match command {
             Command::Begin(begin) => waits || self.awaits_room(begin, rpc.expires, io),
             Command::KeyValue(write) => {
-                let may_overrun = in_log.get(tenant).is_some_and(|bytes| {
-                    write.access.growth_bytes_max() > 0
-                        && quota_grant::awaits_writes(tenant, *bytes, io)
-                });
+                let ahead_bytes = ahead_of(write, in_log);
+                let is_short = quota_grant::would_use_up(tenant, ahead_bytes, 1, io);
+                let may_overrun = is_short || quota_grant::awaits_word(tenant, ahead_bytes, io);
                 // The time that it waits for anything else counts too.
                 let is_patient =
-                    (waits || may_overrun) && self.has_call_lease(write, rpc.expires, io.now);
-                waits || is_patient
+                    (waits || may_overrun) && self.may_wait_on(write, rpc.expires, io.now);
+                waits || is_patient || (is_short && rpc.op.growth() != Some(Growth::MayBeNone))
             }
             _ => waits,
         };
         waits.then_some(tenant)
     }
 
+    /// A write that waits no longer for those in the log may only replace values.
+    pub fn confine(op: &mut Op, in_log: &BTreeMap<Name, u64>, io: &Io) {
+        if let Op::Command(Command::KeyValue(write), _) = op
+            && quota_grant::would_use_up(
+                &write.access.service.tenant,
+                ahead_of(write, in_log),
+                1,
+                io,
+            )
+        {
+            write.quota_bytes = 0;
+        }
+    }
+
     /// Whether a write that is held back may wait on for others. It may add nothing, and must not fail.
-    fn has_call_lease(&mut self, write: &KeyValueCommand, expires: Instant, now: Instant) -> bool {
+    fn may_wait_on(&mut self, write: &KeyValueCommand, expires: Instant, now: Instant) -> bool {
         let name = (write.token.incarnation.0, write.token.number);
         let (until, ahead_bytes) = self.held_writes.get(name).copied().unwrap_or_else(|| {
             let wait = (

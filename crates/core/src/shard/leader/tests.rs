@@ -15,13 +15,15 @@ use torpor_state::{
 use super::*;
 use crate::config::{Config, TICK};
 use crate::tenancy::{self, quota_grant};
-use crate::wire::{Guard, Op, PeerStatus, Rpc, RpcId};
+use crate::wire::{Growth, Guard, Op, PeerStatus, Rpc, RpcId};
 
 /// A leader on a node of its own, whose entries commit when the test says so.
 struct Lone {
     leader: Leader,
     io: Io,
     index: u64,
+    /// Whether writes are guests' first attempts.
+    are_trials: bool,
 }
 
 fn applied(work_bytes: usize) -> Applied {
@@ -70,14 +72,18 @@ impl Lone {
             leader: Leader::establish(group, first, applied(0), io.now, io.now, &io),
             io,
             index: 1,
+            are_trials: true,
         }
     }
 
     fn ask(&mut self, command: Command, lasts: Duration) {
         self.io.wall_clocks.set(self.io.config.node, Duration::ZERO, self.io.now);
         let (id, expires) = (RpcId(self.io.number()), self.io.now + lasts);
-        let guard =
-            if matches!(command, Command::Begin(_)) { Guard::Fence(expires) } else { Guard::None };
+        let guard = match command {
+            Command::Begin(_) => Guard::Fence(expires),
+            Command::KeyValue(_) if self.are_trials => Guard::FenceAnd(expires, Growth::MayBeNone),
+            _ => Guard::None,
+        };
         let rpc = Rpc {
             id,
             term: 1,
@@ -189,12 +195,15 @@ fn a_write_that_may_add_nothing_is_neither_held_for_long_nor_dropped() {
 
 #[test]
 fn writes_that_waited_long_still_stop_at_what_the_quota_leaves() {
-    let mut lone = Lone::with_room_for(2);
-    lone.set_values(20);
-    let proposed = lone.commit(3 * TICK, 0);
-    torpor_check::expect_failure("they go on together, as they may only replace values", || {
-        assert!(proposed <= 4, "{proposed}");
-    });
+    for (are_trials, proposed) in [(true, 20), (false, 1)] {
+        let mut lone = Lone { are_trials, ..Lone::with_room_for(2) };
+        lone.set_values(20);
+        lone.io.now = lone.io.now + 3 * TICK;
+        lone.leader.take_waiting(&mut lone.io);
+        // The others are logged with no room to grow.
+        let growth_bytes: u64 = lone.leader.requests.growth_bytes.values().sum();
+        assert_eq!((growth_bytes / VALUE_BYTES, lone.commit(Duration::ZERO, 0)), (1, proposed));
+    }
 }
 
 /// A claim that waits for the quota grant of its tenant, which was full.

@@ -53,7 +53,10 @@ pub(crate) fn withdrawn(op: &Op) -> Option<Token> {
 impl Op {
     pub(crate) fn fence(&mut self) -> Option<&mut Instant> {
         match self {
-            Op::Command(_, Guard::Fence(fence) | Guard::FenceWhileActing(fence)) => Some(fence),
+            Op::Command(
+                _,
+                Guard::Fence(fence) | Guard::FenceWhileActing(fence) | Guard::FenceAnd(fence, _),
+            ) => Some(fence),
             _ => None,
         }
     }

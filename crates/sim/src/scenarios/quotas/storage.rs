@@ -1,11 +1,13 @@
 //! How close to its quota on storage a tenant is stopped.
 
 use torpor_core::control::ControlRequest;
+use torpor_model::Instant;
 use torpor_state::map::{GroupId, Hash};
 
 use super::tests::{limit_storage, status};
 use super::*;
 use crate::dice::Dice;
+use crate::machine::Lag;
 use crate::setup::{Setup, Weather};
 
 const ITEM_BYTES: u64 = 1_000_000;
@@ -113,4 +115,58 @@ fn outcomes_that_are_too_small_to_be_reported_take_room_from_an_upload() {
     }
     assert_eq!(upload(&mut world, ITEM_BYTES - 100_000), Err(Code::QuotaExceeded));
     assert_eq!(upload(&mut world, ITEM_BYTES - 200_000), Ok(()));
+}
+
+/// Calls each of `services` at once, at any node.
+fn call_all(world: &mut World, services: &[ServiceId], target: &str, is_keyed: bool) {
+    for service in services {
+        let (key, timeout) = (is_keyed.then(|| world.new_key()), Some(secs(10)));
+        let draft = CallDraft { key, timeout, target: target.into(), ..CallDraft::plain(service) };
+        let entry = world.any_entry().unwrap();
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    world.run_for(secs(3));
+}
+
+/// A tenant with so many services and so much room, and what it may store in all.
+fn with_room(seed: u64, services: usize, room_bytes: u64) -> (World, Vec<ServiceId>, u64) {
+    let mut setup = Setup { evicted_percent: 0, ..Setup::calm(3) };
+    (setup.workload.timeout, setup.workload.key_retention) = (secs(10), secs(600));
+    let mut world = started(seed, setup);
+    let services = add_tenant(&mut world, "hoarder", services).unwrap();
+    let quota = status(&mut world, &services[0].tenant).holdings.storage_bytes + room_bytes;
+    limit_storage(&mut world, &services[0].tenant, quota);
+    (world, services, quota)
+}
+
+#[test]
+fn writes_that_come_together_on_slow_disks_fill_the_quota_and_stop_there() {
+    const BYTES: u64 = 100_000;
+    for seed in 0..4 {
+        let (mut world, services, quota) = with_room(seed, 150, 12 * BYTES);
+        let lag = Lag { by: ms(80), until: Instant::NEVER };
+        world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+        call_all(&mut world, &services, &format!("/sleep/4000/fills-{BYTES}/data"), false);
+        let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
+        // Each shard takes one at a time, until the writers' reports are committed.
+        let most = quota + world.map.shards.len() as u64 * 3 * BYTES;
+        assert!((quota - BYTES..=most).contains(&stored), "seed {seed}: {stored} of {quota}");
+    }
+}
+
+#[test]
+fn calls_with_large_outcomes_are_refused_only_near_the_quota() {
+    const BYTES: u64 = 200_000;
+    for seed in 0..4 {
+        let (mut world, services, quota) = with_room(seed, 1, 50 * BYTES);
+        let (start, target) = (world.now, format!("/bytes/{BYTES}"));
+        let burst = vec![services[0].clone(); 40];
+        call_all(&mut world, &burst, &target, true);
+        forbid_refusals(&world, start, "").unwrap();
+        call_all(&mut world, &burst, &target, true);
+        let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
+        let most = quota + world.map.shards.len() as u64 * BYTES;
+        assert!((quota - 2 * BYTES..=most).contains(&stored), "seed {seed}: {stored} of {quota}");
+    }
 }

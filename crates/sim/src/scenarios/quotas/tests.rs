@@ -151,9 +151,7 @@ fn calls_that_run_together_stop_at_the_quota() {
     }
     world.wait_for_answers().unwrap();
     let stored = status(&mut world, &service.tenant).holdings.storage_bytes;
-    expect_failure("each call that was admitted has its outcome recorded", || {
-        assert!(stored <= 1_400_000);
-    });
+    assert!(stored <= 1_400_000, "{stored}");
 }
 
 #[test]
