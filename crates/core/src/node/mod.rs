@@ -196,11 +196,13 @@ impl Node {
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => {
                 io.peers.link_broke(peer, io.now);
-                self.part_with(peer);
+                self.entry.recall_from(peer, io);
+                self.end_calls_with(peer);
             }
             Event::Outrun { peer, epoch } => _ = self.admits(peer, epoch),
             Event::PeerGone { peer } => {
                 self.groups.values_mut().for_each(|group| group.replica.peer_gone(peer, io));
+                self.entry.end_recalls(peer, io);
             }
             Event::Notices(notices) => {
                 notices.iter().for_each(|notice| io.history.notices.add(notice.clone()));

@@ -93,6 +93,9 @@ pub enum CallMessage {
         id: RequestId,
         message: StreamMessage,
     },
+    /// Abandons these calls, and asks for the answer that follows.
+    Recall(Vec<RequestId>),
+    Recalled(Vec<RequestId>),
 }
 
 impl CallMessage {

@@ -54,7 +54,6 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use torpor_check::expect_failure;
     use torpor_check::history::Record;
     use torpor_model::Code;
 
@@ -63,8 +62,9 @@ mod tests {
     use crate::dice::{Dice, ms, secs};
     use crate::setup::Setup;
 
-    #[test]
-    fn a_holder_that_was_briefly_frozen_starts_no_call_that_was_given_up() {
+    /// The holder freezes `lead_in` after a call was sent, and its link breaks. Returns whether the guest
+    /// starts after the call's answer.
+    fn starts_late(lead_in: Duration, freeze: Duration, is_refused: bool) -> bool {
         let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
         world.nodes().for_each(|node| world.start(node));
         world.wait_until_ready().unwrap();
@@ -76,17 +76,33 @@ mod tests {
         world.run_for(secs(1));
         world.call_until_success(entry, &service).unwrap();
         let holder = world.observer.dispatches.last().unwrap().holder;
-        world.hosts(holder).for_each(|host| world.freeze_host(holder, host, ms(200)));
-        let since = world.now;
-        let answer = world.wait_on(ms(100), |world, then| {
+        world.hosts(holder).for_each(|host| world.freeze_host(holder, host, lead_in + freeze));
+        let answer = world.wait_on(ms(2200), |world, then| {
             world.call(entry, CallDraft::plain(&service), then);
-            world.run_for(ms(5));
-            world.freeze(holder, ms(195), true);
+            world.run_for(lead_in);
+            world.freeze(holder, freeze, true);
             world.break_link(entry, holder);
+            if is_refused {
+                world.tell_gone(entry, holder);
+            }
         });
-        assert_eq!(answer.unwrap().unwrap().code, Some(Code::LeaseLost));
-        world.run_for(secs(1));
-        let is_late = |it: &Record| matches!(it, Record::Run(run) if run.start > since);
-        expect_failure("a short freeze", || assert!(!world.history.iter().any(is_late)));
+        assert!(matches!(answer.unwrap().unwrap().code, None | Some(Code::LeaseLost)));
+        assert_eq!(world.observer.dispatches.last().unwrap().holder, holder);
+        let answered = world.now;
+        world.run_for(secs(5));
+        world.history.iter().any(|it| matches!(it, Record::Run(run) if run.start > answered))
+    }
+
+    #[test]
+    fn a_holder_that_was_briefly_frozen_starts_no_call_that_was_given_up() {
+        for (lead_in, freeze) in [(5, 195), (0, 195), (5, 1900), (5, 4000)] {
+            assert!(!starts_late(ms(lead_in), ms(freeze), false), "frozen for {freeze} ms");
+        }
+    }
+
+    #[test]
+    fn a_frozen_holder_whose_connections_are_refused_starts_no_call_that_was_given_up() {
+        let starts_late = starts_late(ms(5), ms(195), true);
+        torpor_check::expect_failure("it is taken for dead", || assert!(!starts_late));
     }
 }

@@ -131,6 +131,8 @@ pub(in crate::call) struct Dispatched {
     postponed_to: Instant,
     /// Its result may never come, so its call lease is not renewed.
     pub is_lost: bool,
+    /// Until then it is [recalled](super::recall).
+    pub recalled_until: Instant,
     stream: Option<Box<Sequence>>,
 }
 
@@ -164,6 +166,7 @@ impl Dispatched {
             call_lease: if client.keyed { Instant(0) } else { call_lease },
             postponed_to: Instant(0),
             is_lost: false,
+            recalled_until: Instant(0),
             stream: None,
         }
     }
@@ -189,7 +192,13 @@ impl Dispatched {
 
     pub fn given_up_at(&self) -> Instant {
         let lease_ends = self.call_lease.max(self.postponed_to);
-        if self.is_lost { lease_ends } else { self.capped().gives_up_at().max(lease_ends) }
+        let waits_until = if self.is_lost { self.recalled_until } else { Instant::NEVER };
+        self.capped().gives_up_at().min(waits_until).max(lease_ends)
+    }
+
+    /// Whether its holder must not start it once it is given up, and may have yet to.
+    pub fn may_be_unstarted(&self) -> bool {
+        !(self.is_lost || self.awaits_body || self.client.keyed || self.client.has_head)
     }
 
     /// Grants the holder as long a call lease as the deadline and the `inherited` leases allow.

@@ -5,6 +5,7 @@
 mod bodies;
 mod dispatched;
 mod heat;
+mod recall;
 pub(super) mod spill;
 mod stream;
 
@@ -55,6 +56,8 @@ pub(crate) struct Entry {
     dispatched: Shared<RequestId, Dispatched>,
     /// How many of those each holder has. Its status may be too old to show them.
     at_holders: BTreeMap<NodeId, Given>,
+    /// Those of them that are being recalled.
+    recalls: BTreeMap<NodeId, Vec<RequestId>>,
     heat: Heat,
     gate: Forwarding<RequestId>,
     own_runs: OwnRuns,
@@ -449,7 +452,7 @@ impl Entry {
                     (dispatched.client.id, dispatched.is_unheard(&self.last_timeouts, io));
                 self.wait(dispatched, io);
                 if is_unheard {
-                    self.lose(id, io);
+                    self.dropped(id, io);
                 }
                 continue;
             }
@@ -462,6 +465,7 @@ impl Entry {
     pub fn tick(&mut self, io: &mut Io) {
         self.gate.tick(io.now);
         self.heat.tick(io.now);
+        self.send_recalls(io);
         self.slow_holders.tick(io.now);
         self.at_holders.retain(|_, given| given.calls > 0);
         self.at_holders.keys().for_each(|holder| io.peers.attend(*holder, io.now));

@@ -110,7 +110,12 @@ impl Node {
                 }
             }
             CallMessage::Stream { id, message } => self.receive_stream(call_id(id), message),
-            CallMessage::Disown { id } => self.entry.lose(id, io),
+            CallMessage::Disown { id } => self.entry.dropped(id, io),
+            CallMessage::Recall(ids) => {
+                ids.iter().for_each(|id| self.abandon(call_id(*id)));
+                self.io.send(from, CallMessage::Recalled(ids));
+            }
+            CallMessage::Recalled(ids) => ids.into_iter().for_each(|id| self.entry.dropped(id, io)),
             CallMessage::ReadAhead(soon) => self.resolver.read_ahead(soon, io),
         }
     }
@@ -168,8 +173,14 @@ impl Node {
         self.cells.abandon(id, &mut self.io);
     }
 
-    /// Ends the calls between this node and a peer, whose messages may never arrive.
+    /// The peer has restarted, is removed, or has long been silent.
     pub(in crate::node) fn part_with(&mut self, peer: NodeId) {
+        self.entry.end_recalls(peer, &mut self.io);
+        self.end_calls_with(peer);
+    }
+
+    /// Ends the calls between this node and a peer, whose messages may never arrive.
+    pub(in crate::node) fn end_calls_with(&mut self, peer: NodeId) {
         self.entry.holder_lost(peer, &mut self.io);
         for sequel in self.io.bodies.part_with(peer, &mut self.io.peers, self.io.now) {
             self.fail_body(sequel);
