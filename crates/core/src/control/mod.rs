@@ -14,7 +14,7 @@ mod upload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::api::{Change, ServiceSummary};
+use torpor_model::api::ServiceSummary;
 use torpor_model::domain::DomainSummary;
 use torpor_model::{Code, Executed, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
@@ -31,7 +31,7 @@ pub use self::greeting::GREETING_WAIT;
 use self::greeting::Greeting;
 use self::listing::Listing;
 use self::outwaiting::Outwaiting;
-use self::tenants::{Admitted, Ended, Ending, Subject, Tasks};
+use self::tenants::{Admitted, Ended, Ending, Subject, Tasks, needs_admission};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
 pub use self::token_leases::{token_leases_end_after, too_late};
@@ -182,16 +182,7 @@ impl Control {
                 io.signal(Signal::Gather(id, request.into(), Generation(0)));
             }
             request => match translate::ops(&request, io).as_slice() {
-                // No quota ever stops a tenant from finishing a rollout, or from giving things up.
-                [(_, Op::Command(Command::Change(command), _))]
-                    if !matches!(
-                        command.change,
-                        Change::Rollout { .. }
-                            | Change::Secret { .. }
-                            | Change::Delete
-                            | Change::Purge
-                    ) =>
-                {
+                [(_, Op::Command(Command::Change(command), _))] if needs_admission(command, io) => {
                     let change = Subject::Change((request, command.clone()).into());
                     self.tasks.admit(id, command.service.tenant.clone(), change, io);
                 }

@@ -15,6 +15,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use torpor_model::api::Change;
 use torpor_model::tenant::{Holdings, Quota, Quotas};
 use torpor_model::{Code, Name, Problem};
 use torpor_state::map::{Hash, RecoveryEpoch};
@@ -48,7 +49,6 @@ pub(super) struct Admission {
     limits_holdings: bool,
     quotas: Quotas,
     pauses: u32,
-    /// The store's format leaves it to the question about growth to find a repeat of the last owner's change.
     looks_for_repeat: bool,
 }
 
@@ -69,12 +69,31 @@ enum Stage {
     Disks,
 }
 
+/// No quota ever stops a tenant from finishing a rollout, or from giving things up.
+fn is_free(command: &ChangeCommand) -> bool {
+    use Change::{Delete, Purge, Rollout, Secret};
+    matches!(command.change, Rollout { .. } | Secret { .. } | Delete | Purge)
+}
+
+/// Whether only the question about its growth can find that it repeats a change for the name's last owner.
+fn looks_for_repeat(command: &ChangeCommand, io: &Io) -> bool {
+    command.author.is_none() && !format::rejects_late_changes(io.store_format())
+}
+
+pub(in crate::control) fn needs_admission(command: &ChangeCommand, io: &Io) -> bool {
+    !is_free(command) || looks_for_repeat(command, io)
+}
+
+fn ask_growth(command: &ChangeCommand) -> Step {
+    Step::Query(Hash::of_service(&command.service), Query::Growth(Box::new(command.clone())))
+}
+
 impl Admission {
     pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
         let (charge, census, basis, limits_holdings, quotas, pauses) = Default::default();
         let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
-        let looks_for_repeat = !format::rejects_late_changes(io.store_format())
-            && matches!(&subject, Some(Subject::Change(it)) if it.1.author.is_none());
+        let looks_for_repeat =
+            matches!(&subject, Some(Subject::Change(it)) if looks_for_repeat(&it.1, io));
         let mut admission = Admission {
             looks_for_repeat,
             tenant,
@@ -89,11 +108,13 @@ impl Admission {
             quotas,
             pauses,
         };
-        let step =
-            match admission.subject.is_some() && io.recovery_epoch != RecoveryEpoch::default() {
-                true => Step::of_tenant(&admission.tenant, TenantQuery::Lifecycle),
-                false => admission.start(),
-            };
+        let step = match &admission.subject {
+            Some(Subject::Change(change)) if is_free(&change.1) => ask_growth(&change.1),
+            Some(_) if io.recovery_epoch != RecoveryEpoch::default() => {
+                Step::of_tenant(&admission.tenant, TenantQuery::Lifecycle)
+            }
+            _ => admission.start(),
+        };
         (admission, step)
     }
 
@@ -181,8 +202,7 @@ impl Admission {
                 Step::Query(Hash::of_service(&change.1.service), growth)
             }
             Some(Subject::Change(change)) if self.is_charged() || self.looks_for_repeat => {
-                let growth = Query::Growth(Box::new(change.1.clone()));
-                Step::Query(Hash::of_service(&change.1.service), growth)
+                ask_growth(&change.1)
             }
             Some(Subject::Upload(_, upload) | Subject::Room(upload))
                 if account.quota(Quota::StorageBytes).is_some() =>

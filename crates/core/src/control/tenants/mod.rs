@@ -18,7 +18,7 @@ use torpor_state::{
 };
 
 use self::admission::Admission;
-pub(super) use self::admission::Subject;
+pub(super) use self::admission::{Subject, needs_admission};
 use self::gathering::Gathering;
 use self::order::Order;
 use self::refresh::Refresh;

@@ -176,3 +176,23 @@ fn repeat_until(world: &mut World, end: Instant, call: (NodeId, CallDraft), firs
         world.call(entry, draft, Box::new(then));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Plan;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+
+    #[test]
+    fn no_late_request_meets_the_next_owner_before_the_format_is_confirmed() {
+        for seed in [0, 2, 4] {
+            let plan = Plan { seed, ..Plan::default() };
+            let mut world = World::new(plan, Setup::calm(3), Dice::new(seed), None);
+            found(&mut world);
+            world.nodes().for_each(|node| world.start(node));
+            play(&mut world).unwrap();
+            assert_eq!(world.report.failures, []);
+        }
+    }
+}
