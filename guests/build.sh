@@ -33,6 +33,8 @@ build_small() {
   build_rust guests/tour-p3 guests/tour_p3.wasm
   build_rust guests/wander guests/wander.wasm --features p3
   mv "$root/guests/wander.wasm" "$root/guests/wander_p3.wasm"
+  build_rust guests/wander guests/wander.wasm --features sockets
+  mv "$root/guests/wander.wasm" "$root/guests/wander_sockets.wasm"
   build_rust guests/wander guests/wander.wasm
   build_rust guests/flow guests/flow.wasm --features p3
   mv "$root/guests/flow.wasm" "$root/guests/flow_p3.wasm"

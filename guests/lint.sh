@@ -15,7 +15,9 @@ guestbook_cargo clippy -- -D warnings
 for feature in p3 drafts; do
   wasm_cargo "" clippy --manifest-path "$root/guests/capable/Cargo.toml" --features $feature -- -D warnings
 done
-wasm_cargo "" clippy --manifest-path "$root/guests/wander/Cargo.toml" --features p3 -- -D warnings
+for feature in p3 sockets; do
+  wasm_cargo "" clippy --manifest-path "$root/guests/wander/Cargo.toml" --features $feature -- -D warnings
+done
 
 for folder in examples/hello-js examples/notes examples/shortener/front guests/apps guests/probe-js; do
   prepare_npm $folder

@@ -51,6 +51,7 @@ Bodies are still whole, but only `direct/body.rs` knows that: each write asks fo
 - Fields keep the order in which they were added. Wasmtime groups them by name, and moves the last name into the place of one that is removed.
 - One `fields` holds at most 4,096 lines and 16 MiB. We first chose 1 MiB, and a test that expects an error for a header of 12 MB got a trap.
 - `get` on a future gives a result that is there, even if the guest has not polled for it.
+- After a 0.2 read has failed, later reads and the trailers give the error again.
 - A wait for no time ends the turn only if the guest has requests under way.
 
 ### The fuzzer

@@ -6,6 +6,6 @@
 
 **Fix.** Of a source whose trailers the guest has, only an error passes. The relay reads a dropped body on while the guest holds its trailers' future.
 
-**Still different.** If a passed source is cut and the guest says that all is well, our WASI breaks the body, and the component runtime believes the guest.
+A passed source that is cut [breaks the body](wasis-differ-on-broken-bodies.md), whatever the guest says.
 
 **Tests.** `trailers::a_body_that_is_passed_on_ends_as_its_guest_says`, `a_guest_that_skips_a_body_learns_how_it_ended`.

@@ -22,6 +22,7 @@ macro_rules! one_of {
 
 #[macro_use]
 mod shared;
+mod flows;
 #[cfg(not(feature = "p3"))]
 mod p2;
 #[cfg(feature = "p3")]

@@ -10,7 +10,7 @@ use wasip2::io::poll::poll;
 use wasip2::io::streams::StreamError;
 
 use crate::shared::{sorted, use_system};
-use crate::{Dice, STEPS_MAX};
+use crate::{Dice, STEPS_MAX, flows};
 
 http_dice!();
 
@@ -54,6 +54,9 @@ struct Held {
 impl wasip2::exports::http::incoming_handler::Guest for Wander {
     fn handle(request: IncomingRequest, out: ResponseOutparam) {
         let dice = &mut Dice::new(request.path_with_query());
+        if let Some(is_streaming) = flows::is_streaming() {
+            return flows::p2::walk(request, out, is_streaming, dice);
+        }
         let things = vec![Some((request.into(), None)), Some((out.into(), None))];
         let held = &mut ManuallyDrop::new(Held { things, is_reckless: dice.once_in(5) });
         for _ in 0..dice.below(STEPS_MAX) {
@@ -80,7 +83,7 @@ fn settled<T>(value: T) -> T {
     value
 }
 
-fn streamed<T>(moved: Result<T, StreamError>) -> Result<T, String> {
+pub fn streamed<T>(moved: Result<T, StreamError>) -> Result<T, String> {
     moved.map_err(|error| match error {
         StreamError::LastOperationFailed(it) => format!("{:?}", http_error_code(&it)),
         StreamError::Closed => "closed".into(),

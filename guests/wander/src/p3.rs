@@ -12,7 +12,7 @@ use wasip3::wit_bindgen::{FutureReader, StreamReader, StreamResult, block_on, yi
 use wasip3::{spawn_local, wit_future, wit_stream};
 
 use crate::shared::{sorted, use_system};
-use crate::{Dice, STEPS_MAX};
+use crate::{Dice, STEPS_MAX, flows};
 
 http_dice!();
 
@@ -21,7 +21,7 @@ wasip3::http::service::export!(Wander);
 
 type Trailers = FutureReader<Result<Option<Fields>, ErrorCode>>;
 type Verdict = FutureReader<Result<(), ErrorCode>>;
-type Body = (StreamReader<u8>, Trailers);
+pub type Body = (StreamReader<u8>, Trailers);
 
 /// What has come to the guest, and may be passed on.
 #[derive(Default)]
@@ -35,6 +35,9 @@ struct Held {
 impl wasip3::exports::http::handler::Guest for Wander {
     async fn handle(request: Request) -> Result<Response, ErrorCode> {
         let dice = &mut Dice::new(request.get_path_with_query());
+        if let Some(is_streaming) = flows::is_streaming() {
+            return Ok(flows::p3::walk(request, is_streaming, dice).await);
+        }
         let held = &mut Held { request: Some(request), ..Held::default() };
         for _ in 0..dice.below(STEPS_MAX / 6) {
             one_of! { dice;
@@ -77,11 +80,11 @@ fn trailers(dice: &mut Dice) -> Trailers {
     reader
 }
 
-fn verdict() -> Verdict {
+pub fn verdict() -> Verdict {
     wit_future::new(|| Ok(())).1
 }
 
-async fn read(stream: &mut StreamReader<u8>, count: usize) -> Vec<u8> {
+pub async fn read(stream: &mut StreamReader<u8>, count: usize) -> Vec<u8> {
     let mut bytes = Vec::new();
     while bytes.len() < count {
         let (result, piece) = stream.read(Vec::with_capacity(count - bytes.len())).await;
@@ -126,7 +129,7 @@ async fn wait(dice: &mut Dice) {
     }
 }
 
-fn no_trailers() -> Trailers {
+pub fn no_trailers() -> Trailers {
     wit_future::new(|| Ok(None)).1
 }
 

@@ -126,7 +126,12 @@ pub(super) fn write(stream: &Stream, bytes: &[u8]) -> Result<(), ErrorCode> {
     stream.write(bytes).or(Err(ErrorCode::HttpRequestBodySize(None)))
 }
 
+/// The request's error must say how much was sent, so a broken body does not pass on its cause.
 pub(super) fn end(stream: &Stream, ending: Ending) {
+    let ending = ending.map_err(|code| match code {
+        ErrorCode::HttpRequestBodySize(_) => code,
+        _ => ErrorCode::HttpProtocolError,
+    });
     let too_large = ErrorCode::HttpRequestTrailerSectionSize(Some(HEADER_BYTES_MAX as u32));
     stream.end(
         ending.and_then(|it| super::collector::check_fields(&it).map(|()| it).or(Err(too_large))),

@@ -3,6 +3,8 @@
 //! `guests/wander` makes random calls from a seed, and prints what each gave. One host runs it both ways,
 //! and all that it prints, sends and answers must agree. `WANDERS=FIRST..END` chooses other seeds.
 
+mod peers;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -18,9 +20,14 @@ use torpor_model::logs::Stream;
 use torpor_model::{Code, Digest, MachineTime};
 use wasmtime_environ::wasmparser::{Parser, Payload};
 
+use self::peers::Peers;
 use crate::direct::runs_directly;
 use crate::fixture::*;
+use crate::split::{Splitting, marked};
 
+const WANDER: &[u8] = include_bytes!("../../../../guests/wander.wasm");
+const WANDER_P3: &[u8] = include_bytes!("../../../../guests/wander_p3.wasm");
+const WANDER_SOCKETS: &[u8] = include_bytes!("../../../../guests/wander_sockets.wasm");
 const SEEDS: Range<u64> = 0..1000;
 const AT_ONCE: usize = 24;
 
@@ -31,9 +38,13 @@ pub fn kept_whole(component: &[u8]) -> Vec<u8> {
     [component, b"\x01\x08\0asm\x01\0\0\0", &[2, 4, 1, 0, modules as u8, 0]].concat()
 }
 
-fn call(component: Digest, seed: u64) -> Activation {
+fn call(component: Digest, seed: u64, peers: &mut Option<Peers>) -> Activation {
     let mut call = Activation { component, ..get(&[], &format!("/{seed}")) };
     call.lease.deadline = MachineTime(now() + PATIENCE / 2);
+    if let Some(peers) = peers {
+        peers.begin(&mut call, seed);
+        return call;
+    }
     call.variables.insert("name".into(), "é".into());
     call.response_bytes_max = 100_000;
     call.request.method = ["POST", "HEAD", "PURGE"][seed as usize % 3].into();
@@ -69,7 +80,7 @@ fn answer(call: HostCall) -> Option<HostResult> {
                 _ => Ok(HostReply::Outbound(response)),
             }
         }
-        HostCall::Socket(_) => unreachable!("the guest imports no sockets"),
+        HostCall::Socket(_) => unreachable!("only a walk with peers has sockets"),
         HostCall::KeyValue(call) => key_value(&call, shown(&call)).map(HostReply::KeyValue),
         HostCall::Service(call) => Err(Code::Overloaded.because(call.service.to_string()).into()),
     })
@@ -94,11 +105,28 @@ fn key_value(call: &KeyValueCall, text: String) -> Result<Reply, HostFailure> {
 }
 
 /// What each call printed, and how it ended.
-async fn run_all(node: &mut Node, calls: Vec<Activation>) -> Vec<(Vec<String>, Ending)> {
+async fn run_all(
+    node: &mut Node,
+    calls: Vec<Activation>,
+    peers: &mut Option<Peers>,
+) -> Vec<(Vec<String>, Ending)> {
     let ids = Vec::from_iter(calls.into_iter().map(|call| node.run(call)));
     let (mut logs, mut endings) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     while endings.len() < ids.len() {
+        peers.iter_mut().for_each(|it| it.transmit(&node.hosts));
         match node.events.recv().await.unwrap() {
+            HostEvent::Guest(_, FromGuest::Call(id, call)) if let Some(peers) = peers => {
+                peers.ask(id, call)
+            }
+            HostEvent::Frame(_, end, frame) if let Some(peers) = peers => {
+                peers.take_frame(end, frame)
+            }
+            HostEvent::Responded(_, head)
+                if head.is_head
+                    && let Some(peers) = peers =>
+            {
+                peers.take_head(head)
+            }
             HostEvent::Guest(_, FromGuest::Call(id, call)) => {
                 if let Some(result) = answer(call) {
                     node.hosts.answer(HOST, id, "t".parse().unwrap(), result);
@@ -111,9 +139,13 @@ async fn run_all(node: &mut Node, calls: Vec<Activation>) -> Vec<(Vec<String>, E
             event => endings.extend(node.finishes(event).map(|it| (it.id, it.ending))),
         }
     }
-    ids.iter()
-        .map(|id| (logs.remove(id).unwrap_or_default(), endings.remove(id).unwrap()))
-        .collect()
+    let conclude = |id| {
+        let (mut log, ending) =
+            (logs.remove(&id).unwrap_or_default(), endings.remove(&id).unwrap());
+        let ending = peers.iter_mut().fold(ending, |ending, it| it.conclude(id, &mut log, ending));
+        (log, ending)
+    };
+    ids.into_iter().map(conclude).collect()
 }
 
 /// Each way has words of its own for a trap. Those about the response are shared.
@@ -130,18 +162,35 @@ fn agree(direct: &Ending, whole: &Ending) -> bool {
     }
 }
 
-async fn fuzz(guest: &[u8]) {
+/// A host that runs the guest directly, on a shared engine if it must, and whole. With both digests.
+async fn host_of(guest: &[u8]) -> (Node, [Digest; 2]) {
     let whole = kept_whole(guest);
-    assert!(runs_directly(guest).await && !runs_directly(&whole).await);
-    let (mut node, ways) = (Node::start(&[guest, &whole]).await, [guest, &whole].map(Digest::of));
+    assert!(!runs_directly(&whole).await);
+    let ways = [guest, &whole].map(Digest::of);
+    if guest != WANDER_SOCKETS {
+        assert!(runs_directly(guest).await);
+        return (Node::start(&[guest, &whole]).await, ways);
+    }
+    let mut split = Splitting::on(Node::start(&[&whole]).await);
+    split.upload("first", &marked(guest, "denied.test", b'0')).await;
+    let needs = split.upload("t", guest).await.unwrap();
+    assert!(split.runs_directly(needs));
+    (split.node, ways)
+}
+
+/// With `peers`, the walks have streams and connections.
+async fn fuzz(guest: &[u8], mut peers: Option<Peers>) {
+    let (mut node, ways) = host_of(guest).await;
     let seeds = std::env::var("WANDERS").map_or(SEEDS, |range| {
         let (first, end) = range.split_once("..").expect("it is FIRST..END");
         first.parse().unwrap()..end.parse().unwrap()
     });
     let (seeds, mut answered, mut steps) = (Vec::from_iter(seeds), 0, 0);
     for seeds in seeds.chunks(AT_ONCE) {
-        let calls = seeds.iter().flat_map(|seed| ways.map(|component| call(component, *seed)));
-        let runs = run_all(&mut node, calls.collect()).await;
+        let calls =
+            seeds.iter().flat_map(|seed| ways.map(|component| call(component, *seed, &mut peers)));
+        let calls = calls.collect();
+        let runs = run_all(&mut node, calls, &mut peers).await;
         for (seed, [direct, whole]) in seeds.iter().zip(runs.as_chunks().0) {
             let same =
                 direct.0.iter().zip(&whole.0).take_while(|(one, other)| one == other).count();
@@ -157,15 +206,26 @@ async fn fuzz(guest: &[u8]) {
         }
     }
     println!("{} seeds, {steps} steps, {answered} answers", seeds.len());
-    assert!(seeds.len() < 100 || (steps > 20 * seeds.len() && answered > seeds.len() / 5));
+    let steps_min = if peers.is_some() { 6 } else { 20 };
+    assert!(seeds.len() < 100 || (steps > steps_min * seeds.len() && answered > seeds.len() / 5));
 }
 
 #[tokio::test]
 async fn wasi_0_2_gives_what_wasmtimes_gives() {
-    fuzz(include_bytes!("../../../../guests/wander.wasm")).await;
+    fuzz(WANDER, None).await;
 }
 
 #[tokio::test]
 async fn wasi_0_3_gives_what_wasmtimes_gives() {
-    fuzz(include_bytes!("../../../../guests/wander_p3.wasm")).await;
+    fuzz(WANDER_P3, None).await;
+}
+
+#[tokio::test]
+async fn so_does_0_2_with_streams_connections_and_callees() {
+    fuzz(WANDER_SOCKETS, Some(Peers::default())).await;
+}
+
+#[tokio::test]
+async fn so_does_0_3_with_streams_and_callees() {
+    fuzz(WANDER_P3, Some(Peers::default())).await;
 }

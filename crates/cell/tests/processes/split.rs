@@ -21,8 +21,11 @@ pub struct Splitting {
 
 impl Splitting {
     pub async fn start() -> Splitting {
-        let (node, compiler) =
-            (Node::start(&[]).await, Compiler::start(compiler_config()).unwrap());
+        Splitting::on(Node::start(&[]).await)
+    }
+
+    pub fn on(node: Node) -> Splitting {
+        let compiler = Compiler::start(compiler_config()).unwrap();
         let packs = Packs::open(node.code_dir(), Options::new(artifact::fingerprint())).unwrap();
         Splitting { node, packs, packer: Packer::default(), compiler, compiles: 0 }
     }
@@ -66,7 +69,7 @@ impl Splitting {
 }
 
 /// With the last letter of each `mark` changed, which `/sleep` shows.
-fn marked(component: &[u8], mark: &str, letter: u8) -> Vec<u8> {
+pub fn marked(component: &[u8], mark: &str, letter: u8) -> Vec<u8> {
     let mut marked = component.to_vec();
     let places = component.windows(mark.len()).enumerate().filter(|it| it.1 == mark.as_bytes());
     places.for_each(|(at, _)| marked[at + mark.len() - 1] = letter);
