@@ -286,10 +286,12 @@ impl OfTenant for AcceptedCall {
 }
 
 impl AcceptedCall {
-    pub fn new(id: CallId, call: Call, timing: CallTiming, now: Instant) -> AcceptedCall {
+    pub fn new(id: CallId, mut call: Call, timing: CallTiming, now: Instant) -> AcceptedCall {
         let CallTiming { sent, waited, arrived, stamp_age, accept_by, call_lease, .. } = timing;
         let (deadline, lease) =
             (Deadline::new(&call, now - waited), EffectLease::first(call_lease));
+        // A call from before this machine's boot is dated at the boot, which is that much less in doubt.
+        call.uncertainty = call.uncertainty.saturating_sub(waited - (now - deadline.arrived));
         let tenant = Hash::of_tenant(&call.service.tenant);
         let (timeout, allowed, route_ends) = Default::default();
         let (received, wanted_until) = (now, deadline.latest());
@@ -344,4 +346,37 @@ fn rejection(problem: Problem, keyed: bool, deadline: Deadline, io: &Io) -> Repl
     let mut reply = Reply::unrecorded(problem, keyed);
     reply.timing.queue = io.now - deadline.arrived;
     reply
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::ServiceId;
+    use torpor_model::call::Request;
+
+    use super::*;
+
+    #[test]
+    fn a_call_from_before_its_holders_boot_gets_no_more_than_its_timeout() {
+        let [now, waited, uncertainty, timeout] =
+            [500, 730, 600, 30_000].map(Duration::from_millis);
+        let (now, service) = (Instant(0) + now, ServiceId::from_host("s.t.d", "d").unwrap());
+        let (ids, request) = (Default::default(), Request::default());
+        let call = Call { ids, service, key: None, timeout: None, uncertainty, request };
+        let (sent, arrived, stamp_age, accept_by, call_lease, body_is_ahead, read_until) =
+            Default::default();
+        let timing = CallTiming {
+            sent,
+            waited,
+            arrived,
+            stamp_age,
+            accept_by,
+            call_lease,
+            body_is_ahead,
+            read_until,
+        };
+        let id = CallId { entry: NodeId(1), incarnation: Incarnation(1), request: RequestId(1) };
+        let AcceptedCall { call, deadline, .. } = AcceptedCall::new(id, call, timing, now);
+        let ends = deadline.capped(call.time_allowed(timeout).unwrap()).at();
+        assert_eq!(ends, now + timeout + uncertainty - waited);
+    }
 }

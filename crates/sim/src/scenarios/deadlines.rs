@@ -108,14 +108,18 @@ fn send_sleepers(
 
 #[cfg(test)]
 mod tests {
-    use torpor_check::history::Answer;
+    use torpor_check::history::{Answer, Record};
     use torpor_core::event::Event;
     use torpor_core::wire::Lane;
+    use torpor_model::MachineTime;
 
     use super::*;
     use crate::Plan;
+    use crate::clients::Stream;
     use crate::dice::Dice;
     use crate::machine::Lag;
+    use crate::network::Barrier;
+    use crate::scenarios::hot;
     use crate::setup::Setup;
 
     const TIMEOUT: Duration = ms(200);
@@ -138,15 +142,72 @@ mod tests {
         Ok(world.now - start)
     }
 
-    /// Earlier calls have drawn on the entry's budget of questions, and its next body takes `lag`.
-    fn with_slow_bodies(seed: u64, timeout: Duration, lag: Duration) -> (World, NodeId, ServiceId) {
-        let mut world = World::new(Plan::default(), Setup::calm(10), Dice::new(seed), None);
+    /// With an entry that is no replica of the service, and has just called it.
+    fn forwarding(setup: Setup, seed: u64, timeout: Duration) -> (World, NodeId, ServiceId) {
+        let mut world = World::new(Plan::default(), setup, Dice::new(seed), None);
         world.nodes().for_each(|node| world.start(node));
         (world.setup.workload.services, world.setup.workload.timeout) = (1, timeout);
         let service = prepare(&mut world).unwrap().remove(0);
         let replicas = world.map.replicas(world.shard_of(&service));
         let entry = world.nodes().find(|node| !replicas.contains(node)).unwrap();
         world.call_until_success(entry, &service).unwrap();
+        (world, entry, service)
+    }
+
+    #[test]
+    fn no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up() {
+        for (own, asked) in [(TIMEOUT, secs(30)), (secs(30), TIMEOUT)] {
+            let (mut world, entry, service) = forwarding(hot::without(Setup::calm(10)), 0, own);
+            let span = secs(20);
+            world.setup.evicted_percent = 100;
+            let lag = Lag { by: ms(80), until: world.now + span };
+            world.network.lags.extend(Lane::ALL.map(|lane| ((entry, lane), lag)));
+            let stream = world.stream(&[service], "/echo", 200);
+            world.start_stream(Stream { entries: vec![entry], timeout: asked, ..stream }, span);
+            world.run_for(span + secs(2));
+            world.check_history();
+            assert_eq!(world.report.failures, []);
+            assert!(world.history.iter().filter(|it| matches!(it, Record::Run(_))).count() > 1000);
+        }
+    }
+
+    /// The call comes with a pause of its entry, `lead` after its home was cut off from the other replicas.
+    /// Says whether it was sent back.
+    fn succeeds_after_a_pause(lead: Duration) -> bool {
+        let (mut world, entry, service) = forwarding(Setup::calm(10), 0, secs(8));
+        let home = world.observer.dispatches.last().unwrap().holder;
+        let replicas = world.map.replicas(world.shard_of(&service));
+        let (from, to) =
+            ([home].into(), replicas.iter().copied().filter(|it| *it != home).collect());
+        world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(5));
+        world.run_for(lead);
+        let (arrived, span) = (MachineTime(world.clock(entry)), ms(250));
+        world.pause(entry, span);
+        world
+            .wait_for("a leap", secs(1), |it| (it.leaps()[&entry] > span / 2).then_some(()))
+            .unwrap();
+        world
+            .network
+            .lags
+            .insert((entry, Lane::Calls), Lag { by: ms(400), until: world.now + ms(500) });
+        let dispatched = world.observer.dispatches.len();
+        let answer = world.wait_on(RECOVERY, |world, then| {
+            let (id, call) = world.open_call(entry, CallDraft::plain(&service), then);
+            world.tell(entry, Event::Call { id, call, arrived });
+        });
+        let is_sent_back = world.observer.dispatches.len() > dispatched + 1;
+        assert!(!is_sent_back || answer.unwrap().unwrap().code.is_none(), "after {lead:?}");
+        is_sent_back
+    }
+
+    #[test]
+    fn a_pause_of_its_entry_counts_once_for_a_call_that_is_sent_back() {
+        assert!((10..18).filter(|it| succeeds_after_a_pause(ms(100) * *it)).count() > 0);
+    }
+
+    /// Earlier calls have drawn on the entry's budget of questions, and its next body takes `lag`.
+    fn with_slow_bodies(seed: u64, timeout: Duration, lag: Duration) -> (World, NodeId, ServiceId) {
+        let (mut world, entry, service) = forwarding(Setup::calm(10), seed, timeout);
         for _ in 0..40 {
             let slow = CallDraft { target: "/sleep/50".into(), ..CallDraft::plain(&service) };
             world.wait_on(RECOVERY, |world, then| _ = world.call(entry, slow, then)).unwrap();
@@ -168,11 +229,7 @@ mod tests {
             call.uncertainty = uncertainty;
             world.tell(
                 *entry,
-                Event::Call {
-                    id,
-                    call,
-                    arrived: torpor_model::MachineTime(world.clock(*entry) - age),
-                },
+                Event::Call { id, call, arrived: MachineTime(world.clock(*entry) - age) },
             );
         });
         answer.unwrap().unwrap()

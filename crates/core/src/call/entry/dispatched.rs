@@ -33,7 +33,7 @@ use crate::shares::OfTenant;
 use crate::wire::CallMessage;
 
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
-const DEADLINE_GRACE: Duration = Duration::from_millis(20);
+pub(in crate::call) const DEADLINE_GRACE: Duration = Duration::from_millis(20);
 /// Three questions fit into the 50 ms by which any timeout may be overrun. An earlier one would be
 /// asked of most calls on a busy network, and make it busier.
 const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
@@ -103,6 +103,8 @@ pub(crate) struct Client {
     pub(in crate::call) deadline: Deadline,
     /// How many holders sent the call back untouched.
     pub redirects: u8,
+    /// What this node's pauses have added to the call's uncertainty, which a call that is sent back still has.
+    pub(in crate::call) doubt: Duration,
     /// The end of the leases that a guest's call or a firing inherits, as of when it was made.
     pub inherited: Instant,
     /// It has had the head of a stream, so the reply that it is still owed becomes a frame.

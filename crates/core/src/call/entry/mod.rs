@@ -19,6 +19,7 @@ use torpor_state::map::{GroupId, Hash, NodeId};
 use torpor_state::planted::Bug;
 
 pub(crate) use self::dispatched::Client;
+pub(in crate::call) use self::dispatched::DEADLINE_GRACE;
 use self::dispatched::{Dispatched, Questions};
 use self::heat::Heat;
 use self::spill::{Given, OwnRuns, SlowHolders, choose_holder};
@@ -89,7 +90,8 @@ impl Unplaced {
 impl Client {
     pub fn new(id: RequestId, call: &Call, arrived: Instant, inherited: Instant) -> Client {
         let (keyed, deadline) = (call.key.is_some(), Deadline::new(call, arrived));
-        Client { id, call: call.ids.own, keyed, deadline, redirects: 0, inherited, has_head: false }
+        let (redirects, doubt, has_head) = Default::default();
+        Client { id, call: call.ids.own, keyed, deadline, redirects, doubt, inherited, has_head }
     }
 
     /// A guest's call is never given more time than the guest `asked` for.
@@ -199,13 +201,14 @@ impl Entry {
 
     fn send_dispatch(
         &mut self,
-        client: Client,
+        mut client: Client,
         (mut call, body_is_ahead): (Call, bool),
         holder: NodeId,
         io: &mut Io,
     ) {
         let (id, deadline) = (client.id, client.deadline);
-        call.uncertainty += io.peers.clock.doubt_of_age(deadline.arrived);
+        let doubt = io.peers.clock.doubt_of_age(deadline.arrived);
+        call.uncertainty += doubt.saturating_sub(std::mem::replace(&mut client.doubt, doubt));
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let is_urgent = !io.peers.is_crowd()
             || self.last_timeouts.get(Hash::of_service(&call.service)).is_some();

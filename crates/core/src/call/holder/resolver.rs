@@ -18,6 +18,7 @@ use torpor_state::{self as state, Route, ShardResponse};
 use super::lookups::Lookups;
 use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
+use crate::call::entry::DEADLINE_GRACE;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
 use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT};
@@ -339,7 +340,10 @@ fn pin(
     }
     // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.
     let is_firing = accepted.call.request.schedule().is_some();
-    let start_by = if is_firing { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
+    let mut start_by = if is_firing { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
+    if is_forwarded && accepted.call.key.is_none() {
+        start_by = start_by.min(accepted.given_up_at());
+    }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
     let pinned = Box::new(PinnedCall {
@@ -357,6 +361,15 @@ fn pin(
         host_time: Default::default(),
     });
     io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
+}
+
+impl AcceptedCall {
+    /// When its entry may answer that the time is up, of which it sends no word. The deadline here is later by
+    /// the quickest transit. An old stamp dates the arrival too early by up to both clocks' drift, which must refuse no call.
+    fn given_up_at(&self) -> Instant {
+        let drift = max_elapsed(self.stamp_age) - min_elapsed(self.stamp_age);
+        self.earliest_arrival + min_elapsed(self.deadline.longest + DEADLINE_GRACE.max(drift))
+    }
 }
 
 fn unrouted(

@@ -1,0 +1,15 @@
+# A guest started after its entry had answered that the time was up
+
+**Found by** fresh seeds of `given-up` (3 of 33) and `late-peers` (1 of 26), as `RanAbandoned`.
+
+**How it showed.** On a network with 200 ms each way, a call with 500 ms met a slow wake. Its guest started 145 ms after its client had got `deadline_exceeded`. It had no effect, but was logged and billed.
+
+**Cause.** An entry sends no word when a deadline passes, as the holder keeps to that by itself. But the holder's deadline cannot count the quickest transit, and its clock may run slower.
+
+**Fix.** A forwarded call without a key must start by its earliest deadline, which counts from the entry's bound on the holder's clock. It has the entry's 20 ms of grace, or more for the drift of an old stamp.
+
+**Wrong guesses.** That a frozen holder, or one slow lane, would show it. A holder already counts any transit beyond the quickest.
+
+**Cost.** A guest that would start so late that its result could not be back in time is refused.
+
+**Test.** `no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up`.
