@@ -11,3 +11,5 @@
 **Passed over.** Handing the call back once a fetch fails, which is too late for a download that has begun.
 
 **Left.** If something else fills the disk faster than the node notices, calls that have begun there still fail.
+
+**Test.** The step `fill_other_disks` of the scenario `sites`. Its first draft also made calls with keys, which the ledgers on those disks rightly refused.

@@ -11,6 +11,9 @@ Five bugs that have their own scenarios must be caught by random faults too.
 `EarlyAbsence` had been caught at seed 22 by luck, and after an unrelated change in none of 1,000. `forgotten-confirm` now ends by deleting a tenant's only service
 beside a slow replica, listing the tenant and calling that replica. That caught it in each of six seeds.
 
+`LeaseFromReceipt` was left to random faults. `leader-in-minority` now cuts a follower off after its grants have come late. `stale-survivor` compared only the codes of
+outcomes, so `UncommittedOutcomes` could replace one success with another unseen. It now compares their runs. Every seventh seed catches each of the two: those with `trust_clock`, where no check of the clock comes first.
+
 **Left.** Three that moved are too rare for that. In 300 seeds, `random` caught `HastyVerdict` twice, `churn` caught `NoParentWait` three times, and `collection` never caught `CollectWhileBehind`.
 
 **Test.** `every_planted_bug_is_caught`.

@@ -85,7 +85,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::NoRollCallFence => Scenario::ForgottenAck,
         Bug::NoTokenLease | Bug::EarlyRevocation => Scenario::RevokedToken,
         Bug::LetGoOfSubleases => Scenario::ChangeAfterMove,
-        Bug::NoLeadershipCheck => Scenario::LeaderInMinority,
+        Bug::NoLeadershipCheck | Bug::LeaseFromReceipt => Scenario::LeaderInMinority,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::InterimWithoutQuorum | Bug::NeverBegun => Scenario::CutOffSuccessor,
         Bug::ReplayExpired | Bug::UncheckedReplay => Scenario::StaleReplay,

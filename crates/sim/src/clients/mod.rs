@@ -28,7 +28,7 @@ use torpor_core::event::RequestId;
 use torpor_model::{CallKey, Digest, Generation, ServiceId};
 use torpor_state::map::{Hash, NodeId};
 
-pub use self::calls::CallDraft;
+pub use self::calls::{CallDraft, answer_of};
 pub use self::control::ControlResult;
 pub use self::data::{KEYS, STORE, signer};
 pub use self::noise::Stream;

@@ -113,7 +113,7 @@ fn outrun_reads(world: &mut World) -> Script {
     const READS_PER_SECOND: u64 = 3000;
     let (shard, span) = (world.shard_of(&world.clients.services[0]), ms(800));
     let (entries, tenants) = (world.map.replicas(shard).to_vec(), world.dice.pick(&[1, 3000]));
-    let name = |number: u64| format!("s{number}.t{}.d", number % tenants);
+    let name = |number: u64| format!("absent{number}.t{}.d", number % tenants);
     let named = (0..).map(|it| ServiceId::from_host(&name(it), "d").expect("it is a host"));
     let unknown: Vec<_> = named.filter(|it| world.shard_of(it) == shard).take(50_000).collect();
     let per_second = READS_PER_SECOND * entries.len() as u64;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
+use torpor_core::wire::Lane;
 use torpor_model::api::Change;
 use torpor_model::{Code, ServiceId};
 use torpor_state::map::{Hash, NodeId};
@@ -14,6 +15,7 @@ use crate::audit::RECOVERY;
 use crate::clients::{CallDraft, Stream};
 use crate::dice::{ms, secs};
 use crate::faults::Fault;
+use crate::machine::Lag;
 use crate::network::Barrier;
 use crate::observer::node_index;
 use crate::world::{Script, World, failure};
@@ -116,6 +118,25 @@ pub fn leader_in_minority(world: &mut World) -> Script {
     majority.iter().for_each(|node| world.tell(*node, Event::PeerGone { peer: leader }));
     world.deploy(&service, Some(majority[0]))?;
     world.run_for(LEASE);
+    cut_off_after_late_grants(world, &service)
+}
+
+/// A follower's last grant is old when it comes, and its lease must end that much sooner.
+fn cut_off_after_late_grants(world: &mut World, service: &ServiceId) -> Script {
+    world.heal();
+    world.wait_until_ready()?;
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", LEASE, |world| world.leader_of(shard))?;
+    let follower =
+        *world.map.replicas(shard).iter().find(|it| **it != leader).expect("there are several");
+    let stream = world.stream(std::slice::from_ref(service), "/echo", 100);
+    world.start_stream(Stream { entries: vec![follower], ..stream }, LEASE * 2);
+    let lag = Lag { by: ms(300), until: world.now + LEASE };
+    world.network.lags.extend(Lane::ALL.map(|lane| ((follower, lane), lag)));
+    world.run_for(LEASE / 2);
+    let (from, to) = ([follower].into(), world.nodes().filter(|it| *it != follower).collect());
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, LEASE * 2);
+    world.run_for(LEASE * 2);
     Ok(())
 }
 

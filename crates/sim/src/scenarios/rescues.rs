@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_check::history::{FiringRun, Record};
+use torpor_check::history::{Answer, FiringRun, Record};
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_core::telemetry::note::Note;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::tenant::TokenId;
-use torpor_model::{Code, Digest, Generation, Instant, Outcome, ServiceId};
+use torpor_model::{Code, Digest, Generation, Instant, ServiceId};
 use torpor_state::TenantAction;
 use torpor_state::map::NodeId;
 
@@ -17,7 +17,7 @@ use super::losses::take_stock;
 use super::recovery::{self, FOR_GOOD, tally};
 use super::schedules::deploy_ticking;
 use super::{calls, prepare};
-use crate::clients::{CallDraft, act};
+use crate::clients::{CallDraft, act, answer_of};
 use crate::clock::true_unix_ms;
 use crate::dice::{ms, secs};
 use crate::network::Barrier;
@@ -249,10 +249,9 @@ fn recover(world: &mut World, operator_ms: u64) -> Script<Vec<RecoveryPlan>> {
 fn audit_replay(world: &mut World, CallDraft { service, key, .. }: CallDraft) -> Script {
     let request = ControlRequest::Outcome { service, key: key.clone().expect("it has one") };
     let Ok(ControlReply::Outcome(reply)) = world.ask(None, &request)? else { return Ok(()) };
-    let code =
-        if let Outcome::Problem(problem) = &reply.outcome { Some(problem.code) } else { None };
+    let Answer { code, guest, .. } = answer_of(&reply);
     let mut told = calls(world).filter(|call| call.key == key).filter_map(|call| call.answer());
-    if code != Some(Code::LeaseLost) && !told.any(|answer| answer.code == code) {
+    if code != Some(Code::LeaseLost) && !told.any(|it| (it.code, &it.guest) == (code, &guest)) {
         return Err(failure("TwoOutcomes", format_args!("{request:?} got {reply:?}")));
     }
     drop(told);

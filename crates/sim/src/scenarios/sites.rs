@@ -50,6 +50,7 @@ pub fn play(world: &mut World) -> Script {
         switch_beside(world, &service, fault)?;
     }
     collect(world, &service, first)?;
+    fill_other_disks(world, &service)?;
     repair(world, &service)?;
     split_and_move(world, &service)
 }
@@ -172,6 +173,28 @@ fn collect(world: &mut World, service: &ServiceId, first: Digest) -> Script {
     })?;
     roll_back(world, service, None)?;
     call_everywhere(world, service, "after a collection")
+}
+
+/// The nodes that are no replicas have room for a new listing, and then for none of its parts.
+fn fill_other_disks(world: &mut World, service: &ServiceId) -> Script {
+    // With no keys, whose ledgers may be on those disks.
+    let stream = world.stream(std::slice::from_ref(service), SMALL_FILES[0], 100);
+    world.start_stream(stream, secs(8));
+    publish(world, service, None)?;
+    world.run_for(secs(1));
+    let replicas = world.map.replicas(world.shard_of(service)).to_vec();
+    let others = Vec::from_iter(world.nodes().filter(|node| !replicas.contains(node)));
+    for &node in &others {
+        world.machines[node].disk.contents().fill();
+    }
+    world.run_for(secs(2));
+    others.iter().for_each(|node| world.machines[*node].disk.contents().code.no_room = true);
+    call_everywhere(world, service, "beside full disks")?;
+    for node in others {
+        let mut contents = world.machines[node].disk.contents();
+        (contents.filled_bytes, contents.code.no_room) = (0, false);
+    }
+    Ok(())
 }
 
 /// A replica's records are damaged, and only its calls find that.
