@@ -1,6 +1,6 @@
 # The two WASIs differed on bodies that break
 
-**Found by** a tester of clients, and by the fuzzer of the two once it had streams, connections and callees. It showed the first in 13 of 1,000 seeds, and the second in 110.
+**Found by** a tester of clients, and by the fuzzer of the two once it had streams, connections and callees. It showed the first in 15 of 1,000 seeds, and the second in 110.
 
 | How it showed | Cause | Fix |
 |---|---|---|
