@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 pub use self::message::StreamMessage;
 
 use torpor_model::call::Reply;
-use torpor_model::stream::{Frame, WINDOW_BYTES_MAX};
+use torpor_model::stream::{FRAME_BYTES, Frame, WINDOW_BYTES_MAX};
 use torpor_model::{MachineTime, Outcome};
 
 /// Numbers the frames for the call's other node, and orders those from it.
@@ -60,6 +60,11 @@ impl Credits {
         let left = self.held_bytes.checked_sub(frame.cost());
         self.held_bytes = left.unwrap_or(0);
         left.is_some() && self.given_bytes <= WINDOW_BYTES_MAX
+    }
+
+    /// Whether the guest's next write must wait for its reader.
+    pub fn are_spent(&self) -> bool {
+        self.held_bytes <= FRAME_BYTES
     }
 
     pub fn note_to_guest(&mut self, frame: &Frame) {

@@ -32,10 +32,12 @@ pub const WHOLE_BYTES_MAX: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 1 << 20;
 /// The most data in one frame, which is how long another tenant's frame can wait behind it.
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
+/// A reader that works through a backlog tells so this often, with an empty credit, as only a frame renews a timeout.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a reader is given to take a guest's last bytes. It leaves time to renew any lease.
 pub const LINGER_MAX: Duration = Duration::from_secs(5);
 /// What a frame takes of its credit beside its data, so that tiny frames cannot pile up.
-const FRAME_BYTES: usize = 256;
+pub const FRAME_BYTES: usize = 256;
 
 /// Which bodies of a call may stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{FRAME_BYTES, FREE_BYTES, Frame, WINDOW_BYTES_MAX};
+use super::{FRAME_BYTES, FREE_BYTES, Frame, PROGRESS_INTERVAL, WINDOW_BYTES_MAX};
 use crate::call::Headers;
 use crate::{Code, Instant, MachineTime, Problem};
 
@@ -66,7 +66,9 @@ struct Window {
     bytes: usize,
     read_bytes: usize,
     granted_at: Instant,
-    unsent_credit: usize,
+    /// It is empty if it only tells of progress.
+    unsent_credit: Option<usize>,
+    told_at: Instant,
 }
 
 impl Reader {
@@ -147,7 +149,7 @@ impl Reader {
         };
         self.window.widen(FREE_BYTES, |_| true);
         self.window.widen(wanted, reserve);
-        self.window.granted_at = now;
+        (self.window.granted_at, self.window.told_at) = (now, now);
     }
 
     /// Ready if the head, or a piece, may be passed on just now.
@@ -224,6 +226,12 @@ impl Reader {
         if self.trailers.is_none() && self.outcome.is_none() {
             self.window.note_read(cost, now, reserve);
         }
+        if !self.pieces.is_empty() && now - self.window.told_at >= PROGRESS_INTERVAL {
+            self.window.give(0);
+        }
+        if self.window.unsent_credit.is_some() {
+            self.window.told_at = now;
+        }
         Poll::Ready(Ok(Piece::Data(bytes)))
     }
 
@@ -272,12 +280,13 @@ impl Reader {
 
     /// Whether it has a frame to send.
     pub fn has_news(&self) -> bool {
-        self.window.unsent_credit > 0 || [self.asked_for_fence, self.taken].contains(&Said::Soon)
+        self.window.unsent_credit.is_some()
+            || [self.asked_for_fence, self.taken].contains(&Said::Soon)
     }
 
     pub(super) fn transmit(&mut self) -> Option<Frame> {
-        if self.window.unsent_credit > 0 {
-            return Some(Frame::Credit(std::mem::take(&mut self.window.unsent_credit) as u32));
+        if let Some(bytes) = self.window.unsent_credit.take() {
+            return Some(Frame::Credit(bytes as u32));
         }
         let due = [(&mut self.asked_for_fence, Frame::AskFence), (&mut self.taken, Frame::Taken)];
         let (said, frame) = due.into_iter().find(|(said, _)| **said == Said::Soon)?;
@@ -294,11 +303,16 @@ fn wrong_length() -> Problem {
 }
 
 impl Window {
+    fn give(&mut self, bytes: usize) {
+        *self.unsent_credit.get_or_insert(0) += bytes;
+    }
+
     /// To `wanted`, or as near as there is memory for.
     fn widen(&mut self, wanted: usize, mut reserve: impl FnMut(usize) -> bool) {
         let sizes = std::iter::successors(Some(wanted.min(WINDOW_BYTES_MAX)), |it| Some(it / 4));
         if let Some(bytes) = sizes.take_while(|it| *it > self.bytes).find(|it| reserve(*it)) {
-            self.unsent_credit += bytes - std::mem::replace(&mut self.bytes, bytes);
+            self.give(bytes - self.bytes);
+            self.bytes = bytes;
         }
     }
 
@@ -307,7 +321,8 @@ impl Window {
         if self.read_bytes < self.bytes / 4 {
             return;
         }
-        self.unsent_credit += std::mem::take(&mut self.read_bytes);
+        self.give(self.read_bytes);
+        self.read_bytes = 0;
         if now - std::mem::replace(&mut self.granted_at, now) < BRISK {
             self.widen(4 * self.bytes, reserve);
         }

@@ -12,6 +12,7 @@ use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderValue, Method};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use tokio::task::JoinSet;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
@@ -125,7 +126,7 @@ impl Client {
             Some(end) => (body, Upload::streamed(end.clone(), sent, declared)),
         };
         end.0.reader(|it| it.begin_outbound(first, declared, valid_until));
-        let mut request = head.map(|()| rest);
+        let (mut request, mut _watch) = (head.map(|()| rest), JoinSet::new());
 
         let (mut connection, transport, head, whole_at, first_byte_by) = loop {
             let connecting = self.connection(&place, &fence);
@@ -135,8 +136,17 @@ impl Client {
             let (transport, whole_at) = connection.begin_request(&fence);
             request.body_mut().has_ended = Some(connection.written.has_ended.clone());
             let mut progress = request.body().progress.subscribe();
+            if let (Some(end), Some(transport)) = (upload.cloned(), transport.clone()) {
+                let progress = request.body().progress.clone();
+                let tell = move || {
+                    end.greet();
+                    progress.send_replace(());
+                };
+                _watch = JoinSet::new();
+                _watch.spawn(async move { transport.watch_progress(tell).await });
+            }
             let mut head = pin!(connection.sender.try_send_request(request));
-            // The wait starts again with each piece of the upload.
+            // The wait starts again as the upload moves.
             let (head, first_byte_by) = loop {
                 let limit = after(outbound.first_byte_timeout);
                 tokio::select! {

@@ -37,7 +37,10 @@ pub(super) async fn relay(
         end.reader(Reader::confirm_end);
         Ok(())
     };
-    both_ways(end, upload, relay.download(), Coupling::Apart).await
+    tokio::select! {
+        ended = both_ways(end, upload, relay.download(), Coupling::Apart) => ended,
+        never = transport.watch_progress(|| end.greet()) => match never {},
+    }
 }
 
 struct Relay<'a> {

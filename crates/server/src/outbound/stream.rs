@@ -29,7 +29,7 @@ pub(super) struct Upload {
     rest: Option<Rest>,
     /// The [flag](super::written::Written::has_ended) of the connection that takes it.
     pub has_ended: Option<Arc<AtomicBool>>,
-    /// It changes as hyper takes a piece.
+    /// It changes as the body moves.
     pub progress: watch::Sender<()>,
 }
 

@@ -3,6 +3,7 @@
 //! The kernel takes megabytes that the server has yet to get, and drops them at a reset. So bytes count as
 //! delivered only once they are acknowledged.
 
+use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
@@ -16,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use torpor_fair::Permit;
-use torpor_model::stream::{LINGER_MAX, PIECE_BYTES_MAX};
+use torpor_model::stream::{LINGER_MAX, PIECE_BYTES_MAX, PROGRESS_INTERVAL};
 
 use super::fence::Fence;
 
@@ -64,6 +65,18 @@ impl Transport {
             if unless_blocked(self.0.stream.try_read_buf(&mut bytes))?.is_some() {
                 bytes.shrink_to_fit();
                 return Ok(bytes);
+            }
+        }
+    }
+
+    /// Calls `tell` as the kernel's megabytes leave for a slow server, which no write shows.
+    pub async fn watch_progress(&self, tell: impl Fn()) -> Infallible {
+        let mut before = 0;
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let waiting = torpor_cell::unacknowledged_bytes(self.0.stream.as_fd()).unwrap_or(0);
+            if std::mem::replace(&mut before, waiting) != waiting {
+                tell();
             }
         }
     }

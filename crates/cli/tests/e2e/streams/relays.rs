@@ -267,3 +267,52 @@ fn each_piece_gives_a_callee_the_whole_timeout_anew() {
         flow.expect("word");
     }
 }
+
+/// Reads for more than twice the `timeout` of [`impatient`] guests, with no pause near as long as one.
+fn read_slowly(socket: &mut TcpStream, piece_bytes: usize) {
+    for _ in 0..120 {
+        socket.read_exact(&mut vec![0; piece_bytes]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+/// A node with `front`, which may call `back` and the server.
+fn impatient() -> (Cluster, TcpListener) {
+    let (cluster, listener, _) = with_server();
+    let rest = format!(
+        "streaming = true\nlimits.timeout = '5s'\ncapabilities.allowed_services = ['back']
+        capabilities.allowed_outbound_hosts = ['http://{}']",
+        listener.local_addr().unwrap()
+    );
+    for service in ["back", "front"] {
+        cluster.deploy(service, FLOW, &rest);
+        assert_eq!(cluster.call(0, service, "/bytes/1").send().status, 200);
+    }
+    (cluster, listener)
+}
+
+#[test]
+fn a_callee_that_waits_for_its_callers_slow_client_is_not_cut_off() {
+    let (cluster, _) = impatient();
+    let mut socket = raw::connect_narrowly(&cluster.file.nodes[0].calls);
+    let request = "GET /relay/back.torpor.internal/bytes/9000000 HTTP/1.1\r\nhost: front.default.localhost\r\n\r\n";
+    raw::send(&mut socket, request.as_bytes());
+    read_slowly(&mut socket, 1300);
+    socket.read_exact(&mut vec![0; 8_000_000]).unwrap();
+}
+
+#[test]
+fn an_upload_that_a_slow_server_takes_from_a_callee_keeps_both_calls_alive() {
+    const BYTES: usize = 4 << 20;
+    let (cluster, listener) = impatient();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
+    let path = format!("/relay/back.torpor.internal/relay/{}/", listener.local_addr().unwrap());
+    let ask = cluster.call(0, "front", &path).post("x".repeat(BYTES) + "end");
+    let call = std::thread::spawn(move || ask.once());
+    let mut server = wait_for("the guest", || accept(&listener));
+    read_slowly(&mut server, 20 << 10);
+    let mut rest = std::io::BufReader::new(&server).bytes().map(Result::unwrap);
+    assert!(rest.any(|it| it == b'n'));
+    raw::send(&mut server, b"HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\nstored");
+    assert_eq!(call.join().unwrap().unwrap().body, "stored");
+}

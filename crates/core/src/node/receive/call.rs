@@ -105,7 +105,7 @@ impl Node {
             CallMessage::Extend { id, timeout, .. } => {
                 self.resolver.extend(call_id(id), timeout);
                 self.keyed.extend(call_id(id), timeout);
-                if let Some(activation) = self.cells.extend(call_id(id), timeout) {
+                if let Some(activation) = self.cells.extend(call_id(id), timeout, io) {
                     self.host_calls.extend(activation, &mut self.cells, io);
                 }
             }

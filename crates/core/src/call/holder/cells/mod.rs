@@ -181,9 +181,10 @@ impl Cells {
     }
 
     /// Returns the activation, if it runs and has yet to respond.
-    pub fn extend(&mut self, id: CallId, timeout: Duration) -> Option<ActivationId> {
+    pub fn extend(&mut self, id: CallId, timeout: Duration, io: &Io) -> Option<ActivationId> {
         let admitted = self.jobs.get_mut(id).filter(|it| matches!(it.answer, Answer::Owed))?;
         admitted.pinned.extend(timeout);
+        admitted.move_with_caller(io);
         let (activation, due) = (admitted.activation()?, admitted.pinned.stops_at);
         let admitted = self.jobs.remove(id).expect("just found");
         self.jobs.insert(id, due, admitted);

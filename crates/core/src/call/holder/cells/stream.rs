@@ -2,6 +2,7 @@
 //!
 //! A fence is the end of the route lease that the call was pinned under, once a second clock has borne
 //! that out. Each frame gives the call its service's `timeout` anew, up to the node's limit for streams.
+//! A call that waits for a slow reader further on gets it too: as its caller moves, or as its upload is taken.
 //! A streamed response counts as complete only after its reader has taken all of it.
 //!
 //! An announced response takes the same way, but gets no more time, and only its result has a fence.
@@ -36,6 +37,7 @@ pub(super) struct Stream {
     sequence: Sequence,
     credits: Credits,
     response: Progress,
+    has_upload: bool,
     /// Only where that renews the timeout.
     pub moved_at: Instant,
     extended_callees_at: Instant,
@@ -155,11 +157,21 @@ impl Cells {
             if let Frame::Data(data) = &frame {
                 let usage = Usage { request_bytes: data.len() as u64, ..Usage::default() };
                 meter::record(&payer, usage, io);
+                stream.has_upload = true;
             }
             stream.credits.note_to_guest(&frame);
             let (end, tenant) = (activation.into(), payer.0.tenant.clone());
             io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
         }
+        admitted.take_extension(&mut self.unextended)
+    }
+
+    /// Likewise for the credit of a server or a callee, to which the guest may be passing its request's body.
+    pub fn note_sent_on(&mut self, activation: ActivationId, io: &mut Io) -> Option<ActivationId> {
+        let admitted = self.jobs.get_mut(self.activations.get(&activation)?.1)?;
+        admitted.stream.as_ref().filter(|it| it.has_upload)?;
+        admitted.stream(io)?;
+        admitted.tell_entry(Frame::Credit(0), io);
         admitted.take_extension(&mut self.unextended)
     }
 
@@ -193,6 +205,17 @@ impl Admitted {
             stream.moved_at = io.now;
         }
         Some(stream)
+    }
+
+    /// Its caller has moved. So this is not the one that is silent, if it waits for that to read.
+    pub(super) fn move_with_caller(&mut self, io: &Io) {
+        let waits = |it: &Stream| match it.response {
+            Progress::Open => it.credits.are_spent(),
+            other => other == Progress::Ended,
+        };
+        if self.stream.as_deref().is_some_and(waits) {
+            self.stream(io);
+        }
     }
 
     fn tell_entry(&mut self, frame: Frame, io: &mut Io) {

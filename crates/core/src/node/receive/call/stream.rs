@@ -23,7 +23,7 @@ impl Node {
             Port::Server(id) if frame == Frame::AskFence => {
                 self.host_calls.refence(id, &mut self.cells, &self.leases, &mut self.io);
             }
-            Port::Server(id) => self.host_calls.pass_to_guest(id, frame, &mut self.io.effects),
+            Port::Server(id) => self.pass_to_caller(id, frame),
         }
         self.settle();
     }
@@ -81,8 +81,16 @@ impl Node {
         if !is_nested(id) {
             self.io.effects.push(Effect::Frame(Port::Client(id), frame));
         } else if let Some(caller) = self.host_calls.caller_of(id) {
-            self.host_calls.pass_to_guest(caller, frame, &mut self.io.effects);
+            self.pass_to_caller(caller, frame);
         }
+    }
+
+    fn pass_to_caller(&mut self, id: HostCallId, frame: Frame) {
+        if matches!(frame, Frame::Credit(_)) {
+            let extended = self.cells.note_sent_on(id.activation, &mut self.io);
+            self.extend_callees(extended);
+        }
+        self.host_calls.pass_to_guest(id, frame, &mut self.io.effects);
     }
 
     fn extend_callees(&mut self, of: Option<ActivationId>) {
