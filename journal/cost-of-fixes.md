@@ -41,3 +41,4 @@ In availability:
 - A stop waits up to 60 s, within `stop_timeout`, for a client that has yet to receive an answer which is in the kernel. A switch waits its full 1.3 s for it.
 - Near its quota on storage, a tenant's call with a key and a large outcome can wait 1 s and be refused for room that running calls will take. A write that is refused there is logged twice.
 - After a broken link, `lease_lost` comes up to 2 s later, unless the holder answers, has restarted or refuses connections.
+- While calls linger on a node that has left a shard, a tenant's deletion takes 2 s longer, and holds up that shard's changes.

@@ -101,6 +101,7 @@ impl Access {
 
     /// The service's account, and the start of every key of the store.
     fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
+        erased::check(rows, &self.service.tenant, self.generation)?;
         let account = account(rows, &self.service)?;
         if self.generation < account.deleted.unwrap_or(account.epoch) {
             let detail = format_args!("{} was deleted while this call ran", self.service);
@@ -213,7 +214,6 @@ impl KeyValueCommand {
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.
     fn write(&self, rows: &mut impl RowsMut) -> Result<Accessed, Stop> {
-        erased::check(rows, &self.access.service.tenant, self.access.generation)?;
         let (account, store) = self.access.open(rows)?;
         let (edits, reply) = edits(rows, &store, &self.access.call.op)?;
         let cost = |key: &str, value: &Option<Bytes>| {

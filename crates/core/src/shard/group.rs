@@ -270,6 +270,7 @@ impl Group {
                     leases.sublessor.tenant_suspended(self.id, position.index, tenant);
                 }
                 if let Some(next_owner) = *next_owner {
+                    leases.sublessor.tenant_deleted(self.id, position.index);
                     io.send(
                         io.config.node,
                         TelemetryMessage::Forget { tenant: tenant.clone(), next_owner },

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::{Digest, Generation, Instant, ServiceId};
+use torpor_model::tenant::Ownership;
+use torpor_model::{Digest, Generation, Instant, Name, ServiceId};
 use torpor_state::map::GroupId;
 use torpor_state::{GroupTime, Route};
 
@@ -29,6 +30,8 @@ pub enum LeaseMessage {
     AskGoOn { shard: GroupId, asked: Instant },
     /// `asked` is the receiver's own stamp, returned.
     GoOn { shard: GroupId, asked: Instant },
+    /// Goes ahead of each renewal of a lease that lingers: the tenants that were lately deleted, each with its next owner.
+    Deleted(Vec<(Name, Ownership)>),
 }
 
 impl LeaseMessage {

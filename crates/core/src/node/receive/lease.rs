@@ -1,12 +1,39 @@
 //! Grants and renewals of route leases, subleases and claims.
 
-use torpor_state::map::NodeId;
+use torpor_model::Name;
+use torpor_model::tenant::Ownership;
+use torpor_state::map::{GroupId, NodeId};
+use torpor_state::planted::Bug;
 
 use crate::node::Node;
 use crate::shard::lease::{SubleaseEpoch, receive_sublease};
 use crate::wire::{LeaderMessage, LeaseMessage, SubleaseMessage};
 
 impl Node {
+    /// The name's owners before `next_owner` are deleted.
+    pub(super) fn end_calls_of(
+        &mut self,
+        tenant: &Name,
+        next_owner: Ownership,
+        is_first_hand: bool,
+    ) {
+        if !self.io.planted(Bug::DeletionSparesCalls) {
+            self.leases.deletions.learn(tenant, next_owner, is_first_hand, &self.io);
+            self.cells.end_calls_of(tenant, next_owner, &mut self.io);
+        }
+    }
+
+    /// Comes before this replica of `shard` renews a lease that lingers. Its holder learns of the deletions so
+    /// far, and a later one waits for that lease.
+    pub(super) fn let_linger(&mut self, holder: NodeId, shard: GroupId) {
+        let io = &mut self.io;
+        let deleted = self.leases.deletions.first_hand(io);
+        if holder != io.config.node && !deleted.is_empty() {
+            io.send(holder, LeaseMessage::Deleted(deleted));
+        }
+        self.leases.sublessor.let_linger(holder, shard, io);
+    }
+
     pub(super) fn receive_lease(&mut self, from: NodeId, message: LeaseMessage) {
         let io = &mut self.io;
         let incarnation = io.peers.incarnation(from).expect("it was just heard");
@@ -22,7 +49,13 @@ impl Node {
             LeaseMessage::AskGoOn { shard, asked } => {
                 let is_sound = self.groups.get(&shard).is_some_and(|it| it.replica.votes());
                 if is_sound && !io.gossip.known().is_sealed(shard) {
-                    io.send(from, LeaseMessage::GoOn { shard, asked });
+                    self.let_linger(from, shard);
+                    self.io.send(from, LeaseMessage::GoOn { shard, asked });
+                }
+            }
+            LeaseMessage::Deleted(tenants) => {
+                for (tenant, next_owner) in tenants {
+                    self.end_calls_of(&tenant, next_owner, false);
                 }
             }
             LeaseMessage::AskLetGo { successor } => {

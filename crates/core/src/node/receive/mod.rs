@@ -12,7 +12,7 @@ use torpor_state::map::NodeId;
 use super::Node;
 use crate::io::Waiter;
 use crate::telemetry::note::Note;
-use crate::wire::{Envelope, Lane, Message};
+use crate::wire::{Envelope, Lane, LeaderMessage, Message};
 
 impl Node {
     pub(super) fn open(&mut self, from: NodeId, envelope: Envelope) {
@@ -61,6 +61,9 @@ impl Node {
                 }
             }
             Message::Leader(message, id) => {
+                if let LeaderMessage::RenewLingering { .. } = message {
+                    self.let_linger(from, id);
+                }
                 if let Some(group) = self.groups.get_mut(&id) {
                     group.receive_as_leader(from, message, &mut self.io);
                 }

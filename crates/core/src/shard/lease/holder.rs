@@ -12,6 +12,7 @@ use torpor_state::planted::Bug;
 use torpor_state::{GroupTime, ShardResponse};
 
 use super::RENEW_AFTER;
+use super::deletions::Deletions;
 use super::interim::{Interim, runs_short};
 use super::subleases::HeldSubleases;
 use super::sublessor::Sublessor;
@@ -45,6 +46,7 @@ pub(crate) struct RouteLeases {
     /// call can start under their leases, because the map leads to none of them.
     lingering: BTreeMap<GroupId, (RangeInclusive<Hash>, Instant)>,
     given_back: bool,
+    pub deletions: Deletions,
     pub interim: Interim,
     pub sublessor: Sublessor,
     pub subleases: HeldSubleases,
@@ -71,6 +73,7 @@ impl RouteLeases {
             leases: BTreeMap::new(),
             lingering: BTreeMap::new(),
             given_back: false,
+            deletions: Deletions::default(),
             interim: Interim::default(),
             sublessor: Sublessor::new(now),
             subleases: HeldSubleases::default(),

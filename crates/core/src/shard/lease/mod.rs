@@ -9,6 +9,7 @@
 //! that one service from any replica, which then confirms a change only once the sublease holder has.
 
 mod claims;
+mod deletions;
 mod grantor;
 mod holder;
 mod interim;

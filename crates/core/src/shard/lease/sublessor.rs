@@ -11,7 +11,7 @@ use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{Incarnation, Route};
 
 use super::SUBLEASE;
-use crate::config::max_elapsed;
+use crate::config::{LEASE, max_elapsed};
 use crate::io::Io;
 use crate::telemetry::note::Note;
 use crate::wire::{LeaseMessage, SubleaseMessage};
@@ -40,7 +40,9 @@ pub(crate) struct Sublessor {
     inherited_until: Instant,
     services: BTreeMap<ServiceId, BTreeMap<SubleaseEpoch, Ends>>,
     count: usize,
-    /// Each lasts at most one sublease.
+    /// The end of each lingering lease that this replica has renewed for a node that has no replica of its shard.
+    lingering: BTreeMap<(GroupId, SubleaseEpoch), Instant>,
+    /// Each lasts at most one lease.
     holdups: Vec<Holdup>,
     /// The listings that sublease holders serve files of, and until when each is kept for that.
     listings: BTreeMap<Digest, Instant>,
@@ -77,6 +79,7 @@ impl Sublessor {
             inherited_until: now + max_elapsed(SUBLEASE),
             services: BTreeMap::new(),
             count: 0,
+            lingering: BTreeMap::new(),
             holdups: Vec::new(),
             listings: BTreeMap::new(),
             awaiting: BTreeMap::new(),
@@ -207,6 +210,25 @@ impl Sublessor {
         self.outwait(group, index - 1, |service| service.tenant == *tenant);
     }
 
+    pub fn let_linger(&mut self, node: NodeId, group: GroupId, io: &Io) {
+        let is_replica = io.config.map.replicas(group).contains(&node);
+        if let Some(incarnation) = io.peers.incarnation(node).filter(|_| !is_replica) {
+            // No sublease has that number, so only time ends it.
+            let epoch = SubleaseEpoch { node, incarnation, number: u64::MAX };
+            self.lingering.insert((group, epoch), io.now + max_elapsed(LEASE));
+        }
+    }
+
+    /// The entry at `index` has deleted a tenant, of which the leases that linger so far know nothing.
+    pub fn tenant_deleted(&mut self, group: GroupId, index: u64) {
+        let own = self.lingering.iter().filter(|((shard, _), _)| *shard == group);
+        let stale: BTreeMap<_, _> = own.map(|((_, epoch), ends)| (*epoch, *ends)).collect();
+        if !stale.is_empty() {
+            let generation = Generation(u64::MAX);
+            self.holdups.push(Holdup { group, index: index - 1, generation, stale });
+        }
+    }
+
     fn outwait(&mut self, group: GroupId, index: u64, is_stale: impl Fn(&ServiceId) -> bool) {
         let stale = self.services.iter().filter(|(service, _)| is_stale(service));
         let stale =
@@ -246,6 +268,7 @@ impl Sublessor {
             !epochs.is_empty()
         };
         self.awaiting.retain(|_, renewals| renewals.values().any(|it| now - it.came < SUBLEASE));
+        self.lingering.retain(|_, ends| now < *ends);
         self.listings.retain(|_, until| now < *until);
         self.services.retain(|_, epochs| {
             epochs.retain(|_, ends| now < ends.runs);

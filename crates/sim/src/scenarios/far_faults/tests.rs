@@ -1,8 +1,9 @@
 //! The operator's orders, beside running calls and beside one cut link.
 
+use torpor_check::history::Record;
 use torpor_core::control::{ControlRequest, TenantRequest};
-use torpor_model::Code;
 use torpor_model::tenant::TenantState;
+use torpor_model::{Code, Instant};
 
 use super::*;
 use crate::dice::Dice;
@@ -88,6 +89,75 @@ fn a_deletion_outwaits_the_prolonged_sublease_of_a_node_with_no_replica() {
         // Its holder finds at the next tick that the sublease has ended.
         assert!(long.end <= deleted + ms(110), "{:?}", long.end - deleted);
         Ok(())
+    });
+}
+
+/// The deletion of the tenant that has all calls since then. None may outlast it.
+fn delete_beside_calls(
+    world: &mut World,
+    entry: NodeId,
+    service: &ServiceId,
+    since: Instant,
+) -> Script {
+    order(world, entry, service, TenantState::Deleting)?;
+    let deleted = world.now;
+    world.wait_for_answers()?;
+    let runs = world
+        .history
+        .iter()
+        .filter_map(|it| if let Record::Run(run) = it { Some(run) } else { None });
+    let last = runs.filter(|it| it.start >= since).map(|it| it.end).max().unwrap_or_default();
+    assert!(last <= deleted + ms(10), "a guest ran {:?} after the deletion", last - deleted);
+    assert!(!calls(world).any(|it| it.start >= since && succeeded(it)));
+    Ok(())
+}
+
+#[test]
+fn a_deletion_ends_the_calls_that_linger_on_a_drained_node() {
+    for is_cut in [false, true] {
+        holds(4, |world, services| {
+            let (drained, since) = (NodeId(2), world.now);
+            services.iter().for_each(|service| call_long(world, drained, service, secs(200)));
+            world.ask(None, &churn::drain(drained))?.unwrap();
+            world.wait_for("the drain", secs(120), |world| {
+                world.map.shards.iter().all(|it| !it.replicas.contains(&drained)).then_some(())
+            })?;
+            world.run_for(secs(5));
+            let shard = world.map.shard_of(Hash::of_tenant(&services[0].tenant));
+            let carrier = world.leader_of(shard).unwrap();
+            if is_cut {
+                cut(world, drained, carrier);
+            }
+            delete_beside_calls(world, carrier, &services[0], since)
+        });
+    }
+}
+
+#[test]
+fn a_call_that_waits_for_its_claim_does_not_start_after_its_tenants_deletion() {
+    holds(3, |world, services| {
+        let (entry, service) = (NodeId(1), &services[0]);
+        let call = |world: &mut World, target: &str| {
+            let (key, target) = (Some(world.new_key()), target.into());
+            let draft = CallDraft { key, target, ..CallDraft::plain(service) };
+            world.call(entry, draft, Box::new(|_, _| {}));
+        };
+        // After a large outcome, the claim comes before the guest.
+        call(world, "/bytes/20000");
+        world.wait_for_answers()?;
+        world.setup.sync_time = ms(30);
+        let since = world.now + ms(1);
+        for millis in 1..150 {
+            let draft = CallDraft {
+                key: Some(world.new_key()),
+                target: "/sleep/2500".into(),
+                ..CallDraft::plain(service)
+            };
+            world.after(ms(2 * millis), move |world| {
+                _ = world.call(entry, draft, Box::new(|_, _| {}))
+            });
+        }
+        delete_beside_calls(world, entry, service, since)
     });
 }
 

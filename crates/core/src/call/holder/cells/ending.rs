@@ -15,6 +15,8 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::telemetry::note::Note;
 
+pub(super) const BEING_DELETED: &str = "its tenant is being deleted";
+
 impl Cells {
     /// The name's owners before `next_owner` are deleted.
     pub fn end_calls_of(&mut self, tenant: &Name, next_owner: Ownership, io: &mut Io) {
@@ -28,7 +30,7 @@ impl Cells {
                 Stage::Running { .. } => Code::LeaseLost,
                 _ => Code::TenantSuspended,
             };
-            self.end(admitted, code.because("its tenant is being deleted"), io);
+            self.end(admitted, code.because(BEING_DELETED), io);
         }
     }
 

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use torpor_fair::may_take;
-use torpor_model::Name;
+use torpor_model::{Code, Name};
 
+use super::ending::BEING_DELETED;
 use super::{Admitted, Cells, Stage, refuse};
 use crate::call::{CallId, PinnedCall};
 use crate::io::Io;
@@ -46,6 +47,9 @@ impl AwaitingShare {
 impl Cells {
     pub fn admit(&mut self, pinned: Box<PinnedCall>, leases: &RouteLeases, io: &mut Io) {
         self.tentative.begin(&pinned);
+        if leases.deletions.include(pinned.accepted.tenant(), pinned.record.ownership, io) {
+            return refuse(pinned, Code::TenantSuspended.because(BEING_DELETED), io);
+        }
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
         if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io) {
             return refuse(pinned, problem, io);
