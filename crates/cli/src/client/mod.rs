@@ -50,6 +50,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Client {
     servers: Vec<Address>,
+    /// For each, its failed attempts since its last success. One that is ready can still be cut off from a leader.
+    failures: Vec<AtomicU64>,
     authorization: Option<HeaderValue>,
     /// Whether any server has shown that it runs. From then on, one that cannot be reached is tried again.
     reached: AtomicBool,
@@ -115,7 +117,9 @@ impl Client {
         anyhow::ensure!(!servers.is_empty(), "the cluster file lists no nodes");
         let authorization = token.map(|token| format!("Bearer {token}").parse()).transpose();
         let authorization = authorization.context("the token holds control characters")?;
-        Ok(Client { servers, authorization, reached: false.into(), seconds_behind: 0.into() })
+        let failures = servers.iter().map(|_| 0.into()).collect();
+        let (reached, seconds_behind) = Default::default();
+        Ok(Client { servers, failures, authorization, reached, seconds_behind })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: String) -> anyhow::Result<T> {
@@ -214,32 +218,38 @@ impl Client {
 
     /// Where a node takes calls, unless its ports are forwarded, and what it says of itself.
     pub async fn entry(&self) -> anyhow::Result<(Address, Health)> {
-        let server = self.pick().await?;
-        let answer = probe(&server, "/healthz").await?;
-        let health: Health = parse(&self.accept(&server, answer)?)?;
+        let server = &self.servers[self.pick().await?];
+        let answer = probe(server, "/healthz").await?;
+        let health: Health = parse(&self.accept(server, answer)?)?;
         Ok((server.with_port(health.calls_port), health))
     }
 
-    /// The first node to say that it is ready, or failing that any that answers.
-    async fn pick(&self) -> Result<Address, Stop> {
-        if let [only] = self.servers.as_slice() {
-            return Ok(only.clone());
+    /// The place of the first node to say that it is ready, of those that failed least. Failing that, any that answers.
+    async fn pick(&self) -> Result<usize, Stop> {
+        if self.servers.len() == 1 {
+            return Ok(0);
         }
         let mut probes = JoinSet::new();
-        for server in self.servers.iter().cloned() {
-            probes.spawn(async move { probe(&server, "/readyz").await.map(|it| (server, it)) });
+        for (place, server) in self.servers.iter().cloned().enumerate() {
+            probes.spawn(async move { probe(&server, "/readyz").await.map(|it| (place, it)) });
         }
-        let mut best = Err(Exit::Refused.because("no node answers"));
+        let mut best: Result<(bool, u64, usize), _> = Err(Exit::Refused.because("no node answers"));
         loop {
             let wait = if best.is_ok() { READY_GRACE } else { 2 * PROBE_TIMEOUT };
             let Ok(Some(probe)) = tokio::time::timeout(wait, probes.join_next()).await else {
-                return best;
+                return best.map(|(.., place)| place);
             };
             let probe = probe.expect("a probe does not panic");
             self.reached.fetch_or(probe.is_ok(), Relaxed);
             match probe {
-                Ok((server, answer)) if answer.status().is_success() => return Ok(server),
-                Ok((server, _)) => best = Ok(server),
+                Ok((place, answer)) => {
+                    let failures = self.failures[place].load(Relaxed);
+                    let rank = (!answer.status().is_success(), failures, place);
+                    if matches!(rank, (false, 0, _)) {
+                        return Ok(place);
+                    }
+                    best = Ok(best.map_or(rank, |it| it.min(rank)));
+                }
                 Err(stop) if best.is_err() => {
                     best = Err(Exit::Refused.because(format_args!("no node answers: {stop}")));
                 }
@@ -277,8 +287,7 @@ impl Client {
                      or name another with --context, --cluster or --server."
                 )));
             }
-            let transient = matches!(stop.exit, Exit::Refused | Exit::Unknown);
-            let Some(pause) = pauses.next().filter(|_| transient) else { break stop };
+            let Some(pause) = pauses.next().filter(|_| is_transient(&stop)) else { break stop };
             output::progress(format_args!("{stop}; trying again"));
             tokio::time::sleep(pause).await;
         };
@@ -286,7 +295,8 @@ impl Client {
     }
 
     async fn attempt(&self, ask: &Ask, began: u64) -> Result<Response<Bytes>, Stop> {
-        let server = self.pick().await?;
+        let place = self.pick().await?;
+        let server = &self.servers[place];
         let request =
             Request::builder().method(&ask.method).uri(&ask.path).extension(ask.meter.clone());
         let mut request = request.body(ask.body.clone()).expect("names and escapes are valid");
@@ -297,10 +307,15 @@ impl Client {
             request.headers_mut().insert(SENT_HEADER, sent.into());
         }
         let answer = tokio::select! {
-            answer = exchange(&server, request, ask.wait) => answer,
-            stop = silence(&server, &ask.meter), if ask.wait > REQUEST_TIMEOUT => Err(stop),
+            answer = exchange(server, request, ask.wait) => answer,
+            stop = silence(server, &ask.meter), if ask.wait > REQUEST_TIMEOUT => Err(stop),
         };
-        self.accept(&server, answer?)
+        let answer = answer.and_then(|it| self.accept(server, it));
+        match answer.as_ref().is_err_and(is_transient) {
+            true => _ = self.failures[place].fetch_add(1, Relaxed),
+            false => self.failures[place].store(0, Relaxed),
+        }
+        answer
     }
 
     fn accept(&self, server: &Address, answer: Response<Bytes>) -> Result<Response<Bytes>, Stop> {
@@ -329,6 +344,10 @@ impl Client {
                 .because(format_args!("{server} answered {status}, and not as a Torpor node does")),
         }
     }
+}
+
+fn is_transient(stop: &Stop) -> bool {
+    matches!(stop.exit, Exit::Refused | Exit::Unknown)
 }
 
 fn unix_seconds() -> u64 {

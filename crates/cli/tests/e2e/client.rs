@@ -259,3 +259,32 @@ fn a_call_does_not_run_in_another_cluster_that_has_the_same_port() {
     assert!(std::mem::replace(&mut health["cluster"], "far".into()).is_string());
     scripted(&["call", "hello"], vec![Some((200, health))]).0.fails(3, "for another cluster");
 }
+
+/// A node that is ready after `delay`, and gives `answer` to all else.
+fn ready_node(delay: std::time::Duration, answer: Step) -> Value {
+    let (listener, (status, body)) = (TcpListener::bind("127.0.0.1:0").unwrap(), answer.unwrap());
+    let control = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut start = [0; 11];
+            _ = stream.read_exact(&mut start);
+            let is_probe = start == *b"GET /readyz";
+            std::thread::sleep(delay * is_probe.into());
+            let status = if is_probe { 200 } else { status };
+            _ = write!(stream, "HTTP/1.1 {status} X\r\nconnection: close\r\n\r\n{body}");
+            _ = stream.shutdown(std::net::Shutdown::Write);
+            _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    json!({"name": "n", "calls": "", "control": control, "pid": 0, "data": "", "command": []})
+}
+
+#[test]
+fn a_ready_node_that_has_failed_is_asked_last() {
+    let (folder, later) = (Cluster::unfounded(0), std::time::Duration::from_millis(30));
+    let cut_off = ready_node(Default::default(), problem(503, "shard_unavailable", "no"));
+    let file = json!({"token": "a", "nodes": [cut_off, ready_node(later, page(json!([]), None))]});
+    fs::create_dir(folder.path(".torpor")).unwrap();
+    fs::write(folder.path(".torpor/cluster.json"), file.to_string()).unwrap();
+    folder.cli(&["list"]).ok();
+}
