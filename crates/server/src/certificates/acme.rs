@@ -21,6 +21,7 @@ use torpor_model::Digest;
 use torpor_model::certificate::{AcmeBody, CERTIFICATE_BYTES_MAX};
 use torpor_model::domain::Host;
 use torpor_model::secret::SecretKey;
+use torpor_model::text_file::decode_pem;
 use torpor_state::certificates::AcmeAccount;
 
 use super::WRONG_SECRET_KEY;
@@ -43,7 +44,7 @@ impl Https {
     fn to(authority: &AcmeBody) -> anyhow::Result<Https> {
         let mut roots = RootCertStore::empty();
         match &authority.directory_ca {
-            Some(pem) => pem::certificates(pem.as_bytes())
+            Some(pem) => pem::decoded_certificates(pem)
                 .and_then(|all| Ok(all.into_iter().try_for_each(|it| roots.add(it))?))
                 .context("cannot use the directory's CA")?,
             None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
@@ -94,12 +95,15 @@ fn cap_retry_after(headers: &mut http::HeaderMap) {
 /// Makes an account, which agrees to the authority's terms. The key of an `earlier` one is used again,
 /// so that naming the same authority twice keeps the account.
 pub(crate) async fn register(
-    authority: AcmeBody,
+    mut authority: AcmeBody,
     earlier: Option<AcmeAccount>,
     secret_key: &SecretKey,
 ) -> anyhow::Result<AcmeAccount> {
     let uri = authority.directory.parse::<http::Uri>();
     ensure!(uri.is_ok_and(|it| it.scheme_str() == Some("https")), "it must be a URL with https://");
+    if let Some(pem) = &mut authority.directory_ca {
+        *pem = decode_pem(pem.as_bytes()).context("cannot use the directory's CA")?;
+    }
     let key = match earlier {
         Some(AcmeAccount { key, .. }) if secret_key.open_private_key(ACCOUNT, &key).is_some() => {
             key
@@ -249,5 +253,17 @@ mod tests {
             is_collected(&[("/sign", "processing"), ("/order", "invalid")]),
         );
         assert_eq!(collected, (true, true, true, false, false));
+    }
+}
+
+#[cfg(test)]
+mod stored {
+    use super::*;
+
+    #[test]
+    fn a_ca_that_an_earlier_release_took_still_opens() {
+        let pem = rcgen::generate_simple_self_signed(["a.test".to_owned()]).unwrap().cert.pem();
+        let directory_ca = Some(pem.replace("CERTIFICATE", "TRUSTED CERTIFICATE") + &pem);
+        assert!(Https::to(&AcmeBody { directory: String::new(), directory_ca }).is_ok());
     }
 }

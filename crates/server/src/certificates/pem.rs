@@ -30,7 +30,11 @@ pub(crate) struct Identity {
 }
 
 pub(crate) fn certificates(pem: &[u8]) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let pem = text_file::decode_pem(pem)?;
+    decoded_certificates(&text_file::decode_pem(pem)?)
+}
+
+/// For text that was checked as it was stored, by the rules of that release.
+pub(super) fn decoded_certificates(pem: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
     let found =
         found.ok().context("its PEM is damaged or cut short, or has lost its line breaks")?;

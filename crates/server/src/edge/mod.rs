@@ -57,7 +57,7 @@ use self::early_refusals::Summary;
 pub(crate) use self::listener::Listener;
 use self::passing::Origin;
 pub(crate) use self::passing::{History, Passed};
-pub(crate) use self::tls::{Certificates, Stored};
+pub(crate) use self::tls::{Certificates, Stored, check_files as check_certificate_files};
 
 pub(crate) trait Edge: Send + Sync + 'static {
     /// A request's task and its stream, from its head until its answer is written.

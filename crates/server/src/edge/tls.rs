@@ -24,6 +24,7 @@ use torpor_model::cluster_file::MEMBERS_DOMAIN;
 use torpor_model::domain::Host;
 
 use self::files::Folder;
+pub(crate) use self::files::check_files;
 use self::handshakes::Handshakes;
 pub(crate) use self::stored::Stored;
 use super::arrival::Arrivals;

@@ -14,7 +14,9 @@ use crate::driver::disk::check_store;
 use crate::process::{check_machine, start_compilers};
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
+use crate::setup::secret_key;
 use crate::setup::sizing::Machine;
+use crate::trust::client_tls;
 
 /// `file` and `engine` are the running node's.
 pub fn prepare(file: &Path, engine: u64) -> anyhow::Result<Program> {
@@ -22,6 +24,7 @@ pub fn prepare(file: &Path, engine: u64) -> anyhow::Result<Program> {
     let config = NodeConfig::load(file)?;
     check_machine(&config)?;
     let Credentials { charter, node, .. } = Credentials::load(&config.credentials, &config.name)?;
+    check_files(&config)?;
     check_store(&config, &charter, node).context("cannot use the store")?;
     let machine = Machine::measure()?;
     let memory = machine.memory(config.cores, config.memory)?;
@@ -36,4 +39,12 @@ pub fn prepare(file: &Path, engine: u64) -> anyhow::Result<Program> {
         ))?;
     }
     Ok(this_program())
+}
+
+/// The other files that a node reads as it starts. The running one may have read them long ago, or less strictly.
+fn check_files(config: &NodeConfig) -> anyhow::Result<()> {
+    secret_key::load(&config.credentials)?;
+    client_tls("outbound.ca_file", config.outbound.ca_file.as_deref())?;
+    client_tls("otlp.ca_file", config.otlp.as_ref().and_then(|it| it.ca_file.as_deref()))?;
+    crate::edge::check_certificate_files(&config.credentials)
 }

@@ -108,9 +108,12 @@ async fn all_follow<T: PartialEq>(
     output::waiting(|| format!("waiting for {}", output::names(&*awaited.borrow())), watch).await
 }
 
-/// Since when each member that is awaited has been in its present state.
+/// How long each member has been awaited in all, apart from its check. One that crashes changes its state for ever.
 #[derive(Default)]
-struct Stalls(BTreeMap<(Name, String), Instant>);
+struct Stalls {
+    times: BTreeMap<Name, Duration>,
+    looked: Option<Instant>,
+}
 
 impl Stalls {
     fn look<'a>(
@@ -119,7 +122,7 @@ impl Stalls {
         order: Order,
         now: Instant,
     ) -> anyhow::Result<()> {
-        let earlier = std::mem::take(&mut self.0);
+        let passed = now - self.looked.replace(now).unwrap_or(now);
         for member in awaited {
             let state = match &member.program {
                 None => "is silent".into(),
@@ -128,10 +131,8 @@ impl Stalls {
                 Some(_) if order.prepare.is_some() => continue,
                 Some(it) => format!("runs {}, but is not ready. Its /readyz says why", it.running),
             };
-            let stall = (member.name.clone(), state);
-            let since = earlier.get(&stall).copied().unwrap_or(now);
-            ensure!(now - since < STANDSTILL_MAX, "{} {}", stall.0, stall.1);
-            self.0.insert(stall, since);
+            let time = self.times.entry(member.name.clone()).and_modify(|it| *it += passed);
+            ensure!(*time.or_default() < STANDSTILL_MAX, "{} {state}", member.name);
         }
         Ok(())
     }
@@ -157,12 +158,29 @@ mod tests {
 
     use super::*;
 
+    fn member(program: Option<ProgramStatus>) -> [MemberStatus; 1] {
+        let member = json!({"name": "n2", "zone": "", "peer": "", "alive": true, "ready": false,
+            "membership": "active", "groups": 1, "finishing": false, "program": program});
+        [serde_json::from_value(member).unwrap()]
+    }
+
+    #[test]
+    fn a_member_that_crashes_again_and_again_is_not_awaited_without_end() {
+        let switch = Order { number: 2, ..Order::default() };
+        for order in [switch, Order { prepare: Some(Slot::Next), ..switch }] {
+            let (mut stalls, began) = (Stalls::default(), Instant::now());
+            assert!((0..100).any(|second| {
+                let program = ProgramStatus { order, ..Default::default() };
+                let members = member(Some(program).filter(|_| second % 4 == 0));
+                stalls.look(members.iter(), order, began + Duration::from_secs(second)).is_err()
+            }));
+        }
+    }
+
     #[test]
     fn only_a_check_is_awaited_without_end() {
         let waits = |order: Order, program: Option<ProgramStatus>| {
-            let member = json!({"name": "n2", "zone": "", "peer": "", "alive": true, "ready": false,
-                "membership": "active", "groups": 1, "finishing": false, "program": program});
-            let members = [serde_json::from_value(member).unwrap()];
+            let members = member(program);
             let (mut stalls, began) = (Stalls::default(), Instant::now());
             stalls.look(members.iter(), order, began).unwrap();
             stalls.look(members.iter(), order, began + STANDSTILL_MAX).map_err(|it| it.to_string())

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
 
@@ -135,6 +136,18 @@ impl Folder {
     fn files(&self) -> MutexGuard<'_, Files> {
         self.files.lock().expect("a panic ends the process")
     }
+}
+
+/// Fails if a node that starts could not use one of its files.
+pub(crate) fn check_files(credentials: &Path) -> anyhow::Result<()> {
+    for entry in std::fs::read_dir(credentials.join(FOLDER)).into_iter().flatten() {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "pem") {
+            let parsed = || Identity::parse(&std::fs::read(&path)?);
+            parsed().with_context(|| format!("cannot use {}", path.display()))?;
+        }
+    }
+    Ok(())
 }
 
 fn log_unusable(path: &Path, error: &anyhow::Error) {

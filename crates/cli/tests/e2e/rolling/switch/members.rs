@@ -125,3 +125,20 @@ fn a_cluster_that_went_back_by_hand_waits_for_the_next_order() {
     std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(running(&cluster, 0), Some(old));
 }
+
+#[test]
+fn the_check_reads_the_files_that_the_next_program_would() {
+    let cluster = Cluster::start(1);
+    super::install_next(&cluster);
+    let (folder, ca) =
+        (cluster.path(".torpor/n1.credentials/certificates"), cluster.path("ca.pem"));
+    std::fs::create_dir_all(&folder).unwrap();
+    std::fs::write(folder.join("a.test.pem"), "none").unwrap();
+    cluster.cli(super::UPGRADE).fails(3, "a.test.pem");
+    cluster.configure(
+        0,
+        "outbound",
+        toml::Table::from_iter([("ca_file".into(), ca.to_str().unwrap().into())]),
+    );
+    cluster.cli(super::UPGRADE).fails(3, "cannot use outbound.ca_file");
+}
