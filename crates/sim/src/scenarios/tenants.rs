@@ -148,7 +148,7 @@ fn await_free_name_at(world: &mut World, entry: Option<NodeId>, tenant: &Name) -
 }
 
 /// In the replica of each shard that is furthest ahead. The audit requires the same rows of the others.
-fn expect_no_rows(world: &mut World, services: &[ServiceId]) -> Script {
+pub(super) fn expect_no_rows(world: &mut World, services: &[ServiceId]) -> Script {
     let names: Vec<_> =
         services.iter().map(|it| format!("{}\0{}\0", it.tenant, it.service)).collect();
     let is_its =

@@ -11,7 +11,7 @@ use super::tests::run;
 use super::*;
 use crate::audit::RECOVERY;
 use crate::scenarios::load::add_tenant;
-use crate::scenarios::tenants::await_free_name;
+use crate::scenarios::tenants::{await_free_name, expect_no_rows};
 
 /// The pool that will go back, which has the tenant's own shard, and a service in it and one outside.
 struct Cast {
@@ -157,19 +157,43 @@ fn a_first_suspension_that_its_own_shard_has_lost_holds_in_no_other() {
 }
 
 #[test]
-fn a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice() {
+fn a_deletion_that_its_own_shard_has_lost_holds_and_the_name_can_be_used_again() {
     run(0, 10, |world| {
         let cast = Cast::deploy(world)?;
-        let [revived, erased] = &cast.services;
+        let [returned, erased] = &cast.services;
         let last = world.clients.acknowledged[erased];
         cast.mark(world);
-        order(world, &revived.tenant, TenantState::Deleting)?;
-        await_free_name(world, &revived.tenant)?;
+        order(world, &returned.tenant, TenantState::Deleting)?;
+        await_free_name(world, &returned.tenant)?;
         cast.go_back(world)?;
-        expect_keys_to_run(world, revived)?;
+        await_free_name(world, &returned.tenant)?;
+        expect_no_rows(world, &cast.services)?;
+        world.deploy(returned, None)?;
+        expect_keys_to_run(world, returned)?;
         world.deploy(erased, None)?;
         assert!(world.clients.acknowledged[erased] > last);
-        order(world, &revived.tenant, TenantState::Deleting)?;
-        await_free_name(world, &revived.tenant)
+        order(world, &returned.tenant, TenantState::Deleting)?;
+        await_free_name(world, &returned.tenant)
     });
+}
+
+#[test]
+fn a_former_owner_does_not_come_back_beside_the_next_ones_services() {
+    for seed in 0..4 {
+        run(seed, 10, |world| {
+            let cast = Cast::deploy(world)?;
+            let [formers, nexts] = &cast.services;
+            if world.plan.seed % 2 == 1 {
+                order(world, &formers.tenant, TenantState::Active)?;
+            }
+            cast.mark(world);
+            order(world, &formers.tenant, TenantState::Deleting)?;
+            await_free_name(world, &formers.tenant)?;
+            world.deploy(nexts, None)?;
+            cast.go_back(world)?;
+            world.run_for(secs(15));
+            expect_no_rows(world, std::slice::from_ref(formers))?;
+            expect_keys_to_run(world, nexts)
+        });
+    }
 }
