@@ -68,7 +68,7 @@ impl Client {
     }
 }
 
-fn tls(cluster: &Cluster) -> ClientConnection {
+pub fn tls(cluster: &Cluster) -> ClientConnection {
     let config = trusting(CertificateDer::from_pem_file(cluster.path(".torpor/ca.pem")).unwrap());
     ClientConnection::new(Arc::new(config), "torpor.internal".try_into().unwrap()).unwrap()
 }

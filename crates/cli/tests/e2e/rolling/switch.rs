@@ -13,7 +13,7 @@ use http::Version;
 use serde_json::{Value, json};
 
 use crate::harness::process::{self, Signal};
-use crate::harness::{Ask, Cluster, HELLO_P3, Haproxy, PROBE, raw, run, wait_until};
+use crate::harness::{Answer, Ask, Cluster, HELLO_P3, Haproxy, PROBE, raw, run, wait_until};
 use crate::rolling::numbered;
 
 const HOST: &str = "probe.default.localhost";
@@ -89,6 +89,28 @@ fn watching_the_machine<T: Send>(work: impl FnOnce() -> T + Send) -> (T, bool) {
     })
 }
 
+/// What went wrong with a call that sleeps, if a stall or a switch can explain that. Anything else fails at once.
+fn complaint(answer: &Answer) -> Option<String> {
+    const EXPLAINED: [&str; 5] = [
+        "overloaded",
+        "route_unavailable",
+        "deadline_exceeded",
+        "lease_lost",
+        "outcome_unavailable",
+    ];
+    if answer.status == 200 {
+        assert_eq!(answer.text(), "slept");
+        return None;
+    }
+    let is_explained = match serde_json::from_slice::<Value>(&answer.body) {
+        Ok(problem) => EXPLAINED.iter().any(|it| problem["code"] == *it),
+        // HAProxy has taken the nodes out.
+        Err(_) => answer.status == 503 && answer.header("torpor-outcome").is_none(),
+    };
+    assert!(is_explained, "{answer:?}");
+    Some(format!("{} {}", answer.status, String::from_utf8_lossy(&answer.body)))
+}
+
 type Client<'a> = &'a (dyn Fn() -> Option<String> + Sync);
 
 /// Repeats each client's call while the command runs. Returns what they complain of.
@@ -111,7 +133,7 @@ fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> (Vec<St
     static KEYS: AtomicU64 = AtomicU64::new(0);
     let ask = || Ask::new(&haproxy.plain, HOST, "/sleep/20");
     let once = |ask: Ask| match (Instant::now(), ask.once()) {
-        (began, Ok(answer)) if answer.status == 200 => {
+        (began, Ok(answer)) if complaint(&answer).is_none() => {
             slowest_ms.fetch_max(began.elapsed().as_millis() as u64, SeqCst);
             None
         }
@@ -120,9 +142,12 @@ fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> (Vec<St
     // Each makes its calls on one connection, for as long as that lasts.
     let curl = |scheme: &str, address: &str, version: &str| {
         let mut curl = Command::new("curl");
-        curl.args(["-sS", "--insecure", "--noproxy", "*", "--data", "body", version]);
+        curl.args(["-sS", "--fail", "--insecure", "--noproxy", "*", "--data", "body", version]);
         curl.args(["--connect-to", &format!("::{address}")]);
         let ran = run(curl.args(vec![format!("{scheme}://{HOST}/sleep/20"); 10]));
+        let mut statuses = ran.stderr.split("returned error: ").skip(1);
+        assert!(statuses.all(|it| matches!(&it[..3], "502" | "503" | "504")), "{ran:?}");
+        assert_eq!(ran.stdout.replace("slept", ""), "", "{ran:?}");
         (ran.stdout != "slept".repeat(10)).then(|| format!("{scheme} {version}: {ran:?}"))
     };
     let clients: [Client; 6] = [
@@ -162,7 +187,8 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
                 watching_the_machine(|| under_load(&cluster, &haproxy, command));
             assert!(failures.is_empty() || !was_calm, "{command:?} failed {failures:#?}");
             assert!(!failures.iter().any(|it| it.contains("Connection refused")));
-            *was_quick |= was_calm && slowest < PAUSE_MAX;
+            assert!(slowest < PAUSE_MAX || !was_calm, "{command:?} held a call for {slowest:?}");
+            *was_quick |= was_calm;
             for node in cluster.nodes() {
                 assert!(process::is_alive(cluster.pid(node)));
                 wait_running(&cluster, &[node], program);
@@ -223,11 +249,7 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     install_next(&cluster);
     let haproxy = Haproxy::start(&cluster, str::to_owned);
     let hasty = |ask: Ask| ask.header("torpor-timeout-ms", "400");
-    let refusal = |ask: Ask| {
-        let answer = ask.once().unwrap();
-        (answer.status != 200)
-            .then(|| format!("{} {}", answer.status, String::from_utf8_lossy(&answer.body)))
-    };
+    let refusal = |ask: Ask| complaint(&ask.once().unwrap());
     let clients: [Client; 4] = [
         &|| refusal(hasty(Ask::new(&haproxy.plain, HOST, "/sleep/20"))),
         &|| refusal(hasty(cluster.call(0, "probe", "/sleep/20").post("body"))),
@@ -256,6 +278,42 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
         }
         was_calm
     });
+}
+
+#[test]
+fn known_issue_a_services_timeout_is_overrun_while_the_next_program_waits_for_its_peers() {
+    let cluster = Cluster::start(3);
+    cluster.deploy("probe", PROBE, "limits.timeout = '400ms'");
+    install_next(&cluster);
+    wait_linked(&cluster);
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    let program = format!("/proc/{}/exe", cluster.pid(0));
+    wait_until("the next program", || {
+        fs::read_link(&program).is_ok_and(|it| it.ends_with("torpor.next"))
+    });
+    let began = Instant::now();
+    assert_ne!(cluster.call(0, "probe", "/sleep/1").once().unwrap().status, 200);
+    // An entry that hears no replica may take 2 s.
+    torpor_check::expect_failure("it cannot look the service up", || {
+        assert!(began.elapsed() < PAUSE_MAX)
+    });
+}
+
+#[test]
+fn known_issue_an_idle_tls_connection_does_not_outlast_a_switch() {
+    let cluster = Cluster::start(1);
+    install_next(&cluster);
+    let socket = raw::connect(&cluster.file.nodes[0].calls);
+    let mut idle = rustls::StreamOwned::new(crate::unread::tls(&cluster), socket);
+    let mut use_idle = || {
+        raw::send(&mut idle, b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+        assert!(raw::body_of_http1(&mut idle).contains("code"));
+    };
+    use_idle();
+    cluster.cli(UPGRADE).ok();
+    torpor_check::expect_failure("its keys are not passed on", use_idle);
 }
 
 #[test]
