@@ -387,6 +387,7 @@ impl World {
         let is_alone = self.map.shards.iter().all(|shard| shard.replicas == [node]);
         if is_alone {
             self.note_lone_pause();
+            self.pause_stream_leases(node, span);
         }
         self.record_fault(node, FaultKind::Frozen, !is_alone);
         self.record_fault(

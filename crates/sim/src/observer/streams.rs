@@ -3,6 +3,8 @@
 //! A fence is judged as [leases](super::leases) are, by what its holder can have heard. Once that has had a
 //! gap, no later lease counts.
 
+use std::time::Duration;
+
 use torpor_core::config::CHECK_LASTS;
 use torpor_model::stream::Piece;
 use torpor_model::{Instant, ServiceId};
@@ -110,6 +112,14 @@ impl World {
             it.good_until = self.lease_bound(node, &it.service);
         }
         self.observer.streams = streams;
+    }
+
+    /// For a node without which nothing is acknowledged. A lease that is good now lasts through its pause.
+    pub fn pause_stream_leases(&mut self, node: NodeId, span: Duration) {
+        let streams = self.observer.streams.values_mut();
+        for it in streams.filter(|it| it.holder == node && self.now <= it.good_until) {
+            it.good_until = it.good_until + span;
+        }
     }
 
     /// A reader on `node` passes this on, to a client or a guest.

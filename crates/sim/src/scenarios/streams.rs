@@ -228,6 +228,20 @@ mod tests {
     use crate::{Plan, Scenario};
 
     #[test]
+    fn a_stream_of_a_lone_node_outlasts_a_hidden_pause() {
+        let mut world = World::new(Plan::default(), setup(Setup::calm(1)), Dice::new(0), None);
+        let node = NodeId(1);
+        world.start(node);
+        world.wait_until_ready().unwrap();
+        let service = add_tenant(&mut world, "app", 1).unwrap().remove(0);
+        let call = world.open_stream(node, draft(&service, Behaviour::Writes(EVENTS)));
+        world.run_for(secs(1));
+        assert!(world.pause(node, 2 * LEASE));
+        expect(&mut world, call, StreamEnding::Complete, STREAM_TIME).unwrap();
+        assert_eq!(world.report.failures, []);
+    }
+
+    #[test]
     fn streams_leave_cells_for_their_tenants_other_services_and_for_other_streams() {
         let plan = Plan { scenario: Scenario::Streams, ..Plan::default() };
         let mut world = World::new(plan, setup(Setup::calm(1)), Dice::new(0), None);

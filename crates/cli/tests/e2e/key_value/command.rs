@@ -1,11 +1,15 @@
 //! `torpor kv`, and the API behind it.
 
 use std::fs::{self, File};
+use std::sync::Barrier;
+use std::thread;
+use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::{CAPABLE, STORES, guest};
-use crate::harness::{Cluster, Ran, run, wait_for};
+use crate::harness::{Cluster, Ran, process, run, wait_for};
 
 fn with_input(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Ran {
     fs::write(cluster.path("input"), input).unwrap();
@@ -108,4 +112,37 @@ fn flags_may_stand_between_the_service_and_the_key() {
     cluster.cli(&["rollout", "a", "--json", "500"]).fails(2, "500 is not in");
     cluster.cli(&["tenant", "revoke", "default", "--json", &"0".repeat(16)]).fails(1, "no token");
     cluster.cli(&["kv", "get"]).fails(2, "<KEY>");
+}
+
+#[test]
+fn no_access_tells_of_a_delete_before_that_is_in_force() {
+    const WRITERS: usize = 16;
+    let cluster = Cluster::start(3);
+    // One of the two is a follower, whose lease the delete must outwait.
+    for (silent, service) in [(1, "a"), (2, "b")] {
+        cluster.nodes().for_each(|node| cluster.wait_ready(node));
+        cluster.deploy(service, CAPABLE, STORES);
+        let path = format!("/v1/tenants/default/services/{service}");
+        let put = cluster.control(0, &format!("{path}/stores/default/keys/k")).method("PUT");
+        let begun = Barrier::new(WRITERS + 1);
+        let write = || {
+            let statuses = std::iter::repeat_with(|| put.once().unwrap().status).zip(0..);
+            let mut statuses =
+                statuses.inspect(|(_, count)| _ = (*count == 3).then(|| begun.wait()));
+            statuses.find(|(status, _)| *status == 404);
+            Instant::now()
+        };
+        let (frozen, told, deleted) = thread::scope(|scope| {
+            let writers = [(); WRITERS].map(|()| scope.spawn(write));
+            begun.wait();
+            let frozen = Instant::now();
+            process::signal(cluster.pid(silent), Signal::STOP);
+            cluster.control(0, &path).method("DELETE").key(service).send().json(200);
+            let deleted = Instant::now();
+            (frozen, writers.map(|it| it.join().unwrap()).into_iter().min().unwrap(), deleted)
+        });
+        process::signal(cluster.pid(silent), Signal::CONT);
+        let (told, deleted) = (told - frozen, deleted - frozen);
+        assert!(told > (deleted / 2).min(Duration::from_secs(1)), "{told:?}, and {deleted:?}");
+    }
 }

@@ -1,5 +1,6 @@
 //! An upload goes on after a 2xx, whatever its guest does with that answer.
 
+use std::io::ErrorKind::WouldBlock;
 use std::io::{BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
@@ -20,18 +21,27 @@ fn answer_early(
     serve: impl FnOnce(TcpStream),
 ) -> Answer {
     let call = std::thread::spawn(move || ask.send());
-    let mut server = wait_for("the guest", || accept(listener));
-    read_through(&mut server, "\r\n\r\n");
-    raw::send(&mut server, answer);
-    serve(server);
+    serve(accept_early(listener, answer));
     call.join().unwrap()
 }
 
-/// Reads the whole upload more slowly than it is written, with a `reply` to each piece.
-fn take_all(mut server: TcpStream, reply: &[u8]) {
+fn accept_early(listener: &TcpListener, answer: &[u8]) -> TcpStream {
+    let mut server = wait_for("the guest", || accept(listener));
+    read_through(&mut server, "\r\n\r\n");
+    raw::send(&mut server, answer);
+    server
+}
+
+/// Reads the whole upload more slowly than it is written.
+fn take_all(server: TcpStream) {
+    take_talking(server, |_| ());
+}
+
+/// The same, with a `reply` to each piece.
+fn take_talking(mut server: TcpStream, reply: impl Fn(&mut TcpStream)) {
     let (mut chunks, mut piece) = (Vec::new(), [0; 32 << 10]);
     while !chunks.ends_with(b"\r\n0\r\n\r\n") {
-        server.write_all(reply).unwrap();
+        reply(&mut server);
         let length = server.read(&mut piece).unwrap();
         assert!(length > 0, "it is cut after {} bytes", chunks.len());
         chunks.extend_from_slice(&piece[..length]);
@@ -55,7 +65,7 @@ fn a_whole_answer_waits_for_the_last_chunk() {
         assert_eq!(answer.body, "Err(ErrorCode::HttpProtocolError)");
 
         let ask = cluster.call(0, guest, &path("post", &listener, BYTES));
-        let answer = answer_early((ask, &listener), WHOLE, |it| take_all(it, b""));
+        let answer = answer_early((ask, &listener), WHOLE, take_all);
         assert_eq!(answer.body, "Ok(202)");
     }
 }
@@ -66,7 +76,16 @@ fn an_upload_outlasts_its_dropped_answer_and_its_guest_though_the_server_talks_o
     for (guest, behaviour) in GUESTS.into_iter().flat_map(|it| [(it, "post"), (it, "post-late")]) {
         println!("{guest} {behaviour}");
         let ask = cluster.call(0, guest, &path(behaviour, &listener, BYTES));
-        let answer = answer_early((ask, &listener), ENDLESS, |it| take_all(it, &[0; 64 << 10]));
+        let call = std::thread::spawn(move || ask.send());
+        take_talking(accept_early(&listener, ENDLESS), |server| {
+            // A guest that still holds its answer reads none of it, so the server may not wait for room yet.
+            let is_dropped = behaviour == "post-late" || call.is_finished();
+            server.set_nonblocking(!is_dropped).unwrap();
+            let said = server.write_all(&[0; 64 << 10]);
+            assert!(said.is_ok() || said.is_err_and(|it| !is_dropped && it.kind() == WouldBlock));
+            server.set_nonblocking(false).unwrap();
+        });
+        let answer = call.join().unwrap();
         assert_eq!(answer.body, "Ok(202)");
         cluster.wait_busy(0, 0);
         assert!(!has_logged(&cluster, guest, "may be lost"));
@@ -106,7 +125,7 @@ fn the_maker_of_a_request_learns_whether_its_upload_outlasted_a_streamed_answer(
         answer_early((ask.clone(), &listener), REFUSAL, |it| server = Some(it));
         wait_until("an error", || has_logged(&cluster, guest, "transmission: "));
         assert!(has_logged(&cluster, guest, "transmission: Err(ErrorCode::HttpProtocolError)"));
-        answer_early((ask, &listener), ENDLESS, |it| take_all(it, b""));
+        answer_early((ask, &listener), ENDLESS, take_all);
         wait_until("a success", || has_logged(&cluster, guest, "transmission: Ok"));
     }
 }
@@ -143,7 +162,7 @@ fn a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it() {
     let (cluster, listener, _) = with_server();
     for (guest, answer) in GUESTS.into_iter().flat_map(|it| [(it, WHOLE), (it, ENDLESS)]) {
         let ask = cluster.call(0, guest, &path("post", &listener, BYTES));
-        let answer = answer_early((ask, &listener), answer, |it| take_all(half_closed(it), b""));
+        let answer = answer_early((ask, &listener), answer, |it| take_all(half_closed(it)));
         assert_eq!(answer.body, "Ok(202)", "{guest}");
         cluster.wait_busy(0, 0);
         assert!(!has_logged(&cluster, guest, "may be lost"), "{guest}");

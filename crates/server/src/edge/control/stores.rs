@@ -163,7 +163,7 @@ impl<'a> Store<'a> {
     }
 
     async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {
-        match self.steps.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
+        match self.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
             ControlReply::KeyValue(reply) => Ok(reply),
             reply => unreachable!("{reply:?} for a read"),
         }
@@ -178,10 +178,16 @@ impl<'a> Store<'a> {
         let ControlReply::KeyValueQuota { bytes } = reply else {
             unreachable!("{reply:?} for a quota")
         };
-        self.steps
-            .ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key })
-            .await
-            .map(drop)
+        self.ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key }).await.map(drop)
+    }
+
+    /// An access waits for no change to be in force, but its 404 acknowledges a delete. A read of the service waits.
+    async fn ask(&self, access: ControlRequest) -> Result<ControlReply, Problem> {
+        let result = self.steps.ask(access).await;
+        if result.as_ref().is_err_and(|it| it.code == Code::ServiceNotFound) {
+            self.steps.ask(ControlRequest::Service { service: self.service.clone() }).await?;
+        }
+        result
     }
 
     fn access(&self, op: KeyValueOp) -> Result<Access, Problem> {
