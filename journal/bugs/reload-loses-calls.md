@@ -20,6 +20,8 @@ The old process stays for up to 60 s more. Each node's check now has a backend o
 - The old process checks no more, so the last call on a kept connection could hang at a node that froze after the reload. It now hands such calls to the new process, over loopback.
 - A `tcp-request content` rule that reads `date` waits for that to change. So from the third second on, each connection to port 80 waited 30 s. Most tests were over by then, and we blamed TCP mode. The age now goes through a variable.
 
+**A regression of the second,** found by its tester: that last call got 503 if its client had used `::1`, which HAProxy matches as an IPv4 address, or an address behind NAT. It now falls back to loopback.
+
 **Open.** A body that fills HAProxy's buffer ends the wait of 250 ms, so in the first milliseconds it can still go to a frozen node: 10 of 7,376 calls, with a reload every 1.3 s. Version 2.6 has no other way to hold a connection back.
 
 **Tests.** `after_a_reload_each_kept_connection_has_a_last_call_answered_by_a_node_that_is_up`, `the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node`, `a_process_that_is_no_longer_new_holds_no_call_back`,

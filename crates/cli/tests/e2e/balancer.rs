@@ -278,6 +278,22 @@ fn after_a_reload_each_kept_connection_has_a_last_call_answered_by_a_node_that_i
 }
 
 #[test]
+fn a_last_call_finds_the_new_process_whatever_address_its_client_has_used() {
+    let cluster = Cluster::start(1);
+    // As over IPv6, and as behind NAT.
+    for address in ["ipv6(::1)", "ipv4(127.0.0.77)"] {
+        let rule =
+            format!("tcp-request connection set-dst {address}\ntcp-request connection expect");
+        let mut haproxy =
+            Haproxy::start(&cluster, |line| line.replace("tcp-request connection expect", &rule));
+        let mut client = raw::connect(&haproxy.plain);
+        head(&mut client, "a");
+        let _old = haproxy.reload();
+        assert!(head(&mut client, "a").contains("torpor-outcome"), "{address}");
+    }
+}
+
+#[test]
 fn the_process_that_a_reload_starts_sends_no_call_to_a_frozen_node() {
     let (cluster, mut haproxy) = slow_to_learn();
     freeze_first(&cluster);

@@ -49,6 +49,8 @@ impl Haproxy {
         assert!(binds.map(|it| it.starts_with("bind fd@")).eq([true; 2]), "{text}");
         let [plain, tls] = [(); 2].map(|()| TcpListener::bind(address).unwrap());
         let [plain_at, tls_at] = [&plain, &tls].map(|it| it.local_addr().unwrap());
+        let text = text
+            .replace("loopback 127.0.0.1:80", &format!("loopback 127.0.0.1:{}", plain_at.port()));
         let file = cluster.path(&format!("haproxy-{}.cfg", plain_at.port()));
         let global = format!(
             "maxconn 256\nnbthread 2\nzero-warning\nquiet\nstats socket {}",
