@@ -22,6 +22,7 @@ def view(_: object) -> object:
     # Babel opens by itself what `gettext` finds.
     with open(f"{conf.__path__[0]}/locale/fr/LC_MESSAGES/django.mo", mode="rb") as file:
         assert file.read()
+    assert not gettext.find("other", "venv/lib", ["de"])
     own = gettext.translation("django", "conf/texts/locale", ["de"], fallback=True)
     with translation.override("de"):
         days = day, forms.DateField().clean("2024|06|05")

@@ -6,6 +6,8 @@
 
 **Fix.** Every reader that works through a backlog sends an empty credit, five times a second. Credit from a server or a callee renews a call whose request has a streamed body, and goes on to its caller. A caller's progress renews a callee that waits for it to read, and no callee that is silent. The node tells as the kernel's bytes leave.
 
+**A regression,** found by the fix's tester: a guest that had read an upload and then retried a store never timed out. Now only the host calls that began during the upload count, or else the first one after it.
+
 **Not taken.** A small send buffer: a guest that writes all before it reads then deadlocked with a talking server far sooner, as a test showed. Letting any outbound piece renew a call. A guest could then keep its client waiting for the first piece beyond its `timeout`.
 
 **Test.** `a_callee_that_waits_for_its_callers_slow_client_is_not_cut_off` and `an_upload_that_a_slow_server_takes_from_a_callee_keeps_both_calls_alive`. Both failed without the fix.

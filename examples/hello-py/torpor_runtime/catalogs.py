@@ -4,6 +4,7 @@ import builtins
 import io
 import os
 import sys
+from collections.abc import Iterator
 from functools import partial
 from importlib import import_module
 from typing import Any
@@ -13,17 +14,24 @@ from .top_level import PROJECT
 from .zones import Files
 
 
+def own_folders() -> Iterator[str]:
+    for folder, inner, files in os.walk(PROJECT):
+        is_foreign = "pyvenv.cfg" in files or folder.endswith("node_modules")
+        inner[:] = [it for it in inner if not is_foreign and not it.startswith(".")]
+        yield folder
+
+
 def keep() -> None:
     if "gettext" not in sys.modules:
         return
     modules = [getattr(it, "__dict__", {}) for it in sys.modules.values()]
     packages = {it for one in modules for it in one.get("__path__") or ()}
-    depths = dict.fromkeys(packages, "*/*") | {PROJECT: "**"}
+    places = [*((it, "*/*") for it in packages), *((it, "*") for it in own_folders())]
     glob = import_module("glob").glob
     names = {
         os.path.join(folder, it)
-        for folder, depth in depths.items()
-        for it in glob(f"{depth}/LC_MESSAGES/*.mo", root_dir=folder, recursive=True)
+        for folder, depth in places
+        for it in glob(f"{depth}/LC_MESSAGES/*.mo", root_dir=folder)
     }
     if not names:
         return

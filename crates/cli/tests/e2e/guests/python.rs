@@ -100,6 +100,8 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
             "conf/texts/locale/de/LC_MESSAGES/django.mo",
             [head.as_flattened(), b"Tea\0Tee\0"].concat(),
         ),
+        ("venv/pyvenv.cfg", Vec::new()),
+        ("venv/lib/de/LC_MESSAGES/other.mo", Vec::new()),
         ("own/de/formats.py", b"DATE_INPUT_FORMATS = ['%Y|%d|%m']".into()),
     ] {
         let path = cluster.path("app").join(file);

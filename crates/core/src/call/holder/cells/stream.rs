@@ -14,6 +14,7 @@ use torpor_model::Instant;
 use torpor_model::Outcome;
 use torpor_model::activation::{ActivationId, HostId, Responded};
 use torpor_model::call::{LedgerStatus, Reply};
+use torpor_model::host_call::HostCallId;
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::stream::{FREE_BYTES, Frame, Streams};
 use torpor_model::tenant::Usage;
@@ -37,12 +38,35 @@ pub(super) struct Stream {
     sequence: Sequence,
     credits: Credits,
     response: Progress,
-    has_upload: bool,
+    upload: Upload,
     /// Only where that renews the timeout.
     pub moved_at: Instant,
     extended_callees_at: Instant,
     /// The latest that the reader was given.
     fence: Instant,
+}
+
+/// Which host calls may be passing the request's body on. Later ones are the guest's own work, and renew nothing.
+#[derive(Default)]
+struct Upload {
+    has_begun: bool,
+    has_ended: bool,
+    /// The last host call that had credit before the end, or else the first one after it.
+    last_carrier: Option<u32>,
+}
+
+impl Upload {
+    fn note(&mut self, frame: &Frame) {
+        self.has_begun |= matches!(frame, Frame::Data(_));
+        self.has_ended |= matches!(frame, Frame::End(_) | Frame::Reset(_));
+    }
+
+    fn is_carried_by(&mut self, host_call: u32) -> bool {
+        if self.has_begun && (!self.has_ended || self.last_carrier.is_none()) {
+            self.last_carrier = self.last_carrier.max(Some(host_call));
+        }
+        Some(host_call) <= self.last_carrier
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -157,8 +181,8 @@ impl Cells {
             if let Frame::Data(data) = &frame {
                 let usage = Usage { request_bytes: data.len() as u64, ..Usage::default() };
                 meter::record(&payer, usage, io);
-                stream.has_upload = true;
             }
+            stream.upload.note(&frame);
             stream.credits.note_to_guest(&frame);
             let (end, tenant) = (activation.into(), payer.0.tenant.clone());
             io.effects.push(Effect::GuestFrame { host, end, tenant, frame });
@@ -167,9 +191,9 @@ impl Cells {
     }
 
     /// Likewise for the credit of a server or a callee, to which the guest may be passing its request's body.
-    pub fn note_sent_on(&mut self, activation: ActivationId, io: &mut Io) -> Option<ActivationId> {
-        let admitted = self.jobs.get_mut(self.activations.get(&activation)?.1)?;
-        admitted.stream.as_ref().filter(|it| it.has_upload)?;
+    pub fn note_sent_on(&mut self, id: HostCallId, io: &mut Io) -> Option<ActivationId> {
+        let admitted = self.jobs.get_mut(self.activations.get(&id.activation)?.1)?;
+        admitted.stream.as_mut()?.upload.is_carried_by(id.number).then_some(())?;
         admitted.stream(io)?;
         admitted.tell_entry(Frame::Credit(0), io);
         admitted.take_extension(&mut self.unextended)
@@ -294,5 +318,23 @@ impl AcceptedCall {
         if self.id.has_entry(io) {
             message.send(self.id.entry, self.id.request, self.arrival.tenant, io);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_after_an_upload_has_been_passed_on_renew_nothing() {
+        let (mut upload, data) = (Upload::default(), Frame::Data("a".into()));
+        assert!(!upload.is_carried_by(0));
+        upload.note(&data);
+        assert!(upload.is_carried_by(1) && upload.is_carried_by(2));
+        upload.note(&Frame::End(Default::default()));
+        assert_eq!([1, 2, 3].map(|it| upload.is_carried_by(it)), [true, true, false]);
+
+        let mut early = Upload { last_carrier: None, ..upload };
+        assert_eq!([1, 1, 2].map(|it| early.is_carried_by(it)), [true, true, false]);
     }
 }

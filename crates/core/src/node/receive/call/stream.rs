@@ -87,7 +87,7 @@ impl Node {
 
     fn pass_to_caller(&mut self, id: HostCallId, frame: Frame) {
         if matches!(frame, Frame::Credit(_)) {
-            let extended = self.cells.note_sent_on(id.activation, &mut self.io);
+            let extended = self.cells.note_sent_on(id, &mut self.io);
             self.extend_callees(extended);
         }
         self.host_calls.pass_to_guest(id, frame, &mut self.io.effects);
