@@ -79,8 +79,10 @@ pub enum Guard {
 pub enum Growth {
     /// A write that may be tried with no room to grow. If it is rejected for a quota, another follows.
     MayBeNone,
-    /// A claim whose outcome will have about so many bytes.
+    /// A claim whose tentative run has ended, with an outcome of so many bytes.
     Outcome(u64),
+    /// A claim whose service's last outcome had so many.
+    Guess(u64),
 }
 
 impl Guard {

@@ -164,13 +164,12 @@ impl Keyed {
             begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
-        let bulk = match &claimant.run {
-            Run::Ended(ended) => bulk_of(&ended.reply),
-            _ => self.habits.bulk(Hash::of_service(&call.request.service)),
+        let growth = match &claimant.run {
+            Run::Ended(ended) => bulk_of(&ended.reply).map(Growth::Outcome),
+            _ => self.habits.bulk(Hash::of_service(&call.request.service)).map(Growth::Guess),
         };
         let fence = fence.unwrap_or_default();
-        let guard =
-            bulk.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, Growth::Outcome(it)));
+        let guard = growth.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, it));
         call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest(), io);
         call.stage = Stage::Claiming(claimant);
         self.wait(call, io);

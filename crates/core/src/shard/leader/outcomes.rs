@@ -1,7 +1,7 @@
 //! The large outcomes that a leader expects, which count toward a quota on storage before they exist.
 //!
 //! An outcome is recorded whatever its size, so only its claim can be held back. That says how large the outcome of its
-//! tentative run is, or else how large its service's last one was.
+//! tentative run is, or else guesses by its service's last one. A guess can make claims take turns, and refuses none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::tenancy::quota_grant;
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
-/// A claim waits this long for others' outcomes, or for half of its time.
+/// A claim waits this long for others' outcomes, or for half of its time, and only while some keep coming.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// Then it may use a shard's equal part of all that the quota leaves.
 const PORTIONS_MAX: u64 = 2;
@@ -27,11 +27,21 @@ const PORTIONS_MAX: u64 = 2;
 /// The holders' bounds on calls bound it.
 #[derive(Default)]
 pub(super) struct Outcomes {
-    /// No bytes for a claim that has found no room.
-    expected: BTreeMap<Token, (Name, u64)>,
-    bytes: Tally,
+    expected: BTreeMap<Token, (Name, Expected)>,
+    known_bytes: Tally,
+    guessed_bytes: Tally,
     /// Since when each claim has waited, and until when it may.
     waits: Timed<(u64, u64), (Instant, Instant)>,
+    /// When any of them last came.
+    came_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Expected {
+    Known(u64),
+    Guessed(u64),
+    /// Its claim has found no room.
+    Refusal,
 }
 
 fn name_of(begin: &Begin) -> (u64, u64) {
@@ -44,69 +54,88 @@ impl Outcomes {
         let (Op::Command(Command::Begin(begin), _), Some(_)) = (&rpc.op, rpc.op.growth()) else {
             return None;
         };
-        let (tenant, ahead_bytes) = (&begin.service.tenant, self.ahead_of(begin));
+        (!self.expected.contains_key(&begin.token)).then_some(())?;
+        let tenant = &begin.service.tenant;
+        let ahead_bytes = (self.known_bytes.held(tenant) + self.guessed_bytes.held(tenant)) as u64;
         let is_short = quota_grant::would_use_up(tenant, ahead_bytes, 1, io);
         (is_short || quota_grant::awaits_word(tenant, ahead_bytes, io)).then_some(())?;
-        let name = name_of(begin);
-        if self.waits.get(name).is_none() {
+        if self.waits.get(name_of(begin)).is_none() {
             let wait = WAIT_MAX.min((rpc.expires - io.now).saturating_sub(2 * TICK) / 2);
-            self.waits.insert(name, io.now + LEASE, (io.now, io.now + wait));
+            self.waits.insert(name_of(begin), io.now + LEASE, (io.now, io.now + wait));
         }
-        let &(since, until) = self.waits.get(name)?;
-        (io.now < until && (is_short || io.now < since + ROOM_WAIT)).then_some(tenant)
-    }
-
-    fn ahead_of(&self, begin: &Begin) -> u64 {
-        let own = self.expected.get(&begin.token).map_or(0, |it| it.1);
-        self.bytes.held(&begin.service.tenant) as u64 - own
+        let &(since, until) = self.waits.get(name_of(begin))?;
+        // Outcomes that exist will come, however slow the disks are.
+        let moved_at = match is_short {
+            true if self.known_bytes.held(tenant) > 0 => io.now,
+            true => since.max(self.came_at),
+            false => since,
+        };
+        (io.now < until.min(moved_at + ROOM_WAIT)).then_some(tenant)
     }
 
     /// Counts the outcome of a claim that waits no longer. If there is no room for it, the claim can only replay.
     pub fn admit(&mut self, op: &mut Op, io: &Io) {
-        let (Some(Growth::Outcome(bytes)), Op::Command(Command::Begin(begin), _)) =
-            (op.growth(), op)
-        else {
+        let (Some(growth), Op::Command(Command::Begin(begin), _)) = (op.growth(), op) else {
             return;
         };
-        let tenant = begin.service.tenant.clone();
-        // One call may pass the quota. Of those that come together, one in each shard would, so they need room for two.
-        let is_one_of_many = self.waits.get(name_of(begin)).is_some();
+        self.forget(begin.token);
+        let expected = match growth {
+            Growth::Outcome(bytes) if self.has_room(begin, bytes, io) => Expected::Known(bytes),
+            Growth::Outcome(_) => Expected::Refusal,
+            Growth::Guess(bytes) => Expected::Guessed(bytes),
+            Growth::MayBeNone => return,
+        };
+        let tenant = &begin.service.tenant;
+        match expected {
+            Expected::Known(bytes) => self.known_bytes.hold(tenant, bytes as usize),
+            Expected::Guessed(bytes) => self.guessed_bytes.hold(tenant, bytes as usize),
+            Expected::Refusal => begin.quota_bytes = 0,
+        }
+        self.expected.insert(begin.token, (tenant.clone(), expected));
+    }
+
+    /// One call may pass the quota. Of those that come together, one in each shard would, so they need room for two.
+    fn has_room(&self, begin: &Begin, bytes: u64, io: &Io) -> bool {
+        let (tenant, has_waited) =
+            (&begin.service.tenant, self.waits.get(name_of(begin)).is_some());
+        let ahead_bytes = self.known_bytes.held(tenant) as u64;
         let all_portions = PORTIONS_MAX * io.config.map.shards.len() as u64;
-        let is_full = quota_grant::would_use_up(&tenant, self.ahead_of(begin), PORTIONS_MAX, io)
-            || (is_one_of_many && quota_grant::would_use_up(&tenant, 2 * bytes, all_portions, io));
-        if is_full {
-            begin.quota_bytes = 0;
-        }
-        // A repeat of a claim that is open still runs.
-        if !self.expected.contains_key(&begin.token) {
-            let bytes = if is_full { 0 } else { bytes };
-            self.bytes.hold(&tenant, bytes as usize);
-            self.expected.insert(begin.token, (tenant, bytes));
-        }
+        !(quota_grant::would_use_up(tenant, ahead_bytes, PORTIONS_MAX, io)
+            || (has_waited && quota_grant::would_use_up(tenant, 2 * bytes, all_portions, io)))
+    }
+
+    fn forget(&mut self, token: Token) -> Option<(Name, Expected)> {
+        self.expected.remove(&token).inspect(|(tenant, expected)| match *expected {
+            Expected::Known(bytes) => self.known_bytes.release(tenant, bytes as usize),
+            Expected::Guessed(bytes) => self.guessed_bytes.release(tenant, bytes as usize),
+            Expected::Refusal => {}
+        })
     }
 
     /// Takes the answer to a claim or to its outcome, and gives a refusal for lack of room its true cause.
-    pub fn answered(&mut self, token: Token, found: &mut ShardResponse) {
+    pub fn answered(&mut self, token: Token, found: &mut ShardResponse, now: Instant) {
         if matches!(found, ShardResponse::Call(it) if it.token == token && it.recorded.is_none()) {
             return;
         }
-        let Some((tenant, bytes)) = self.expected.remove(&token) else { return };
-        self.bytes.release(&tenant, bytes as usize);
-        if let (0, ShardResponse::Rejected(problem)) = (bytes, found)
-            && problem.code == Code::QuotaExceeded
-        {
-            *problem = Code::QuotaExceeded.because(format_args!(
-                "the outcomes of the running calls of {tenant} may fill its quota of storage"
-            ));
+        match (self.forget(token), found) {
+            (Some((tenant, Expected::Refusal)), ShardResponse::Rejected(problem))
+                if problem.code == Code::QuotaExceeded =>
+            {
+                *problem = Code::QuotaExceeded.because(format_args!(
+                    "the outcomes of the running calls of {tenant} may fill its quota of storage"
+                ));
+            }
+            (Some(_), _) => self.came_at = now,
+            (None, _) => {}
         }
     }
 
     /// No outcome comes from a holder that has fallen silent.
     pub fn tick(&mut self, claims: &Claims, now: Instant) {
         while self.waits.pop_due(now).is_some() {}
-        let is_dead = |token: &Token, _: &mut _| !claims.is_alive(Claim::Key(*token), now);
-        for (_, (tenant, bytes)) in self.expected.extract_if(.., is_dead) {
-            self.bytes.release(&tenant, bytes as usize);
+        let is_dead = |token: &Token| !claims.is_alive(Claim::Key(*token), now);
+        for token in Vec::from_iter(self.expected.keys().copied().filter(is_dead)) {
+            self.forget(token);
         }
     }
 }

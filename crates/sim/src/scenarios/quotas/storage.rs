@@ -166,7 +166,34 @@ fn calls_with_large_outcomes_are_refused_only_near_the_quota() {
         forbid_refusals(&world, start, "").unwrap();
         call_all(&mut world, &burst, &target, true);
         let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
-        let most = quota + world.map.shards.len() as u64 * BYTES;
+        let most = quota + world.map.shards.len() as u64 * 2 * BYTES;
         assert!((quota - 2 * BYTES..=most).contains(&stored), "seed {seed}: {stored} of {quota}");
     }
+}
+
+#[test]
+fn one_large_outcome_has_no_small_one_refused() {
+    let (mut world, services, _) = with_room(0, 1, 20 * ITEM_BYTES);
+    for entry in Vec::from_iter(world.nodes()) {
+        let (key, target) = (Some(world.new_key()), "/bytes/900000".into());
+        let draft = CallDraft { key, target, ..CallDraft::plain(&services[0]) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+        world.wait_for_answers().unwrap();
+    }
+    let start = world.now;
+    call_all(&mut world, &vec![services[0].clone(); 60], "/sleep/2000", true);
+    let mut small = calls(&world).filter(|it| it.start >= start);
+    assert!(small.all(|it| succeeded(it) && it.end - it.start < ms(2500)));
+}
+
+#[test]
+fn slow_calls_that_run_together_stop_at_the_quota() {
+    let (mut world, services, quota) = with_room(0, 1, 100_000);
+    let (start, target) = (world.now, "/sleep/500/large/data");
+    call_all(&mut world, &vec![services[0].clone(); 100], target, true);
+    assert!(calls(&world).any(|it| it.start >= start && succeeded(it)));
+    let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
+    torpor_check::expect_failure("their claims come before their outcomes", || {
+        assert!(stored <= quota + 400_000, "{stored}");
+    });
 }
