@@ -8,8 +8,11 @@
 
 **Fix.** Each step can be repeated. A leader that has orders or retirements, and has known no leader of some shard for a second, has all its replicas carry them out too.
 
-**Left.** An order waits if no replica of the tenant's shard reaches all leaders. So does a count of storage, which only the leader makes. Neither has a test.
+**A later fix.** A count of storage falls to a node whose shard grows. If that could not reach another leader, a first quota never came to include what was stored before. A count that has taken a second
+is now made by the replicas of the tenant's shard too. A deploy that must count still fails at such a node, with `shard_unavailable`, and works at another.
 
-**Cost.** While a shard is down, every replica repeats an open order.
+**Left.** An order or a count waits if no replica of the tenant's shard reaches all leaders.
 
-**Test.** `one_cut_link_stops_no_order` in the simulator.
+**Cost.** While a shard is down, every replica repeats an open order, and each count.
+
+**Test.** `one_cut_link_stops_no_order` and `one_cut_link_holds_up_no_count`, in the simulator.

@@ -31,6 +31,7 @@ pub use self::greeting::GREETING_WAIT;
 use self::greeting::Greeting;
 use self::listing::Listing;
 use self::outwaiting::Outwaiting;
+pub(crate) use self::tenants::Counter;
 use self::tenants::{Admitted, Ended, Ending, Subject, Tasks, needs_admission};
 pub use self::tenants::{TenantReply, TenantRequest};
 pub(crate) use self::token_leases::TokenLeases;
@@ -205,9 +206,9 @@ impl Control {
     }
 
     /// The tenant's leader asks again later if this node has no room.
-    pub fn recount(&mut self, tenant: Name, io: &mut Io) {
+    pub fn recount(&mut self, tenant: Name, counter: Counter, io: &mut Io) {
         if self.len() < io.config.bounds.control_requests.div_ceil(2) {
-            self.tasks.recount(tenant, io);
+            self.tasks.recount(tenant, counter, io);
         }
     }
 

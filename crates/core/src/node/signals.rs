@@ -3,7 +3,7 @@
 use torpor_model::call::requests::Origin;
 
 use super::Node;
-use crate::control::ControlRequest;
+use crate::control::{ControlRequest, Counter};
 use crate::io::Signal;
 
 impl Node {
@@ -77,7 +77,7 @@ impl Node {
                 Signal::Answer(id, result) => {
                     self.host_calls.answer(id, result, &mut self.cells, io)
                 }
-                Signal::Recount(tenant) => self.control.recount(tenant, io),
+                Signal::Recount(tenant) => self.control.recount(tenant, Counter::First, io),
                 Signal::CarryOut(tenant) => self.control.carry_out(tenant, io),
                 Signal::RefreshStandings(shard, missing) => {
                     self.control.refresh_standings(shard, missing, io)

@@ -18,4 +18,6 @@ pub enum TelemetryMessage {
         tenant: Name,
         next_owner: Ownership,
     },
+    /// The sender's count of what this tenant stores does not end.
+    Recount(Name),
 }

@@ -31,14 +31,25 @@ use crate::io::Io;
 use crate::shard::rpc::RpcCaller;
 use crate::tenancy::quota_grant::FRESH_FOR;
 use crate::timed::Timed;
-use crate::wire::{Guard, Op, RpcId};
+use crate::wire::{Guard, Op, RpcId, TelemetryMessage};
 
 /// Marks tasks that no client waits for, apart from the driver's requests.
 const OWN_BIT: u64 = 1 << 63;
+const COUNT_IS_SLOW_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Tasks {
     open: Timed<RequestId, Task>,
+    /// When each count of this node's own is slow, if it is still open then.
+    counts: Timed<RequestId, Name>,
+}
+
+/// A count needs every shard's leader, and several can run at once. So a node whose count is slow has
+/// the replicas of the tenant's shard count too: it may have a broken link.
+#[derive(PartialEq)]
+pub(crate) enum Counter {
+    First,
+    Helper,
 }
 
 struct Task {
@@ -124,7 +135,7 @@ impl Tasks {
     }
 
     pub fn next_due(&self) -> Instant {
-        self.open.next_due()
+        self.open.next_due().min(self.counts.next_due())
     }
 
     pub fn has(&self, id: RequestId) -> bool {
@@ -141,9 +152,23 @@ impl Tasks {
         self.begin(id, Work::Admission(admission), step, io);
     }
 
-    pub fn recount(&mut self, tenant: Name, io: &mut Io) {
+    pub fn recount(&mut self, tenant: Name, counter: Counter, io: &mut Io) {
+        let id = RequestId(OWN_BIT | io.number());
+        if counter == Counter::First {
+            self.counts.insert(id, io.now + COUNT_IS_SLOW_AFTER, tenant.clone());
+        }
         let (admission, step) = Admission::begin(tenant, None, io);
-        self.begin(RequestId(OWN_BIT | io.number()), Work::Admission(admission), step, io);
+        self.begin(id, Work::Admission(admission), step, io);
+    }
+
+    fn seek_helpers(&mut self, io: &mut Io) {
+        while let Some((id, tenant)) = self.counts.pop_due(io.now) {
+            let (map, node) = (io.config.map.clone(), io.config.node);
+            let replicas = map.replicas(map.shard_of(Hash::of_tenant(&tenant)));
+            for &helper in replicas.iter().filter(|it| **it != node && self.has(id)) {
+                io.send(helper, TelemetryMessage::Recount(tenant.clone()));
+            }
+        }
     }
 
     /// The shards that this node leads bound these.
@@ -280,6 +305,7 @@ impl Tasks {
 
     /// The next task for a client whose time is up.
     pub fn pop_due(&mut self, io: &mut Io) -> Option<Ended> {
+        self.seek_helpers(io);
         loop {
             let (id, mut task) = self.open.pop_due(io.now)?;
             let was_paused = task.rpcs.is_empty() && io.now < task.expires;

@@ -3,6 +3,7 @@
 use torpor_state::map::NodeId;
 use torpor_state::planted::Bug;
 
+use crate::control::Counter;
 use crate::event::Effect;
 use crate::node::Node;
 use crate::tenancy::limited;
@@ -29,6 +30,7 @@ impl Node {
                 io.accounts.meter.forget(&tenant, next_owner, io.now);
                 io.effects.push(Effect::ForgetCalls { tenant, up_to });
             }
+            TelemetryMessage::Recount(tenant) => self.control.recount(tenant, Counter::Helper, io),
             TelemetryMessage::Logs(message) => self.logs.receive(from, message, io),
             TelemetryMessage::Calls(message) => {
                 let status = self.status_at(self.io.now);

@@ -8,6 +8,7 @@ use super::tests::{limit_storage, status};
 use super::*;
 use crate::dice::Dice;
 use crate::machine::Lag;
+use crate::network::Barrier;
 use crate::setup::{Setup, Weather};
 
 const ITEM_BYTES: u64 = 1_000_000;
@@ -196,4 +197,34 @@ fn slow_calls_that_run_together_stop_at_the_quota() {
     torpor_check::expect_failure("their claims come before their outcomes", || {
         assert!(stored <= quota + 400_000, "{stored}");
     });
+}
+
+#[test]
+fn one_cut_link_holds_up_no_count() {
+    const BYTES: u64 = 100_000;
+    for seed in 0..4 {
+        let mut setup = Setup::calm(3);
+        setup.workload.key_retention = secs(600);
+        let mut world = started(seed, setup);
+        let service = add_tenant(&mut world, "hoarder", 1).unwrap().remove(0);
+        let home = world.map.shard_of(Hash::of_tenant(&service.tenant));
+        let shards = Vec::from_iter(world.map.shards.iter().map(|it| it.group));
+        // The count falls to the leader of the shard that grows, which cannot reach that of the other.
+        let [grows, other] = Vec::from_iter(shards.into_iter().filter(|it| *it != home))[..] else {
+            panic!("there are three shards");
+        };
+        assert!((0..20).all(|_| store_in(&mut world, &service, other, BYTES)));
+        world.run_for(secs(70));
+        let [from, to] = [grows, other].map(|it| world.leader_of(it).unwrap());
+        assert!(from != to && ![from, to].contains(&world.leader_of(home).unwrap()));
+        let (from, to) = ([from].into(), [to].into());
+        world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(3600));
+        world.run_for(secs(5));
+        let (entry, quota) = (world.leader_of(home), (Quota::StorageBytes, Some(21 * BYTES)));
+        world.set_quotas_at(entry, service.tenant.clone(), [quota].into()).unwrap();
+        assert!(store_in(&mut world, &service, grows, BYTES));
+        world.run_for(secs(3));
+        let later = (0..20).take_while(|_| store_in(&mut world, &service, grows, BYTES)).count();
+        assert!(later <= 2, "seed {seed}: {later}");
+    }
 }
