@@ -28,10 +28,13 @@ tenant's calls were then late. We suspect that lane's window, which is 1 MiB for
 took the way for clear, and a trial that ended let hundreds of calls go at once. Responses of up to 16 KiB take no credit, so nothing else bounded them. A call from one such node to another waited in both queues.
 
 **Its fix.** Each dispatch says how far its entry has read the holder's results (`membership/peers/backlog.rs`). Once a tenant's responses are 100 ms late, the holder holds that tenant to a window on
-each way for 500 ms: what that way has carried in 300 ms. It refuses the other calls unrun. That takes no further envelope, and distance does not count.
+that way for 500 ms, and on each if two are late: what that way has carried in 300 ms. It refuses the other calls unrun. That takes no further envelope, and distance does not count.
 
 **What failed.** A window only on the way that was late, and only for responses already sent, left three seeds of 12 with late calls: a burst is admitted before its first response exists.
 Without the dispatch's own wait in the lateness, none was late in 15 seeds, but the p99 reached 917 ms. With it, none was in 24, and the p99 was 259 to 596 ms.
+
+**A regression.** At first one late way held the tenant on all. A tester showed that a fault at one entry then had a quarter of its tiny calls refused at a sound one. Now that takes two late ways, and
+holds only on ways that have lately carried such responses of it, by their size there. The p99 in the test's 12 seeds was then 269 to 405 ms.
 
 **Cost.** About 6 bytes in each dispatch, and a few lookups at the holder. A tenant whose responses meet a stall of the network of over 300 ms has calls refused that would have waited.
 
