@@ -10,6 +10,9 @@ after 40 ms. The holder thaws and starts the guest before it reads that the call
 **Fix.** After a broken link, the entry *recalls* each call without a key (`call/entry/recall.rs`). It gives the call up once the holder has answered that, has restarted or refuses connections,
 or after those 2 s. The call's deadline and its service's `timeout` still hold. A result that comes meanwhile is taken.
 
+**A regression.** A node dialled only its pool mates to see whether they were gone, while the simulator tells every node. So a tester saw the calls on a killed node fail after 2 s at other entries.
+A recall now has its holder dialled. The test is `processes::a_call_on_a_killed_node_fails_before_its_silence_counts_at_an_entry_with_no_replica`.
+
 **Cost.** Such a `lease_lost` takes up to 2 s, where it took 40 ms.
 
 **Open.** A firewall or a proxy can refuse connections for a holder that is only frozen. To wait then too would add 2 s to the failure of every call on a killed node.

@@ -215,6 +215,8 @@ pub enum Effect {
     },
     /// Gets `Event::HostDown`, and `Event::HostUp` for the replacement.
     KillHost(HostId),
+    /// Gets `Event::PeerGone` if the peer's process has ended. Of a pool mate, that is told unasked.
+    AskIfGone(NodeId),
     /// Answers a guest's host call.
     Answer {
         host: HostId,

@@ -269,6 +269,8 @@ impl World {
             Effect::Code(effect) => self.code_effect(node, effect),
             Effect::Run { host, activation } => self.run_on_host(node, host, *activation),
             Effect::Cancel { host, id } => self.cancel_on_host(node, host, id),
+            // Every peer is told of a process that ends.
+            Effect::AskIfGone(_) => {}
             Effect::KillHost(host) => self.kill_attached_host(node, host),
             Effect::Answer { host, id, result, .. } => self.answer_guest(node, host, id, result),
             Effect::SendOutbound { id, outbound, valid_until, .. } => {

@@ -136,3 +136,20 @@ fn one_thread_keeps_a_large_nodes_busy_core_and_gives_it_back() {
         kept_seconds() == before
     });
 }
+
+#[test]
+fn a_call_on_a_killed_node_fails_before_its_silence_counts_at_an_entry_with_no_replica() {
+    let cluster = Cluster::start(2);
+    cluster.cli(&["node", "drain", "n2"]).ok();
+    wait_until("n2 to know that it holds nothing", || {
+        cluster.control(1, "/v1/node").send().json(200)["replicas"] == serde_json::json!([])
+    });
+    cluster.deploy("probe", PROBE, "");
+    let ask = cluster.call(1, "probe", "/sleep/8000");
+    let sleeper = std::thread::spawn(move || ask.send());
+    cluster.wait_busy(0, 1);
+    cluster.kill(0);
+    let killed = std::time::Instant::now();
+    sleeper.join().unwrap().problem(502, "lease_lost");
+    assert!(killed.elapsed().as_millis() < 1400, "{:?}", killed.elapsed());
+}

@@ -282,6 +282,7 @@ impl Driver {
                 hosts.run(host, activation);
             }
             Effect::Cancel { host, id } => hosts.cancel(host, id),
+            Effect::AskIfGone(peer) => _ = code.runtime.spawn(links.clone().ask_if_gone(peer)),
             Effect::KillHost(host) => hosts.kill(host),
             Effect::Answer { host, id, tenant, result } => {
                 let result = self.outputs.room.carry(&tenant, result);

@@ -357,15 +357,27 @@ impl Links {
         };
         tracing::warn!(event = "LinkLost", peer = self.name_of(peer), cause, "lost the link");
         self.inputs.lane(Lane::Control).deliver(Event::LinkBroke { peer }, None).await;
-        tokio::spawn(self.clone().report_if_gone(peer));
+        if self.shares_group(peer) {
+            tokio::spawn(self.clone().report_if_gone(peer));
+        }
+    }
+
+    fn shares_group(&self, peer: NodeId) -> bool {
+        let map = self.map();
+        map.groups_of(self.credentials.node).any(|group| map.replicas(group).contains(&peer))
+    }
+
+    /// Other peers are too many to be dialled whenever a link ends.
+    pub async fn ask_if_gone(self: Arc<Self>, peer: NodeId) {
+        if !self.shares_group(peer) {
+            self.report_if_gone(peer).await;
+        }
     }
 
     /// A connection ends for many reasons, but only a dead process refuses a new one or closes it unread.
     async fn report_if_gone(self: Arc<Self>, peer: NodeId) {
         let map = self.map();
-        let has_peer = |group| map.replicas(group).contains(&peer);
-        let shares_group = map.groups_of(self.credentials.node).any(has_peer);
-        let Some(member) = map.member(peer).filter(|_| shares_group) else { return };
+        let Some(member) = map.member(peer) else { return };
         let is_gone = match net::dial(self.address_of(member), &self.resolver).await {
             Ok(socket) => tokio::time::timeout(CLOSING_WAIT, socket.peek(&mut [0])).await.is_ok(),
             Err(error) => matches!(

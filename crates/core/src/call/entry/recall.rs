@@ -7,14 +7,18 @@ use torpor_state::map::NodeId;
 
 use super::Entry;
 use crate::config::{LEASE, max_elapsed};
-use crate::event::RequestId;
+use crate::event::{Effect, RequestId};
 use crate::io::Io;
 use crate::wire::CallMessage;
 
 impl Entry {
     /// Comes before the calls at `holder` are lost.
     pub fn recall_from(&mut self, holder: NodeId, io: &mut Io) {
-        for id in self.dispatched.keys_where(|_, it| it.holder == holder && it.may_be_unstarted()) {
+        let ids = self.dispatched.keys_where(|_, it| it.holder == holder && it.may_be_unstarted());
+        if !ids.is_empty() {
+            io.effects.push(Effect::AskIfGone(holder));
+        }
+        for id in ids {
             self.dispatched.get_mut(id).expect("just found").recalled_until =
                 io.now + max_elapsed(LEASE);
             self.recalls.entry(holder).or_default().push(id);
