@@ -39,6 +39,6 @@ In availability:
 - A node whose reserve is in use cannot switch to another engine, and a failed check compiles all again.
 - A tenant whose responses of 2 to 16 KiB meet a stall of over 300 ms between two nodes has calls refused that would have waited.
 - A stop waits up to 60 s, within `stop_timeout`, for a client that has yet to receive an answer which is in the kernel. A switch waits its full 1.3 s for it.
-- Near its quota on storage, a tenant's call with a key and a large outcome can wait 1 s and be refused for room that running calls will take. A write that is refused there is logged twice.
+- Under a quota on storage, calls with keys take turns for up to 1 s after a large outcome of their service. Near the quota, one can be refused for room that other outcomes will take. A write that is refused there is logged twice.
 - After a broken link, `lease_lost` comes up to 2 s later, unless the holder answers, has restarted or refuses connections.
 - While calls linger on a node that has left a shard, a tenant's deletion takes 2 s longer, and holds up that shard's changes.
