@@ -6,6 +6,8 @@
 
 **Fix.** An upload of a declared length claims its window before its call, where it can be refused, and keeps it unless it has waited 250 ms for its client. Of an unknown length, up to 256 KiB are taken from hyper and counted as they come, and only then is a window claimed (`edge/backlog.rs`). The rest of a failed upload is discarded as any other.
 
+**First try.** What was read ahead counted twice over, and on top of the window. A new tester then had 11 of 40 uploads of unknown length cut, which had all passed. The window now stands for both, so such an upload can hold about a quarter more than is counted.
+
 **Not taken.** A claim for every stream at its start would allow 48 idle gRPC streams for each GiB. Counting beyond the bound lets admitted streams fill the node's memory. Pausing the connection frees nothing, and holds up other tenants.
 
 **Cost.** More uploads are refused at their start.

@@ -6,6 +6,8 @@
 
 **Fix.** They are due after 20 ms in any case, and a release within a frame happens at the start of the next.
 
+**First try.** The 20 ms had no timer. A new tester showed that a slow download wakes its connection only every few seconds.
+
 **Cost.** While a socket stays full, a small frame of a stream whose reset is not yet written spends hyper's budget.
 
-**Test.** `a_small_message_reaches_its_guest_while_a_download_fills_the_socket` and `a_small_frame_arrives_though_no_read_ends_between_two_frames`.
+**Test.** `a_small_message_reaches_its_guest_while_a_download_fills_the_socket`, the one where it `stands_still`, and `a_small_frame_arrives_though_no_read_ends_between_two_frames`.

@@ -26,7 +26,7 @@ const CAUGHT_UP_AFTER: Duration = Duration::from_millis(250);
 const AHEAD_BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Backlog {
-    /// For what hyper holds, and for what was taken from it ahead of the credit.
+    /// For what hyper holds. It also stands for the bytes that were read ahead before it was claimed.
     window: Permit,
     ahead: Permit,
     waited_for_client: Duration,
@@ -53,16 +53,20 @@ impl Backlog {
             bytes.extend_from_slice(&more);
             *start = (bytes.into(), end);
         }
-        if start.1.is_some() || self.window.try_grow_to(window_bytes(left), Limit::Share) {
-            pending::<()>().await;
+        if start.1.is_none() {
+            self.ahead.resize(0);
+            if !self.window.try_grow_to(window_bytes(left), Limit::Share) {
+                return no_room_for("bodies");
+            }
         }
-        no_room_for("bodies")
+        pending().await
     }
 
-    /// Their buffer grows by doubling.
     fn may_read_ahead(&mut self, bytes: usize) -> bool {
-        let counted = 2 * bytes.saturating_sub(UNCOUNTED_BYTES_MAX);
-        self.ahead.try_grow_to(counted, Limit::Share) && bytes < AHEAD_BYTES_MAX
+        let counted = bytes.saturating_sub(UNCOUNTED_BYTES_MAX);
+        self.window.units() == 0
+            && bytes < AHEAD_BYTES_MAX
+            && self.ahead.try_grow_to(counted, Limit::Share)
     }
 
     /// For when the guest has had all that was taken from hyper.

@@ -15,7 +15,7 @@ use bytes::{Bytes, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep};
+use tokio::time::Sleep;
 use torpor_cell::now;
 use torpor_model::Name;
 
@@ -66,7 +66,7 @@ pub(super) struct ConnectionReader {
     allowance: Allowance,
     source: Source,
     unattended_bytes: usize,
-    holds_small_frames_since: Option<Instant>,
+    small_frames_due: Option<Pin<Box<Sleep>>>,
     /// The frames since it last had something to read, and the tenant that it served then.
     lately: (usize, Option<Name>),
     /// For so many more reads it counts as shared by several tenants.
@@ -95,7 +95,7 @@ impl ConnectionReader {
             allowance: Allowance::default(),
             source: Source::Neither,
             unattended_bytes: 0,
-            holds_small_frames_since: None,
+            small_frames_due: None,
             lately: (0, None),
             mixed_reads: 0,
             turn: None,
@@ -228,17 +228,23 @@ impl ConnectionReader {
         activity.small_frame_bytes = self.screen.stream_bytes();
     }
 
-    /// A download can keep hyper from ever writing all that it has.
     fn release_small_frames(&mut self, activity: &Activity) {
+        let is_overdue = self.small_frames_due.as_ref().is_some_and(|it| it.is_elapsed());
         if !self.screen.has_small_frames() {
-            self.holds_small_frames_since = None;
-            return;
-        }
-        let held = self.holds_small_frames_since.get_or_insert_with(Instant::now).elapsed();
-        let is_due = activity.output == Output::Flushed || held >= SMALL_FRAMES_HELD_MAX;
-        if is_due && !self.screen.has_output() {
+            self.small_frames_due = None;
+        } else if (activity.output == Output::Flushed || is_overdue) && !self.screen.has_output() {
             self.screen.release_small_frames(self.frames.is_between_frames());
-            self.holds_small_frames_since = None;
+            self.small_frames_due = None;
+        }
+    }
+
+    /// For when the socket is full. A download can keep hyper from ever writing all that it has.
+    pub fn limit_wait_of_small_frames(&mut self, context: &mut Context) {
+        let timer = || Box::pin(tokio::time::sleep(SMALL_FRAMES_HELD_MAX));
+        while self.screen.has_small_frames()
+            && self.small_frames_due.get_or_insert_with(timer).as_mut().poll(context).is_ready()
+        {
+            self.small_frames_due = None;
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use torpor_model::Problem;
-use torpor_model::stream::Piece;
+use torpor_model::stream::{PROGRESS_INTERVAL, Piece};
 
 use super::activity::{Exchange, Stage};
 use super::call::Download;
@@ -27,7 +27,6 @@ use crate::driver::End;
 
 const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 const REST_TIME_MAX: Duration = Duration::from_secs(15 * 60);
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct Streamed {
     flow: Arc<Flow>,

@@ -111,6 +111,9 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
             }
             let written = gathered.poll_write(stream, cx, bufs, activity.polls);
             activity.gathered_bytes = gathered.len();
+            if written.is_pending() {
+                reader.limit_wait_of_small_frames(cx);
+            }
             let written = ready!(written)?;
             let (mut left, mut resets) = (written, 0);
             for buf in bufs {
@@ -151,7 +154,9 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
         activity.is_quiet = activity.is_idle() && !activity.is_http2;
         activity.output = if flushed.is_ready() { Output::Flushed } else { Output::Blocked };
         activity.close_if_giving_way();
-        if flushed.is_ready() && reader.waits_for_flush(&activity) {
+        if flushed.is_pending() {
+            reader.limit_wait_of_small_frames(cx);
+        } else if reader.waits_for_flush(&activity) {
             cx.waker().wake_by_ref();
         }
         flushed

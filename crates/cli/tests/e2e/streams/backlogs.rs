@@ -1,12 +1,13 @@
 //! HTTP/2 uploads whose guests are behind.
 
 use std::io::Read;
-use std::time::Duration;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use http::Version;
 
-use super::{FLOW, STREAMING};
-use crate::harness::{Cluster, Flow, raw};
+use super::{FLOW, STREAMING, has_logged};
+use crate::harness::{Cluster, Flow, raw, wait_until};
 use crate::overload::level;
 
 const HOST: &str = "flow.default.localhost";
@@ -33,6 +34,17 @@ fn streams_that_have_sent_little_take_little_room() {
         flow
     }));
     assert!(level(&cluster, "body_bytes", "depth") < f64::from(1 << 20));
+}
+
+#[test]
+fn an_upload_of_unknown_length_takes_no_more_room_than_its_window() {
+    let cluster = small_node();
+    let ask = cluster.call(0, "flow", "/wait/600000").method("POST").version(Version::HTTP_2);
+    let mut flow = Flow::open(&ask);
+    flow.write(vec![0; 8 << 20]);
+    let room = || level(&cluster, "body_bytes", "depth");
+    wait_until("its window to count", || room() >= f64::from(1 << 20));
+    assert_eq!(room(), f64::from(1 << 20));
 }
 
 /// More than the node has windows for. Their guests fall behind, as the clients begin to read late.
@@ -84,8 +96,8 @@ fn small_messages_that_wait_for_their_guests_end_no_connection() {
     assert!(raw::bodies_of_http2(&mut socket, STREAMS as usize).contains(&"waited".into()));
 }
 
-#[test]
-fn a_small_message_reaches_its_guest_while_a_download_fills_the_socket() {
+/// Stream 1 is a download that only the socket holds back, and stream 3 a POST to `path`.
+fn beside_a_download(path: &str) -> (Cluster, TcpStream) {
     const DOWNLOAD_BYTES: usize = 64 << 20;
     let cluster = Cluster::start(1);
     cluster.deploy("flow", FLOW, STREAMING);
@@ -97,9 +109,28 @@ fn a_small_message_reaches_its_guest_while_a_download_fills_the_socket() {
         raw::frame(raw::SETTINGS, 0, 0, &[&[0, 4], &window[..]].concat()),
         raw::frame(WINDOW_UPDATE, 0, 0, &window),
         raw::get(1, HOST, &format!("/bytes/{DOWNLOAD_BYTES}")),
-        raw::head(3, HOST, "/echo", &[], 0),
+        raw::head(3, HOST, path, &[], 0),
     ];
     raw::send(&mut socket, &requests.concat());
+    (cluster, socket)
+}
+
+#[test]
+fn a_small_message_reaches_its_guest_while_a_download_stands_still() {
+    let (cluster, mut socket) = beside_a_download("/count");
+    wait_until("a full socket", || level(&cluster, "call_connection_bytes", "depth") > 128e3);
+    // Whatever else wakes the connection has done so by then.
+    std::thread::sleep(Duration::from_secs(1));
+    let trailers = raw::frame(raw::HEADERS, raw::END_HEADERS | raw::END_STREAM, 3, b"\0\x01x\x011");
+    raw::send(&mut socket, &[raw::frame(raw::DATA, 0, 3, b"ping"), trailers].concat());
+    let sent = Instant::now();
+    wait_until("its guest's line", || has_logged(&cluster, "flow", "4 bytes"));
+    assert!(sent.elapsed() < Duration::from_secs(30), "it waited for the connection's own timer");
+}
+
+#[test]
+fn a_small_message_reaches_its_guest_while_a_download_fills_the_socket() {
+    let (_cluster, mut socket) = beside_a_download("/echo");
     for count in 0.. {
         let mut header = [0; 9];
         socket.read_exact(&mut header).unwrap();
