@@ -1,0 +1,11 @@
+# Overloaded nodes that share cores answer calls with keys late
+
+**Found by** the first runs of `scenario overload` on 40 nodes. On 16 cores and at three times their capacity, 10 to 15% of the calls with keys were late, in each of three runs. Without keys none was.
+
+**Cause.** Traced only in part. Sixteen nodes on three cores of a busy machine show it too. There `--busy-machine` excused every late answer, so each entry had waited that long for a processor. Half of the refusals take over 500 ms, and a key's then has to be recorded. So many calls end just at their deadline, where any wait makes them late. We suspect that the door stays open, as no node refuses 1,000 calls a second.
+
+**Open.** No fix was tried. The door could begin with a share of refusals, and not with their rate.
+
+Five nodes on five cores answered 1.3% late in one of six runs, at about 100,000 trivial calls a second for each core. That is not traced. One node of 0.4.0 answered 11,000 to 29,000 calls late in each run at ten times its capacity, and now answers none late.
+
+**Test.** None, as it depends on the machine's speed. [Performance](../../docs/performance.md#overload) has the command.
