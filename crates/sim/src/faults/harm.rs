@@ -111,7 +111,7 @@ impl World {
     pub(super) fn overrule_lone_root(&mut self) {
         let &[lone] = &self.map.root.replicas[..] else { return };
         let replicas = self.status(lone).map_or(Vec::new(), |it| it.replicas);
-        let waits = replicas.iter().any(|it| it.group == 0 && !it.waits_for.is_empty());
+        let waits = replicas.iter().any(|it| !it.waits_for.is_empty());
         if waits && self.faults.overrulings == 0 {
             self.overrule(lone);
         }
