@@ -17,7 +17,8 @@ but still missed ticks that 0.4.0 ran, and a tester showed that a second rewind 
 **What no design can tell.** While the clocks are behind, that looks just like clocks that were ahead at the deploy, so ticks that come due meanwhile fire.
 
 **Found again** by a tester of that fix. Only the leader watched, for one term, so a step at a restart or an election counted as an outage, and 30 ticks from before the deploy ran.
-Now every replica watches. Once a shard has gone back, its nodes also store when their machines booted by the wall clock, and the next process of the same boot starts its watch from that. That costs one commit for each step of such a node's clock.
+Now every replica watches. Once a shard has gone back, its nodes also store when their machines booted by the wall clock, and the next process of the same boot starts its watch from that. A tester restarted a node twice, which had replaced its reading too early. It now stays until the node's shards have logged a later time (`nor_do_clocks_that_return_before_each_node_restarts_twice`).
+That costs one commit for each step of such a node's clock.
 
 **Open.** If the clocks step while all replicas' machines reboot, nothing has timed the gap. It looks just like an outage after a deploy under clocks that were ahead, whose ticks must run.
 `nor_do_clocks_that_return_while_all_machines_reboot` is expected to fail.

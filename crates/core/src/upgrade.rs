@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use torpor_model::api::Membership;
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Slot, Step, Switch};
-use torpor_model::{Code, Name, Problem};
+use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::{Bug, Planted};
 
 use crate::event::Effect;
@@ -30,6 +30,8 @@ pub const DRAIN_MAX: Duration = Duration::from_millis(1300);
 pub const CUT_MAX: Duration = Duration::from_millis(100);
 /// How long the next program lets clients wait for a cluster that does not answer.
 pub const RESUME_MAX: Duration = Duration::from_secs(10);
+/// A request is dated in whole seconds, and by another clock.
+const SENT_ERROR_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum UpgradeEvent {
@@ -64,18 +66,34 @@ pub(crate) enum Wait {
 pub(crate) struct Upgrade {
     pub status: Arc<ProgramStatus>,
     pub wait: Option<Wait>,
+    /// When this process learned the last order.
+    ordered_at: Option<Instant>,
 }
 
 impl Upgrade {
     pub fn new(running: Program) -> Upgrade {
-        Upgrade { status: Arc::new(ProgramStatus { running, ..Default::default() }), wait: None }
+        Upgrade {
+            status: Arc::new(ProgramStatus { running, ..Default::default() }),
+            wait: None,
+            ordered_at: None,
+        }
     }
 
-    pub fn learn(&mut self, order: Order, effects: &mut Vec<Effect>) {
+    pub fn learn(&mut self, order: Order, now: Instant, effects: &mut Vec<Effect>) {
         if order.number > self.status.order.number {
+            self.ordered_at = Some(now);
             let status = Arc::make_mut(&mut self.status);
             (status.order, status.check) = (order, None);
             effects.push(Effect::Upgrade(UpgradeEffect::Follow(order)));
+        }
+    }
+
+    /// A step follows the order that its sender knew. This catches the repeats that have no receipt, as in store format 5.
+    pub fn refuse_overtaken(&self, age: Duration, now: Instant) -> Result<(), Problem> {
+        match self.ordered_at.is_some_and(|at| age > now - at + SENT_ERROR_MAX) {
+            true => Err(Code::Overloaded
+                .because("by this node's clock the step was sent before the last one was taken")),
+            false => Ok(()),
         }
     }
 }

@@ -14,7 +14,7 @@ use torpor_model::{
 };
 
 use super::catalog::{self, Route, StoredGeneration, generation_key};
-use super::countersign::OfErasure;
+use super::countersign::Countersign;
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
 use super::once::{Trace, used_by_earlier_owner};
@@ -167,7 +167,7 @@ impl ChangeCommand {
     pub(super) fn lost_its_receipt(&self, rows: &impl Rows) -> Result<bool, DiskError> {
         let key = self.receipt_key().0;
         Ok(self.author.is_none()
-            && OfErasure::dropped(&key).is_kept(rows)?
+            && Countersign::dropped(&key).is_kept(rows)?
             && rows.get(&key)?.is_none())
     }
 

@@ -5,6 +5,9 @@
 //!
 //! An erasure in that format may leave no trace either, so the leader follows it with countersigns that stand for its traces.
 
+use std::sync::LazyLock;
+
+use serde::Serialize;
 use torpor_model::{Digest, Name};
 
 use crate::certificates::CertificateChange;
@@ -13,55 +16,50 @@ use crate::once::Once;
 use crate::rows::{self, DiskError, Rows};
 use crate::{Command, DomainCommand, Standing, TenantAction, TenantCommand, Token, domains};
 
-fn token_for(receipt: Token, deletion: u64) -> Token {
-    Token::of_clients(Digest::of(&rows::encode(&(receipt, deletion))).prefix())
+/// Every countersign is a command of this tenant. No new one can have the name.
+const SIGNER: &str = "torpor--countersigns";
+
+static HASH: LazyLock<Hash> = LazyLock::new(|| Hash::of_tenant(&signer()));
+
+fn signer() -> Name {
+    SIGNER.parse().expect("it is a name")
 }
 
-pub(crate) fn is_kept(
-    rows: &impl Rows,
-    tenant: &Name,
-    receipt: Token,
-    deletion: u64,
-) -> Result<bool, DiskError> {
-    has_receipt(rows, tenant, token_for(receipt, deletion))
+/// Whether receipts with this hash are countersigns. They do not lie with what they are about, so each successor gets all.
+pub(crate) fn are_at(hash: Hash) -> bool {
+    hash == *HASH
 }
 
-fn doing_nothing(tenant: Name, token: Token) -> Command {
-    Command::Tenant(TenantCommand { tenant, token, action: TenantAction::Release(token) })
-}
+pub(crate) struct Countersign(Token);
 
-fn has_receipt(rows: &impl Rows, tenant: &Name, token: Token) -> Result<bool, DiskError> {
-    let once = Once { hash: Hash::of_tenant(tenant), token, tenant: None, terms: None };
-    Ok(rows.get(&once.key().0)?.is_some())
-}
-
-/// The countersign of something that an erasure in format 5 has done. It names no real tenant, as that one takes no command then.
-pub(crate) struct OfErasure(Digest);
-
-impl OfErasure {
-    /// It has dropped the receipt of a change, which had this key.
-    pub fn dropped(receipt: &[u8]) -> OfErasure {
-        OfErasure(Digest::of(receipt))
+impl Countersign {
+    fn of(fact: &impl Serialize) -> Countersign {
+        Countersign(Token::of_clients(Digest::of(&rows::encode(fact)).prefix()))
     }
 
-    /// It has ended. One that version 0.4 led has no countersign.
-    pub fn ended(tenant: &Name, deletion: u64) -> OfErasure {
-        OfErasure(Digest::of(&rows::encode(&(tenant, deletion))))
+    /// A receipt was made for the owner after this deletion.
+    pub fn owned(tenant: &Name, deletion: u64, receipt: Token) -> Countersign {
+        Countersign::of(&("owned", tenant, deletion, receipt))
     }
 
-    fn names(&self) -> (Name, Token) {
-        let tenant = format!("erased-{:016x}", self.0.prefix()).parse().expect("it is a name");
-        (tenant, Token::of_clients(self.0.prefix()))
+    /// An erasure has dropped the receipt of a change, which had this key.
+    pub fn dropped(receipt: &[u8]) -> Countersign {
+        Countersign::of(&("dropped", receipt))
+    }
+
+    /// An erasure has ended. One that version 0.4 led has no countersign.
+    pub fn ended(tenant: &Name, deletion: u64) -> Countersign {
+        Countersign::of(&("ended", tenant, deletion))
     }
 
     pub fn command(&self) -> Command {
-        let (tenant, token) = self.names();
-        doing_nothing(tenant, token)
+        let action = TenantAction::Release(self.0);
+        Command::Tenant(TenantCommand { tenant: signer(), token: self.0, action })
     }
 
     pub fn is_kept(&self, rows: &impl Rows) -> Result<bool, DiskError> {
-        let (tenant, token) = self.names();
-        has_receipt(rows, &tenant, token)
+        let once = Once { hash: *HASH, token: self.0, tenant: None, terms: None };
+        Ok(rows.get(&once.key().0)?.is_some())
     }
 }
 
@@ -90,6 +88,6 @@ impl Command {
         };
         let deletion =
             if receipt.is_from_a_key() { Standing::load(rows, tenant)?.deletion } else { 0 };
-        Ok((deletion > 0).then(|| doing_nothing(tenant.clone(), token_for(receipt, deletion))))
+        Ok((deletion > 0).then(|| Countersign::owned(tenant, deletion, receipt).command()))
     }
 }

@@ -1,6 +1,6 @@
 //! The store's formats: their numbers, and what a log may hold in each.
 
-use crate::{Command, TenantAction, TenantCommand};
+use crate::{Command, PlacementCommand, TenantAction, TenantCommand};
 
 /// Covers the store's files, and the rows and log entries of this crate. Formats 2 to 5 have the same
 /// layout, and fewer kinds of rows and entries.
@@ -19,6 +19,9 @@ impl Command {
                 if format < 6 =>
             {
                 Command::Tenant(TenantCommand { action: TenantAction::Release(id), ..it })
+            }
+            Command::Placement(PlacementCommand::KeyedUpgrade(order, _)) if format < 6 => {
+                Command::Placement(PlacementCommand::Upgrade(order))
             }
             Command::KeyValue(mut write) if format < 6 => {
                 write.claims.truncate(1);

@@ -7,7 +7,7 @@ use torpor_model::ServiceId;
 use super::rows::{self, DiskError, Row, Rows, RowsMut, Space};
 use super::schedules::{Due, ScheduleCommand};
 use super::storage::Charged;
-use super::{Command, Query, expiry};
+use super::{Command, Query, countersign, expiry};
 use crate::map::Hash;
 
 impl Command {
@@ -81,6 +81,7 @@ impl Query {
             Query::Time
             | Query::Unsettled { .. }
             | Query::Map
+            | Query::Step(_)
             | Query::Survey(_)
             | Query::Services { .. }
             | Query::Domains { .. }
@@ -110,6 +111,9 @@ fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
         | Space::Map
         | Space::Standing
         | Space::OrderPace => {
+            return Ok(Home::Everywhere);
+        }
+        Space::Once if hash(rest.first_chunk()).is_some_and(countersign::are_at) => {
             return Ok(Home::Everywhere);
         }
         Space::Usage | Space::Stored => return Ok(Home::Recounted),

@@ -58,6 +58,7 @@ use torpor_model::domain::Host;
 use torpor_model::files::{Role, UploadKind};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
+use torpor_model::upgrade::Order;
 use torpor_model::{CallKey, Code, Digest, Generation, Name, Problem, ServiceId};
 
 pub use self::catalog::count_within;
@@ -78,6 +79,7 @@ pub use self::ledger::RETENTION_EXTRA;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token, not_erased_yet};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
+pub use self::placement::StepKey;
 use self::placement::{Learned, PlacementCommand};
 pub use self::prune::{AnonymousPrune, PruneCommand};
 pub use self::recovery::{RecoveryCommand, restore_row};
@@ -289,6 +291,8 @@ pub enum Query {
         host: Host,
         seed: Box<Digest>,
     },
+    /// To the root. Gets `Order` if that step was taken.
+    Step(StepKey),
 }
 
 /// What a query found, or what a command left behind.
@@ -358,6 +362,7 @@ pub enum ShardResponse {
     Certificates(Box<CertificateReply>),
     /// None for a service that never existed.
     Route(Option<Arc<Route>>),
+    Order(Order),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -615,6 +620,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Bind(query) => query.query(rows)?,
         Query::Challenge { tenant, host, seed } => domains::challenge(rows, tenant, host, **seed)?,
         Query::Survey(survey) => survey.query(rows)?,
+        Query::Step(key) => key.query(rows)?,
         Query::Code { service, component } => files::find_upload(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,

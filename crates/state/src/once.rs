@@ -25,10 +25,10 @@ use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::tenants::erased;
 use crate::certificates::CertificateReply;
-use crate::countersign::OfErasure;
+use crate::countersign::Countersign;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
-use crate::{Incarnation, Standing, Terms, countersign};
+use crate::{Incarnation, Standing, Terms};
 
 /// Longer than any such command is asked for.
 const RETENTION: Duration = CONTROL_TIMEOUT.saturating_add(LEASE);
@@ -130,7 +130,7 @@ impl Once<'_> {
             return Ok(self);
         };
         let is_anyones = rows.get(&self.key().0)?.is_some()
-            && !OfErasure::ended(tenant, deletion).is_kept(rows)?
+            && !Countersign::ended(tenant, deletion).is_kept(rows)?
             && is_in_effect()?;
         Ok(Once { tenant: self.tenant.filter(|_| !is_anyones), ..self })
     }
@@ -148,7 +148,8 @@ impl Once<'_> {
         }
         let (first, then): (T, Option<u64>) = rows::decode_extended(&stored)?;
         let is_countersigned = |now| {
-            self.tenant.map_or(Ok(false), |it| countersign::is_kept(rows, it, self.token, now))
+            self.tenant
+                .map_or(Ok(false), |it| Countersign::owned(it, now, self.token).is_kept(rows))
         };
         Ok(Some(match (self.ownership(rows)?.filter(|_| was_done(&first)), then) {
             (Some((0, now @ 1..)), None) if is_countersigned(now)? => Ok(first),

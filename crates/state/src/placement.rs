@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use torpor_model::api::{MemberChange, Membership};
 use torpor_model::limits::MEMBERS_MAX;
-use torpor_model::upgrade::Order;
-use torpor_model::{Code, Name, Problem};
+use torpor_model::upgrade::{Order, Step};
+use torpor_model::{CallKey, Code, Digest, Name, Problem};
 
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::{Command, GroupTime, ShardResponse};
@@ -22,6 +22,51 @@ pub enum PlacementCommand {
     Release(Vec<Shard>),
     /// Takes effect only if its number is higher than the last.
     Upgrade(Order),
+    /// As `Upgrade`, and leaves a receipt. Since store format 6.
+    KeyedUpgrade(Order, Box<StepKey>),
+}
+
+/// The receipts that the root keeps of the latest steps of upgrades, however old those are.
+const STEP_RECEIPTS_MAX: usize = 256;
+
+/// Stands for an `Idempotency-Key`, and for the step that came with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepKey {
+    key: u64,
+    step: u64,
+}
+
+impl StepKey {
+    pub fn new(key: &CallKey, step: Step) -> StepKey {
+        let name = |bytes: Vec<u8>| Digest::of(&bytes).prefix();
+        StepKey { key: name(rows::encode(key)), step: name(rows::encode(&step)) }
+    }
+
+    /// The order that this step has given, if any.
+    pub(super) fn query(self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
+        Ok(match step_receipts(rows)?.into_iter().find(|(it, _)| it.key == self.key) {
+            None => ShardResponse::Nothing,
+            Some((first, order)) if first == self => ShardResponse::Order(order),
+            Some(_) => ShardResponse::Rejected(
+                Code::KeyReused.because("this key was used for a different step"),
+            ),
+        })
+    }
+
+    fn keep(self, rows: &mut impl RowsMut, order: Order) -> Result<(), DiskError> {
+        let mut receipts = step_receipts(rows)?;
+        receipts.push((self, order));
+        receipts.drain(..receipts.len().saturating_sub(STEP_RECEIPTS_MAX));
+        steps_key().put(rows, &receipts)
+    }
+}
+
+pub(super) fn steps_key() -> Key {
+    Key::new(Space::Map).name("steps")
+}
+
+fn step_receipts(rows: &impl Rows) -> Result<Vec<(StepKey, Order)>, DiskError> {
+    Ok(steps_key().get(rows)?.unwrap_or_default())
 }
 
 /// A new leader learns this from its first entry, so it knows all that its predecessors decided.
@@ -115,6 +160,13 @@ impl PlacementCommand {
                 }
                 upgrade_key().put(rows, &order)?;
                 Ok(ShardResponse::Stored { created: order != last })
+            }
+            PlacementCommand::KeyedUpgrade(order, key) => {
+                let found = PlacementCommand::Upgrade(order).apply(rows)?;
+                if !matches!(found, ShardResponse::Rejected(_)) {
+                    key.keep(rows, order)?;
+                }
+                Ok(found)
             }
             PlacementCommand::Release(_) => unreachable!("a replica stops short of a release"),
         }

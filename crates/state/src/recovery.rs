@@ -181,6 +181,7 @@ pub fn restore_row(
         Some(key) => unsettled::restore(group, key, &row.value),
         None if row.key == placement::given_up_key().0 => Ok(()),
         None if row.key == placement::upgrade_key().0 => Ok(()),
+        None if row.key == placement::steps_key().0 => Ok(()),
         None => home::inherit_row(row, group, range),
     }
 }

@@ -21,7 +21,7 @@ use torpor_model::upgrade;
 use torpor_model::{CallKey, Digest, Generation, GenerationRecord, MachineTime, Name, ServiceId};
 use torpor_state::certificates::CertificateReply;
 use torpor_state::map::{ClusterMap, Hash};
-use torpor_state::{Access, TenantAction, backup};
+use torpor_state::{Access, StepKey, TenantAction, backup};
 
 use super::{CertificateRequest, DomainRequest, TenantReply, TenantRequest};
 use crate::config::LEASE;
@@ -155,10 +155,11 @@ pub enum ControlRequest {
     Cluster,
     /// `Map`, as the root has it after the change.
     Member(MemberChange),
-    /// `Order`: the one that would take this step, if all members are fit for it.
-    DraftOrder(upgrade::Step),
+    /// `Order`: the one that would take this step, if all members are fit for it. `OrderGiven` if one has taken it with this key.
+    /// Its client may have said how long ago it sent it.
+    DraftOrder(upgrade::Step, Option<StepKey>, Option<Duration>),
     /// `Order`, once the root has it.
-    GiveOrder(upgrade::Order),
+    GiveOrder(upgrade::Order, Option<StepKey>),
     /// `Recovery`.
     Recover {
         body: RecoverBody,
@@ -196,7 +197,7 @@ impl ControlRequest {
                 | ControlRequest::WriteKeys { .. }
                 | ControlRequest::Member(_)
                 | ControlRequest::Certificates(CertificateRequest::Change(..))
-                | ControlRequest::GiveOrder(_)
+                | ControlRequest::GiveOrder(..)
                 | ControlRequest::Tenant(TenantRequest::Act { .. } | TenantRequest::Order { .. })
                 | ControlRequest::Domain(
                     DomainRequest::Seed { .. }
@@ -246,6 +247,7 @@ pub enum ControlReply {
     Cluster(ClusterStatus),
     Map(Arc<ClusterMap>),
     Order(upgrade::Order),
+    OrderGiven(upgrade::Order),
     Tenant(TenantReply),
     Page(backup::Page),
     Recovery(RecoveryPlan),

@@ -29,7 +29,7 @@ impl Control {
                 map.shard_at(Hash::of_service(service)).replicas.clone()
             }
             ControlRequest::Cluster
-            | ControlRequest::DraftOrder(_)
+            | ControlRequest::DraftOrder(..)
             | ControlRequest::Logs { .. }
             | ControlRequest::Calls { .. } => map.members.iter().map(|it| it.id).collect(),
             _ => Vec::new(),

@@ -118,11 +118,17 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         }
         ControlRequest::Certificates(request) => request.op(io.token()),
         ControlRequest::Domain(request) => return request.ops(io),
-        ControlRequest::Cluster | ControlRequest::DraftOrder(_) => {
+        ControlRequest::DraftOrder(_, Some(key), _) => {
+            return vec![(io.config.map.root.group, Op::Query(Query::Step(key)))];
+        }
+        ControlRequest::Cluster | ControlRequest::DraftOrder(_, None, _) => {
             return vec![(io.config.map.root.group, Op::Query(Query::Map))];
         }
-        ControlRequest::GiveOrder(order) => {
-            let command = Command::Placement(PlacementCommand::Upgrade(order));
+        ControlRequest::GiveOrder(order, key) => {
+            let command = Command::Placement(match key {
+                Some(key) => PlacementCommand::KeyedUpgrade(order, key.into()),
+                None => PlacementCommand::Upgrade(order),
+            });
             return vec![(io.config.map.root.group, Op::Command(command, Guard::None))];
         }
         ControlRequest::Member(change) => {
@@ -172,10 +178,14 @@ pub(super) fn reply(
         }
         (ControlRequest::Cluster, _) => Ok(own_view(io)),
         (_, ShardResponse::Rejected(problem)) => Err(problem),
-        (ControlRequest::DraftOrder(step), _) => {
+        (ControlRequest::DraftOrder(..), ShardResponse::Order(order)) => {
+            Ok(ControlReply::OrderGiven(order))
+        }
+        (ControlRequest::DraftOrder(step, _, age), _) => {
+            age.map_or(Ok(()), |age| io.upgrade.refuse_overtaken(age, io.now))?;
             crate::upgrade::order_for(*step, io).map(ControlReply::Order)
         }
-        (ControlRequest::GiveOrder(order), _) => Ok(ControlReply::Order(*order)),
+        (ControlRequest::GiveOrder(order, _), _) => Ok(ControlReply::Order(*order)),
         (ControlRequest::Component { service, .. }, ShardResponse::Code(facts)) => {
             let map = &io.config.map;
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();

@@ -114,7 +114,8 @@ impl Node {
                 None => report.silent.push(member.name.clone()),
                 Some(groups) if groups.is_empty() => {}
                 Some(groups) => {
-                    let groups = groups.iter().map(|group| group.number()).collect();
+                    let number = |it: &GroupId| if it.is_root() { 0 } else { it.number() };
+                    let groups = groups.iter().map(number).collect();
                     report.trusted.insert(member.name.clone(), groups);
                 }
             }

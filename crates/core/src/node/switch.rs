@@ -28,7 +28,7 @@ impl Node {
     pub(super) fn upgrade_event(&mut self, event: UpgradeEvent) {
         let upgrade = &mut self.io.upgrade;
         match event {
-            UpgradeEvent::Ordered(order) => upgrade.learn(order, &mut self.io.effects),
+            UpgradeEvent::Ordered(order) => upgrade.learn(order, self.io.now, &mut self.io.effects),
             UpgradeEvent::Checked(number, check) if number == upgrade.status.order.number => {
                 Arc::make_mut(&mut upgrade.status).check = Some(check);
             }
@@ -45,7 +45,7 @@ impl Node {
     pub(super) fn compare_orders(&mut self, peer: NodeId) {
         let io = &mut self.io;
         if let Some(status) = io.peers.peer_status(peer, io.now) {
-            io.upgrade.learn(status.program.order, &mut io.effects);
+            io.upgrade.learn(status.program.order, io.now, &mut io.effects);
         }
     }
 

@@ -31,6 +31,8 @@ struct Watch {
     unlogged: Option<(u64, u64)>,
     /// It began with the store's reading, and has yet to be compared with the shard's.
     is_from_store: bool,
+    /// The latest time that the shard's log has seen, or the end of time if no leap could matter there. Zero until it is known.
+    logged_ms: u64,
 }
 
 fn since_boot_ms(io: &Io) -> u64 {
@@ -42,16 +44,30 @@ impl Leaps {
     pub fn new(mark: RecoveredGroup, io: &Io) -> Leaps {
         let boot_unix_ms = (mark.trust == Trust::Whole).then_some(mark.vote.term);
         let last = boot_unix_ms.map(|it| (it + since_boot_ms(io), io.now));
-        let watch = || Watch { last, unlogged: None, is_from_store: last.is_some() };
-        let shards = io.config.map.groups_of(io.config.node).map(|it| (it, watch())).collect();
+        let watch = || Watch { last, is_from_store: last.is_some(), ..Watch::default() };
+        let shards = io
+            .config
+            .map
+            .groups_of(io.config.node)
+            .filter(|it| !it.is_root())
+            .map(|it| (it, watch()))
+            .collect();
         Leaps { shards, boot_unix_ms, is_unstored: false }
     }
 
     /// Takes what any replica has applied.
-    pub fn applied(&mut self, outlook: &Outlook) {
-        if outlook.reached_ms < outlook.rewound_from_ms {
-            self.boot_unix_ms.get_or_insert(0);
+    pub fn applied(&mut self, group: GroupId, outlook: &Outlook) {
+        let is_behind = outlook.reached_ms < outlook.rewound_from_ms;
+        if is_behind {
+            self.boot_unix_ms.get_or_insert(u64::MAX);
         }
+        self.shards.entry(group).or_default().logged_ms =
+            if is_behind { outlook.reached_ms.max(outlook.leapt_to_ms) } else { u64::MAX };
+    }
+
+    /// Until they are, the next process needs the reading from before a step ahead.
+    fn are_past(&self, unix_ms: u64) -> bool {
+        self.shards.values().all(|watch| watch.logged_ms > unix_ms + LEASE_MS)
     }
 
     pub fn is_unstored(&self) -> bool {
@@ -96,7 +112,7 @@ impl Io {
     /// On every tick.
     pub(crate) fn watch_for_leaps(&mut self) {
         let (map, node) = (self.config.map.clone(), self.config.node);
-        self.leaps.shards.retain(|group, _| map.group(*group).is_some());
+        self.leaps.shards.retain(|group, _| map.replicas(*group).contains(&node));
         for group in map.groups_of(node).filter(|it| !it.is_root()) {
             if let Some(time) = WallTime::of(group, self) {
                 self.leaps.watch(group, time.unix_ms(), self.now);
@@ -107,6 +123,7 @@ impl Io {
             own.map(|it| (it.as_millis() as u64).saturating_sub(since_boot_ms(self)));
         if let Some((kept, present)) = self.leaps.boot_unix_ms.zip(boot_unix_ms)
             && kept.abs_diff(present) > LEASE_MS / 2
+            && (present < kept || self.leaps.are_past(kept + since_boot_ms(self)))
         {
             (self.leaps.boot_unix_ms, self.leaps.is_unstored) = (Some(present), true);
         }

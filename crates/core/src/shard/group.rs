@@ -292,7 +292,7 @@ impl Group {
             if let Some(outlook) = applied.certificates.take() {
                 io.certificates.set(self.id, *outlook, &io.config.map);
             }
-            applied.schedules.iter().for_each(|outlook| io.leaps.applied(outlook));
+            applied.schedules.iter().for_each(|outlook| io.leaps.applied(self.id, outlook));
             if let Some(tenants) = applied.pending_orders.take() {
                 self.pending_orders = tenants;
             }
@@ -303,7 +303,10 @@ impl Group {
             }
             if let Some(learned) = &applied.placement {
                 learned.map.iter().for_each(|map| io.gossip.learn_decided(map));
-                learned.upgrade.into_iter().for_each(|it| io.upgrade.learn(it, &mut io.effects));
+                learned
+                    .upgrade
+                    .into_iter()
+                    .for_each(|it| io.upgrade.learn(it, io.now, &mut io.effects));
                 let given_up = learned.given_up.map(Verdict::GivenUp);
                 given_up.into_iter().for_each(|it| io.gossip.learn_verdict(self.id, it));
             }

@@ -159,7 +159,7 @@ impl World {
             | (Request::Domain(_), Ok(Reply::Domains(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))
-            | (Request::DraftOrder(_) | Request::GiveOrder(_), Ok(Reply::Order(_)))
+            | (Request::DraftOrder(..) | Request::GiveOrder(..), Ok(Reply::Order(_)))
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))
             | (Request::TrustDisks(_), Ok(Reply::DisksTrusted(_)))

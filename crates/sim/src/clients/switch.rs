@@ -28,11 +28,11 @@ impl World {
         };
         let drafted = move |world: &mut World, result| match (result, world.workload_entry()) {
             (Ok(ControlReply::Order(order)), Some(entry)) => {
-                world.control(entry, ControlRequest::GiveOrder(order), Box::new(then))
+                world.control(entry, ControlRequest::GiveOrder(order, None), Box::new(then))
             }
             _ => world.take_step(step),
         };
-        self.keep_asking(ControlRequest::DraftOrder(step), Box::new(drafted));
+        self.keep_asking(ControlRequest::DraftOrder(step, None, None), Box::new(drafted));
     }
 
     /// Once the faults have healed, all members come to follow the latest order.

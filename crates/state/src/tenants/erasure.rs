@@ -10,7 +10,7 @@ use torpor_model::{Code, Generation, Name};
 
 use super::{Standing, erased};
 use crate::audit::StoredEntry;
-use crate::countersign::OfErasure;
+use crate::countersign::Countersign;
 use crate::map::Hash;
 use crate::once::Trace;
 use crate::rows::{DiskError, Key, Row, RowsMut, Space};
@@ -132,8 +132,8 @@ impl Erasure {
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
         if !leaves_traces {
-            let ended = from.is_none().then(|| OfErasure::ended(&self.tenant, self.deletion));
-            countersigns.extend(walk.dropped.iter().chain(&ended).map(OfErasure::command));
+            let ended = from.is_none().then(|| Countersign::ended(&self.tenant, self.deletion));
+            countersigns.extend(walk.dropped.iter().chain(&ended).map(Countersign::command));
         }
         let deletion = if from.is_none() { self.deletion } else { standing.deletion };
         Standing { floor, deletion, ..standing }.store(rows, &self.tenant)?;
@@ -149,7 +149,7 @@ struct Walk<'a> {
     clock: &'a mut GroupClock,
     leaves_traces: bool,
     /// The operator's receipts that have left no trace.
-    dropped: Vec<OfErasure>,
+    dropped: Vec<Countersign>,
     bytes: usize,
 }
 
@@ -270,7 +270,7 @@ impl Walk<'_> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
             (Some(Space::Receipt), _) if change::may_be_operators(rows, &row.key)? => {
-                self.dropped.push(OfErasure::dropped(&row.key));
+                self.dropped.push(Countersign::dropped(&row.key));
             }
             (Some(Space::DomainListing), _) => {
                 let host = crate::rows::decode(&row.value)?;

@@ -466,3 +466,19 @@ fn a_lost_deletion_is_not_repeated_for_a_tenant_that_was_in_use_after_the_recove
         assert!(matches!(found, Ok(ShardResponse::Lifecycle(it)) if it.stage == Some(stage)));
     }
 }
+
+#[test]
+fn a_split_keeps_what_tells_the_owners_receipts_apart() {
+    let mut group = with_keyed_requests();
+    group.is_unconfirmed = true;
+    group.pass_name_on(1, format::UNCONFIRMED_FORMAT);
+    let own = Token::of_owner(&"own".parse().unwrap(), &());
+    let write = put("s", group.history()[0].generation, own);
+    group.run(write.clone());
+    let (mut heir, hash) = (Group::default(), Hash::of_service(&service("s")));
+    for row in group.scan(&[], &[u8::MAX], usize::MAX).unwrap() {
+        home::inherit_row(&row, &mut heir, &(hash..=hash)).unwrap();
+    }
+    let late = Command::Change(command("s", deploy("a", 100), u64::MAX));
+    assert_eq!([late, write].map(|it| rejection(heir.run(it))), [Some(Code::KeyReused), None]);
+}

@@ -476,12 +476,16 @@ fn a_late_repeat_of_a_step_changes_nothing() {
     let first = switch.send().json(200);
     wait_running(&cluster, &[0], &next);
     cluster.cli(&["cluster", "upgrade", "--back", "--prepare"]).ok();
-    torpor_check::expect_failure("a step has no receipt", || {
-        assert_eq!(switch.send().json(200), first);
-        assert_eq!(confirm.send().json(200), confirmed);
-        step("k", "confirm").send().problem(422, "key_reused");
-        assert!(cluster.cli(BACK).ok().contains("All members run"));
-    });
+    assert_eq!(switch.send().json(200), first);
+    assert_eq!(confirm.send().json(200), confirmed);
+    step("k", "confirm").send().problem(422, "key_reused");
+    // A release that took this one may have left no receipt.
+    let earlier = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 600;
+    step("held", "switch")
+        .header("torpor-sent", &earlier.to_string())
+        .send()
+        .problem(503, "overloaded");
+    assert!(cluster.cli(BACK).ok().contains("All members run"));
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -26,15 +26,20 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// An earlier attempt's receipt may be this much older than a request, with the difference between the clocks.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(150);
 
-/// Refuses a change that may have outlasted the receipt of its key.
-pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
+/// How long ago a request was sent, if its client says.
+pub(super) fn age(head: &Parts) -> Result<Option<Duration>, Problem> {
     let Some(sent) = headers::single(&head.headers, http::HeaderName::from_static(SENT_HEADER))?
     else {
-        return Ok(());
+        return Ok(None);
     };
     let sent =
         sent.parse().map_err(|_| invalid("Torpor-Sent must be a number of seconds since 1970"))?;
-    let age = Duration::from_millis(unix_ms()).saturating_sub(Duration::from_secs(sent));
+    Ok(Some(Duration::from_millis(unix_ms()).saturating_sub(Duration::from_secs(sent))))
+}
+
+/// Refuses a change that may have outlasted the receipt of its key.
+pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
+    let Some(age) = age(head)? else { return Ok(()) };
     let retention =
         if let Route::Store(..) = route { Token::OWNER_RETENTION } else { Token::CLIENT_RETENTION };
     if age + RETRY_TIME_MAX < retention {

@@ -245,7 +245,7 @@ impl ControlEdge {
             Route::MetricsToken => {
                 return Ok(render::json(StatusCode::OK, &json!({ "token": self.metrics_token() })));
             }
-            Route::Upgrade => return self.upgrade(seat, body).await,
+            Route::Upgrade => return self.upgrade(seat, head, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => return Ok(render::json(StatusCode::OK, &self.view(seat).await?)),
             Route::Map => {

@@ -66,7 +66,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         ControlReply::Tenant(reply) => json(OK, &reply),
         ControlReply::Node(status) => json(OK, &status),
         ControlReply::DisksTrusted(trusted) => json(OK, &trusted),
-        ControlReply::Order(order) => json(OK, &order),
+        ControlReply::Order(order) | ControlReply::OrderGiven(order) => json(OK, &order),
         ControlReply::Recovery(plan) => json(OK, &plan),
         ControlReply::Cluster(status) => json(OK, &status),
         ControlReply::Map(map) => json(OK, &serde_json::json!({"map_epoch": map.epoch})),

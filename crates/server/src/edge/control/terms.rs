@@ -5,7 +5,7 @@
 //!
 //! | Requests | A late repeat |
 //! |---|---|
-//! | Changes, prunes, quotas, tokens and domains | Finds the receipt of its `Idempotency-Key` |
+//! | Changes, prunes, quotas, tokens, domains and the steps of an upgrade | Finds the receipt of its `Idempotency-Key` |
 //! | Uploads | Stores the same bytes under the same digest |
 //! | Changes of members | Finds that a membership never goes back |
 //! | `trust-disks`, a recovery, new credentials | Names the boots, the plan or the credentials that it was for |

@@ -94,6 +94,24 @@ fn clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_depl
 }
 
 #[test]
+fn nor_do_clocks_that_return_before_each_node_restarts_twice() {
+    holds(|world, service, leader| {
+        let restart = |world: &mut World| {
+            world.nodes().for_each(|it| world.stop(it, secs(600)));
+            step(world, &[(0, 1)]);
+            for node in world.nodes() {
+                world.start(node);
+                world.run_for(secs(1));
+                world.stop(node, secs(600));
+            }
+            world.nodes().for_each(|it| world.start(it));
+        };
+        assert!(fired_after_return((world, service, leader), restart)? <= 2);
+        Ok(())
+    });
+}
+
+#[test]
 fn nor_do_clocks_that_return_while_the_leader_reboots() {
     holds(|world, service, leader| {
         let reboot = |world: &mut World| world.reboot(leader, secs(5));

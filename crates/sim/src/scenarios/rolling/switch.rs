@@ -90,8 +90,8 @@ fn call_when_accepted(world: &mut World, entry: NodeId, since: Instant) {
 fn step(world: &mut World, step: Step) -> Script<Result<(), Problem>> {
     let mut ask =
         |request| world.wait_on(RECOVERY, |world, then| world.control(ENTRY, request, then));
-    Ok(match ask(ControlRequest::DraftOrder(step))? {
-        Ok(ControlReply::Order(order)) => ask(ControlRequest::GiveOrder(order))?.map(drop),
+    Ok(match ask(ControlRequest::DraftOrder(step, None, None))? {
+        Ok(ControlReply::Order(order)) => ask(ControlRequest::GiveOrder(order, None))?.map(drop),
         refusal => refusal.map(drop),
     })
 }
