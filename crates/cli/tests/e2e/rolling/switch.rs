@@ -483,7 +483,8 @@ fn a_late_repeat_of_a_step_changes_nothing() {
     let earlier = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 600;
     step("held", "switch")
         .header("torpor-sent", &earlier.to_string())
-        .send()
+        .once()
+        .unwrap()
         .problem(503, "overloaded");
     assert!(cluster.cli(BACK).ok().contains("All members run"));
 }
