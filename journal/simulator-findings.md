@@ -127,7 +127,7 @@ An independent review of the first four changes found that three checks ask less
 | `ced1df6c` | 5,000 random ones, from 1,000,000 and from 1,100,000 | None |
 | `ced1df6c` | 30 or 60 of each of 80 scenarios, from 5,000 | [A refused wake](bugs/move-skips-a-renewal.md), and one of the simulator's reading of disks |
 | `9024362d` | Random, 2,000,000 to 2,048,000 | Three of [a loop of messages](bugs/disowning-feeds-itself.md), one of the check of firings, and [a node that was ready too soon](bugs/old-disk-is-ready-without-code.md) |
-| `fcd1dd70` | Random, 3,000,000 to 3,068,000 | The four below, which are all open |
+| `fcd1dd70` | Random, 3,000,000 to 3,068,000 | The four below. They were [rejections that took all room](bugs/rejections-hold-up-deploys.md), [an old lone disk](bugs/old-lone-disk.md), and [two faults of the simulator](bugs/host-thaws-within-its-machines-pause.md). |
 
 | Seed | What it shows |
 |---|---|
@@ -135,3 +135,19 @@ An independent review of the first four changes found that three checks ask less
 | 3032987 | On five nodes, a deploy still got `outcome_unavailable` 30 s after the faults had healed, and queues kept expiring. We did not trace it. |
 | 3034626 | On one node, the duplicate of a keyed call was handed to a frozen cell host, and then answered by a replay. At the thaw 2.2 s later its guest ran for 1 ms, until it was cancelled. The seed also pauses the node's clock. We did not find out whether the node or the check is wrong. |
 | 3065785 | A node that had been alone got an old disk back, and started while both others were frozen. Its log diverged. That looks like the case which [the assumptions](../docs/promises.md#assumptions) exclude, and which the faults should not make. |
+
+## Fresh seeds for 0.5.0
+
+Several builds ran about 15,000 random seeds from 32,000,000, 1,050 of `hidden-pause`, and 65 of each other scenario from 31,000,000. The slowest ran a quarter of that.
+
+| Seeds | Rule | Cause | Kept as |
+|---|---|---|---|
+| Four of `given-up`, one of `late-peers` | `RanAbandoned` | The nodes': [a holder's deadline is later than its entry's](bugs/guest-starts-after-its-deadline.md) | A test |
+| Random, 32008549 | `TimeoutIgnored` | The nodes': [a doubt that is overstated](bugs/doubt-adds-to-a-timeout.md) | Two tests |
+| `activity`, 31000060 | A healthy member is silent | The nodes': [a late answer to a greeting](bugs/late-greeting-names-member-silent.md) | A test |
+| Random, 32011219 and 32011303 | `WrittenAfterFence` | The check's. A cluster of one needs no second clock, so its hidden pause is no gap in a stream's lease. The other checks knew that. | `a_stream_of_a_lone_node_outlasts_a_hidden_pause` |
+| Random, 32013742 | `WrongCaller` | The check's. Each piece of a stream moves its deadline, and its callee's with it. Such a callee is now held to the service's timeout and the client's. | |
+| `wake-storm`, 31000017 | A slow refusal | The scenario's. One of its unknown names was a deployed service's, and that success counted as a refusal. | |
+| `quorum-lost`, 31000056 | `NoProgress` | The scenario's. A survivor lost power just after it had got the root alone, and [so needs `trust-disks`](bugs/old-lone-disk.md). Its operator now gives that order. | |
+
+Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.

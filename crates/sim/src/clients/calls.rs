@@ -186,6 +186,11 @@ impl World {
         (record.start + shortest(self.setup.workload.timeout.min(*asked))) - self.now
     }
 
+    pub(super) fn time_left_of_client(&self, id: u64) -> Duration {
+        let open = self.clients.calls.get(&RequestId(id));
+        open.map_or(Duration::ZERO, |it| (it.record.start + it.asked) - self.now)
+    }
+
     pub fn hang_up(&mut self, entry: NodeId, id: RequestId) {
         if self.clients.calls.contains_key(&id) {
             let in_core = self.clients.edge.close(id);

@@ -153,10 +153,15 @@ impl World {
             (request.depth(), self.clients.errands.callers.get(&guests::call_of(request)));
         let outlives_deadline =
             guests::goes_on(request) || above.is_some_and(|it| it.outlives_deadline);
-        let time_left = match outlives_deadline {
+        let mut time_left = match outlives_deadline {
             true => activation.limits.timeout.0,
             false => lease.deadline.0 - self.clock(node),
         };
+        // Each piece of a stream moves its deadline, and so its callee's, up to its client's.
+        if request.streams >= Streams::Response {
+            let clients_left = self.time_left_of_client(guests::call_of(request));
+            time_left = time_left.max(clients_left.min(self.setup.workload.timeout));
+        }
         let name: Name = callee.parse().expect("it is a service's name");
         let id = ServiceId { tenant: service.tenant.clone(), service: name.clone() };
         let draft = CallDraft {

@@ -108,7 +108,7 @@ impl World {
     }
 
     /// Nobody else can vouch for the disk of a root's only replica, so the operator does.
-    pub(super) fn overrule_lone_root(&mut self) {
+    pub fn overrule_lone_root(&mut self) {
         let &[lone] = &self.map.root.replicas[..] else { return };
         let replicas = self.status(lone).map_or(Vec::new(), |it| it.replicas);
         let waits = replicas.iter().any(|it| !it.waits_for.is_empty());

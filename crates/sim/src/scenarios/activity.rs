@@ -161,6 +161,7 @@ mod tests {
     use super::*;
     use crate::dice::{Dice, ms};
     use crate::machine::Lag;
+    use crate::network::Barrier;
     use crate::setup::Setup;
 
     /// Each reading comes about when the members that answered the last are taken for quiet again.
@@ -173,17 +174,39 @@ mod tests {
             let lag = Lag { by: ms(3) * node.0.into(), until: world.now + secs(600) };
             world.network.lags.insert((node, Lane::Control), lag);
         }
-        let service = ServiceId { tenant: name("t"), service: name("s") };
         for gap_ms in (4000..4600).step_by(25) {
             world.run_for(ms(gap_ms));
-            let logs = ControlRequest::Logs {
-                service: service.clone(),
-                after: None,
-                limit: 1,
-                for_operator: true,
-            };
-            let Ok(ControlReply::Logs(page)) = ask(world, NodeId(1), logs) else { panic!() };
-            assert_eq!(page.silent, [], "after {gap_ms} ms");
+            assert_eq!(silent(world), [], "after {gap_ms} ms");
         }
+    }
+
+    /// Its status is then fresh, but its echo grows too old while the reader waits for another.
+    #[test]
+    fn a_member_that_has_just_answered_an_old_greeting_is_not_named_as_silent() {
+        let world = &mut World::new(Default::default(), Setup::calm(25), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        world.run_for(secs(35));
+        let hold = |world: &mut World, to: NodeId, span| {
+            let (from, to) = ([NodeId(1)].into(), [to].into());
+            world.raise(Barrier { from, to, both_ways: false, lane: None, holds: true }, span);
+        };
+        for span in (3500..4600).step_by(100).map(ms) {
+            let end = world.now + span;
+            hold(world, NodeId(13), span + secs(2));
+            hold(world, NodeId(14), span);
+            assert_eq!(silent(world), [name("n13"), name("n14")]);
+            world.run_for(end + ms(20) - world.now);
+            assert_eq!(silent(world), [name("n13")], "after {span:?}");
+            world.run_for(secs(8));
+        }
+    }
+
+    /// To a reader of logs at the first node.
+    fn silent(world: &mut World) -> Vec<Name> {
+        let service = ServiceId { tenant: name("t"), service: name("s") };
+        let logs = ControlRequest::Logs { service, after: None, limit: 1, for_operator: true };
+        let Ok(ControlReply::Logs(page)) = ask(world, NodeId(1), logs) else { panic!() };
+        page.silent
     }
 }

@@ -198,6 +198,7 @@ pub(super) fn recover_amid(
             continue;
         }
         if plan.groups.is_empty() && plan.notice.is_none() {
+            world.overrule_lone_root();
             world.run_for(LEASE * 2);
             return Ok(plans);
         }
@@ -229,6 +230,7 @@ fn strike_soon(world: &mut World) {
         world.winding_down = false;
         world.strike(fault, node, span);
         world.winding_down = winding_down;
+        world.after(span, World::overrule_lone_root);
     });
 }
 

@@ -344,7 +344,9 @@ impl Peers {
             return false;
         }
         let is_unheard = self.peer_status(node, now).is_none();
-        let is_aging = |session: &Session| session.status_at < Some(now - NEEDED_FOR);
+        // A late answer brings a fresh status, but its echo may soon be too old.
+        let is_aging =
+            |it: &Session| it.status_at < Some(now - NEEDED_FOR) || now - it.echoed > LEASE;
         if is_unheard || self.session(node).is_some_and(is_aging) {
             self.hail(node, now, |contact| {
                 contact.need(now);
