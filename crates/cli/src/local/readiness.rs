@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use http::Request;
+use http::{Request, request};
+use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use torpor_model::api::{NodeStatus, ReplicaStatus};
+use torpor_model::api::{ClusterStatus, DisksTrusted, NodeStatus, ReplicaStatus, TrustDisksBody};
 use torpor_model::cluster_file::ClusterFileNode;
-use torpor_model::{Code, Problem, Span};
+use torpor_model::{Code, Name, Problem, Span};
 
 use crate::client::{self, exchange};
 use crate::exit::{self, Stop};
@@ -38,13 +40,14 @@ pub async fn wait(dir: &Path, nodes: &[ClusterFileNode], limit: Span) -> anyhow:
     let start = Instant::now();
     let mut reported = start;
     let mut refusals = 0;
+    let started: Arc<BTreeSet<_>> = Arc::new(nodes.iter().map(|it| it.name.clone()).collect());
     loop {
         let tokens = torpor_server::operator_tokens(dir)?;
         let token = &tokens[refusals % tokens.len()];
         let mut polls = JoinSet::new();
         for node in nodes {
-            let (node, token) = (node.clone(), token.clone());
-            polls.spawn(async move { (check(&node, &token).await, node.name) });
+            let (node, token, started) = (node.clone(), token.clone(), started.clone());
+            polls.spawn(async move { (check(&node, &token, &started).await, node.name) });
         }
         let (mut waiting, mut shut_out) = (Vec::new(), BTreeSet::new());
         for (status, name) in polls.join_all().await {
@@ -80,20 +83,52 @@ pub async fn wait(dir: &Path, nodes: &[ClusterFileNode], limit: Span) -> anyhow:
     }
 }
 
-/// Fails with the reason why `node` is not ready, unless it is shut out.
-async fn check(node: &ClusterFileNode, token: &str) -> anyhow::Result<NodeStatus> {
-    let request = Request::get("/v1/node").header("authorization", format!("Bearer {token}"));
-    let answer =
-        exchange(&node.control.parse()?, request.body(Bytes::new())?, POLL_TIMEOUT).await?;
+async fn ask<T: DeserializeOwned>(
+    (node, token): (&ClusterFileNode, &str),
+    request: request::Builder,
+    body: Bytes,
+) -> anyhow::Result<T> {
+    let request = request.header("authorization", format!("Bearer {token}")).body(body)?;
+    let answer = exchange(&node.control.parse()?, request, POLL_TIMEOUT).await?;
     if !answer.status().is_success() {
         let problem = client::parse::<Problem>(&answer);
         anyhow::bail!(Stop::from(
             problem.with_context(|| format!("it answers {}", answer.status()))?
         ));
     }
-    let status: NodeStatus = client::parse(&answer)?;
+    client::parse(&answer)
+}
+
+/// Fails with the reason why `node` is not ready, unless it is shut out.
+async fn check(
+    node: &ClusterFileNode,
+    token: &str,
+    started: &BTreeSet<String>,
+) -> anyhow::Result<NodeStatus> {
+    let status: NodeStatus = ask((node, token), Request::get("/v1/node"), Bytes::new()).await?;
+    let awaited = Vec::from_iter(status.replicas.iter().flat_map(|it| &it.waits_for));
+    if !awaited.is_empty() && awaited.iter().all(|name| started.contains(name.as_str())) {
+        // The next round tries again.
+        _ = vouch_for_lone_root(node, token).await;
+    }
     anyhow::ensure!(status.ready || status.shut_out, explain(&status));
     Ok(status)
+}
+
+/// No member can vouch for the disk of the root's only replica. But a folder is put back only as a whole.
+async fn vouch_for_lone_root(node: &ClusterFileNode, token: &str) -> anyhow::Result<()> {
+    let ClusterStatus { groups, members, .. } =
+        ask((node, token), Request::get("/v1/cluster"), Bytes::new()).await?;
+    let is_own = |name: &Name| name.as_str() == node.name;
+    if groups.iter().any(|it| it.root && it.replicas.iter().all(is_own)) {
+        let own = members.into_iter().filter(|it| is_own(&it.name));
+        let boots = Some(own.filter_map(|it| Some((it.name, it.boot?))).collect());
+        let body = serde_json::to_vec(&TrustDisksBody { boots })?.into();
+        let request =
+            Request::post("/v1/cluster/trust-disks").header("content-type", "application/json");
+        ask::<DisksTrusted>((node, token), request, body).await?;
+    }
+    Ok(())
 }
 
 fn explain(status: &NodeStatus) -> String {
