@@ -6,6 +6,13 @@
 
 **Cause.** Only a replica that stays inherits a lease. If none stays, the heir's first lease takes a write of the map, an election and an entry, which is longer than a call waits for a holder.
 
-**Not fixed.** Waiting longer would break the promised 500 ms. Planning each such move as two that keep a replica was tried. Two of the test's eight seeds still had one refusal each, which was not traced, so it was not kept.
+**Fix.** Such a move is planned as two. The first keeps one replica that answers, in the place of the new one that shares its machine or its zone.
 
-**Test.** `no_call_is_refused_at_a_move_that_keeps_no_replica` in the simulator is expected to fail.
+**What failed.** That alone left a refusal in one or two of eight seeds. Each node takes a new map up only once it has stored it, so the entry and the one replica that stayed could be over 500 ms apart,
+and name different groups. An entry that finds no holder now also takes one that offers its shard's parent or successor. With both, 32 seeds had no refusal. Waiting longer would have broken the promised 500 ms.
+
+**Cost.** One more handover for such a move, and no more copies. For a moment one node takes all of the shard's calls.
+
+**Left.** A shard whose only replica is replaced by a single other has none to keep.
+
+**Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without either part, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.

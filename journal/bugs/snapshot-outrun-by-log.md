@@ -17,6 +17,10 @@ drops only what is on its way to its followers, and none of 400 seeds failed.
 **Slowing the writes after all.** A burst at that moment could still cost another snapshot, and writes that were faster than the link never let one end.
 That leaves a shard a copy short, so [large entries now slow down](../fair-shards.md#rebuilds). Small ones do not, and can still outrun a copy.
 
+**Open: slowing small writes too.** Two ways were tried, with outcomes of 7 KiB at twice the rate of the follower's link. Holding back only claims did not end the rebuild, as the outcomes of all
+waiting calls came at once. Holding back claims and outcomes ended it after 11 s, but no call with a key succeeded for 25 s, as each waited twice in a standing line. The follower then fell behind again.
+So one slow link would stop a shard that has a healthy quorum, which is worse. A fix must refuse work in place of queueing it, and a key-value write cannot be refused today.
+
 **Tests.** The scenario `outrun-snapshot`, which allows one snapshot for each shard, and `changes.rs` among the store's tests.
 `a_burst_beside_the_last_piece_of_a_snapshot_costs_no_other` and `a_rebuild_ends_beside_writes_that_are_faster_than_its_link` cover the slowing.
 `a_rebuild_ends_beside_small_writes_that_are_faster_than_its_link` is expected to fail.

@@ -100,6 +100,18 @@ impl Client {
     }
 }
 
+/// Each node takes a new map up once it has stored it. So on slow disks, a replica that stays in a move may
+/// offer the parent to a node that is ahead of it, or the successor to one that is behind.
+fn holder_across_move(service: Hash, group: GroupId, draw: u64, io: &Io) -> Option<NodeId> {
+    let newest = io.gossip.known().shard_at(service);
+    let other = if newest.group == group { newest.origin?.parent } else { newest.group };
+    let serves = |it: &NodeId| {
+        io.peers.offer(*it, other, io.now).is_some() && io.peers.has_room(*it, io.now)
+    };
+    let peers = newest.replicas.iter().copied().filter(|it| *it != io.config.node);
+    peers.filter(serves).max_by_key(|it| Hash(draw).mix(it.0.into()))
+}
+
 /// While all nodes stop, none offers a shard. But each stays until this one, which stops too, has no call left.
 fn fellow_in_stop(group: GroupId, draw: u64, io: &Io) -> Option<NodeId> {
     let stays =
@@ -287,6 +299,7 @@ impl Entry {
         if holder.is_none() {
             io.chase(group);
         }
+        let holder = holder.or_else(|| holder_across_move(service, group, draw, io));
         holder.or_else(|| fellow_in_stop(group, draw, io))
     }
 

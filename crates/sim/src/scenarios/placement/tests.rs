@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_model::api::Membership;
 use torpor_model::{Code, Instant};
 use torpor_state::map::{NodeId, Shard};
 
@@ -61,7 +62,8 @@ fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
     holds(|world| resize(world, ms(300), true, "/sleep/4500/data"));
 }
 
-fn refused_at_a_move_that_keeps_no_replica(seed: u64) -> usize {
+/// Five members join five. The `drained` ones of those are told to go at once.
+fn refused_at_a_move_that_keeps_no_replica(seed: u64, drained: u16) -> usize {
     let plan = Plan { seed, ..Plan::default() };
     let mut world = World::new(plan, Setup::calm(5), Dice::new(seed), None);
     world.nodes().for_each(|node| world.start(node));
@@ -70,6 +72,14 @@ fn refused_at_a_move_that_keeps_no_replica(seed: u64) -> usize {
     let (since, stream) = (world.now, world.stream(&services, "/", 50));
     world.start_stream(Stream { timeout: secs(20), ..stream }, secs(3600));
     (6..=10).for_each(|number| change_members(&mut world, churn::join(number)).unwrap());
+    if drained > 0 {
+        let are_active =
+            |it: &World| it.map.seats.values().all(|it| it.membership == Membership::Active);
+        let have_joined =
+            |it: &mut World| (it.map.seats.len() == 10 && are_active(it)).then_some(());
+        world.wait_for("the joins", secs(60), have_joined).unwrap();
+    }
+    (1..=drained).for_each(|node| change_members(&mut world, churn::drain(NodeId(node))).unwrap());
     let lag = Lag { by: ms(400), until: Instant::NEVER };
     world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
     let is_moved = |shard: &Shard| shard.replicas.iter().all(|it| it.0 > 5);
@@ -83,10 +93,16 @@ fn refused_at_a_move_that_keeps_no_replica(seed: u64) -> usize {
 
 #[test]
 fn no_call_is_refused_at_a_move_that_keeps_no_replica() {
-    let refused: Vec<_> = (0..8).map(refused_at_a_move_that_keeps_no_replica).collect();
-    torpor_check::expect_failure("the heir's first lease takes over 500 ms", || {
-        assert_eq!(refused, [0; 8]);
-    });
+    let refused: Vec<_> =
+        (0..8).map(|seed| refused_at_a_move_that_keeps_no_replica(seed, 0)).collect();
+    assert_eq!(refused, [0; 8]);
+}
+
+#[test]
+fn no_call_is_refused_when_all_replicas_are_drained_at_once() {
+    let refused: Vec<_> =
+        (0..4).map(|seed| refused_at_a_move_that_keeps_no_replica(seed, 5)).collect();
+    assert_eq!(refused, [0; 4]);
 }
 
 fn cut(world: &mut World, one: NodeId, other: NodeId) {

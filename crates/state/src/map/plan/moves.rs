@@ -153,6 +153,7 @@ impl Board<'_> {
 
     /// Plans the move, unless the throttle holds it back or too few of its nodes answer.
     fn start(&mut self, part: &Part, sets: Sets) -> bool {
+        let sets: Sets = sets.into_iter().map(|set| self.first_step(part, set)).collect();
         let (parent, all) = (&part.shard, || sets.iter().chain([&part.shard.replicas]));
         let has_quorum = |set: &Vec<NodeId>| {
             set.iter().filter(|node| !self.silent.contains(node)).count() * 2 > set.len()
@@ -178,6 +179,25 @@ impl Board<'_> {
         self.expect(part, &successors);
         self.map.moves.push(Move { from: parent.group, successors });
         true
+    }
+
+    /// Only a replica that stays takes calls while the successor elects its leader. So a move that would keep
+    /// none first keeps one, in the place of the new replica that lies closest to it.
+    fn first_step(&self, part: &Part, mut goal: Vec<NodeId>) -> Vec<NodeId> {
+        let Shard { group, replicas, .. } = &part.shard;
+        let keeps_none = !group.is_root() && !replicas.iter().any(|node| goal.contains(node));
+        let answers = |node: &&NodeId| {
+            !self.silent.contains(node) && self.map.membership(**node) != Some(Membership::Dead)
+        };
+        let kept = replicas.iter().filter(answers).find_map(|node| self.map.member(*node));
+        if let Some(kept) = kept.filter(|_| keeps_none && goal.len() > 1) {
+            let closeness = |node: &&mut NodeId| {
+                let member = self.map.member(**node).expect("it was chosen");
+                (member.zone == kept.zone, member.machine() == kept.machine())
+            };
+            *goal.iter_mut().max_by_key(closeness).expect("it has several") = kept.id;
+        }
+        goal
     }
 
     fn is_sound(&self, part: &Part) -> bool {
