@@ -17,3 +17,6 @@ The repair seals parts and listings again from their uploaded bytes, after check
 how it is divided. A service is tried on every base, as only its header named one. What comes of that must have the upload's digest, and is compiled or sealed again.
 A search through all bases that fails takes at most 1% of the time. Trying all pairs of flipped bits was passed over, as a bad write destroys more.
 Tests: `an_upload_is_read_from_behind_a_destroyed_header`, `the_only_copy_of_a_service_an_engine_or_a_base_outlives_its_header` and `the_only_copy_of_a_part_is_made_whole_after_many_bits_of_its_header_flip`.
+
+A tester of that fix found that a new index, as after each upgrade, dropped the slot. It now keeps the old seed and takes such slots over:
+`the_index_for_another_engine_still_knows_the_record_behind_a_destroyed_header`. If the index is lost together with the header, nothing says where the record ends or what its name was.

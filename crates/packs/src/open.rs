@@ -171,5 +171,32 @@ fn replay(
         writer.note_absent(&header.needs)?;
     }
     writer.has_unread |= walk.has_unread;
+    match guide.filter(|it| !walk.passed.is_empty() && it.table.seed == writer.index.table.seed) {
+        Some(guide) => keep_headless(writer, guide, pack, &walk.passed),
+        None => Ok(()),
+    }
+}
+
+/// Only their slots say where the records with destroyed headers lie, so a new index takes those over.
+fn keep_headless(
+    writer: &mut Writer,
+    guide: &Index,
+    pack: u32,
+    passed: &[Range<u64>],
+) -> io::Result<()> {
+    let is_hidden = |slot: &&Slot| {
+        let is_passed = passed.iter().any(|range| range.contains(&slot.offset.into()));
+        slot.pack == pack && is_passed && !slot.is(Slot::SHAPE | Slot::SUPPLEMENT)
+    };
+    let mut hidden: Vec<Slot> = Vec::new();
+    let _as_far_as_it_can_be_read = guide.walk(|slots| {
+        hidden.extend(slots.iter().filter(is_hidden));
+        Ok(())
+    });
+    for slot in hidden {
+        if writer.index.get(slot.key)?.is_none_or(|it| it == Slot::of_absent(it.key)) {
+            writer.set(slot.condemned())?;
+        }
+    }
     Ok(())
 }

@@ -83,7 +83,9 @@ impl Packs {
     pub fn open(dir: &Path, options: Options) -> io::Result<Packs> {
         let mut seed = [0; 8];
         getrandom(&mut seed, GetRandomFlags::empty())?;
-        let open = |afresh| open::open(dir, options, u64::from_le_bytes(seed), afresh);
+        // With the old seed, a new index can take over slots whose names are lost.
+        let seed = Index::open(dir).map_or(u64::from_le_bytes(seed), |old| old.table.seed);
+        let open = |afresh| open::open(dir, options, seed, afresh);
         let (writer, notes) = match open(false) {
             Err(error) if index::is_unreadable(&error) => open(true)?,
             opened => opened?,

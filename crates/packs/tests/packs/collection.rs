@@ -108,6 +108,17 @@ fn what_lies_behind_a_damaged_header_is_moved_to_where_a_new_index_finds_it() {
 }
 
 #[test]
+fn the_index_for_another_engine_still_knows_the_record_behind_a_destroyed_header() {
+    let dir = tempfile::tempdir().unwrap();
+    put(&open(dir.path()), 0..3);
+    let first = fs::File::options().write(true).open(&pack_files(dir.path())[0]).unwrap();
+    first.write_all_at(&[0; 64], 0).unwrap();
+    let packs = open_for(dir.path(), ENGINE + 1);
+    assert!(!packs.has(name(0)));
+    assert_eq!(packs.guess(name(0), &[]).unwrap().rest(), record(0).rest());
+}
+
+#[test]
 fn a_pack_that_is_larger_than_what_a_full_disk_can_lend_is_emptied_from_its_end() {
     assert!(collect_on_a_full_disk(false, 6 << 20));
 }

@@ -281,17 +281,22 @@ impl Board<'_> {
         let map = &*self.map;
         let is_gone =
             |node| self.absent.contains(&node) || map.membership(node) == Some(Membership::Dead);
-        let is_lost = |node| is_gone(node) && !chosen.contains(&node);
+        let members = |set: &[NodeId]| Vec::from_iter(set.iter().filter_map(|it| map.member(*it)));
+        let (present, next) = (members(replicas), members(chosen));
         let is_at_stake = |place: fn(&Member) -> (&str, &str), awaited: &[Membership]| {
-            let outlives = |set: &[NodeId]| {
-                let up = || set.iter().filter(|it| !is_lost(**it)).filter_map(|it| map.member(*it));
-                let left = |lost| up().filter(|it| place(it) != place(lost)).count();
-                up().map(left).min().is_some_and(|left| left * 2 > set.len())
+            let outlives = |set: &[&Member]| {
+                let left = |lost| set.iter().filter(|it| place(it) != place(lost)).count();
+                set.iter().all(|lost| left(lost) * 2 > set.len())
+            };
+            // A place whose replicas are gone is lost already.
+            let is_given_up = |member: &&Member| {
+                !is_gone(member.id) && next.iter().all(|it| place(it) != place(member))
             };
             let staying =
                 map.members.iter().filter(|it| awaited.contains(&map.seats[&it.id].membership));
-            outlives(replicas)
-                && !outlives(chosen)
+            outlives(&present)
+                && !outlives(&next)
+                && present.iter().any(is_given_up)
                 && BTreeSet::from_iter(staying.map(place)).len() >= 3
         };
         let (joining, active, dead) = (Membership::Joining, Membership::Active, Membership::Dead);

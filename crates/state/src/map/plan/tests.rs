@@ -362,3 +362,14 @@ fn a_drain_in_one_zone_waits_for_the_member_that_keeps_its_machines_apart() {
     run(&mut map);
     assert!(map.all().all(|it| it.replicas.contains(&NodeId(6))));
 }
+
+#[test]
+fn a_drain_gives_up_no_zone_because_a_replica_in_another_is_dead() {
+    let mut map = ClusterMap::found(members_in([2, 2, 1, 0]));
+    join(&mut map, 2, 6);
+    set(&mut map, 6, Membership::Joining);
+    set(&mut map, 5, Membership::Leaving);
+    set(&mut map, 1, Membership::Dead);
+    run(&mut map);
+    assert!(map.all().all(|it| it.replicas.contains(&NodeId(5))));
+}
