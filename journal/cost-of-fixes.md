@@ -18,6 +18,7 @@ A tester found parsing ISO dates with microseconds in JavaScript about 17 times 
 In availability:
 
 - A drain waits for a short, silent, dead or invited member, where going on would put a quorum into one zone.
+- A move that would keep no replica takes two handovers.
 - A switch to another engine needs up to twice the size of its code free, beyond the reserve.
 - A guest with an open upload learns 1 s later that a server has closed after its 2xx.
 - A keyed call's guest is lost if its ledger has no leader for 2 s.
