@@ -1,8 +1,8 @@
 # Overloaded nodes that share cores answer calls with keys late
 
-**Found by** the first runs of `scenario overload` on 40 nodes. On 16 cores and at three times their capacity, 10 to 15% of the calls with keys were late, in each of three runs. Without keys none was.
+**Found by** the first runs of `scenario overload` on 40 nodes. On 16 cores and at three times their capacity, 3 to 20% of the calls with keys were late, in each of twelve runs. Without keys none was. 0.4.0 answers as many late.
 
-**Cause.** Traced only in part. Sixteen nodes on three cores of a busy machine show it too. There `--busy-machine` excused every late answer, so each entry had waited that long for a processor. Half of the refusals take over 500 ms, and a key's then has to be recorded. So many calls end just at their deadline, where any wait makes them late. We suspect that the door stays open, as no node refuses 1,000 calls a second.
+**Cause.** Traced only in part. In three runs `--busy-machine` excused every late answer, so the threads of each entry had waited that long for a processor. Sixteen nodes on the same cores answered none late. Half of the refusals take over 500 ms, and a key's then has to be recorded. So many calls end just at their deadline, where any wait makes them late. We suspect that the door stays open, as no node refuses 1,000 calls a second.
 
 **Open.** No fix was tried. The door could begin with a share of refusals, and not with their rate.
 
