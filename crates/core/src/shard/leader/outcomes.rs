@@ -19,7 +19,7 @@ use crate::tenancy::quota_grant;
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
-/// A claim waits this long for others' outcomes, or for half of its time, and only while some keep coming.
+/// A claim waits this long for others' outcomes, or for a part of its time, and only while some keep coming.
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// Then it may use a shard's equal part of all that the quota leaves.
 const PORTIONS_MAX: u64 = 2;
@@ -60,7 +60,9 @@ impl Outcomes {
         let is_short = quota_grant::would_use_up(tenant, ahead_bytes, 1, io);
         (is_short || quota_grant::awaits_word(tenant, ahead_bytes, io)).then_some(())?;
         if self.waits.get(name_of(begin)).is_none() {
-            let wait = WAIT_MAX.min((rpc.expires - io.now).saturating_sub(2 * TICK) / 2);
+            // A guest that has yet to run needs its time.
+            let parts = if let Some(Growth::Guess(_)) = rpc.op.growth() { 10 } else { 2 };
+            let wait = WAIT_MAX.min((rpc.expires - io.now).saturating_sub(2 * TICK) / parts);
             self.waits.insert(name_of(begin), io.now + LEASE, (io.now, io.now + wait));
         }
         let &(since, until) = self.waits.get(name_of(begin))?;
