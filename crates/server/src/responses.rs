@@ -396,6 +396,16 @@ mod tests {
     }
 
     #[test]
+    fn calls_that_were_admitted_together_all_find_room_for_their_responses() {
+        let room = Room::new(48 * MIB, 1);
+        assert!((0..8).all(|_| admits(&room, "files.acme")));
+        let unread = [(); 8].map(|()| lodge(&room, "files.acme", 16 * MIB));
+        torpor_check::expect_failure("no room is set aside for a running call", || {
+            assert!(unread.iter().all(Option::is_some));
+        });
+    }
+
+    #[test]
     fn callees_answers_that_a_host_has_not_taken_have_a_bound() {
         let (room, tenant) = (Room::new(48 * MIB, 1), service("a.acme").tenant);
         let answer = callees_answer(MIB);

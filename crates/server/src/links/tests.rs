@@ -311,6 +311,15 @@ async fn an_overflow_is_reported_at_both_ends() {
 }
 
 #[tokio::test]
+async fn a_burst_of_calls_breaks_no_link() {
+    let dir = issue(&charter_of(2));
+    let (dialer, _answerer) = pair(dir.path()).await;
+    let dispatches = envelope(1, PEER_BYTES / 16);
+    let is_whole = (0..20).all(|_| dialer.send(ANSWERER, Lane::Calls, dispatches.clone()));
+    torpor_check::expect_failure("the core does not learn that it fills", || assert!(is_whole));
+}
+
+#[tokio::test]
 async fn a_silent_peer_is_dropped_and_dialled_again() {
     let dir = issue(&charter_of(2));
     let (second, address) = listener().await;
