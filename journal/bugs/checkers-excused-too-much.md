@@ -22,4 +22,7 @@
 - `wake-storm` failed in about one seed of 40, where 1.1% of the refusals took over 10 ms. Those calls had waited up to 30 ms at their entry's gate during a trial, which the promises allow, and their holders refused at once.
   Now no holder may take 10 ms, no refusal 120 ms, and 95% must take at most 10 ms in all. That share was 99%.
 
+**A second reader** agreed on `drain-and-remove`: no system could pass it, and no limit on the drain changed. The new `wake-storm` is stricter on holders, but less strict on how many calls may wait at the gate.
+That is **open**. The limit of 99% was tried again for all calls after the storm's first 120 ms, and seed 0 failed it with 11 ms. We suspect that trials also begin later, and did not change the gate.
+
 **Tests.** The unit tests of `check`, `calls_that_outlast_their_deadlines_are_answered_in_time_also_beside_a_freeze_and_a_cut`, and `planted_bugs_are_caught_by_chance`.
