@@ -27,7 +27,9 @@ def view(_: object) -> object:
     with translation.override("de"):
         days = day, forms.DateField().clean("2024|06|05")
         words = map(translation.gettext, ["Yes", "today", "Tea"])
-        return http.HttpResponse(" ".join([*map(str, days), *words, own.gettext("Tea")]))
+        return http.HttpResponse(
+            " ".join([*map(str, days), *words, own.gettext("Tea")])
+        )
 
 
 urlpatterns = [urls.path("", view)]

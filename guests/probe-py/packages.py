@@ -121,7 +121,6 @@ def steady_upload() -> str:
     )
 
 
-
 app = bottle.Bottle()
 app.get("/steady")(steady_upload)
 app.get("/idle")(lambda: outcome(time.process_time))

@@ -8,4 +8,6 @@
 
 **Cost.** A file in that folder that no release can use now holds up a switch, with its name.
 
-**Test.** `the_check_reads_the_files_that_the_next_program_would`.
+**Open,** by the fix's tester: an address that was edited to a taken port passes. The check cannot tell that from the running node's own listener.
+
+**Tests.** `known_issue_the_check_tries_no_new_address`, which is expected to fail, and `the_check_reads_the_files_that_the_next_program_would`.

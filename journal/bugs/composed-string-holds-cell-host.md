@@ -7,3 +7,5 @@
 **Cause.** Inferred: Wasmtime's adapter converts the string in one native call, which neither our rewriter nor the bound on host functions sees.
 
 **Open.** No fix was tried. The adapter first calls the callee's `realloc`, where the size could be bounded.
+
+**Test.** `known_issue_a_long_string_between_composed_components_takes_one_turn`, which is expected to fail.

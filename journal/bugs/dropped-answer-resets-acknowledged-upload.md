@@ -6,4 +6,4 @@
 
 **Not fixed: a limit.** No client can see whether a server's program has read what its kernel has. Closing gently after every upload was tried first, and a tester showed its harm: a guest that cancels a long answer to a POST no longer stops its server. Any other HTTP client hangs up in the same way. The bytes do reach the server's machine.
 
-**Test.** None.
+**Tests.** `known_issue_a_dropped_answer_resets_a_server_whose_kernel_has_the_whole_upload` and `known_issue_a_server_that_replies_over_16_mib_to_a_closed_socket_is_reset`, both expected to fail.

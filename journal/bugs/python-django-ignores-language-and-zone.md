@@ -8,7 +8,7 @@
 
 **What failed.** At first only `gettext` could open the catalogs that it found. A tester showed that Flask-Babel then gave 500.
 
-Another showed that `FORMAT_MODULE_PATH`, and catalogs in a deeper or a relative folder, were still passed over. The build now keeps those, and runs in the project's folder. At first it took those of a `venv` there too.
+Another showed that `FORMAT_MODULE_PATH`, and catalogs in a deeper or a relative folder, were still passed over. The build now keeps those, and runs in the project's folder. At first it took those of a `venv` there too, and then none in a linked folder.
 
 **Cost.** A Django service carries its catalogs, compressed.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Every reader that works through a backlog sends an empty credit, five times a second. Credit from a server or a callee renews a call whose request has a streamed body, and goes on to its caller. A caller's progress renews a callee that waits for it to read, and no callee that is silent. The node tells as the kernel's bytes leave.
 
-**A regression,** found by the fix's tester: a guest that had read an upload and then retried a store never timed out. Now only the host calls that began during the upload count, or else the first one after it.
+**A regression,** found by the fix's tester: a guest that had read an upload and then retried a store never timed out. Now only the host calls that began during the upload count, and the first one after it. Without that one, another tester had the last part of a multipart upload time out.
 
 **Not taken.** A small send buffer: a guest that writes all before it reads then deadlocked with a talking server far sooner, as a test showed. Letting any outbound piece renew a call. A guest could then keep its client waiting for the first piece beyond its `timeout`.
 

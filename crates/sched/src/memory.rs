@@ -403,6 +403,15 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_calls_that_grow_after_their_start_shut_out_a_modest_tenant() {
+        let mut memory = Memory::new(100 * MIB);
+        assert!((0..20).all(|id| admit(&mut memory, id, &format!("hog{id}"), MIB)));
+        (0..1000).for_each(|turn| _ = memory.take(ActivationId(turn % 20), MIB));
+        let is_admitted = admit(&mut memory, 20, "modest", 8 * MIB);
+        torpor_check::expect_failure("memory cannot be taken back", || assert!(is_admitted));
+    }
+
+    #[test]
     fn no_number_of_hogs_shuts_out_a_modest_tenant() {
         assert!([4, 50, 500].into_iter().all(admits_a_modest_tenant_beside));
     }

@@ -16,9 +16,11 @@ from .zones import Files
 
 def own_folders() -> Iterator[str]:
     for folder, inner, files in os.walk(PROJECT):
-        is_foreign = "pyvenv.cfg" in files or folder.endswith("node_modules")
-        inner[:] = [it for it in inner if not is_foreign and not it.startswith(".")]
-        yield folder
+        if "pyvenv.cfg" in files or folder.endswith("node_modules"):
+            inner.clear()
+        else:
+            inner[:] = [it for it in inner if not it.startswith(".")]
+            yield folder
 
 
 def keep() -> None:
@@ -26,7 +28,7 @@ def keep() -> None:
         return
     modules = [getattr(it, "__dict__", {}) for it in sys.modules.values()]
     packages = {it for one in modules for it in one.get("__path__") or ()}
-    places = [*((it, "*/*") for it in packages), *((it, "*") for it in own_folders())]
+    places = [(PROJECT, "*"), *((it, "*/*") for it in [*packages, *own_folders()])]
     glob = import_module("glob").glob
     names = {
         os.path.join(folder, it)

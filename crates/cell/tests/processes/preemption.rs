@@ -135,3 +135,44 @@ async fn a_guest_keeps_its_registers_while_others_spin_trap_and_are_cancelled() 
         assert_eq!(split.node.finished().await.id, spinner);
     }
 }
+
+#[tokio::test]
+async fn known_issue_a_long_string_between_composed_components_takes_one_turn() {
+    let composed = wat::parse_str(
+        r#"(component
+  (import "wasi:http/types@0.2.0" (instance $http
+    (export "incoming-request" (type (sub resource))) (export "response-outparam" (type (sub resource)))))
+  (alias export $http "incoming-request" (type $request))
+  (alias export $http "response-outparam" (type $out))
+  (component $callee
+    (core module $main (memory (export "memory") 6200) (func (export "take") (param i32 i32))
+      (func (export "allocate") (param i32 i32 i32 i32) (result i32) i32.const 0))
+    (core instance $main (instantiate $main))
+    (func (export "take") (param "text" string) (canon lift (core func $main "take") string-encoding=utf16
+      (memory (core memory $main "memory")) (realloc (core func $main "allocate")))))
+  (instance $callee (instantiate $callee))
+  (component $caller (import "take" (func $take (param "text" string)))
+    (core module $heap (memory (export "memory") 3100))
+    (core instance $heap (instantiate $heap))
+    (core func $take (canon lower (func $take) (memory (core memory $heap "memory"))))
+    (core module $main (import "" "take" (func $take (param i32 i32)))
+      (func $start (loop (call $take (i32.const 0) (i32.const 200000000)) br 0)) (start $start))
+    (core instance (instantiate $main (with "" (instance (export "take" (func $take)))))))
+  (instance (instantiate $caller (with "take" (func $callee "take"))))
+  (core module $main (func (export "handle") (param i32 i32)))
+  (core instance $main (instantiate $main))
+  (func $handle (param "request" (own $request)) (param "response-out" (own $out))
+    (canon lift (core func $main "handle")))
+  (instance $export (export "handle" (func $handle)))
+  (export "wasi:http/incoming-handler@0.2.0" (instance $export)))"#,
+    )
+    .unwrap();
+    let (mut node, mut call) = (Node::start(&[&composed]).await, get(&composed, "/"));
+    (call.limits.cpu, call.limits.timeout) = (Span(Duration::from_millis(20)), Span(PATIENCE));
+    call.limits.memory = "1GiB".parse().unwrap();
+    let finished = node.finish(call).await;
+    assert_failed(finished.ending, Code::CpuExceeded, "20ms");
+    torpor_check::expect_failure("Wasmtime converts it in one native call", || {
+        assert!(finished.cpu < Duration::from_millis(40));
+    });
+}

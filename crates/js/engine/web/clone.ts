@@ -52,7 +52,9 @@ function* fill(copy: object, value: any, inner: (it: unknown) => any): Iterator<
     Object.defineProperty(copy, name, { value: inner(value[name]), writable: true, configurable: true, enumerable });
   if (copy instanceof Map) {
     for (const [key, entry] of Map.prototype.entries.call(value)) {
-      yield copy.set(inner(key), inner(entry));
+      const copied = inner(key);
+      yield copied;
+      yield copy.set(copied, inner(entry));
     }
   } else if (copy instanceof Set) {
     for (const entry of Set.prototype.values.call(value)) {

@@ -235,6 +235,32 @@ fn a_nodes_own_ports_are_closed_unless_its_file_names_others() {
     }
 }
 
+/// Under an eighth of these 1,024 files are for outbound sockets.
+fn limit_files(cluster: &mut Cluster) {
+    let limited = ["sh", "-c", "ulimit -n 1024 && exec \"$@\"", "sh"];
+    cluster.file.nodes[0].command.splice(..0, limited.map(Into::into));
+    cluster.power_cut();
+}
+
+#[test]
+fn known_issue_sockets_that_only_the_guest_has_closed_hold_its_share() {
+    let (mut cluster, server) = (granted(1), Server::new());
+    limit_files(&mut cluster);
+    let once = format!("connect 127.0.0.1:{}; write a; close; ", server.port);
+    let answer = run(&cluster, "direct", once.repeat(1024 / 8).trim_end_matches("; "));
+    torpor_check::expect_failure("the server may still be reading", || assert_eq!(answer, ""));
+    assert_eq!(answer, "error: No file descriptors available");
+}
+
+#[test]
+fn known_issue_a_server_that_replies_over_16_mib_to_a_closed_socket_is_reset() {
+    let (cluster, server) = (granted(1), Server::new());
+    let (mut socket, call) = server.meet(&cluster, "direct", "write a; close");
+    assert_eq!(text(call), "");
+    let replied = socket.write_all(&vec![0; 64 << 20]);
+    torpor_check::expect_failure("it looks like a download", || assert!(replied.is_ok()));
+}
+
 #[test]
 fn a_tenants_connections_and_requests_have_one_share_and_leave_room_for_others() {
     let (mut cluster, server) = (granted(1), Server::new());
@@ -242,10 +268,7 @@ fn a_tenants_connections_and_requests_have_one_share_and_leave_room_for_others()
     deploy(&cluster, "acme", &["tcp://127.0.0.1:*"]);
     let grant = "capabilities.allowed_outbound_hosts = ['http://127.0.0.1:*']";
     cluster.deploy("http", super::GUESTS[0].1, grant);
-    // Under an eighth of these files are for outbound sockets.
-    let limited = ["sh", "-c", "ulimit -n 1024 && exec \"$@\"", "sh"];
-    cluster.file.nodes[0].command.splice(..0, limited.map(Into::into));
-    cluster.power_cut();
+    limit_files(&mut cluster);
 
     let script = format!("connect 127.0.0.1:{}; read 1", server.port);
     let mut open = Vec::new();

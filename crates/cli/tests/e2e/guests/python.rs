@@ -96,10 +96,7 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
     // A catalog of one entry: its head, the length and place of each text, and the texts.
     let head = [0x950412de_u32, 0, 1, 28, 36, 0, 0, 3, 44, 3, 48].map(u32::to_le_bytes);
     for (file, bytes) in [
-        (
-            "conf/texts/locale/de/LC_MESSAGES/django.mo",
-            [head.as_flattened(), b"Tea\0Tee\0"].concat(),
-        ),
+        (".linked/de/LC_MESSAGES/django.mo", [head.as_flattened(), b"Tea\0Tee\0"].concat()),
         ("venv/pyvenv.cfg", Vec::new()),
         ("venv/lib/de/LC_MESSAGES/other.mo", Vec::new()),
         ("own/de/formats.py", b"DATE_INPUT_FORMATS = ['%Y|%d|%m']".into()),
@@ -108,6 +105,8 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
+    fs::create_dir_all(cluster.path("app/conf/texts")).unwrap();
+    std::os::unix::fs::symlink("../../.linked", cluster.path("app/conf/texts/locale")).unwrap();
     cluster.cli(&["deploy", "--build", "app"]).ok();
     assert_eq!(
         cluster.call(0, "app", "/").send().whole(),

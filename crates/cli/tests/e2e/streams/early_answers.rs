@@ -220,3 +220,18 @@ fn javascript_finishes_an_accepted_upload_after_it_has_answered() {
         wait_until("a true log", || has_logged(&cluster, "js", "may be lost") != is_whole);
     }
 }
+
+#[test]
+fn known_issue_a_dropped_answer_resets_a_server_whose_kernel_has_the_whole_upload() {
+    let (cluster, listener, _) = with_server();
+    let ask = cluster.call(0, "p2", &path("post", &listener, 20_000));
+    let call = std::thread::spawn(move || ask.send());
+    let (mut server, mut seen) = (wait_for("the guest", || accept(&listener)), [0; 32 << 10]);
+    wait_until("the upload's end", || server.peek(&mut seen).is_ok_and(|bytes| bytes > 20_000));
+    // Longer than any acknowledgment is delayed.
+    std::thread::sleep(Duration::from_millis(500));
+    raw::send(&mut server, ENDLESS);
+    assert_eq!(call.join().unwrap().body, "Ok(202)");
+    let progress = server.write_all(&vec![0; 12 << 20]);
+    torpor_check::expect_failure("it looks read", || assert!(progress.is_ok()));
+}

@@ -142,3 +142,14 @@ fn the_check_reads_the_files_that_the_next_program_would() {
     );
     cluster.cli(super::UPGRADE).fails(3, "cannot use outbound.ca_file");
 }
+
+#[test]
+fn known_issue_the_check_tries_no_new_address() {
+    let (cluster, taken) = (Cluster::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    install_next(&cluster);
+    cluster.configure(0, "calls_listen", taken.local_addr().unwrap().to_string());
+    let checked = cluster.cli(&[UPGRADE, &["--prepare"]].concat());
+    torpor_check::expect_failure("the node itself could be what listens there", || {
+        assert_eq!(checked.code, Some(3));
+    });
+}

@@ -51,8 +51,9 @@ pub(super) struct Stream {
 struct Upload {
     has_begun: bool,
     has_ended: bool,
-    /// The last host call that had credit before the end, or else the first one after it.
+    /// The last host call that had credit before the end, or the one after that, which takes the last part.
     last_carrier: Option<u32>,
+    has_last_part: bool,
 }
 
 impl Upload {
@@ -62,8 +63,8 @@ impl Upload {
     }
 
     fn is_carried_by(&mut self, host_call: u32) -> bool {
-        if self.has_begun && (!self.has_ended || self.last_carrier.is_none()) {
-            self.last_carrier = self.last_carrier.max(Some(host_call));
+        if self.has_begun && !self.has_last_part && Some(host_call) > self.last_carrier {
+            (self.last_carrier, self.has_last_part) = (Some(host_call), self.has_ended);
         }
         Some(host_call) <= self.last_carrier
     }
@@ -332,9 +333,6 @@ mod tests {
         upload.note(&data);
         assert!(upload.is_carried_by(1) && upload.is_carried_by(2));
         upload.note(&Frame::End(Default::default()));
-        assert_eq!([1, 2, 3].map(|it| upload.is_carried_by(it)), [true, true, false]);
-
-        let mut early = Upload { last_carrier: None, ..upload };
-        assert_eq!([1, 1, 2].map(|it| early.is_carried_by(it)), [true, true, false]);
+        assert_eq!([2, 3, 4, 3].map(|it| upload.is_carried_by(it)), [true, true, false, true]);
     }
 }
