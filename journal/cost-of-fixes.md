@@ -5,6 +5,7 @@ These were added to the path of calls. None has been timed alone.
 - A round trip to a peer for a call at a custom domain, a handshake with a stored certificate, a local 429, and each write to a socket or a stream.
 - More reads of rows for each claim, write and replay.
 - Checks of the epoch after some calls in a guest's native code.
+- A look at the kernel's queue five times a second, for each open socket and streamed upload of a guest.
 - A `stat` of a path for each wake or request for a file, and two system calls for each outbound request.
 
 Together, the first of them cost a plain call nothing that shows. `versus` with 64 clients ran on `c180eaa9` and `20cd6146` alternately, three times each, on a quiet machine.
