@@ -9,10 +9,10 @@
 **Fix.** Such a move is planned as two. The first keeps one replica that answers, in the place of the new one that shares its machine or its zone.
 
 **What failed.** That alone left a refusal in one or two of eight seeds. Each node takes a new map up only once it has stored it, so the entry and the one replica that stayed could be over 500 ms apart,
-and name different groups. An entry that finds no holder now also takes one that offers its shard's parent or successor. With both, 32 seeds had no refusal. Waiting longer would have broken the promised 500 ms.
+and name different groups. An entry that finds no holder now also takes one that offers its shard's parent or successor. Waiting longer would have broken the promised 500 ms.
 
 **Cost.** One more handover for such a move, and no more copies. For a moment one node takes all of the shard's calls.
 
-**Left.** A shard whose only replica is replaced by a single other has none to keep.
+**Open.** A move to a single new replica has no place for one that stays. `no_call_is_refused_at_a_move_to_a_single_new_replica` is expected to fail.
 
-**Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without either part, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.
+**Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without the fix, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.

@@ -105,6 +105,32 @@ fn no_call_is_refused_when_all_replicas_are_drained_at_once() {
     assert_eq!(refused, [0; 4]);
 }
 
+/// The second member has no room until the first is told to go.
+#[test]
+fn no_call_is_refused_at_a_move_to_a_single_new_replica() {
+    let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+    let (old, new) = (NodeId(1), NodeId(2));
+    world.start(old);
+    let services = prepare(&mut world).unwrap();
+    change_members(&mut world, churn::join(2)).unwrap();
+    world.wait_for("the join", secs(10), |it| it.map.member(new).map(drop)).unwrap();
+    world.machines[new].disk.contents().code.no_room = true;
+    world.run_for(secs(5));
+    change_members(&mut world, churn::drain(old)).unwrap();
+    world.run_for(secs(30));
+    let (since, stream) = (world.now, world.stream(&services, "/", 50));
+    world.start_stream(Stream { timeout: secs(20), ..stream }, secs(3600));
+    world.machines[new].disk.contents().code.no_room = false;
+    let lag = Lag { by: ms(400), until: Instant::NEVER };
+    world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+    let has_left = |it: &mut World| (!it.map.nodes_in_use().contains(&old)).then_some(());
+    world.wait_for("the drain", secs(300), has_left).unwrap();
+    world.run_for(secs(10));
+    let mut codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
+    let is_any_refused = codes.any(|code| code == Code::RouteUnavailable);
+    torpor_check::expect_failure("there is no replica to keep", || assert!(!is_any_refused));
+}
+
 fn cut(world: &mut World, one: NodeId, other: NodeId) {
     let (from, to) = ([one].into(), [other].into());
     world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(3600));
