@@ -195,11 +195,24 @@ impl World {
             true => code.foreign.contains(it),
             false => engine != code.engine && !code.can_give(**it),
         };
-        let count = components.iter().filter(is_compiled).count() as u32;
+        let compiled = Vec::from_iter(components.iter().filter(is_compiled).copied());
         drop(contents);
-        let rare = if is_own { Rare::OwnCopyCompiled } else { Rare::ForeignCopyCompiled };
-        (0..count).for_each(|_| self.reach(rare));
-        COMPILE_TIME * count
+        for &component in &compiled {
+            let is_rebuilt = is_own && !self.is_ahead_of_replicas(receiver, component);
+            self.reach(if is_rebuilt { Rare::OwnCopyCompiled } else { Rare::ForeignCopyCompiled });
+        }
+        COMPILE_TIME * compiled.len() as u32
+    }
+
+    /// Whether the node has the component for a sublease, and no replica has made code of it for its engine.
+    fn is_ahead_of_replicas(&self, node: NodeId, component: Digest) -> bool {
+        let is_sublet = |node| self.observer.sublet.contains(&(node, component));
+        let engine = self.machines[node].disk.contents().code.engine;
+        let has_code = |other: NodeId| {
+            let code = &self.machines[other].disk.contents().code;
+            code.engine == engine && code.can_give(component)
+        };
+        is_sublet(node) && !self.nodes().any(|other| !is_sublet(other) && has_code(other))
     }
 
     /// Whether the node's disk takes code. The node learns that too.

@@ -55,7 +55,7 @@ rare! {
     CodeCollected,
     /// A node made native code for its new engine from its own copy.
     OwnCopyCompiled,
-    /// The same from a copy that came from a node with another engine.
+    /// The same from a copy that came from a node with another engine, or for a sublease before any replica.
     ForeignCopyCompiled,
     StoppedGently,
     StopTimedOut,

@@ -69,7 +69,7 @@ pub struct Observer {
     /// Those of `work.fetches` that brought a hot service's code to a sublease holder.
     pub sublease_holder_fetches: u64,
     /// The code that each node was granted to run for a shard of which it is no replica.
-    sublet: BTreeSet<(NodeId, Digest)>,
+    pub sublet: BTreeSet<(NodeId, Digest)>,
     /// The envelopes and the bytes that each node has sent.
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub sent_kinds: BTreeMap<EnvelopeKind, u64>,

@@ -3,6 +3,7 @@
 //! A fence is judged as [leases](super::leases) are, by what its holder can have heard. Once that has had a
 //! gap, no later lease counts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use torpor_core::config::CHECK_LASTS;
@@ -63,17 +64,22 @@ impl World {
         self.observer.streams.entry(call).and_modify(|it| it.is_broken = true);
     }
 
-    /// Its node writes this to a server, which is an effect of its guest.
+    /// Its node writes this to a server, which is an effect of its guest. A peer's answer to the `check` of its
+    /// clock may be long on its way, and a pause that began meanwhile has come after that check.
     pub fn observe_uploaded_piece(
         &mut self,
         upload: u64,
         node: NodeId,
         piece: &Piece,
         came: Instant,
+        check: &Range<Instant>,
     ) {
-        self.observe_piece(upload, node, piece);
+        let lately = self.now - longest(CHECK_LASTS);
+        let is_covered = came <= check.start && lately <= check.end && self.may_be_unaware(node);
+        let ready = if is_covered { check.start.min(lately) } else { lately };
+        self.judge_piece(upload, node, piece, ready);
         let call = self.watched(upload).uploader.expect("it is an upload");
-        let checked = self.last_check(node, came, self.now - longest(CHECK_LASTS));
+        let checked = self.last_check(node, came, ready);
         if self.watched(call).is_broken && checked == self.now {
             self.fail("ActedAfterFailure", format_args!("stream {call} went on uploading"));
         }
@@ -124,6 +130,11 @@ impl World {
 
     /// A reader on `node` passes this on, to a client or a guest.
     pub fn observe_piece(&mut self, call: u64, node: NodeId, piece: &Piece) {
+        self.judge_piece(call, node, piece, self.now - longest(CHECK_LASTS));
+    }
+
+    /// Its holder's clock must have been checked at about the time when it was `ready`.
+    fn judge_piece(&mut self, call: u64, node: NodeId, piece: &Piece, ready: Instant) {
         let stream = self.watched(call);
         let (is_intact, looks_complete) = match piece {
             // Nothing is left to write, and its last byte has been judged.
@@ -138,9 +149,7 @@ impl World {
         let WatchedStream { holder, good_until, read_bytes, complete_bytes, .. } = *stream;
         // A pause of the reader's own clock can come after its fence was given.
         let is_in_time = match node == holder {
-            true => {
-                self.last_check(node, Instant(0), self.now - longest(CHECK_LASTS)) <= good_until
-            }
+            true => self.last_check(node, Instant(0), ready) <= good_until,
             false => self.now <= good_until || self.may_be_unaware(node),
         };
         for (holds, rule) in [

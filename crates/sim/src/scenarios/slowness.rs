@@ -223,8 +223,11 @@ pub fn late_peers(world: &mut World) -> Script {
     let slowest = sleepers.map(|it| it.end - it.start).max();
     measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
 
+    // But for one whose wake has taken so long that its holder cannot be sure that it is still awaited.
     forbid(world, "a call was refused", |call| {
-        call.answer().is_some_and(|it| it.outcome == OutcomeKind::Refusal)
+        let is_last_moment =
+            |it: &Answer| it.generation.is_some() && call.end - call.start > ms(400);
+        call.answer().is_some_and(|it| it.outcome == OutcomeKind::Refusal && !is_last_moment(it))
     })
 }
 

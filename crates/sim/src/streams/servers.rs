@@ -1,6 +1,7 @@
 //! A server that takes a guest's upload over HTTP or plain TCP, together with its node's outbound connection.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ pub(super) struct Server {
     duplex: Duplex,
     /// When each frame came that has yet to be written.
     arrivals: VecDeque<Instant>,
+    /// When it last asked for a fence. And from when it asked for the last one that came, until that came.
+    asked_at: Instant,
+    check: Range<Instant>,
     is_resting: bool,
     is_socket: bool,
 }
@@ -60,9 +64,9 @@ impl World {
         let arrivals = VecDeque::from_iter((!first.is_empty()).then_some(Instant(0)));
         duplex.reader.begin_outbound(first, None, fence);
         let boot = self.process(node).node.incarnation();
-        self.streaming
-            .servers
-            .insert((boot, id), Server { upload, duplex, arrivals, is_resting: false, is_socket });
+        let (asked_at, check, is_resting) = Default::default();
+        let server = Server { upload, duplex, arrivals, asked_at, check, is_resting, is_socket };
+        self.streaming.servers.insert((boot, id), server);
         self.serve(node, id, |_| {});
     }
 
@@ -73,9 +77,12 @@ impl World {
         {
             return self.resume_outbound(node, id, it, until.0);
         }
-        let arrival = frame.is_ordered().then_some(self.now);
+        let now = self.now;
         self.serve(node, id, |server| {
-            server.arrivals.extend(arrival);
+            server.arrivals.extend(frame.is_ordered().then_some(now));
+            if matches!(frame, Frame::Fence(_)) {
+                server.check = server.asked_at..now;
+            }
             server.duplex.receive(frame)
         });
     }
@@ -104,11 +111,14 @@ impl World {
             server.duplex.reader.confirm_end();
         }
         while let Some(frame) = server.duplex.transmit() {
+            if frame == Frame::AskFence {
+                server.asked_at = self.now;
+            }
             self.give(node, Input::Frame(Port::Server(id), frame));
         }
         if let Poll::Ready(Ok(piece)) = &read {
             let came = server.arrivals.pop_front().expect("it has come");
-            self.observe_uploaded_piece(server.upload, node, piece, came);
+            self.observe_uploaded_piece(server.upload, node, piece, came, &server.check);
         }
         let result = match read {
             Poll::Pending => {
