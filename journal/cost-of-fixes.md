@@ -46,3 +46,4 @@ In availability:
 - Under a quota on storage, calls with keys take turns for up to 1 s after a large outcome of their service. Near the quota, one can be refused for room that other outcomes will take. A write that is refused there is logged twice.
 - After a broken link, `lease_lost` comes up to 2 s later, unless the holder answers, has restarted or refuses connections.
 - While calls linger on a node that has left a shard, a tenant's deletion takes 2 s longer, and holds up that shard's changes.
+- A forwarded call whose wake ends within about 3% of its timeout and one transit of its deadline is refused, where a quick guest could have answered in time.

@@ -149,5 +149,8 @@ Several builds ran about 15,000 random seeds from 32,000,000, 1,050 of `hidden-p
 | Random, 32013742 | `WrongCaller` | The check's. Each piece of a stream moves its deadline, and its callee's with it. Such a callee is now held to the service's timeout and the client's. | |
 | `wake-storm`, 31000017 | A slow refusal | The scenario's. One of its unknown names was a deployed service's, and that success counted as a refusal. | |
 | `quorum-lost`, 31000056 | `NoProgress` | The scenario's. A survivor lost power just after it had got the root alone, and [so needs `trust-disks`](bugs/old-lone-disk.md). Its operator now gives that order. | |
+| `connections`, 31000068 | `WrittenAfterFence` | The check's. A guest wrote, and a peer answered the check of the clock, just before a pause. That answer was held up for 300 ms after the thaw. The promise allows such a write, and the check did so for only 200 ms. It now goes by when the fence was asked for. | |
+| `rolling-upgrade`, 31000066 | Too many compiles | The scenario's. All services lay in the pool that was upgraded last, so four holders of subleases had to compile for themselves. Those compiles no longer count while no replica has the code. | |
+| `late-peers`, 31000066 | A refusal | The [cost of the first fix](bugs/guest-starts-after-its-deadline.md). The scenario now allows it after 400 ms, which is weaker. | |
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.
