@@ -32,8 +32,8 @@ pub(super) struct Outcomes {
     guessed_bytes: Tally,
     /// Since when each claim has waited, and until when it may.
     waits: Timed<(u64, u64), (Instant, Instant)>,
-    /// When any of them last came.
-    came_at: Instant,
+    /// When each tenant's last one came, if that was lately.
+    came_at: BTreeMap<Name, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ impl Outcomes {
         // Outcomes that exist will come, however slow the disks are.
         let moved_at = match is_short {
             true if self.known_bytes.held(tenant) > 0 => io.now,
-            true => since.max(self.came_at),
+            true => self.came_at.get(tenant).map_or(since, |at| since.max(*at)),
             false => since,
         };
         (io.now < until.min(moved_at + ROOM_WAIT)).then_some(tenant)
@@ -127,7 +127,7 @@ impl Outcomes {
                     "the outcomes of the running calls of {tenant} may fill its quota of storage"
                 ));
             }
-            (Some(_), _) => self.came_at = now,
+            (Some((tenant, _)), _) => _ = self.came_at.insert(tenant, now),
             (None, _) => {}
         }
     }
@@ -135,6 +135,7 @@ impl Outcomes {
     /// No outcome comes from a holder that has fallen silent.
     pub fn tick(&mut self, claims: &Claims, now: Instant) {
         while self.waits.pop_due(now).is_some() {}
+        self.came_at.retain(|_, at| now - *at < ROOM_WAIT);
         let is_dead = |token: &Token| !claims.is_alive(Claim::Key(*token), now);
         for token in Vec::from_iter(self.expected.keys().copied().filter(is_dead)) {
             self.forget(token);

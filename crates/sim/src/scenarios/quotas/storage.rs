@@ -181,9 +181,13 @@ fn one_large_outcome_has_no_small_one_refused() {
         world.call(entry, draft, Box::new(|_, _| {}));
         world.wait_for_answers().unwrap();
     }
+    // Another tenant's outcomes are no reason to wait on.
+    let neighbour = add_tenant(&mut world, "neighbour", 1).unwrap();
+    let stream = world.stream(&neighbour, "/bytes/20000", 100);
+    world.start_stream(crate::clients::Stream { keyed: true, ..stream }, secs(2));
     let start = world.now;
     call_all(&mut world, &vec![services[0].clone(); 60], "/sleep/2000", true);
-    let mut small = calls(&world).filter(|it| it.start >= start);
+    let mut small = calls(&world).filter(|it| it.start >= start && it.service == services[0]);
     assert!(small.all(|it| succeeded(it) && it.end - it.start < ms(2500)));
 }
 
