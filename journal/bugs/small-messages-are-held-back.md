@@ -11,3 +11,5 @@
 **Cost.** While a socket stays full, a small frame of a stream whose reset is not yet written spends hyper's budget.
 
 **Test.** `a_small_message_reaches_its_guest_while_a_download_fills_the_socket`, the one where it `stands_still`, and `a_small_frame_arrives_though_no_read_ends_between_two_frames`.
+
+**Open.** A new tester found that after a PING no message of any size passes until the download moves. Hyper seems to read nothing until it can write its answer. The screen could answer in its place, which was not tried. `known_issue_a_ping_beside_a_stalled_download_holds_up_later_messages` is expected to fail.

@@ -11,6 +11,7 @@ use crate::harness::{Cluster, Flow, raw, wait_until};
 use crate::overload::level;
 
 const HOST: &str = "flow.default.localhost";
+const PING: u8 = 0x6;
 const WINDOW_UPDATE: u8 = 0x8;
 
 fn small_node() -> Cluster {
@@ -115,12 +116,27 @@ fn beside_a_download(path: &str) -> (Cluster, TcpStream) {
     (cluster, socket)
 }
 
-#[test]
-fn a_small_message_reaches_its_guest_while_a_download_stands_still() {
-    let (cluster, mut socket) = beside_a_download("/count");
+fn beside_a_stalled_download() -> (Cluster, TcpStream) {
+    let (cluster, socket) = beside_a_download("/count");
     wait_until("a full socket", || level(&cluster, "call_connection_bytes", "depth") > 128e3);
     // Whatever else wakes the connection has done so by then.
     std::thread::sleep(Duration::from_secs(1));
+    (cluster, socket)
+}
+
+#[test]
+fn known_issue_a_ping_beside_a_stalled_download_holds_up_later_messages() {
+    let (cluster, mut socket) = beside_a_stalled_download();
+    let message = raw::frame(raw::DATA, raw::END_STREAM, 3, b"ping");
+    raw::send(&mut socket, &[raw::frame(PING, 0, 0, &[0; 8]), message].concat());
+    std::thread::sleep(Duration::from_secs(2));
+    let has_arrived = has_logged(&cluster, "flow", "4 bytes");
+    torpor_check::expect_failure("hyper answers before it reads on", || assert!(has_arrived));
+}
+
+#[test]
+fn a_small_message_reaches_its_guest_while_a_download_stands_still() {
+    let (cluster, mut socket) = beside_a_stalled_download();
     let trailers = raw::frame(raw::HEADERS, raw::END_HEADERS | raw::END_STREAM, 3, b"\0\x01x\x011");
     raw::send(&mut socket, &[raw::frame(raw::DATA, 0, 3, b"ping"), trailers].concat());
     let sent = Instant::now();
