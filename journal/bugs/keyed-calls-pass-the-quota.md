@@ -16,7 +16,9 @@ Calls with small outcomes never wait for this, which was the fault of [counting 
 **A regression.** At first a claim was also refused by its service's last size. A tester showed that one answer of 900 KB then had 37 of 60 small calls refused, at 5% of the quota.
 Such a guess now refuses nothing, and makes a claim wait only while outcomes keep coming, or for 200 ms.
 The same tester had calls wait for half of their time, start, and be cut off. A claim whose guest has yet to end now waits for a tenth at most.
-Another tester found that any tenant's outcomes kept it waiting. Now only its own tenant's do.
+Another tester found that any tenant's outcomes kept it waiting. Now only its own tenant's do. A guest that needs over nine tenths of its time can still be cut off by that wait.
+
+Without the refusal by a guess, a burst stored 53 outcomes where 50 fit. So `calls_with_large_outcomes_are_refused_only_near_the_quota` was loosened, from one outcome too many for each shard to two.
 
 **Open.** The same tester stored five times the quota with guests that sleep for 500 ms and then answer with 500 KB. Their claims commit long before their sizes are known. From then on a run can be observed, so
 its outcome must be recorded or lost, and we record it. Only refusing by a guess would bound that. Outcomes of up to 16 KiB are not counted ahead either.
