@@ -171,7 +171,8 @@ impl Peers {
         // A failure cuts what is still on its way.
         let Ending::Answered(mut response) = ending else { return ending };
         for (_, Peer { name, got, got_end, .. }) in others {
-            if let Some(Ok(trailers)) = got_end {
+            // A call does not wait for the end of a body with no bytes.
+            if let Some(Ok(trailers)) = got_end.filter(|_| !got.is_empty()) {
                 log.push(format!(
                     "{name} got {} bytes, {} {trailers:?}",
                     got.len(),
@@ -231,7 +232,9 @@ impl Peer {
         let (may_stream, is_cut) = (request.streams >= Streams::Response, self.name == "cut");
         let is_whole =
             self.name == "whole" || !(may_stream || (self.is_callee && !body.is_empty()));
-        let trailers = (framing == "trailers" && may_stream).then(own_trailers).unwrap_or_default();
+        // Whether a body was declined first depends on when it was complete.
+        let has_trailers = framing == "trailers" && request.streams >= Streams::Declined;
+        let trailers = has_trailers.then(own_trailers).unwrap_or_default();
         if framing == "declared" || !may_stream {
             headers.push("content-length", bytes);
         }
