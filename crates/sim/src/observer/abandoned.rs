@@ -77,7 +77,7 @@ mod tests {
         world.call_until_success(entry, &service).unwrap();
         let holder = world.observer.dispatches.last().unwrap().holder;
         world.hosts(holder).for_each(|host| world.freeze_host(holder, host, lead_in + freeze));
-        let answer = world.wait_on(ms(2200), |world, then| {
+        let answer = world.wait_on(ms(2200).min(lead_in + freeze + ms(300)), |world, then| {
             world.call(entry, CallDraft::plain(&service), then);
             world.run_for(lead_in);
             world.freeze(holder, freeze, true);
