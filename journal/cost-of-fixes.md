@@ -16,6 +16,8 @@ Over HTTP/1.1 they served 18,434 to 19,227 and 16,964 to 18,255 calls a second. 
 
 A tester found parsing ISO dates with microseconds in JavaScript about 17 times slower: 374 ms against 22 ms for 5,000, in one run on a busy machine.
 
+The fixes from `51cc5461` to `5662c4e9` cost nothing that shows, by the same method: 16,277 and 17,983 calls a second over HTTP/1.1, and 15,571 and 15,946 over HTTP/2. The ranges overlap.
+
 In availability:
 
 - A drain waits for a short, silent, dead or invited member, where going on would put a quorum into one zone.
