@@ -28,7 +28,6 @@ In availability:
 - A recovered shard waits for up to 3 s, and for a round of commits per 256 domains. While a shard has been silent since, a service that is deleted there cannot be deployed again.
 - A key whose record a recovery lost gets `lease_lost` where its callee's own key would have replayed.
 - Until an upgrade from 0.4.0 is confirmed, each of the operator's changes of a service takes one more read.
-- Seeding a tenant's shard from a backup no longer undoes that tenant's deletion.
 - After a reboot, a lone replica waits for every other member, or for `trust-disks`. If it has the root alone and knows other members, it always needs `trust-disks`.
 - A node that lacks an upload stays unready while a replica that may have it is down and not marked dead, or gives read errors.
 - A canary gets no verdict while the hang-ups of both sides together could break its limits.

@@ -1,19 +1,16 @@
-# After a restore or a seed, a name's former owner had the next owner's data
+# After a restore or a seed, a name's former owner had the next owner's data (open)
 
 **Found by** a tester of the operator's tools. A name changed hands after the last backup, and its tenant's shard was seeded from that backup. The first owner's token then read the second one's data in 5 of 12 services. A backup during which the name changed hands did the same.
 
 **Cause.** The tenant's own shard was taken to be right about everything, so it outbid the copies which said that a later deletion had ended. That lowered their floors, and both owners' generations counted as one tenant's.
 
-**Fix.** A copy with a deletion that its own shard has never numbered, and a later order, proves that the name was free. That shard now takes over the deletion, and erases the former owner as any other recovered shard does. The next owner's services elsewhere stay.
-The comparison had looked at whichever shard's copy came last, and now takes the one with the latest deletion.
+**What failed.** We let the tenant's shard take over any deletion that a copy showed to be finished, and erase the former owner. That ended both of the tester's cases. Another tester then found three faults, and it was undone:
 
-**Not chosen.** Reviving the tenant where no next owner shows. One can have left outcomes alone, or lie in a silent shard.
+- 0.4.0 lets such a tenant go on. The confirmation of an upgrade, or a restore of a backup of 0.4.0, erased it while it was in use. We had looked for use in its own shard's audit trail, which has no calls, no writes and no deploys in other shards.
+- The takeover used `Stage::Reopen`, in which a new deletion counts as a repeat. So that was acknowledged and never done.
+- The shard served before the deletion was in force there.
 
-**What we had to spare.** 0.4.0 let such a tenant go on, and the first comparison follows the confirmation of an upgrade. So a tenant with an audit entry in its own shard from after the recovery is not erased.
+**Fix to try.** Take a deletion over only after a reopening that is logged in format 6, from a state with no uncompared recovery behind it. Nothing marks such a reopening yet. The takeover needs a stage of its own, and must set the shard's copy before it serves.
+The comparison must also take the copy with the latest deletion, and not whichever came last.
 
-**Cost.** Seeding a tenant's shard no longer undoes its deletion. A restore of a backup from before the deletion still does. The next owner's tokens and quotas are lost with the shard.
-
-**Open.** Until an upgrade from 0.4.0 is confirmed, no comparison runs. By reading, an earlier order of the tenant can also outbid the deletion first, if every shard that knows of it is silent during the comparison.
-
-**Tests.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` and `a_lost_deletion_is_not_repeated_for_a_tenant_that_was_in_use_after_the_recovery`.
-`a_deletion_that_its_own_shard_has_lost_holds_and_the_name_can_be_used_again` replaces a test which expected the tenant back, and keeps its checks of keys and generations.
+**Test.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` is expected to fail.

@@ -31,12 +31,6 @@ pub(super) fn trail(tenant: &Name) -> Key {
     Key::new(Space::Audit).name(tenant.as_str())
 }
 
-/// The time of the tenant's newest entry in this shard, or zero.
-pub(super) fn latest_ms(rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
-    let newest: Vec<StoredEntry> = trail(tenant).scan(rows, &trail(tenant).end(), 1)?;
-    Ok(newest.first().map_or(0, |(entry, _)| entry.unix_ms))
-}
-
 fn service_key(service: &ServiceId, record: &GenerationRecord) -> Key {
     let key = trail(&service.tenant).number(!record.created_unix_ms).number(!record.generation.0);
     key.name(service.service.as_str()).number(Hash::of_service(service).0)

@@ -60,7 +60,7 @@ pub enum Item {
     Domain(Box<(Host, Binding)>),
 }
 
-/// By their places. Where two shards give one, they give the same item, holdings that add up, or copies of one standing.
+/// By their places. Where two shards give one, they give the same item, or holdings that add up.
 pub type Items = BTreeMap<Bytes, Item>;
 
 impl Survey {

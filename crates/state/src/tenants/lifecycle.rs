@@ -15,7 +15,6 @@ use torpor_model::{Code, Generation, Name, Problem};
 use super::{Standing, roster};
 use crate::audit;
 use crate::map::{Hash, RecoveryEpoch};
-use crate::recovery::Resumed;
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::rules::Rules;
 
@@ -137,22 +136,13 @@ impl Lifecycle {
         self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..self })
     }
 
-    /// Another shard has this `copy`. If a recovery has lost a deletion here after which the name was free, the other shards
-    /// may have a next owner's rows, so that deletion is carried out again. Or else, if it has lost every order, one is made up
-    /// that outbids the copy.
+    /// Another shard has this `copy`. If a recovery has lost every order here, one is made up that outbids it.
     pub(crate) fn check_copy(
         rows: &mut impl RowsMut,
         tenant: &Name,
         copy: Standing,
     ) -> Result<(), DiskError> {
         let own = Lifecycle::load(rows, tenant)?;
-        let was_freed = (own.standing.number + 1..copy.number).contains(&copy.deletion);
-        // Version 0.4 let such a tenant go on, and one that has been in use since must not be erased now.
-        if was_freed && audit::latest_ms(rows, tenant)? <= Resumed::load(rows)?.generation.0 {
-            let standing = Standing { number: copy.number + 1, state: TenantState::Active, ..copy };
-            let reopening = Lifecycle { standing, stage: Some(Stage::Reopen), ..own };
-            return own.replace(rows, tenant, reopening);
-        }
         if own.standing.number > 0 {
             return Ok(());
         }

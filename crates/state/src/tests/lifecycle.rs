@@ -452,22 +452,6 @@ fn a_tenant_is_not_revived_half_erased_before_the_format_is_confirmed() {
 }
 
 #[test]
-fn a_lost_deletion_is_not_repeated_for_a_tenant_that_was_in_use_after_the_recovery() {
-    for (unix_ms, stage) in [(DAY_MS - 1, Stage::Reopen), (DAY_MS + 1, Stage::Spread)] {
-        let (mut group, tenant) = (Group::default(), service("s").tenant);
-        let reopen = RecoveryCommand::Reopen { operator_ms: DAY_MS, suspend_tokens: true };
-        group.run(Command::Recovery(reopen));
-        let action = TenantAction::Put { quotas: Default::default(), unix_ms };
-        let token = Token { incarnation: Incarnation(1), number: 1 };
-        group.run(Command::Tenant(TenantCommand { tenant: tenant.clone(), token, action }));
-        let copy = Standing { number: 2, deletion: 1, ..Standing::default() };
-        group.run(Command::Recovery(RecoveryCommand::CheckStanding(tenant.clone(), copy)));
-        let found = query(&group, &Query::Tenant { tenant, query: TenantQuery::Lifecycle });
-        assert!(matches!(found, Ok(ShardResponse::Lifecycle(it)) if it.stage == Some(stage)));
-    }
-}
-
-#[test]
 fn a_split_keeps_what_tells_the_owners_receipts_apart() {
     let mut group = with_keyed_requests();
     group.is_unconfirmed = true;

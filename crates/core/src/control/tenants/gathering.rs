@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use torpor_model::Name;
 use torpor_model::limits::PAGE_ITEMS_MAX;
-use torpor_model::tenant::{Holdings, TenantState};
-use torpor_state::{Item, Items, Standing, Survey, Topic};
+use torpor_model::tenant::Holdings;
+use torpor_state::{Item, Items, Survey, Topic};
 
 use super::Step;
 
@@ -26,15 +26,10 @@ impl Gathering {
     pub fn merge(&mut self, page: Items) {
         let page_end = page.keys().nth(self.limit - 1).cloned();
         for (place, mut item) in page {
-            match (&mut item, self.items.get(&place)) {
-                (Item::Holdings(more), Some(Item::Holdings(sum))) => *more = more.plus(*sum),
-                (Item::Standing(_, copy), Some(Item::Standing(_, other))) => {
-                    // An erasure that is under way has raised the floor of its copy.
-                    let rank =
-                        |it: &Standing| (it.deletion, it.state != TenantState::Deleting, it.number);
-                    *copy = std::cmp::max_by_key(*copy, *other, rank);
-                }
-                _ => {}
+            if let (Item::Holdings(more), Some(Item::Holdings(sum))) =
+                (&mut item, self.items.get(&place))
+            {
+                *more = more.plus(*sum);
             }
             self.items.insert(place, item);
         }
