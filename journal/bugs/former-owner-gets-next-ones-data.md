@@ -14,3 +14,6 @@
 The comparison must also take the copy with the latest deletion, and not whichever came last.
 
 **Test.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` is expected to fail.
+
+**Also open.** Holders came to remember deletions for 10 s while that takeover was in, so no test met a revived tenant. By reading, one learns the deletion again in the new recovery epoch, and refuses that tenant's calls for as long.
+`a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice` expects that failure, and checks the keys again afterwards.

@@ -166,6 +166,11 @@ fn a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice() 
         order(world, &revived.tenant, TenantState::Deleting)?;
         await_free_name(world, &revived.tenant)?;
         cast.go_back(world)?;
+        torpor_check::expect_failure("a holder still remembers the deletion", || {
+            expect_keys_to_run(world, revived).unwrap();
+        });
+        // So long does a node remember one.
+        world.run_for(secs(10));
         expect_keys_to_run(world, revived)?;
         world.deploy(erased, None)?;
         assert!(world.clients.acknowledged[erased] > last);
