@@ -510,7 +510,7 @@ impl Entry {
                 io.note(Note::HolderLost, None);
             }
             if io.planted(Bug::Impatient) {
-                dispatched.call_lease = Instant(0);
+                (dispatched.call_lease, dispatched.recalled_until) = Default::default();
             }
             self.wait(dispatched, io);
         }
