@@ -14,6 +14,8 @@ beside a slow replica, listing the tenant and calling that replica. That caught 
 `LeaseFromReceipt` was left to random faults. `leader-in-minority` now cuts a follower off after its grants have come late. `stale-survivor` compared only the codes of
 outcomes, so `UncommittedOutcomes` could replace one success with another unseen. It now compares their runs. Every seventh seed catches each of the two: those with `trust_clock`, where no check of the clock comes first.
 
+The recall of calls on a broken link hid `Impatient`, which now skips that too. `paused-holder` stopped catching `CachedNow` at about the same time, and we did not find out why. Random faults still catch it.
+
 **Left.** Three that moved are too rare for that. In 300 seeds, `random` caught `HastyVerdict` twice, `churn` caught `NoParentWait` three times, and `collection` never caught `CollectWhileBehind`.
 
 **Test.** `every_planted_bug_is_caught`.

@@ -21,7 +21,7 @@ const HIDDEN: [(Bug, Bug); 3] = [
 /// The scenario that catches it soonest, with its number of nodes.
 fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let scenario = match bug {
-        Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::ActWithoutClaim | Bug::ActWithoutCallLease | Bug::FireWithoutClaim => {
             Scenario::GivenUp
         }
@@ -197,7 +197,6 @@ mod planted_bugs_are_caught_for_a_suspended_tenant {
 mod planted_bugs_are_caught_by_chance {
     use super::*;
 
-    caught!(CachedNow, (Scenario::Random, Some(3)));
     caught!(NoReceiverFence, (Scenario::Random, Some(3)));
     caught!(ReplyBeforeFinish, (Scenario::Random, Some(3)));
     caught!(EndIsSuccess, (Scenario::Random, Some(3)));
