@@ -4,7 +4,7 @@
 
 **Cause.** Hyper buffers up to 1 MiB of each body, and does not say how much. After 10 ms without credit an upload claimed all of that, anew for each wait, and ended if it found no room. Its guest was running by then. The body was dropped, so hyper reset the stream right after the answer. And unread frames under 256 bytes spend a budget of the connection.
 
-**Fix.** An upload of a declared length claims its window before its call, where it can be refused, and keeps it unless it has waited 250 ms for its client. Of an unknown length, up to 256 KiB are taken from hyper and counted as they come, and only then is a window claimed (`edge/backlog.rs`). The rest of a failed upload is discarded as any other.
+**Fix.** An upload of a declared length claims its window before its call, where it can be refused, and keeps it unless it has waited 250 ms longer for its client than for its guest. With a plain 250 ms, its own test failed on a busy machine. Of an unknown length, up to 256 KiB are taken from hyper and counted as they come, and only then is a window claimed (`edge/backlog.rs`). The rest of a failed upload is discarded as any other.
 
 **First try.** What was read ahead counted twice over, and on top of the window. A new tester then had 11 of 40 uploads of unknown length cut, which had all passed. The window now stands for both, so such an upload can hold about a quarter more than is counted.
 

@@ -21,7 +21,7 @@ use crate::responses::UNCOUNTED_BYTES_MAX;
 
 /// After this wait for credit, the guest is behind.
 const STALLED_AFTER: Duration = Duration::from_millis(10);
-/// After this much waiting for its client since then, it is not.
+/// It is not, once its client has kept it waiting this much longer than it was behind.
 const CAUGHT_UP_AFTER: Duration = Duration::from_millis(250);
 const AHEAD_BYTES_MAX: usize = 256 << 10;
 
@@ -29,7 +29,9 @@ pub(super) struct Backlog {
     /// For what hyper holds. It also stands for the bytes that were read ahead before it was claimed.
     window: Permit,
     ahead: Permit,
-    waited_for_client: Duration,
+    /// How much longer it may wait for its client, and keep the window.
+    patience: Duration,
+    behind_since: Option<Instant>,
 }
 
 impl Backlog {
@@ -39,13 +41,19 @@ impl Backlog {
         budget: &Budget,
     ) -> Result<Backlog, Problem> {
         let window = claim_window(length.or(Some(0)), tenant.clone(), budget)?;
-        Ok(Backlog { window, ahead: budget.open(tenant), waited_for_client: Duration::ZERO })
+        Ok(Backlog {
+            window,
+            ahead: budget.open(tenant),
+            patience: CAUGHT_UP_AFTER,
+            behind_since: None,
+        })
     }
 
     /// For while the guest gives no credit. Returns only if there is no room. It may be cancelled.
     pub async fn hold(&mut self, Unread { start, rest }: &mut Unread) -> Problem {
         sleep(STALLED_AFTER).await;
-        self.waited_for_client = Duration::ZERO;
+        self.patience = self.patience.max(CAUGHT_UP_AFTER);
+        self.behind_since.get_or_insert_with(Instant::now);
         let left = rest.size_hint().upper();
         while left.is_none() && start.1.is_none() && self.may_read_ahead(start.0.len()) {
             let (more, end) = poll_fn(|it| poll_gather(rest, it)).await;
@@ -72,12 +80,12 @@ impl Backlog {
     /// For when the guest has had all that was taken from hyper.
     pub async fn gather(&mut self, rest: &mut Incoming) -> Gathered {
         self.ahead.resize(0);
+        self.patience += self.behind_since.take().map_or(Duration::ZERO, |it| it.elapsed());
         let mut gathered = std::pin::pin!(poll_fn(|it| poll_gather(rest, it)));
         if self.window.units() > 0 {
-            let (began, patience) =
-                (Instant::now(), CAUGHT_UP_AFTER.saturating_sub(self.waited_for_client));
-            let in_time = tokio::time::timeout(patience, &mut gathered).await;
-            self.waited_for_client += began.elapsed();
+            let began = Instant::now();
+            let in_time = tokio::time::timeout(self.patience, &mut gathered).await;
+            self.patience = self.patience.saturating_sub(began.elapsed());
             match in_time {
                 Ok(gathered) => return gathered,
                 Err(_) => self.window.resize(0),
