@@ -59,6 +59,11 @@ pub fn play(world: &mut World) -> Script {
         ));
     }
     world.run_for(LONG_CALL);
+    let has_run_out = |it: &&Call| it.key.is_none() && it.end - it.start > LONG_CALL - secs(1);
+    if let Some(call) = super::calls(world).filter(has_run_out).find(|it| it.service == services[1])
+    {
+        return Err(failure("StaleStanding", format_args!("deleted, and yet {call:?}")));
+    }
     expect_no_rows(world, &services[1..])?;
     pass_on(world, &services[0]);
     let mut all = others.iter().chain(&services[..1]);

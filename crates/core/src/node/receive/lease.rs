@@ -18,7 +18,10 @@ impl Node {
         is_first_hand: bool,
     ) {
         if !self.io.planted(Bug::DeletionSparesCalls) {
-            self.leases.deletions.learn(tenant, next_owner, is_first_hand, &self.io);
+            // It would hide that bug, by refusing the next owner's calls before they can be ended.
+            if !self.io.planted(Bug::DeletionByName) {
+                self.leases.deletions.learn(tenant, next_owner, is_first_hand, &self.io);
+            }
             self.cells.end_calls_of(tenant, next_owner, &mut self.io);
         }
     }
