@@ -20,6 +20,14 @@ The fixes from `51cc5461` to `5662c4e9` cost nothing that shows, by the same met
 
 In availability:
 
+- A tenant may send 2,000 keyed requests a day that only renew a domain or change nothing. Each leaves a receipt, which no quota counted.
+- After a restore, schedules wait for a command's clock that is up to a minute ahead while a replica is down. They skip ticks up to the nodes' time, and not only those that the command's clock has reached too.
+- A handshake for a tenant's domain waits 2 s for a silent shard and is not shown the kept certificate, where it was after 0.5 s.
+- A node exits if writing or syncing code gives an I/O error.
+- A node with less than 4 GiB beyond its reserve forwards a hot site's calls. On port 80, the shipped HAProxy sends HTTP/2 to any node, so those calls take the hop.
+- A record of a call has `[unknown]` as its path while its service's shard is down.
+- A script that sets a deleted tenant's name up again within 24 hours needs new keys.
+- A guest may pass 17 MiB to one function of the host, and an upload may have 8,192 function types. Python's `time.process_time` raises.
 - A drain waits for a short, silent, dead or invited member, where going on would put a quorum into one zone.
 - A move that would keep no replica takes two handovers.
 - A switch to another engine needs up to twice the size of its code free, beyond the reserve.
