@@ -42,7 +42,8 @@ That made a lone node of 0.4.0 wait at its upgrade, with no reboot, as a tester 
 Leaving out blank members alone would have kept the sleeper. Making a growth wait for sleepers would have kept a lone copy alone for as long as one is down.
 
 **Its cost.** A node that reboots during its first growth, after a drain down to it, or just after a recovery gave it the root, needs `trust-disks` even if all members run.
-That hung `torpor up`, each of whose starts counts as a reboot, as `up_starts_the_members_that_joined_in_its_folder_and_none_that_was_deleted` showed. It now gives the order if it runs all members, since its folder is put back only as a whole.
+That hung `torpor up`, each of whose starts counts as a reboot, as `up_starts_the_members_that_joined_in_its_folder_and_none_that_was_deleted` showed. It now gives the order if it runs all members, and each has answered with no later map.
+At first it did not wait for those answers, as we took a folder to be put back only as a whole. A tester of the operator's tools put back one node's files, slowed the others, and lost 46 confirmed writes (`a_lone_root_is_vouched_for_only_once_its_members_have_shown_no_later_map`).
 The simulator's operator gives that order once the faults have healed. Its random faults now leave out only a copy that may list no other member.
 
 **Tests.** The scenario `lone-disk`, the planted bug `TrustLoneDisk`, `a_lone_disk_that_knows_of_other_members_serves_nothing_until_it_hears_them`, `a_member_that_missed_the_growth_does_not_vouch_for_a_lone_disk` and

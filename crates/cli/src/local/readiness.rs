@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures_util::future::join_all;
 use http::{Request, request};
 use serde::de::DeserializeOwned;
-use tokio::task::JoinSet;
 use tokio::time::Instant;
 use torpor_model::api::{ClusterStatus, DisksTrusted, NodeStatus, ReplicaStatus, TrustDisksBody};
 use torpor_model::cluster_file::ClusterFileNode;
@@ -40,17 +39,13 @@ pub async fn wait(dir: &Path, nodes: &[ClusterFileNode], limit: Span) -> anyhow:
     let start = Instant::now();
     let mut reported = start;
     let mut refusals = 0;
-    let started: Arc<BTreeSet<_>> = Arc::new(nodes.iter().map(|it| it.name.clone()).collect());
     loop {
         let tokens = torpor_server::operator_tokens(dir)?;
         let token = &tokens[refusals % tokens.len()];
-        let mut polls = JoinSet::new();
-        for node in nodes {
-            let (node, token, started) = (node.clone(), token.clone(), started.clone());
-            polls.spawn(async move { (check(&node, &token, &started).await, node.name) });
-        }
+        let polls =
+            nodes.iter().map(async |node| (check(node, token, nodes).await, node.name.clone()));
         let (mut waiting, mut shut_out) = (Vec::new(), BTreeSet::new());
-        for (status, name) in polls.join_all().await {
+        for (status, name) in join_all(polls).await {
             match status {
                 Ok(status) => shut_out.extend(status.shut_out.then_some(name)),
                 Err(why) => waiting.push((name, why)),
@@ -103,24 +98,34 @@ async fn ask<T: DeserializeOwned>(
 async fn check(
     node: &ClusterFileNode,
     token: &str,
-    started: &BTreeSet<String>,
+    folder: &[ClusterFileNode],
 ) -> anyhow::Result<NodeStatus> {
     let status: NodeStatus = ask((node, token), Request::get("/v1/node"), Bytes::new()).await?;
-    let awaited = Vec::from_iter(status.replicas.iter().flat_map(|it| &it.waits_for));
-    if !awaited.is_empty() && awaited.iter().all(|name| started.contains(name.as_str())) {
+    let awaited = BTreeSet::from_iter(status.replicas.iter().flat_map(|it| &it.waits_for));
+    let awaited = awaited.iter().map(|name| folder.iter().find(|it| it.name == name.as_str()));
+    if let Some(awaited) = awaited.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) {
         // The next round tries again.
-        _ = vouch_for_lone_root(node, token).await;
+        _ = vouch_for_lone_root(node, &awaited, token).await;
     }
     anyhow::ensure!(status.ready || status.shut_out, explain(&status));
     Ok(status)
 }
 
-/// No member can vouch for the disk of the root's only replica. But a folder is put back only as a whole.
-async fn vouch_for_lone_root(node: &ClusterFileNode, token: &str) -> anyhow::Result<()> {
-    let ClusterStatus { groups, members, .. } =
-        ask((node, token), Request::get("/v1/cluster"), Bytes::new()).await?;
+/// No member can vouch for the disk of the root's only replica. But the folder has all their disks,
+/// and one of those would have a later map if the root had gone on without this one.
+async fn vouch_for_lone_root(
+    node: &ClusterFileNode,
+    awaited: &[&ClusterFileNode],
+    token: &str,
+) -> anyhow::Result<()> {
+    let view =
+        |node| ask::<ClusterStatus>((node, token), Request::get("/v1/cluster"), Bytes::new());
+    let ClusterStatus { groups, members, map_epoch, .. } = view(node).await?;
     let is_own = |name: &Name| name.as_str() == node.name;
     if groups.iter().any(|it| it.root && it.replicas.iter().all(is_own)) {
+        for member in awaited {
+            anyhow::ensure!(view(member).await?.map_epoch <= map_epoch);
+        }
         let own = members.into_iter().filter(|it| is_own(&it.name));
         let boots = Some(own.filter_map(|it| Some((it.name, it.boot?))).collect());
         let body = serde_json::to_vec(&TrustDisksBody { boots })?.into();
@@ -154,4 +159,53 @@ fn explain(status: &NodeStatus) -> String {
 
 pub fn group_name(group: u32) -> String {
     if group == 0 { "root".into() } else { format!("shard {group}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+    use std::sync::mpsc::{Receiver, channel};
+
+    use serde_json::json;
+
+    use super::*;
+
+    /// It takes n1 for the root's only replica, which waits for n2. Gives the first lines of its requests.
+    fn node(name: &str, map_epoch: Option<u64>) -> (ClusterFileNode, Receiver<String>) {
+        let (listener, (tell, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+        let control = listener.local_addr().unwrap().to_string();
+        let both_answers = json!({
+            "name": name, "ready": false, "cells": { "total": 1, "busy": 0 }, "queued_calls": 0,
+            "wanted_components": 0, "map_epoch": map_epoch, "members": [], "moves": 0,
+            "groups": [{ "group": 0, "root": true, "replicas": ["n1"] }],
+            "replicas": [{
+                "group": 0, "leads": false, "votes": false, "holds_route_lease": false,
+                "waits_for": ["n2"], "term": 1, "applied": 1,
+            }],
+        });
+        let body = both_answers.to_string();
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten().filter(|_| map_epoch.is_some()) {
+                let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                _ = tell.send(lines.next().unwrap_or_default());
+                let length = body.len();
+                _ = write!(&stream, "HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n\r\n{body}");
+                std::thread::spawn(move || std::io::copy(&mut &stream, &mut std::io::sink()));
+            }
+        });
+        let (name, calls, data) = (name.into(), String::new(), Default::default());
+        (ClusterFileNode { name, calls, control, pid: 0, data, command: Vec::new() }, requests)
+    }
+
+    #[tokio::test]
+    async fn a_lone_root_is_vouched_for_only_once_its_members_have_shown_no_later_map() {
+        for (members_map, is_vouched) in [(None, false), (Some(6), false), (Some(5), true)] {
+            let ((lone, requests), (member, _)) = (node("n1", Some(5)), node("n2", members_map));
+            let folder = [lone, member];
+            let why = check(&folder[0], "token", &folder).await.unwrap_err();
+            assert!(why.to_string().starts_with("it waits for n2"), "{why}");
+            assert_eq!(requests.try_iter().any(|it| it.contains("trust-disks")), is_vouched);
+        }
+    }
 }
