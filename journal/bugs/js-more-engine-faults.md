@@ -33,4 +33,5 @@ A decimal of over 38 digits that lies all but halfway between two numbers may ro
 
 **Test.** `cases/patches.txt` and the generators of guests/web-cases, in `javascript_answers_as_node_does_or_throws`.
 
-**Still open.** One of 15,000 programs of the last fresh run does not compile: it has a `yield` in the pattern of a `for…of`, inside `try` with `finally`. `gaps.txt` lists it.
+**The last one.** One of 15,000 fresh programs did not compile: it had a `yield` in the pattern of a `for…of`, inside `try` with `finally`. The loop's target is parsed before the `of`, so a generator
+that was ended there did not know of the loop's iterator. Without the `finally` it compiled, and by reading left that iterator unclosed. Patch 26 looks ahead for the `of`.
