@@ -6,6 +6,6 @@
 
 **Fix.** The iterators have only `next`. The errors say `fetch failed` and `terminated`, with the detail as their `cause`.
 
-**Open.** Twelve powers of two print with one more digit than in Node. They read back as the same number.
+Twelve powers of two also printed with one more digit than in Node. `14-digits.patch` has mended that.
 
 **Test.** Cases in `guests/web-cases/cases/urls.txt` and `fetch.txt`.

@@ -1,4 +1,4 @@
-# A purged service stays charged about 200 bytes (open)
+# A purged service stays charged about 200 bytes (a stated limit)
 
 **Found by** an independent audit, in the tenant's figures.
 

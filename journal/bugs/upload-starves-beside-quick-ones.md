@@ -1,6 +1,6 @@
 # An upload that had given way starved beside quick ones
 
-**Found by** a tester of the known open rows (O8). It waited for 125 s while 497 later uploads passed it.
+**Found by** a tester of the known bugs. It waited for 125 s while 497 later uploads passed it.
 
 **Cause.** Every compiler went to the tenant with the least time. A job that gave way kept its time, and each newcomer had none. So did a job that started again with more memory, and a repair.
 
