@@ -16,6 +16,6 @@ that is to go, and misses a replica that stays, hands the lead to one that it he
 **Passed over.** Yielding on the leader's own view, which needs no word from others. It cannot tell a broken link from a dead node, so beside a dead one the lead
 would go round, and no leader would last long enough to give the move up.
 
-**Left.** If no replica that stays hears all that the move needs, it waits for the link.
+**Left.** If no replica that stays hears all that the move needs, it waits for the link. `known_issue_a_move_waits_while_no_replica_hears_all_the_new_ones` is expected to fail.
 
 **Tests.** `a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed` and `a_leader_that_is_cut_off_from_a_new_replica_does_not_hold_up_a_removal` in the simulator.

@@ -11,7 +11,7 @@
 **A later fix.** A count of storage falls to a node whose shard grows. If that could not reach another leader, a first quota never came to include what was stored before. A count that has taken a second
 is now made by the replicas of the tenant's shard too. A deploy that must count still fails at such a node, with `shard_unavailable`, and works at another.
 
-**Left.** An order or a count waits if no replica of the tenant's shard reaches all leaders.
+**Left.** An order or a count waits if no replica of the tenant's shard reaches all leaders. `known_issue_an_order_waits_while_no_replica_reaches_all_leaders` is expected to fail.
 
 **Cost.** While a shard is down, every replica repeats an open order, and each count.
 

@@ -9,7 +9,8 @@
 
 **Passed over.** Believing the guest on both paths. The usual echo makes a trailers' future of its own, so cut bodies would have looked complete.
 
-**Left.** After a 0.2 read has failed, our WASI repeats the error for later reads and for the trailers, and Wasmtime's says that the stream is closed and has none. WASI allows both.
+**Left.** After a 0.2 read has failed, our WASI repeats the error for later reads and for the trailers, and Wasmtime's says that the stream is closed and has none. WASI allows both, but the manual says that guests behave the same either way.
+`known_issue_the_two_differ_on_a_body_whose_read_has_failed` is expected to fail.
 
 **Cost.** None. The fuzzer found no difference in sockets, or in the answers of callees.
 

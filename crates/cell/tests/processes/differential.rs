@@ -178,8 +178,8 @@ async fn host_of(guest: &[u8]) -> (Node, [Digest; 2]) {
     (split.node, ways)
 }
 
-/// With `peers`, the walks have streams and connections.
-async fn fuzz(guest: &[u8], mut peers: Option<Peers>) {
+/// With `peers`, the walks have streams and connections. The error tells the first difference.
+async fn compare(guest: &[u8], mut peers: Option<Peers>) -> Result<(), String> {
     let (mut node, ways) = host_of(guest).await;
     let seeds = std::env::var("WANDERS").map_or(SEEDS, |range| {
         let (first, end) = range.split_once("..").expect("it is FIRST..END");
@@ -196,11 +196,12 @@ async fn fuzz(guest: &[u8], mut peers: Option<Peers>) {
                 direct.0.iter().zip(&whole.0).take_while(|(one, other)| one == other).count();
             let [ours, theirs] =
                 [direct, whole].map(|(log, end)| format!("{:?}, {end:?}", log.get(same)));
-            assert!(
-                direct.0 == whole.0 && agree(&direct.1, &whole.1),
-                "seed {seed}, after:\n{}\ndirectly: {ours:.600}\nwhole: {theirs:.600}",
-                direct.0[..same].join("\n"),
-            );
+            if direct.0 != whole.0 || !agree(&direct.1, &whole.1) {
+                let before = direct.0[..same].join("\n");
+                return Err(format!(
+                    "seed {seed}, after:\n{before}\ndirectly: {ours:.600}\nwhole: {theirs:.600}"
+                ));
+            }
             answered += usize::from(matches!(direct.1, Ending::Answered(_)));
             steps += same;
         }
@@ -208,6 +209,11 @@ async fn fuzz(guest: &[u8], mut peers: Option<Peers>) {
     println!("{} seeds, {steps} steps, {answered} answers", seeds.len());
     let steps_min = if peers.is_some() { 6 } else { 20 };
     assert!(seeds.len() < 100 || (steps > steps_min * seeds.len() && answered > seeds.len() / 5));
+    Ok(())
+}
+
+async fn fuzz(guest: &[u8], peers: Option<Peers>) {
+    compare(guest, peers).await.unwrap_or_else(|difference| panic!("{difference}"));
 }
 
 #[tokio::test]
@@ -228,4 +234,12 @@ async fn so_does_0_2_with_streams_connections_and_callees() {
 #[tokio::test]
 async fn so_does_0_3_with_streams_and_callees() {
     fuzz(WANDER_P3, Some(Peers::default())).await;
+}
+
+#[tokio::test]
+async fn known_issue_the_two_differ_on_a_body_whose_read_has_failed() {
+    let difference = compare(WANDER_SOCKETS, Some(Peers::asking_again())).await.err();
+    let is_of_trailers = |it: &String| it.contains("directly: Some(\"ending");
+    assert!(difference.iter().all(is_of_trailers), "{difference:?}");
+    torpor_check::expect_failure("only ours repeats the error", || assert_eq!(difference, None));
 }

@@ -4,7 +4,7 @@ use wasip2::http::outgoing_handler;
 use wasip2::http::types::*;
 use wasip2::io::streams::StreamError;
 
-use super::{STEPS_MAX, summed};
+use super::{STEPS_MAX, config, summed};
 use crate::Dice;
 use crate::p2::streamed;
 use crate::shared::sorted;
@@ -47,7 +47,7 @@ fn read_some(source: &mut Source, dice: &mut Dice) {
     if let Some((stream, body)) = source.take_if(|_| end.is_some() || dice.once_in(3)) {
         drop(stream);
         // A host that has told a read of an error need not tell it again.
-        if end.is_some_and(|it| it != "closed") {
+        if end.is_some_and(|it| it != "closed") && config::get("asks_again").unwrap().is_none() {
             return;
         }
         let trailers = IncomingBody::finish(body);

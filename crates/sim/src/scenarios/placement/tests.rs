@@ -160,6 +160,29 @@ fn a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed() {
     }
 }
 
+/// Two members join three, and have no room until each of those has lost its link to one of them.
+#[test]
+fn known_issue_a_move_waits_while_no_replica_hears_all_the_new_ones() {
+    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    prepare(&mut world).unwrap();
+    let joiners = [4, 5].map(NodeId);
+    for new in joiners {
+        change_members(&mut world, churn::join(new.0.into())).unwrap();
+        world.wait_for("the join", secs(10), |it| it.map.member(new).map(drop)).unwrap();
+        world.machines[new].disk.contents().code.no_room = true;
+    }
+    world.run_for(secs(30));
+    for (old, new) in [(1, 4), (2, 5), (3, 4)] {
+        cut(&mut world, NodeId(old), NodeId(new));
+    }
+    joiners.iter().for_each(|new| world.machines[*new].disk.contents().code.no_room = false);
+    let has_all =
+        |it: &mut World| it.map.all().all(|group| group.replicas.len() == 5).then_some(());
+    let moved = world.wait_for("the moves", secs(200), has_all);
+    torpor_check::expect_failure("only a leader sends copies", || assert_eq!(moved, Ok(())));
+}
+
 /// The copy outlasts the minute after which a leader offers to step aside for the group's first replica.
 #[test]
 fn a_leader_that_is_cut_off_from_a_new_replica_does_not_hold_up_a_removal() {
