@@ -12,6 +12,6 @@
 
 **Cost.** A call whose body comes after its head takes a lock for each piece, and can be refused for lack of a seat once its body has come.
 
-**Left.** A call to an invented name has a share of its own while it waits for a shard that is down, for up to 2 s. The pace of large keyed bodies and a connection's share still go by the name.
+**Left.** A call to an invented name has a share of its own while it waits for a shard that is down, for up to 2 s. The pace of large keyed bodies and a connection's share still go by the name. `known_issue_each_invented_name_has_its_own_pace_for_bodies_with_keys` is expected to fail.
 
 **Test.** `bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others`, which replaces an expected failure that took seats below the edge. Like that one, it requires a seat and room for 1 MiB. `invented_tenants_have_one_share_of_the_room_for_spans`.

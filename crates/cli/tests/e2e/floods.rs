@@ -282,6 +282,30 @@ fn bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others() {
     assert!(began.elapsed() < PATIENCE / 2, "it had to wait until they were given up");
 }
 
+#[test]
+fn known_issue_each_invented_name_has_its_own_pace_for_bodies_with_keys() {
+    const CALLS: u32 = 16;
+    let cluster = Cluster::start(1);
+    let more =
+        [("content-length", "8000000"), ("idempotency-key", "k"), ("torpor-timeout-ms", "2000")];
+    let is_paced = |names: u32| {
+        let head = |index: u32| {
+            let host = format!("probe.of{names}no{}.localhost", index % names);
+            raw::head(2 * index + 1, &host, "/echo", &more, 0)
+        };
+        let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+        raw::send(
+            &mut socket,
+            &Vec::from_iter(raw::opening().into_iter().chain((0..CALLS).flat_map(head))),
+        );
+        let answers = raw::bodies_of_http2(&mut socket, CALLS as usize);
+        answers.iter().any(|it| it.contains("come faster than its share"))
+    };
+    assert!(is_paced(2));
+    let are_many_paced = is_paced(CALLS);
+    torpor_check::expect_failure("the edge knows no tenant", || assert!(are_many_paced));
+}
+
 /// Of the tenant `flood`, with the file `/large`.
 fn deploy_site(cluster: &Cluster) {
     std::fs::create_dir(cluster.path("site")).unwrap();
