@@ -55,6 +55,8 @@ struct Tenant {
     bytes: usize,
     /// The same, of any service that has no entry.
     dropped: u64,
+    /// No line has a lower generation.
+    lowest: Generation,
 }
 
 #[derive(Default)]
@@ -137,14 +139,21 @@ impl Kept {
         }
     }
 
-    /// Drops the lines of a tenant's generations `up_to` this, which are its oldest.
+    /// Drops the lines of a tenant's generations `up_to` this. Some may have come after those of its name's next owner.
     pub fn forget(&mut self, tenant: &Name, up_to: Generation) {
         self.change(tenant, |tenant| {
-            while let Some(oldest) = tenant.by_age.values().next().cloned()
-                && tenant.services[&oldest].lines[0].generation <= up_to
-            {
-                tenant.pop(&oldest);
+            if tenant.lowest > up_to {
+                return;
             }
+            for name in Vec::from_iter(tenant.services.keys().cloned()) {
+                tenant.drop_lines(&name, |lines| {
+                    let is_former = |line: &Line| line.generation <= up_to;
+                    let former;
+                    (former, *lines) = std::mem::take(lines).into_iter().partition(is_former);
+                    former
+                });
+            }
+            tenant.lowest = up_to.next();
         });
     }
 
@@ -195,6 +204,7 @@ impl Tenant {
             self.by_age.insert(line.number, name.clone());
         }
         (self.bytes, service.bytes) = (self.bytes + line.bytes(), service.bytes + line.bytes());
+        self.lowest = self.lowest.min(line.generation);
         service.lines.push_back(line);
         while self.services[name].bytes > SERVICE_BYTES_MAX {
             self.pop(name);
@@ -202,18 +212,27 @@ impl Tenant {
     }
 
     fn pop(&mut self, name: &Name) {
+        self.drop_lines(name, VecDeque::pop_front);
+    }
+
+    fn drop_lines<I: IntoIterator<Item = Line>>(
+        &mut self,
+        name: &Name,
+        take: impl FnOnce(&mut VecDeque<Line>) -> I,
+    ) {
         let service = self.services.get_mut(name).expect("it keeps lines");
-        let line = service.lines.pop_front().expect("it keeps lines");
-        (self.bytes, service.bytes) = (self.bytes - line.bytes(), service.bytes - line.bytes());
+        self.by_age.remove(&service.lines[0].number);
+        for line in take(&mut service.lines) {
+            (self.bytes, service.bytes) = (self.bytes - line.bytes(), service.bytes - line.bytes());
+            service.dropped = service.dropped.max(line.number);
+        }
         if service.lines.len() < service.lines.capacity() / 4 {
             service.lines.shrink_to_fit();
         }
-        service.dropped = line.number;
-        self.by_age.remove(&line.number);
         match service.lines.front() {
             Some(oldest) => _ = self.by_age.insert(oldest.number, name.clone()),
             None => {
-                self.dropped = self.dropped.max(line.number);
+                self.dropped = self.dropped.max(service.dropped);
                 self.services.remove(name);
             }
         }
@@ -234,10 +253,31 @@ mod tests {
     }
 
     fn print(kept: &mut Kept, service: ServiceId, text: String) {
-        let (generation, activation) = (Generation(1), ActivationId(1));
-        let lines = vec![(Stream::Stdout, text)];
+        print_as(kept, service, Generation(1), text);
+    }
+
+    fn print_as(kept: &mut Kept, service: ServiceId, generation: Generation, text: String) {
+        let (activation, lines) = (ActivationId(1), vec![(Stream::Stdout, text)]);
         let output = Output { service, generation, activation, trace_id: None, lines };
         kept.add(CallOutput { ids: Default::default(), output }, 0, NODE_BYTES_MAX);
+    }
+
+    #[test]
+    fn a_former_owners_lines_are_forgotten_wherever_they_lie() {
+        let mut kept = Kept::default();
+        for _round in 0..2 {
+            for (service, generation) in [(0, 2), (0, 3), (0, 1), (1, 2), (2, 1), (2, 4)] {
+                print_as(&mut kept, id("t", service), Generation(generation), "line".into());
+            }
+            kept.forget(&id("t", 0).tenant, Generation(2));
+        }
+        let generations = |service| {
+            let lines = kept.read(&id("t", service), None, 9).lines;
+            Vec::from_iter(lines.iter().map(|line| line.generation.0))
+        };
+        assert_eq!([0, 1, 2].map(generations), [vec![3, 3], vec![], vec![4, 4]]);
+        kept.forget(&id("t", 0).tenant, Generation(4));
+        assert!(kept.bytes == 0 && kept.tenants.is_empty());
     }
 
     #[test]
