@@ -175,6 +175,33 @@ mod tests {
     use crate::setup::Setup;
 
     #[test]
+    fn a_suspended_tenant_that_deletes_a_service_has_no_outcome_replayed() {
+        let mut setup = Setup::calm(3);
+        setup.workload.key_retention = secs(600);
+        let mut world = World::new(Default::default(), setup, Dice::new(1), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        let (services, key) = (add_tenant(&mut world, TENANT, 4).unwrap(), Some(world.new_key()));
+        let code_at = |world: &mut World, entry, service| {
+            let draft = CallDraft { key: key.clone(), ..CallDraft::plain(service) };
+            let answer = world.wait_on(secs(10), |world, then| _ = world.call(entry, draft, then));
+            answer.unwrap().unwrap().code
+        };
+        services.iter().for_each(|it| assert_eq!(code_at(&mut world, NodeId(1), it), None));
+        order(&mut world, &services, TenantState::Suspended).unwrap();
+        for service in &services {
+            // Each of these calls reads the route, so the delete overtakes a read.
+            world.start_stream(world.stream(std::slice::from_ref(service), "/", 20_000), ms(100));
+            let delete = world.keyed_change(service.clone(), torpor_model::api::Change::Delete);
+            world.ask(None, &delete).unwrap().unwrap();
+            world.run_for(secs(1));
+            for entry in world.nodes() {
+                assert_eq!(code_at(&mut world, entry, service), Some(Code::TenantSuspended));
+            }
+        }
+    }
+
+    #[test]
     fn an_order_beside_a_shard_that_is_down_is_carried_out_later() {
         let mut world = World::new(Default::default(), Setup::calm(12), Dice::new(1), None);
         world.nodes().for_each(|node| world.start(node));

@@ -175,7 +175,10 @@ impl Resolver {
         if overtaken {
             io.note(Note::LookupOvertaken, None);
         }
-        if overtaken || (self.cache.contains(service) && !io.planted(Bug::StaleRouteCache)) {
+        if overtaken && record.release.is_none() {
+            // A suspended tenant may delete, and only a read tells whether its calls are refused.
+            self.lookups.read_again(|_, it| it == service, io);
+        } else if overtaken || (self.cache.contains(service) && !io.planted(Bug::StaleRouteCache)) {
             self.learn(service, Some(record.clone()), leases, io);
         }
     }
