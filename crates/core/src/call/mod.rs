@@ -362,18 +362,7 @@ mod tests {
         let (now, service) = (Instant(0) + now, ServiceId::from_host("s.t.d", "d").unwrap());
         let (ids, request) = (Default::default(), Request::default());
         let call = Call { ids, service, key: None, timeout: None, uncertainty, request };
-        let (sent, arrived, stamp_age, accept_by, call_lease, body_is_ahead, read_until) =
-            Default::default();
-        let timing = CallTiming {
-            sent,
-            waited,
-            arrived,
-            stamp_age,
-            accept_by,
-            call_lease,
-            body_is_ahead,
-            read_until,
-        };
+        let timing = CallTiming { waited, ..CallTiming::default() };
         let id = CallId { entry: NodeId(1), incarnation: Incarnation(1), request: RequestId(1) };
         let AcceptedCall { call, deadline, .. } = AcceptedCall::new(id, call, timing, now);
         let ends = deadline.capped(call.time_allowed(timeout).unwrap()).at();

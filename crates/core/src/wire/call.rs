@@ -127,7 +127,7 @@ impl CallMessage {
 }
 
 /// What an entry says of a call's time. Only `sent` is on its own clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallTiming {
     pub sent: Instant,
     /// The call's age.
