@@ -56,4 +56,4 @@ In availability:
 - After a broken link, `lease_lost` comes up to 2 s later, unless the holder answers, has restarted or refuses connections.
 - While calls linger on a node that has left a shard, a tenant's deletion takes 2 s longer, and holds up that shard's changes.
 - A forwarded call whose wake ends within about 3% of its timeout and one transit of its deadline is refused, where a quick guest could have answered in time.
-- As no call is refused for a guess at its outcome, a burst of quick ones can pass the quota on storage by two outcomes for each shard, where the first fix allowed one.
+- Near its quota on storage, a repeat of a key with a large outcome can run its guest tentatively before it is replayed.

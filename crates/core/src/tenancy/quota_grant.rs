@@ -420,6 +420,11 @@ pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) ->
         && portion(tenant, io).is_some_and(|portion| grown_bytes() + bytes > portions * portion)
 }
 
+/// Whether the tenant has a quota on storage, and its portion holds only a few items of this size.
+pub(crate) fn holds_few(tenant: &Name, item_bytes: u64, io: &Io) -> bool {
+    portion(tenant, io).is_some_and(|portion| FEW_ITEMS * item_bytes > portion)
+}
+
 /// Whether there may be a quota on storage for `bytes` to use up, and word of it will soon come.
 pub(crate) fn awaits_word(tenant: &Name, bytes: u64, io: &mut Io) -> bool {
     let known = io.accounts.quota_grants.known.get(tenant);

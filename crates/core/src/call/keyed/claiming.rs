@@ -24,6 +24,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
+use crate::tenancy::quota_grant;
 use crate::wire::{Growth, Guard, Op};
 
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
@@ -97,7 +98,10 @@ impl Keyed {
         io: &mut Io,
     ) {
         let habit = self.habits.of(Hash::of_service(&call.request.service));
-        if let Some(Habit::Bulky { .. }) = habit {
+        // Near the quota it must be possible to refuse the claim, which takes the outcome's true size.
+        if let Some(Habit::Bulky { bytes, .. }) = habit
+            && !quota_grant::holds_few(call.tenant(), bytes, io)
+        {
             return self.begin(call, claimant, leases, io);
         }
         if self.is_refused(&mut call, io) {
@@ -166,7 +170,10 @@ impl Keyed {
         }
         let growth = match &claimant.run {
             Run::Ended(ended) => bulk_of(&ended.reply).map(Growth::Outcome),
-            _ => self.habits.bulk(Hash::of_service(&call.request.service)).map(Growth::Guess),
+            // A guess can make the claim wait, for which a slow guest has no time.
+            _ => (self.habits.bulk(Hash::of_service(&call.request.service)))
+                .filter(|(_, run)| 2 * *run < call.deadline.at() - io.now)
+                .map(|(bytes, _)| Growth::Guess(bytes)),
         };
         let fence = fence.unwrap_or_default();
         let guard = growth.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, it));

@@ -167,7 +167,7 @@ fn calls_with_large_outcomes_are_refused_only_near_the_quota() {
         forbid_refusals(&world, start, "").unwrap();
         call_all(&mut world, &burst, &target, true);
         let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
-        let most = quota + world.map.shards.len() as u64 * 2 * BYTES;
+        let most = quota + world.map.shards.len() as u64 * BYTES;
         assert!((quota - 2 * BYTES..=most).contains(&stored), "seed {seed}: {stored} of {quota}");
     }
 }
@@ -189,6 +189,34 @@ fn one_large_outcome_has_no_small_one_refused() {
     call_all(&mut world, &vec![services[0].clone(); 60], "/sleep/2000", true);
     let mut small = calls(&world).filter(|it| it.start >= start && it.service == services[0]);
     assert!(small.all(|it| succeeded(it) && it.end - it.start < ms(2500)));
+}
+
+/// One call sleeps for `first_ms`, and then 40 for nearly all of their time. Returns how many fail. All outcomes fit.
+fn failures_of_slow_calls_after(first_ms: u64) -> usize {
+    const BYTES: usize = 200_000;
+    let (mut world, services, _) = with_room(0, 1, 50 * BYTES as u64);
+    let start = world.now;
+    for (count, sleep_ms) in [(1, first_ms), (40, 9800)] {
+        for _ in 0..count {
+            let (key, target) = (Some(world.new_key()), format!("/sleep/{sleep_ms}/mirror"));
+            let (body, timeout) = (vec![0; BYTES].into(), Some(secs(20)));
+            let draft = CallDraft { key, target, body, timeout, ..CallDraft::plain(&services[0]) };
+            world.call(NodeId(1), draft, Box::new(|_, _| {}));
+        }
+        world.wait_for_answers().unwrap();
+    }
+    41 - calls(&world).filter(|it| it.start >= start && succeeded(it)).count()
+}
+
+#[test]
+fn a_guest_that_needs_nearly_all_of_its_time_does_not_wait_for_room() {
+    assert_eq!(failures_of_slow_calls_after(9800), 0);
+}
+
+#[test]
+fn a_slow_guest_after_a_quick_one_does_not_wait_for_room() {
+    let failures = failures_of_slow_calls_after(0);
+    torpor_check::expect_failure("it is taken for quick too", || assert_eq!(failures, 0));
 }
 
 #[test]
