@@ -104,14 +104,14 @@ pub fn wake_storm(world: &mut World) -> Script {
     let refused = calls(world).filter(|call| !succeeded(call)).count() as u64;
     measure(world, "calls refused in overload", refused, services - 1)?;
     measure(world, "elections in overload", world.observer.work.elections - before.elections, 0)?;
-    outrun_reads(world)
+    measure_outrun_reads(world)
 }
 
 /// Calls come twice as fast as a shard's replicas can read routes. No service has their names, so
-/// each takes a read and nothing else.
-fn outrun_reads(world: &mut World) -> Script {
+/// each takes a read and nothing else. Returns those that were refused, those that were answered, and how many could be.
+fn outrun_reads(world: &mut World, span: Duration) -> Script<(Vec<Call>, Vec<Call>, u64)> {
     const READS_PER_SECOND: u64 = 3000;
-    let (shard, span) = (world.shard_of(&world.clients.services[0]), ms(800));
+    let shard = world.shard_of(&world.clients.services[0]);
     let (entries, tenants) = (world.map.replicas(shard).to_vec(), world.dice.pick(&[1, 3000]));
     let name = |number: u64| format!("absent{number}.t{}.d", number % tenants);
     let named = (0..).map(|it| ServiceId::from_host(&name(it), "d").expect("it is a host"));
@@ -123,9 +123,14 @@ fn outrun_reads(world: &mut World) -> Script {
     let sent = offer(world, Stream { entries, timeout: secs(1), ..stream }, span);
     world.wait_for_answers()?;
     world.machines.0.iter_mut().for_each(|machine| machine.read_cost = Duration::ZERO);
-    let (refused, answered): (Vec<_>, Vec<_>) = sent_in(world, &sent)
+    let (refused, answered) = sent_in(world, &sent)
         .into_iter()
         .partition(|call| call.answer().is_none_or(|it| it.code != Some(Code::ServiceNotFound)));
+    Ok((refused, answered, per_second * span.as_millis() as u64 / 1000))
+}
+
+fn measure_outrun_reads(world: &mut World) -> Script {
+    let (refused, answered, capacity) = outrun_reads(world, ms(800))?;
     // A few calls first wait for their turn to be forwarded, while their entry tries the way.
     let forwarded: BTreeMap<_, _> =
         world.observer.dispatches.iter().map(|it| (it.call, it.sent)).collect();
@@ -136,7 +141,6 @@ fn outrun_reads(world: &mut World) -> Script {
     measure_ms(world, "of the slowest refusal while reads are behind", slowest, TURN_WAIT_MAX)?;
     measure_ms(world, "p95 refusal while reads are behind", took(95, refused.iter()), ms(10))?;
     measure_ms(world, "p99 answer while reads are behind", took(99, answered.iter()), ms(250))?;
-    let capacity = per_second * span.as_millis() as u64 / 1000;
     let wasted = 100u64.saturating_sub(answered.len() as u64 * 100 / capacity);
     measure(world, "% of the reads' capacity unused", wasted, 10)
 }
@@ -179,4 +183,30 @@ fn idle_work(world: &mut World) -> (Work, Work) {
         world.observer.work
     };
     (sample(SETTLING), sample(QUIETING))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+
+    #[test]
+    fn nearly_all_refusals_are_quick_from_the_start_of_a_storm() {
+        let p99 = |seed| {
+            let mut world = World::new(Default::default(), Setup::calm(5), Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            prepare(&mut world).unwrap();
+            let (refused, ..) = outrun_reads(&mut world, ms(250)).unwrap();
+            assert!(refused.len() > 100, "{}", refused.len());
+            took(99, refused.iter())
+        };
+        let worst = (0..12).map(p99).max().unwrap();
+        torpor_check::expect_failure(
+            "the gate's trial holds calls back on a clear network",
+            || {
+                assert!(worst <= ms(10), "{worst:?}");
+            },
+        );
+    }
 }

@@ -111,7 +111,7 @@ mod tests {
     use torpor_check::history::{Answer, Record};
     use torpor_core::event::Event;
     use torpor_core::wire::Lane;
-    use torpor_model::MachineTime;
+    use torpor_model::{MachineTime, OutcomeKind};
 
     use super::*;
     use crate::Plan;
@@ -154,21 +154,38 @@ mod tests {
         (world, entry, service)
     }
 
+    /// Every call must wake its service, and its entry is far from the holders.
+    fn after_far_wakes(own: Duration, asked: Duration) -> World {
+        let (mut world, entry, service) = forwarding(hot::without(Setup::calm(10)), 0, own);
+        let span = secs(20);
+        world.setup.evicted_percent = 100;
+        let lag = Lag { by: ms(80), until: world.now + span };
+        world.network.lags.extend(Lane::ALL.map(|lane| ((entry, lane), lag)));
+        let stream = world.stream(&[service], "/echo", 200);
+        world.start_stream(Stream { entries: vec![entry], timeout: asked, ..stream }, span);
+        world.run_for(span + secs(2));
+        assert!(world.history.iter().filter(|it| matches!(it, Record::Run(_))).count() > 1000);
+        world
+    }
+
     #[test]
     fn no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up() {
         for (own, asked) in [(TIMEOUT, secs(30)), (secs(30), TIMEOUT)] {
-            let (mut world, entry, service) = forwarding(hot::without(Setup::calm(10)), 0, own);
-            let span = secs(20);
-            world.setup.evicted_percent = 100;
-            let lag = Lag { by: ms(80), until: world.now + span };
-            world.network.lags.extend(Lane::ALL.map(|lane| ((entry, lane), lag)));
-            let stream = world.stream(&[service], "/echo", 200);
-            world.start_stream(Stream { entries: vec![entry], timeout: asked, ..stream }, span);
-            world.run_for(span + secs(2));
+            let mut world = after_far_wakes(own, asked);
             world.check_history();
             assert_eq!(world.report.failures, []);
-            assert!(world.history.iter().filter(|it| matches!(it, Record::Run(_))).count() > 1000);
         }
+    }
+
+    #[test]
+    fn no_call_is_refused_once_its_guest_is_awake() {
+        let world = after_far_wakes(TIMEOUT, secs(30));
+        let is_refused =
+            |it: &Answer| it.outcome == OutcomeKind::Refusal && it.generation.is_some();
+        let refused = calls(&world).filter(|call| call.answer().is_some_and(is_refused)).count();
+        torpor_check::expect_failure("its holder cannot be sure that it is still awaited", || {
+            assert_eq!(refused, 0);
+        });
     }
 
     /// The call comes with a pause of its entry, `lead` after its home was cut off from the other replicas.
