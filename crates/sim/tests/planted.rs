@@ -21,7 +21,7 @@ const HIDDEN: [(Bug, Bug); 3] = [
 /// The scenario that catches it soonest, with its number of nodes.
 fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let scenario = match bug {
-        Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
+        Bug::CachedNow | Bug::NoReceiverFence | Bug::ReplyBeforeFinish => Scenario::PausedHolder,
         Bug::ActWithoutClaim | Bug::ActWithoutCallLease | Bug::FireWithoutClaim => {
             Scenario::GivenUp
         }
@@ -101,6 +101,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
     let larger = [Scenario::HotFaults, Scenario::StalePeer, Scenario::UnawareReplica];
     let nodes = match scenario {
         Scenario::Streams if matches!(bug, Bug::EndlessUploadFence) => Some(10),
+        Scenario::PausedHolder if matches!(bug, Bug::CachedNow) => Some(10),
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::ForgottenAck
@@ -197,6 +198,7 @@ mod planted_bugs_are_caught_for_a_suspended_tenant {
 mod planted_bugs_are_caught_by_chance {
     use super::*;
 
+    caught!(CachedNow, (Scenario::Random, Some(3)));
     caught!(NoReceiverFence, (Scenario::Random, Some(3)));
     caught!(ReplyBeforeFinish, (Scenario::Random, Some(3)));
     caught!(EndIsSuccess, (Scenario::Random, Some(3)));

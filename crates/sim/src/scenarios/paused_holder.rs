@@ -30,6 +30,9 @@ pub fn play(world: &mut World) -> Script {
     world.dice.shuffle(&mut roles);
     for role in roles {
         world.start_workload(world.now + SPAN_MAX + secs(3));
+        // The core itself confirms the success of a guest that goes on, so no edge or host checks that fence again.
+        let going_on = world.stream(std::slice::from_ref(&service), "/sleep/50/after", 300);
+        world.start_stream(going_on, ms(1500));
         world.run_for(secs(1));
         let leader = world.leader_of(world.shard_of(&service));
         let ambush =
