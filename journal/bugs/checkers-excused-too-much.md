@@ -23,6 +23,7 @@
   Now no holder may take 10 ms, no refusal 120 ms, and 95% must take at most 10 ms in all. That share was 99%.
 
 **A second reader** agreed on `drain-and-remove`: no system could pass it, and no limit on the drain changed. The new `wake-storm` is stricter on holders, but less strict on how many calls may wait at the gate.
-That is **open**. The limit of 99% was tried again for all calls after the storm's first 120 ms, and seed 0 failed it with 11 ms. We suspect that trials also begin later, and did not change the gate.
+That is **open**. The limit of 99% was tried again for all calls after the storm's first 120 ms, and seed 0 failed it with 11 ms. The gate is as in 0.4.0, where a seed failed that limit too. A surge begins a trial, whose window is full of calls that wait for reads, and that lasts for a round of 25 ms or more.
+Ending it at the first quick result would also end it in a real flood, so we did not change the gate. `nearly_all_refusals_are_quick_from_the_start_of_a_storm` has the old limit, and is expected to fail.
 
 **Tests.** The unit tests of `check`, `calls_that_outlast_their_deadlines_are_answered_in_time_also_beside_a_freeze_and_a_cut`, and `planted_bugs_are_caught_by_chance`.

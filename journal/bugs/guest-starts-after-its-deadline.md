@@ -13,4 +13,4 @@
 **Cost.** The bound is early by the transit of the holder's last stamp, and by 3% of the timeout. So a guest whose wake ends that near its deadline is refused, where a quick one could have succeeded.
 A seed of `late-peers` showed one at 592 ms of 600. A holder cannot know the time better, so it either refuses some of those or starts some too late.
 
-**Test.** `no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up`.
+**Test.** `no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up`. The cost is `no_call_is_refused_once_its_guest_is_awake`, which is expected to fail.

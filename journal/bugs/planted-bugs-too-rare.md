@@ -14,7 +14,11 @@ beside a slow replica, listing the tenant and calling that replica. That caught 
 `LeaseFromReceipt` was left to random faults. `leader-in-minority` now cuts a follower off after its grants have come late. `stale-survivor` compared only the codes of
 outcomes, so `UncommittedOutcomes` could replace one success with another unseen. It now compares their runs. Every seventh seed catches each of the two: those with `trust_clock`, where no check of the clock comes first.
 
-The recall of calls on a broken link hid `Impatient`, which now skips that too. `paused-holder` stopped catching `CachedNow` at about the same time, and we did not find out why. Random faults still catch it.
+The recall of calls on a broken link hid `Impatient`, which now skips that too.
+
+`paused-holder` stopped catching `CachedNow` at about the same time. On the earlier code, each of its catches (18 of 30 seeds) was `TimeoutIgnored`, and none a rule of leases: a side effect that the fixes of that hour removed.
+Hosts and edges check each fence again by their own clock, so a stale time in the core shows only where the core has the last word, which is the success of a guest that goes on. The scenario had no such guests.
+With them, 3 of 12 seeds on ten nodes catch it, as `ReleasedWithoutLease`. Random faults catch it too, as a late answer.
 
 **Left.** Three that moved are too rare for that. In 300 seeds, `random` caught `HastyVerdict` twice, `churn` caught `NoParentWait` three times, and `collection` never caught `CollectWhileBehind`.
 
