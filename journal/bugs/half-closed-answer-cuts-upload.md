@@ -8,6 +8,10 @@
 
 **What would not do.** Holding the end until the upload is over. A half-close looks like a close until the next write, so a guest that waits for the answer with its upload open would never hear that its server is gone. So the end passes after 1 s without a write.
 
+Three more ways were judged by reading, and not built. TCP's keep-alive is answered for a closed socket too, for a minute. A leading zero in the next chunk's size would be a write,
+but a lenient server could take it for the last chunk of a cut upload. Failing only the answer keeps nothing, as a cell ends an upload with its answer.
+What is left is a frame that tells the cell of the end, so that it fails only a guest which is waiting for the answer.
+
 We first took `100 Continue` for an acceptance. A tester showed that this lost the 413 after it.
 
 **Cost.** Such a guest learns of a clean close 1 s later. One that pauses for longer has its upload cut, with an error.
