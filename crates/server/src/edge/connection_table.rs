@@ -280,55 +280,60 @@ impl ConnectionTable {
     /// Gives up a tenant's stalled transfers to free what it wants. Never those of another tenant:
     /// the kernel takes bytes in large steps, so a slow and steady client can look stalled.
     pub(super) fn reclaim(&self, wanted: Wanted) {
-        let (mut register, now) = (self.register(), Instant::now());
-        if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
-            return;
-        }
-        let mut stalled = Vec::new();
-        for shared in register.present.values() {
-            let activity = shared.lock();
-            let long = activity.stalls(now).filter(|(stall, transfer)| {
-                transfer.tenant == wanted.tenant && *stall >= wanted.stalled_for
-            });
-            stalled.extend(long.map(|(stall, transfer)| (stall, transfer, shared)));
-        }
-        stalled.sort_unstable_by_key(|(stall, ..)| Reverse(*stall));
-        let mut freed = 0;
-        for (_, transfer, shared) in stalled {
-            let bytes = transfer.progress().bytes;
-            if freed < wanted.bytes && bytes > 0 {
-                shared.lock().give_up(&transfer, now);
-                freed += bytes;
+        self.reclaim_if_due(|register, now| {
+            let mut stalled = Vec::new();
+            for shared in register.present.values() {
+                let activity = shared.lock();
+                let long = activity.stalls(now).filter(|(stall, transfer)| {
+                    transfer.tenant == wanted.tenant && *stall >= wanted.stalled_for
+                });
+                stalled.extend(long.map(|(stall, transfer)| (stall, transfer, shared)));
             }
-        }
-        register.reclaimed_at = Some(Instant::now());
+            stalled.sort_unstable_by_key(|(stall, ..)| Reverse(*stall));
+            let mut freed = 0;
+            for (_, transfer, shared) in stalled {
+                let bytes = transfer.progress().bytes;
+                if freed < wanted.bytes && bytes > 0 {
+                    shared.lock().give_up(&transfer, now);
+                    freed += bytes;
+                }
+            }
+        });
     }
 
     /// Gives up all of a tenant's transfers that make no headway. If it has none, other tenants' go until `bytes`
     /// are free, the largest first, if they hold that much. Those of no tenant stay.
     pub(super) fn give_up_laggards(&self, tenant: &Tenant, bytes: usize) {
-        let (mut register, now) = (self.register(), Instant::now());
-        if register.reclaimed_at.is_some_and(|at| now < at + EVICTION_INTERVAL) {
-            return;
-        }
-        let mut lagging = Vec::new();
-        for shared in register.present.values() {
-            let activity = shared.lock();
-            lagging.extend(
-                activity.laggards(now).filter(|it| it.tenant.is_some()).map(|it| (it, shared)),
-            );
-        }
-        lagging.sort_by_cached_key(|(it, _)| (it.tenant != *tenant, Reverse(it.progress().bytes)));
-        let at_hand: usize = lagging.iter().map(|(it, _)| it.progress().bytes).sum();
-        let mut wanted = if bytes <= at_hand { bytes } else { 0 };
-        for (transfer, shared) in lagging {
-            let held = transfer.progress().bytes;
-            if held > 0 && (wanted > 0 || transfer.tenant == *tenant) {
-                shared.lock().give_up(&transfer, now);
-                wanted = if transfer.tenant == *tenant { 0 } else { wanted.saturating_sub(held) };
+        self.reclaim_if_due(|register, now| {
+            let mut lagging = Vec::new();
+            for shared in register.present.values() {
+                let activity = shared.lock();
+                lagging.extend(
+                    activity.laggards(now).filter(|it| it.tenant.is_some()).map(|it| (it, shared)),
+                );
             }
+            lagging
+                .sort_by_cached_key(|(it, _)| (it.tenant != *tenant, Reverse(it.progress().bytes)));
+            let at_hand: usize = lagging.iter().map(|(it, _)| it.progress().bytes).sum();
+            let mut wanted = if bytes <= at_hand { bytes } else { 0 };
+            for (transfer, shared) in lagging {
+                let held = transfer.progress().bytes;
+                if held > 0 && (wanted > 0 || transfer.tenant == *tenant) {
+                    shared.lock().give_up(&transfer, now);
+                    wanted =
+                        if transfer.tenant == *tenant { 0 } else { wanted.saturating_sub(held) };
+                }
+            }
+        });
+    }
+
+    /// Searches of all connections are spaced out.
+    fn reclaim_if_due(&self, search: impl FnOnce(&Register, Instant)) {
+        let (mut register, now) = (self.register(), Instant::now());
+        if register.reclaimed_at.is_none_or(|at| now >= at + EVICTION_INTERVAL) {
+            search(&register, now);
+            register.reclaimed_at = Some(Instant::now());
         }
-        register.reclaimed_at = Some(Instant::now());
     }
 
     fn register(&self) -> MutexGuard<'_, Register> {
