@@ -24,7 +24,7 @@ pub use self::haproxy::Haproxy;
 pub use self::http::{Answer, Ask};
 pub use self::network::{Link, Network};
 pub use self::origin::{OPEN_LOOPBACK, Origin};
-pub use self::refusals::expect_refusals;
+pub use self::refusals::{expect_refusals, stalled};
 pub use self::small_disks::SmallDisks;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);

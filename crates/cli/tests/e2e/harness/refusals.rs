@@ -42,7 +42,7 @@ pub(super) fn until_admitted<T>(mut attempt: impl FnMut() -> Result<T, String>) 
 }
 
 /// How long the machine has kept tasks waiting, as Linux counts it.
-fn stalled() -> Duration {
+pub fn stalled() -> Duration {
     let total = |resource| {
         let text = std::fs::read_to_string(format!("/proc/pressure/{resource}")).ok()?;
         text.lines().next()?.rsplit_once("total=")?.1.parse().ok()

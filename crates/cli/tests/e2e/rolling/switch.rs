@@ -1,6 +1,7 @@
 //! `torpor cluster upgrade`, to a copy of this program whose stamp has another release, protocol and store format.
 
 mod members;
+mod rounds;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use http::Version;
 use serde_json::{Value, json};
 
+use self::rounds::Round;
 use crate::harness::process::{self, Signal};
 use crate::harness::{Answer, Ask, Cluster, HELLO_P3, Haproxy, PROBE, raw, run, wait_until};
 use crate::rolling::numbered;
@@ -19,7 +21,6 @@ use crate::rolling::numbered;
 const HOST: &str = "probe.default.localhost";
 const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const PAUSE_MAX: Duration = Duration::from_secs(3);
-const STALL_MAX: Duration = Duration::from_millis(100);
 const BACK: &[&str] = &["cluster", "upgrade", "--back"];
 
 /// Returns the running program and the next, as the API shows them.
@@ -67,6 +68,17 @@ pub fn wait_linked(cluster: &Cluster) {
     }
 }
 
+/// Does not wait for any node to follow.
+fn order_switch(cluster: &Cluster) {
+    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+}
+
+fn runs_next(cluster: &Cluster) -> bool {
+    let program = fs::read_link(format!("/proc/{}/exe", cluster.pid(0)));
+    program.is_ok_and(|it| it.ends_with("torpor.next"))
+}
+
 fn deploy_slow(cluster: &Cluster) {
     cluster.deploy("slow", "guests/tour.wasm", "limits.timeout = '15m'");
 }
@@ -74,19 +86,6 @@ fn deploy_slow(cluster: &Cluster) {
 /// Starts work after a response, for which the next switch waits as long as it waits for anything.
 fn prolong_the_pause(cluster: &Cluster) {
     assert_eq!(cluster.call(0, "slow", "/then/sleep/900000").send().status, 202);
-}
-
-/// Also says whether the machine let a thread run on time throughout. If not, nodes may rightly have given calls up.
-fn watching_the_machine<T: Send>(work: impl FnOnce() -> T + Send) -> (T, bool) {
-    thread::scope(|scope| {
-        let (work, mut was_calm) = (scope.spawn(work), true);
-        while !work.is_finished() {
-            let began = Instant::now();
-            thread::sleep(Duration::from_millis(5));
-            was_calm &= began.elapsed() < STALL_MAX;
-        }
-        (work.join().unwrap(), was_calm)
-    })
 }
 
 /// What went wrong with a call that sleeps, if a stall or a switch can explain that. Anything else fails at once.
@@ -126,17 +125,17 @@ fn during<const N: usize>(mut command: Command, clients: [Client; N]) -> [Vec<St
     complaints
 }
 
-/// Runs the command while clients of each kind call through HAProxy. Returns the calls that failed, and the
-/// time of the slowest.
-fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> (Vec<String>, Duration) {
-    let slowest_ms = AtomicU64::new(0);
+/// Runs the command while clients of each kind call through HAProxy. Returns the calls that failed.
+fn under_load(
+    cluster: &Cluster,
+    haproxy: &Haproxy,
+    command: &[&str],
+    round: &Round,
+) -> Vec<String> {
     static KEYS: AtomicU64 = AtomicU64::new(0);
     let ask = || Ask::new(&haproxy.plain, HOST, "/sleep/20");
-    let once = |ask: Ask| match (Instant::now(), ask.once()) {
-        (began, Ok(answer)) if complaint(&answer).is_none() => {
-            slowest_ms.fetch_max(began.elapsed().as_millis() as u64, SeqCst);
-            None
-        }
+    let once = |ask: Ask| match (Instant::now(), round.time(|| ask.once())) {
+        (_, Ok(answer)) if complaint(&answer).is_none() => None,
         (began, other) => Some(format!("after {:?}: {other:?}", began.elapsed())),
     };
     // Each makes its calls on one connection, for as long as that lasts.
@@ -158,8 +157,7 @@ fn under_load(cluster: &Cluster, haproxy: &Haproxy, command: &[&str]) -> (Vec<St
         &|| curl("https", &haproxy.tls, "--http1.1"),
         &|| curl("https", &haproxy.tls, "--http2"),
     ];
-    let failures = during(cluster.command(command), clients).concat();
-    (failures, Duration::from_millis(slowest_ms.load(SeqCst)))
+    during(cluster.command(command), clients).concat()
 }
 
 #[test]
@@ -183,12 +181,10 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
             if *command == BACK {
                 prolong_the_pause(&cluster);
             }
-            let ((failures, slowest), was_calm) =
-                watching_the_machine(|| under_load(&cluster, &haproxy, command));
-            assert!(failures.is_empty() || !was_calm, "{command:?} failed {failures:#?}");
+            let round = Round::new(PAUSE_MAX);
+            let failures = round.watch(|| under_load(&cluster, &haproxy, command, &round));
             assert!(!failures.iter().any(|it| it.contains("Connection refused")));
-            assert!(slowest < PAUSE_MAX || !was_calm, "{command:?} held a call for {slowest:?}");
-            *was_quick |= was_calm;
+            *was_quick |= round.has_passed(failures.is_empty(), (command, failures));
             for node in cluster.nodes() {
                 assert!(process::is_alive(cluster.pid(node)));
                 wait_running(&cluster, &[node], program);
@@ -207,8 +203,7 @@ fn nodes_that_miss_a_switch_follow_it_and_confirming_ends_the_way_back() {
     let generation = cluster.deploy_hello("kept");
     let [_, next] = install_next(&cluster);
     wait_linked(&cluster);
-    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
-    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    order_switch(&cluster);
     process::signal(cluster.pid(1), Signal::STOP);
     cluster.kill(2);
     // Wherever it died, it now has to learn of the switch from a node of another protocol.
@@ -248,14 +243,7 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
     deploy_slow(&cluster);
     install_next(&cluster);
     let haproxy = Haproxy::start(&cluster, str::to_owned);
-    let hasty = |ask: Ask| ask.header("torpor-timeout-ms", "400");
     let refusal = |ask: Ask| complaint(&ask.once().unwrap());
-    let clients: [Client; 4] = [
-        &|| refusal(hasty(Ask::new(&haproxy.plain, HOST, "/sleep/20"))),
-        &|| refusal(hasty(cluster.call(0, "probe", "/sleep/20").post("body"))),
-        &|| refusal(hasty(cluster.call(0, "probe", "/sleep/20").version(Version::HTTP_2))),
-        &|| refusal(cluster.call(0, "quick", "/sleep/20")),
-    ];
     let logs = |query: &str| {
         let path = format!("/v1/tenants/default/services/slow/logs{query}");
         cluster.control(0, &path).send().json(200)
@@ -265,18 +253,26 @@ fn calls_that_cannot_wait_are_refused_in_time_and_the_log_tells_of_work_that_is_
         let after = format!("?after={}", logs("")["next"].as_str().unwrap());
         prolong_the_pause(&cluster);
         let command = cluster.command(commands.next().unwrap());
-        let (refusals, was_calm) = watching_the_machine(|| during(command, clients));
+        // Well short of the pause, and long enough for the moment between the two programs.
+        let round = Round::new(Duration::from_millis(800));
+        let hasty = |ask: Ask| round.time(|| refusal(ask.header("torpor-timeout-ms", "400")));
+        let clients: [Client; 4] = [
+            &|| hasty(Ask::new(&haproxy.plain, HOST, "/sleep/20")),
+            &|| hasty(cluster.call(0, "probe", "/sleep/20").post("body")),
+            &|| hasty(cluster.call(0, "probe", "/sleep/20").version(Version::HTTP_2)),
+            // Only the old program knows this timeout in time.
+            &|| refusal(cluster.call(0, "quick", "/sleep/20")),
+        ];
+        let refusals = round.watch(|| during(command, clients));
         let page = logs(&after);
         let line = page["items"][0]["text"].as_str().unwrap_or_default();
         assert!(line.starts_with("stopped after its response: "), "{page}");
         assert_eq!(page["gaps"], json!([]));
-        if was_calm {
-            assert!(line.ends_with("its node switched to another program"), "{line}");
-            // A call that lay unread until its deadline gets `deadline_exceeded` instead.
-            let is_timely = |it: &String| it.starts_with("503") && it.contains("is switching");
-            assert!(refusals.iter().all(|own| own.iter().any(is_timely)), "{refusals:#?}");
-        }
-        was_calm
+        // A call that lay unread until its deadline gets `deadline_exceeded` instead.
+        let is_timely = |it: &String| it.starts_with("503") && it.contains("is switching");
+        let is_right = line.ends_with("its node switched to another program")
+            && refusals.iter().all(|own| own.iter().any(is_timely));
+        round.has_passed(is_right, (line, refusals))
     });
 }
 
@@ -286,13 +282,9 @@ fn known_issue_a_services_timeout_is_overrun_while_the_next_program_waits_for_it
     cluster.deploy("probe", PROBE, "limits.timeout = '400ms'");
     install_next(&cluster);
     wait_linked(&cluster);
-    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
-    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    order_switch(&cluster);
     [1, 2].into_iter().for_each(|node| cluster.kill(node));
-    let program = format!("/proc/{}/exe", cluster.pid(0));
-    wait_until("the next program", || {
-        fs::read_link(&program).is_ok_and(|it| it.ends_with("torpor.next"))
-    });
+    wait_until("the next program", || runs_next(&cluster));
     let began = Instant::now();
     assert_ne!(cluster.call(0, "probe", "/sleep/1").once().unwrap().status, 200);
     // An entry that hears no replica may take 2 s.
@@ -355,8 +347,7 @@ fn a_signal_between_the_pause_and_the_next_program_stops_the_node() {
     let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap();
     let mut names = threads.map(|it| it.unwrap().path().join("comm"));
     let accepts = names.find(|it| fs::read(it).is_ok_and(|it| it == b"accept\n")).unwrap();
-    cluster.cli(&["cluster", "upgrade", "--prepare"]).ok();
-    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
+    order_switch(&cluster);
     // That thread ends with the pause. What follows is too short to sleep between looks.
     wait_until("the pause to end", || (0..100_000).any(|_| !accepts.exists()));
     process::signal(cluster.pid(0), Signal::TERM);
@@ -436,9 +427,7 @@ fn a_signal_as_the_next_program_starts_stops_the_node_once_waiting_calls_are_ans
     raw::send(&mut client, request.as_bytes());
     raw::body_of_http1(&mut client);
     cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"switch"}"#).send().json(200);
-    let has_switched =
-        || fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it.ends_with("torpor.next"));
-    wait_until("the next program", || (0..100_000).any(|_| has_switched()));
+    wait_until("the next program", || (0..100_000).any(|_| runs_next(&cluster)));
     process::signal(pid, Signal::STOP);
     raw::send(&mut client, request.as_bytes());
     process::signal(pid, Signal::TERM);
