@@ -8,6 +8,8 @@
 
 **Cost.** A file in that folder that no release can use now holds up a switch, with its name.
 
-**Open,** by the fix's tester: an address that was edited to a taken port passes. The check cannot tell that from the running node's own listener.
+**A second input,** by the fix's tester: a listen address that was edited to a taken port. So did one that the node's own listener is in the way of, such as `0.0.0.0` for `127.0.0.1`.
+The check now tries each address at which the node does not listen yet. It finds the node's listeners in `/proc`, as a node of 0.4.0 does not tell it. Where `/proc` does not show them, it tries none.
+The way back to 0.4.0 has that release's check, which tries none either.
 
-**Tests.** `known_issue_the_check_tries_no_new_address`, which is expected to fail, and `the_check_reads_the_files_that_the_next_program_would`.
+**Tests.** `the_check_tries_the_addresses_that_were_edited` and `the_check_reads_the_files_that_the_next_program_would`.

@@ -1,9 +1,10 @@
 //! Listening and dialling, the same way for every kind of connection.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, BufRead, BufReader};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
@@ -23,14 +24,25 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Connections are refused until [`listen`]. `setting` is the address's key in the node's file.
 pub(crate) fn bind(setting: &str, address: &str) -> anyhow::Result<Socket> {
-    let bind = || {
-        let address = address.to_socket_addrs()?.next().ok_or_else(no_address)?;
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_nonblocking(true)?;
-        socket.set_reuse_address(true)?;
-        socket.bind(&address.into()).map(|()| socket)
-    };
-    torpor_store::patiently(bind).with_context(|| format!("cannot listen on {address} ({setting})"))
+    torpor_store::patiently(|| bind_once(address)).with_context(|| cannot_listen(setting, address))
+}
+
+pub(crate) fn bind_once(address: &str) -> io::Result<Socket> {
+    let address = address.to_socket_addrs()?.next().ok_or_else(no_address)?;
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into()).map(|()| socket)
+}
+
+pub(crate) fn cannot_listen(setting: &str, address: &str) -> String {
+    format!("cannot listen on {address} ({setting})")
+}
+
+/// Whether a listener at `local` is what `address` asks for.
+pub(crate) fn is_at(local: SocketAddr, address: &str) -> bool {
+    let mut wanted = address.to_socket_addrs().into_iter().flatten();
+    wanted.any(|it| (it.ip(), it.port()) == (local.ip(), local.port()))
 }
 
 /// In the current runtime. Deadlines run from here on, so nothing may wait between this and accepting.
@@ -41,37 +53,72 @@ pub(crate) fn listen(socket: Socket) -> anyhow::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into())?)
 }
 
+/// A socket that listens, as the kernel lists it.
+struct Listed {
+    address: SocketAddr,
+    backlog: usize,
+    inode: u64,
+}
+
+const TABLES: [&str; 2] = ["/proc/net/tcp", "/proc/net/tcp6"];
+
+/// Listeners come first, so the table's many connections are never read.
+fn listeners_in(table: &str) -> impl Iterator<Item = Listed> + use<> {
+    const LISTENING: &str = "0A";
+    let lines = File::open(table).into_iter().flat_map(|it| BufReader::new(it).lines().skip(1));
+    lines.map_while(|line| {
+        let line = line.ok()?;
+        let fields: Vec<&str> = line.split_ascii_whitespace().collect();
+        let [_, local, _, LISTENING, queues, _, _, _, _, inode, ..] = fields[..] else {
+            return None;
+        };
+        let backlog = usize::from_str_radix(queues.split_once(':')?.1, 16).ok()?;
+        Some(Listed { address: listed_address(local)?, backlog, inode: inode.parse().ok()? })
+    })
+}
+
+/// The kernel prints each four bytes of the IP address as a number of this machine.
+fn listed_address(text: &str) -> Option<SocketAddr> {
+    let (ip, port) = text.split_once(':')?;
+    let word = |at| u32::from_str_radix(ip.get(at..at + 8)?, 16).ok().map(u32::to_ne_bytes);
+    let ip = match ip.len() {
+        8 => IpAddr::from(word(0)?),
+        _ => IpAddr::from(
+            *[word(0)?, word(8)?, word(16)?, word(24)?].as_flattened().first_chunk::<16>()?,
+        ),
+    };
+    Some(SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?))
+}
+
+/// Where a process of this user listens. Empty also where the kernel does not tell.
+pub(crate) fn listeners_of(process: u32) -> Vec<SocketAddr> {
+    let descriptors = std::fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten();
+    let inodes = BTreeSet::from_iter(descriptors.filter_map(|entry| {
+        let target = std::fs::read_link(entry.ok()?.path()).ok()?;
+        target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse::<u64>().ok()
+    }));
+    let all = TABLES.into_iter().flat_map(listeners_in);
+    all.filter(|it| inodes.contains(&it.inode)).map(|it| it.address).collect()
+}
+
 /// A listener's connections that the kernel has completed, and that nobody has accepted yet.
 pub(crate) struct Backlog {
     table: &'static str,
-    inode: String,
+    inode: u64,
 }
 
 impl Backlog {
     pub fn of(listener: &TcpListener) -> io::Result<Backlog> {
-        let table = match listener.local_addr()? {
-            SocketAddr::V4(_) => "/proc/net/tcp",
-            SocketAddr::V6(_) => "/proc/net/tcp6",
-        };
-        Ok(Backlog { table, inode: rustix::fs::fstat(listener)?.st_ino.to_string() })
+        let table = TABLES[usize::from(listener.local_addr()?.is_ipv6())];
+        Ok(Backlog { table, inode: rustix::fs::fstat(listener)?.st_ino })
     }
 
     /// None where the kernel does not tell.
     pub fn level(&self, queue: &'static str) -> Option<Level> {
-        const LISTENING: &str = "0A";
         let cap = std::fs::read_to_string("/proc/sys/net/core/somaxconn").ok()?;
         let bound = BACKLOG_CONNECTIONS.min(cap.trim().parse().ok()?) as usize;
-        for line in BufReader::new(File::open(self.table).ok()?).lines().skip(1) {
-            let line = line.ok()?;
-            let fields: Vec<&str> = line.split_ascii_whitespace().collect();
-            // Listeners come first, so the table's many connections are never read.
-            let [_, _, _, LISTENING, queues, _, _, _, _, inode, ..] = fields[..] else { break };
-            if inode == self.inode {
-                let depth = usize::from_str_radix(queues.split_once(':')?.1, 16).ok()?;
-                return Some(Level::new(queue, depth, bound));
-            }
-        }
-        None
+        let listed = listeners_in(self.table).find(|it| it.inode == self.inode)?;
+        Some(Level::new(queue, listed.backlog, bound))
     }
 }
 
@@ -123,4 +170,19 @@ pub(crate) async fn within<T>(
 
 fn no_address() -> io::Error {
     io::Error::other("the host has no address")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_is_found_at_each_kind_of_address() {
+        let hosts = ["127.0.0.2:0", "[::1]:0", "[::ffff:127.0.0.2]:0"];
+        // A machine may have no IPv6.
+        let listeners = Vec::from_iter(hosts.into_iter().flat_map(std::net::TcpListener::bind));
+        let found = listeners_of(std::process::id());
+        assert!(!listeners.is_empty());
+        assert!(listeners.iter().all(|it| found.contains(&it.local_addr().unwrap())), "{found:?}");
+    }
 }

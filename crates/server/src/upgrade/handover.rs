@@ -5,7 +5,6 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::net::ToSocketAddrs;
 use std::os::fd::{AsFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -111,8 +110,7 @@ impl Sockets {
         address: &str,
     ) -> anyhow::Result<Socket> {
         let is_there = |listener: &&std::net::TcpListener| {
-            let mut wanted = address.to_socket_addrs().into_iter().flatten();
-            wanted.any(|wanted| listener.local_addr().is_ok_and(|it| it == wanted))
+            listener.local_addr().is_ok_and(|it| net::is_at(it, address))
         };
         let listener = match inherited.listeners.iter().find(is_there) {
             Some(listener) => listener.try_clone()?.into(),

@@ -11,6 +11,7 @@ use torpor_model::upgrade::Program;
 use super::ahead;
 use super::this_program;
 use crate::driver::disk::check_store;
+use crate::net;
 use crate::process::{check_machine, start_compilers};
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
@@ -25,6 +26,7 @@ pub fn prepare(file: &Path, engine: u64) -> anyhow::Result<Program> {
     check_machine(&config)?;
     let Credentials { charter, node, .. } = Credentials::load(&config.credentials, &config.name)?;
     check_files(&config)?;
+    check_addresses(&config)?;
     check_store(&config, &charter, node).context("cannot use the store")?;
     let machine = Machine::measure()?;
     let memory = machine.memory(config.cores, config.memory)?;
@@ -47,4 +49,26 @@ fn check_files(config: &NodeConfig) -> anyhow::Result<()> {
     client_tls("outbound.ca_file", config.outbound.ca_file.as_deref())?;
     client_tls("otlp.ca_file", config.otlp.as_ref().and_then(|it| it.ca_file.as_deref()))?;
     crate::edge::check_certificate_files(&config.credentials)
+}
+
+/// It inherits the listeners whose addresses are still wanted, and binds any other beside them.
+fn check_addresses(config: &NodeConfig) -> anyhow::Result<()> {
+    let mut inherited = net::listeners_of(std::os::unix::process::parent_id());
+    // Otherwise the node's own listeners would pass for those of another program.
+    let is_known = !inherited.is_empty();
+    let mut tried = Vec::new();
+    for (setting, address) in [
+        ("calls_listen", &config.calls_listen),
+        ("peer_listen", &config.peer_listen),
+        ("control_listen", &config.control_listen),
+    ] {
+        if let Some(index) = inherited.iter().position(|it| net::is_at(*it, address)) {
+            inherited.swap_remove(index);
+        } else if is_known {
+            // Only sockets that listen are in each other's way.
+            let socket = net::bind_once(address).and_then(|it| it.listen(0).map(|()| it));
+            tried.push(socket.with_context(|| net::cannot_listen(setting, address))?);
+        }
+    }
+    Ok(())
 }

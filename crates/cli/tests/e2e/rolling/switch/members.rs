@@ -144,12 +144,29 @@ fn the_check_reads_the_files_that_the_next_program_would() {
 }
 
 #[test]
-fn known_issue_the_check_tries_no_new_address() {
+fn the_check_tries_the_addresses_that_were_edited() {
     let (cluster, taken) = (Cluster::start(1), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    install_next(&cluster);
-    cluster.configure(0, "calls_listen", taken.local_addr().unwrap().to_string());
-    let checked = cluster.cli(&[UPGRADE, &["--prepare"]].concat());
-    torpor_check::expect_failure("the node itself could be what listens there", || {
-        assert_eq!(checked.code, Some(3));
-    });
+    let [_, next] = install_next(&cluster);
+    let node = &cluster.file.nodes[0];
+    let file: toml::Table =
+        fs::read_to_string(node.command.last().unwrap()).unwrap().parse().unwrap();
+    let taken = taken.local_addr().unwrap().to_string();
+    // The node's own listener is in the way of the second, and serves another setting for the third.
+    let wider = node.calls.replace("127.0.0.1", "0.0.0.0");
+    for (setting, address) in [
+        ("calls_listen", &taken),
+        ("calls_listen", &wider),
+        ("control_listen", &node.calls),
+        ("control_listen", &taken),
+        ("peer_listen", &taken),
+    ] {
+        cluster.configure(0, setting, address.as_str());
+        cluster.cli(UPGRADE).fails(3, &format!("cannot listen on {address} ({setting})"));
+        cluster.configure(0, setting, file[setting].clone());
+    }
+    let free = node.calls.replace("127.0.0.1", "127.0.77.1");
+    cluster.configure(0, "calls_listen", free.as_str());
+    cluster.cli(UPGRADE).ok();
+    assert_eq!(running(&cluster, 0), Some(next));
+    std::net::TcpStream::connect(free).unwrap();
 }
