@@ -12,4 +12,6 @@
 
 **Test.** `a_small_message_reaches_its_guest_while_a_download_fills_the_socket`, the one where it `stands_still`, and `a_small_frame_arrives_though_no_read_ends_between_two_frames`.
 
-**Open.** A new tester found that after a PING no message of any size passes until the download moves. Hyper seems to read nothing until it can write its answer. The screen could answer in its place, which was not tried. `known_issue_a_ping_beside_a_stalled_download_holds_up_later_messages` is expected to fail.
+**A PING,** as a new tester found, still held up every message until the download moved. Hyper reads nothing until it can write its answer, so the screen now answers in its place: `a_ping_beside_a_stalled_download_holds_up_no_message_and_is_answered`.
+
+**Open.** New SETTINGS do the same. Only hyper can apply them, and it acknowledges them first. `known_issue_new_settings_beside_a_stalled_download_hold_up_later_messages` is expected to fail.

@@ -52,8 +52,7 @@ impl Backlog {
     /// For while the guest gives no credit. Returns only if there is no room. It may be cancelled.
     pub async fn hold(&mut self, Unread { start, rest }: &mut Unread) -> Problem {
         sleep(STALLED_AFTER).await;
-        self.patience = self.patience.max(CAUGHT_UP_AFTER);
-        self.behind_since.get_or_insert_with(Instant::now);
+        self.fall_behind();
         let left = rest.size_hint().upper();
         while left.is_none() && start.1.is_none() && self.may_read_ahead(start.0.len()) {
             let (more, end) = poll_fn(|it| poll_gather(rest, it)).await;
@@ -70,6 +69,11 @@ impl Backlog {
         pending().await
     }
 
+    fn fall_behind(&mut self) {
+        self.patience = self.patience.max(CAUGHT_UP_AFTER);
+        self.behind_since.get_or_insert_with(Instant::now);
+    }
+
     fn may_read_ahead(&mut self, bytes: usize) -> bool {
         let counted = bytes.saturating_sub(UNCOUNTED_BYTES_MAX);
         self.window.units() == 0
@@ -79,9 +83,13 @@ impl Backlog {
 
     /// For when the guest has had all that was taken from hyper.
     pub async fn gather(&mut self, rest: &mut Incoming) -> Gathered {
+        self.await_client(poll_fn(|it| poll_gather(rest, it))).await
+    }
+
+    async fn await_client<T>(&mut self, gathered: impl Future<Output = T>) -> T {
         self.ahead.resize(0);
         self.patience += self.behind_since.take().map_or(Duration::ZERO, |it| it.elapsed());
-        let mut gathered = std::pin::pin!(poll_fn(|it| poll_gather(rest, it)));
+        let mut gathered = std::pin::pin!(gathered);
         if self.window.units() > 0 {
             let began = Instant::now();
             let in_time = tokio::time::timeout(self.patience, &mut gathered).await;
@@ -106,4 +114,23 @@ pub(super) fn claim_window(
     budget: &Budget,
 ) -> Result<Permit, Problem> {
     budget.try_acquire(tenant, window_bytes(left)).ok_or_else(|| no_room_for("bodies"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_declared_upload_keeps_its_window_until_its_client_is_the_slower_side() {
+        let (budget, wait) = (Budget::new(64 << 20), |ms| sleep(Duration::from_millis(ms)));
+        let mut backlog = Backlog::reserve(Some(6 << 20), None, &budget).unwrap();
+        backlog.await_client(wait(200)).await;
+        assert_eq!(budget.used(), STREAM_WINDOW_BYTES as usize);
+        backlog.fall_behind();
+        wait(2000).await;
+        backlog.await_client(wait(2200)).await;
+        assert_eq!(budget.used(), STREAM_WINDOW_BYTES as usize);
+        backlog.await_client(wait(100)).await;
+        assert_eq!(budget.used(), 0);
+    }
 }

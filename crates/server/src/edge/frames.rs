@@ -10,6 +10,7 @@ pub(super) const DATA: u8 = 0x0;
 pub(super) const HEADERS: u8 = 0x1;
 pub(super) const RESET: u8 = 0x3;
 pub(super) const SETTINGS: u8 = 0x4;
+pub(super) const PING: u8 = 0x6;
 pub(super) const GOAWAY: u8 = 0x7;
 pub(super) const WINDOW_UPDATE: u8 = 0x8;
 pub(super) const CONTINUATION: u8 = 0x9;
@@ -221,8 +222,6 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const PING: u8 = 0x6;
 
     fn frame(kind: u8, flags: u8, stream: u8, length: u8) -> Vec<u8> {
         [vec![0, 0, length, kind, flags, 0, 0, 0, stream], vec![HEADERS; length.into()]].concat()

@@ -14,7 +14,7 @@ use torpor_model::limits::{HEADER_BYTES_MAX, HEADERS_MAX};
 use super::early_refusals::{EarlyRefusals, Judge, STREAM_BYTES};
 use super::frames::{
     ACK, Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, FRAME_BYTES_MAX, HEADER_BYTES,
-    HEADERS, Header, PADDED, Piece, RESET, SETTINGS, WINDOW_UPDATE, put_frame,
+    HEADERS, Header, PADDED, PING, Piece, RESET, SETTINGS, WINDOW_UPDATE, put_frame,
 };
 use super::hpack::{Decoder, encode_plain};
 use super::padding::Unpadder;
@@ -32,6 +32,7 @@ const COMPRESSED_BYTES_MAX: usize = 4 * HEADER_LIST_BYTES_MAX;
 const HEAD_FRAMES_MAX: usize = COMPRESSED_BYTES_MAX / HEADER_BYTES;
 /// A field in hyper's map, beside its text.
 const PARSED_FIELD_BYTES: usize = 80;
+const PING_BYTES: usize = 8;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
 /// A block with a field that HTTP/2 forbids. Hyper resets its stream, in whatever state that is.
@@ -176,6 +177,10 @@ impl Screen {
                     self.refusals.heed(&payload);
                     put_frame(SETTINGS, 0, 0, &payload, &mut self.output);
                 }
+                // Hyper would read nothing more until it could write the answer.
+                Way::Studied(payload) if frame.kind() == PING => {
+                    put_frame(PING, ACK, 0, &payload, &mut self.to_client)
+                }
                 Way::Studied(payload) => self.refusals.window.grow(&payload)?,
                 Way::Passed | Way::Dropped => {}
             },
@@ -205,6 +210,7 @@ impl Screen {
         let fits = frame.length() <= FRAME_BYTES_MAX;
         let is_studied = match frame.kind() {
             SETTINGS => !frame.has(ACK),
+            PING => !frame.has(ACK) && frame.length() == PING_BYTES,
             kind => kind == WINDOW_UPDATE,
         };
         if frame.kind() == RESET || (frame.kind() == DATA && frame.has(END_STREAM)) {

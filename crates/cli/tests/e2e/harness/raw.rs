@@ -10,8 +10,8 @@ pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 pub const DATA: u8 = 0x0;
 pub const HEADERS: u8 = 0x1;
 pub const SETTINGS: u8 = 0x4;
-const RESET: u8 = 0x3;
-const GOAWAY: u8 = 0x7;
+pub const RESET: u8 = 0x3;
+pub const GOAWAY: u8 = 0x7;
 const CONTINUATION: u8 = 0x9;
 pub const END_STREAM: u8 = 0x1;
 pub const END_HEADERS: u8 = 0x4;
@@ -82,19 +82,25 @@ fn literal(text: &str) -> Vec<u8> {
     [&length, text.as_bytes()].concat()
 }
 
+/// Its kind, flags, stream and payload.
+pub fn read_frame(socket: &mut impl Read) -> (u8, u8, u32, Vec<u8>) {
+    let mut header = [0; 9];
+    socket.read_exact(&mut header).unwrap();
+    let [high, middle, low, kind, flags, stream @ ..] = header;
+    let mut payload = vec![0; u32::from_be_bytes([0, high, middle, low]) as usize];
+    socket.read_exact(&mut payload).unwrap();
+    (kind, flags, u32::from_be_bytes(stream), payload)
+}
+
 /// The bodies of the next `count` HTTP/2 answers, in the order of their streams.
 pub fn bodies_of_http2(socket: &mut impl Read, count: usize) -> Vec<String> {
     let (mut bodies, mut ended) = (BTreeMap::<u32, String>::new(), 0);
     while ended < count {
-        let mut header = [0; 9];
-        socket.read_exact(&mut header).unwrap();
-        let [high, middle, low, kind, flags, stream @ ..] = header;
-        let mut payload = vec![0; u32::from_be_bytes([0, high, middle, low]) as usize];
-        socket.read_exact(&mut payload).unwrap();
+        let (kind, flags, stream, payload) = read_frame(socket);
         let text = String::from_utf8_lossy(&payload);
         assert!(kind != GOAWAY && kind != RESET, "the node gave up: {text}");
         if kind == DATA {
-            *bodies.entry(u32::from_be_bytes(stream)).or_default() += &text;
+            *bodies.entry(stream).or_default() += &text;
             ended += usize::from(flags & END_STREAM);
         }
     }

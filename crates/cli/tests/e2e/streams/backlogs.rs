@@ -1,6 +1,5 @@
 //! HTTP/2 uploads whose guests are behind.
 
-use std::io::Read;
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
@@ -11,6 +10,7 @@ use crate::harness::{Cluster, Flow, raw, wait_until};
 use crate::overload::level;
 
 const HOST: &str = "flow.default.localhost";
+const ACK: u8 = 0x1;
 const PING: u8 = 0x6;
 const WINDOW_UPDATE: u8 = 0x8;
 
@@ -48,14 +48,99 @@ fn an_upload_of_unknown_length_takes_no_more_room_than_its_window() {
     assert_eq!(room(), f64::from(1 << 20));
 }
 
+/// Returns the flags and the payload of the next frame of this kind.
+fn next_frame(socket: &mut TcpStream, wanted: u8) -> (u8, Vec<u8>) {
+    loop {
+        let (kind, flags, _, payload) = raw::read_frame(socket);
+        assert!(kind != raw::RESET && kind != raw::GOAWAY, "the node gave up");
+        if kind == wanted {
+            return (flags, payload);
+        }
+    }
+}
+
+/// Starts an echo on a connection of its own, whose client takes no byte of an answer yet. Says if it was admitted.
+fn begin_echo(cluster: &Cluster, length: usize) -> (TcpStream, bool) {
+    const STATUS_200: u8 = 0x88;
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    raw::send(&mut socket, &[raw::PREFACE, &stream_windows(0)].concat());
+    next_frame(&mut socket, raw::SETTINGS);
+    let head = raw::head(1, HOST, "/echo", &[("content-length", &length.to_string())], 0);
+    raw::send(&mut socket, &[raw::frame(raw::SETTINGS, ACK, 0, &[]), head].concat());
+    let is_admitted = next_frame(&mut socket, raw::HEADERS).1[0] == STATUS_200;
+    (socket, is_admitted)
+}
+
+fn stream_windows(bytes: u32) -> Vec<u8> {
+    raw::frame(raw::SETTINGS, 0, 0, &[&[0, 4], &bytes.to_be_bytes()[..]].concat())
+}
+
+fn open_windows() -> Vec<u8> {
+    [stream_windows(1 << 30), raw::frame(WINDOW_UPDATE, 0, 0, &(1_u32 << 30).to_be_bytes())]
+        .concat()
+}
+
+/// Returns once the node has read it all.
+fn upload(socket: &mut TcpStream, length: usize) {
+    const PIECE_BYTES: usize = 16 << 10;
+    let mut window = 1 << 20;
+    for _ in 0..length / PIECE_BYTES {
+        while window < PIECE_BYTES {
+            let (kind, _, stream, payload) = raw::read_frame(socket);
+            assert!(kind != raw::RESET && kind != raw::GOAWAY, "the node gave up");
+            if (kind, stream) == (WINDOW_UPDATE, 1) {
+                window += u32::from_be_bytes(payload.try_into().unwrap()) as usize;
+            }
+        }
+        raw::send(socket, &raw::frame(raw::DATA, 0, 1, &[7; PIECE_BYTES]));
+        window -= PIECE_BYTES;
+    }
+    let end = [raw::frame(raw::DATA, raw::END_STREAM, 1, &[]), raw::frame(PING, 0, 0, &[0; 8])];
+    raw::send(socket, &end.concat());
+    next_frame(socket, PING);
+}
+
+fn take_answer(socket: &mut TcpStream, length: usize) -> Vec<u8> {
+    raw::send(socket, &open_windows());
+    let mut body = Vec::new();
+    while body.len() < length {
+        body.extend(next_frame(socket, raw::DATA).1);
+    }
+    body
+}
+
+/// An upload that begins slowly gives its room up for a while. So each piles up before the next one asks for room.
+#[test]
+fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
+    // Its guest takes a little over half.
+    const BYTES: usize = 2 << 20;
+    let (cluster, mut admitted) = (small_node(), Vec::new());
+    let room = || level(&cluster, "body_bytes", "depth") as usize;
+    wait_until("a refusal for want of room", || {
+        let (before, (mut socket, is_admitted)) = (room(), begin_echo(&cluster, BYTES));
+        if !is_admitted {
+            let refusal = String::from_utf8(take_answer(&mut socket, 1)).unwrap();
+            assert!(refusal.contains("overloaded"), "{refusal}");
+            return refusal.contains("no room for more bodies");
+        }
+        upload(&mut socket, BYTES);
+        wait_until("its backlog to count", || room() > before + (512 << 10));
+        admitted.push(socket);
+        false
+    });
+    assert!((8..48).contains(&admitted.len()), "{} were admitted", admitted.len());
+    for mut socket in admitted {
+        assert!(take_answer(&mut socket, BYTES) == vec![7; BYTES]);
+        assert_ne!(next_frame(&mut socket, raw::HEADERS).0 & raw::END_STREAM, 0);
+    }
+}
+
 /// More than the node has windows for. Their guests fall behind, as the clients begin to read late.
-fn echo_many(is_declared: bool) {
+#[test]
+fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
     const BYTES: usize = 6 << 20;
     let (cluster, body) = (small_node(), bytes::Bytes::from(vec![0; BYTES]));
-    let mut ask = cluster.call(0, "flow", "/echo").method("POST").version(Version::HTTP_2);
-    if is_declared {
-        ask = ask.header("content-length", &BYTES.to_string());
-    }
+    let ask = cluster.call(0, "flow", "/echo").method("POST").version(Version::HTTP_2);
     let echo = || {
         let mut flow = Flow::admitted(&ask, |it| it.write(body.clone()));
         flow.finish();
@@ -63,17 +148,9 @@ fn echo_many(is_declared: bool) {
         let (echoed, is_complete) = flow.read_to_end();
         assert_eq!((echoed.len(), is_complete), (BYTES, true));
     };
-    std::thread::scope(|scope| (0..48).for_each(|_| drop(scope.spawn(echo))));
-}
-
-#[test]
-fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
-    echo_many(true);
-}
-
-#[test]
-fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
-    torpor_check::expect_failure("its guest runs before its backlog shows", || echo_many(false));
+    torpor_check::expect_failure("its guest runs before its backlog shows", || {
+        std::thread::scope(|scope| (0..48).for_each(|_| drop(scope.spawn(echo))))
+    });
 }
 
 #[test]
@@ -104,11 +181,9 @@ fn beside_a_download(path: &str) -> (Cluster, TcpStream) {
     cluster.deploy("flow", FLOW, STREAMING);
     cluster.call(0, "flow", "/wait/0").send().text();
     let mut socket = raw::connect_narrowly(&cluster.file.nodes[0].calls);
-    let window = (1_u32 << 30).to_be_bytes();
     let requests = [
         raw::opening(),
-        raw::frame(raw::SETTINGS, 0, 0, &[&[0, 4], &window[..]].concat()),
-        raw::frame(WINDOW_UPDATE, 0, 0, &window),
+        open_windows(),
         raw::get(1, HOST, &format!("/bytes/{DOWNLOAD_BYTES}")),
         raw::head(3, HOST, path, &[], 0),
     ];
@@ -125,10 +200,19 @@ fn beside_a_stalled_download() -> (Cluster, TcpStream) {
 }
 
 #[test]
-fn known_issue_a_ping_beside_a_stalled_download_holds_up_later_messages() {
+fn a_ping_beside_a_stalled_download_holds_up_no_message_and_is_answered() {
     let (cluster, mut socket) = beside_a_stalled_download();
     let message = raw::frame(raw::DATA, raw::END_STREAM, 3, b"ping");
-    raw::send(&mut socket, &[raw::frame(PING, 0, 0, &[0; 8]), message].concat());
+    raw::send(&mut socket, &[raw::frame(PING, 0, 0, b"12345678"), message].concat());
+    wait_until("its guest's line", || has_logged(&cluster, "flow", "4 bytes"));
+    assert_eq!(next_frame(&mut socket, PING), (ACK, b"12345678".into()));
+}
+
+#[test]
+fn known_issue_new_settings_beside_a_stalled_download_hold_up_later_messages() {
+    let (cluster, mut socket) = beside_a_stalled_download();
+    let message = raw::frame(raw::DATA, raw::END_STREAM, 3, b"ping");
+    raw::send(&mut socket, &[stream_windows(1 << 29), message].concat());
     std::thread::sleep(Duration::from_secs(2));
     let has_arrived = has_logged(&cluster, "flow", "4 bytes");
     torpor_check::expect_failure("hyper answers before it reads on", || assert!(has_arrived));
@@ -148,11 +232,7 @@ fn a_small_message_reaches_its_guest_while_a_download_stands_still() {
 fn a_small_message_reaches_its_guest_while_a_download_fills_the_socket() {
     let (_cluster, mut socket) = beside_a_download("/echo");
     for count in 0.. {
-        let mut header = [0; 9];
-        socket.read_exact(&mut header).unwrap();
-        let [_, high, low, kind, flags, .., stream] = header;
-        let mut payload = vec![0; u16::from_be_bytes([high, low]).into()];
-        socket.read_exact(&mut payload).unwrap();
+        let (kind, flags, stream, payload) = raw::read_frame(&mut socket);
         if (kind, stream) == (raw::DATA, 3) {
             return assert_eq!(payload, b"ping");
         }

@@ -10,13 +10,12 @@ use super::shared::{CANCEL, End, POST, Proxy, frame};
 use super::*;
 use crate::edge::frames::{
     Allowance, CONTINUATION, DATA, END_HEADERS, END_STREAM, Frames, GOAWAY, HEADER_BYTES, HEADERS,
-    Header, PADDED, RESET, SETTINGS, WINDOW_UPDATE,
+    Header, PADDED, PING, RESET, SETTINGS, WINDOW_UPDATE,
 };
 use crate::edge::hpack::plain_fields;
 use crate::edge::screen::Screen;
 
 const SEEDS: u64 = 300;
-const PING: u8 = 6;
 const HAS_PRIORITY: u8 = 0x20;
 
 type Fields = Vec<(Vec<u8>, Vec<u8>)>;
