@@ -93,9 +93,9 @@ use self::storage::{Charged, Steps};
 pub use self::survey::{Item, Items, Survey, Topic};
 use self::tenants::roster;
 pub use self::tenants::{
-    Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, Lifecycle,
-    MissingStandings, NewStanding, PendingOrder, Progress, QuotaAccount, QuotaGrant, Reservation,
-    Share, Stage, Standing, TenantAction, TenantCommand, TenantQuery, TokenTerms,
+    Census, CensusBasis, Charge, Demand, Erasure, Growth, LISTED_ACCOUNTS_MAX, LastingDeletion,
+    Lifecycle, MissingStandings, NewStanding, PendingOrder, Progress, QuotaAccount, QuotaGrant,
+    Reservation, Share, Stage, Standing, TenantAction, TenantCommand, TenantQuery, TokenTerms,
 };
 pub use self::unsettled::Unsettled;
 pub use self::unsettled::without_outcome;
@@ -363,6 +363,8 @@ pub enum ShardResponse {
     /// None for a service that never existed.
     Route(Option<Arc<Route>>),
     Order(Order),
+    /// The shard has not taken the standing, which would bring a deleted tenant back.
+    Deleted(LastingDeletion),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -432,7 +434,12 @@ pub fn apply(
     let (mut route, mut outlook) = (None, None);
     let (mut learned, mut earlier_timeout, mut standing) = (None, None, None);
     let concerns_orders = entry.data.is_empty()
-        || matches!(command, Command::Recovery(RecoveryCommand::CheckStanding(..)))
+        || matches!(
+            command,
+            Command::Recovery(
+                RecoveryCommand::CheckStanding(..) | RecoveryCommand::CheckDeletion(..)
+            )
+        )
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
     let concerns_certificates = entry.data.is_empty()
@@ -495,6 +502,11 @@ pub fn apply(
         Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4, None)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Standing(tenant, ordered)
+            if let Some(lasting) = LastingDeletion::against(ordered, rows, &tenant)? =>
+        {
+            ShardResponse::Deleted(lasting)
+        }
+        Command::Standing(tenant, ordered)
             if terms.is_some() && Erasure::holds_up(ordered, rows, &mut clock, &tenant)? =>
         {
             ShardResponse::Nothing
@@ -509,13 +521,14 @@ pub fn apply(
         }
         Command::Erase(erasure) => {
             let leaves_traces = !planted.has(Bug::ErasureWithoutTraces);
+            LastingDeletion::begin(rows, &erasure)?;
             erasure.apply(rows, &mut clock, leaves_traces, &mut Vec::new())?
         }
         Command::Domain(command) => command.apply(rows, &mut clock, terms)?,
         Command::Certificates(change, token) => {
             change.apply(rows, &mut clock, (token, terms), planted)?
         }
-        Command::Recovery(command) => command.apply(rows, planted)?,
+        Command::Recovery(command) => command.apply(rows, &mut standing, planted)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
         Command::PutTenant { tenant } => {

@@ -16,7 +16,7 @@ use crate::disk::LogPosition;
 use crate::domains::{self, Binding, DomainResponse, retirement};
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
-use crate::{Lifecycle, ShardResponse, Standing};
+use crate::{LastingDeletion, Lifecycle, NewStanding, ShardResponse, Standing};
 
 /// How far numbers skip at the least, even if the clock is wrong.
 const GENERATIONS_SKIPPED_MIN: u64 = 1_000_000;
@@ -49,6 +49,10 @@ pub enum RecoveryCommand {
     CheckDomain(Box<(Host, Binding)>),
     /// To the shard of a domain that was `Disowned`.
     DropDomain(Box<(Host, Binding)>),
+    /// To a tenant's shard: another knows of this deletion.
+    CheckDeletion(Name, LastingDeletion),
+    /// The same, to each recovered shard.
+    EnforceDeletion(Name, LastingDeletion),
 }
 
 /// The default is that of a shard which never lost anything.
@@ -87,9 +91,16 @@ impl RecoveryCommand {
     pub(super) fn apply(
         self,
         rows: &mut impl RowsMut,
+        standing: &mut Option<NewStanding>,
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
         let applied = match self {
+            RecoveryCommand::CheckDeletion(tenant, lasting) => {
+                Lifecycle::check_deletion(rows, &tenant, lasting)
+            }
+            RecoveryCommand::EnforceDeletion(tenant, lasting) => {
+                lasting.enforce(rows, tenant).map(|it| *standing = it)
+            }
             RecoveryCommand::CheckStanding(tenant, copy) => {
                 Lifecycle::check_copy(rows, &tenant, copy)
             }
@@ -113,7 +124,7 @@ impl RecoveryCommand {
                 }
                 LogSegments::end(rows, last, operator_ms)?;
                 RecoveryCommand::Reopen { operator_ms, suspend_tokens }
-                    .apply(rows, planted)
+                    .apply(rows, standing, planted)
                     .map(drop)
             }
             RecoveryCommand::NoteBackup { .. } => Ok(()),
@@ -146,7 +157,8 @@ impl RecoveryCommand {
 
     pub(super) fn home(&self) -> Option<Hash> {
         match self {
-            RecoveryCommand::CheckStanding(tenant, _) => Some(Hash::of_tenant(tenant)),
+            RecoveryCommand::CheckStanding(tenant, _)
+            | RecoveryCommand::CheckDeletion(tenant, _) => Some(Hash::of_tenant(tenant)),
             RecoveryCommand::CheckDomain(it) => Some(Hash::of_service(&it.1.service)),
             RecoveryCommand::DropDomain(it) => Some(Hash::of_host(&it.0)),
             _ => None,

@@ -11,7 +11,7 @@ use torpor_model::tenant::{AuditEntry, Holdings};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
-use super::{Lifecycle, ShardResponse, Standing, catalog, roster, storage};
+use super::{LastingDeletion, Lifecycle, ShardResponse, Standing, catalog, roster, storage};
 use crate::domains::{self, Binding};
 use crate::map::Hash;
 
@@ -58,9 +58,11 @@ pub enum Item {
     Audit(AuditEntry),
     Standing(Name, Standing),
     Domain(Box<(Host, Binding)>),
+    /// In place of a copied standing.
+    Deleted(Name, LastingDeletion),
 }
 
-/// By their places. Where two shards give one, they give the same item, or holdings that add up.
+/// By their places. Where two shards give one, they give the same item, holdings that add up, or what each knows of one tenant.
 pub type Items = BTreeMap<Bytes, Item>;
 
 impl Survey {

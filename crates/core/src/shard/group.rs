@@ -262,7 +262,10 @@ impl Group {
         }
         let mut routes_changed = installed;
         for (position, mut applied) in applied {
-            if let Some(NewStanding { tenant, state, next_owner }) = applied.standing.as_deref() {
+            if let Some(NewStanding { tenant, state, next_owner, outbid }) =
+                applied.standing.as_deref()
+            {
+                leases.deletions.outbid(tenant, outbid.clone(), io);
                 if !io.planted(Bug::SuspensionKeepsRoutes) {
                     resolver.standing_changed(self.id, tenant, io);
                 }

@@ -101,6 +101,10 @@ impl Erasure {
         }
     }
 
+    pub(super) fn is_ordered_by(&self, copy: Standing) -> bool {
+        (copy.number, copy.state) == (self.number, TenantState::Deleting)
+    }
+
     /// An entry of store format 5 `leaves_traces` of nothing, and adds to `countersigns` instead.
     pub(crate) fn apply(
         self,
@@ -113,7 +117,7 @@ impl Erasure {
         if standing.deletion >= self.deletion {
             return Ok(ShardResponse::Erased { floor: standing.floor, next: None });
         }
-        if (standing.number, standing.state) != (self.number, TenantState::Deleting) {
+        if !self.is_ordered_by(standing) {
             return Ok(ShardResponse::Rejected(Code::Conflict.because("the order is outdated")));
         }
         if leaves_traces {

@@ -7,12 +7,13 @@
 //!
 //! Whoever leads the shard does that work, so it outlasts any node. Each step may be repeated.
 //! A recovery or a restore can take any shard back, so after one every order that was done is spread again.
+//! If this shard has lost a [deletion that lasts](super::lasting), it goes on from that one.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
-use super::{Standing, roster};
+use super::{LastingDeletion, Standing, roster};
 use crate::audit;
 use crate::map::{Hash, RecoveryEpoch};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
@@ -56,6 +57,8 @@ pub enum Progress {
     Outbid(u64),
     /// With the newest generation that went.
     Erased(Generation),
+    /// All shards have answered, and this is the latest deletion that one holds against the order.
+    Overtaken(LastingDeletion),
 }
 
 fn pending_at(stage: Option<Stage>) -> Key {
@@ -150,6 +153,56 @@ impl Lifecycle {
         own.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..own })
     }
 
+    /// Another shard knows of this deletion. One that it has not seen end keeps its number, which spares a next owner in the
+    /// shards that have. If that number is taken, only the order that is under way can tell that there is no such shard.
+    pub(crate) fn check_deletion(
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+        lasting: LastingDeletion,
+    ) -> Result<(), DiskError> {
+        let own = Lifecycle::load(rows, tenant)?;
+        match lasting.has_ended() || own.standing.number < lasting.deletion {
+            true => own.take_over(rows, tenant, lasting),
+            false => Ok(()),
+        }
+    }
+
+    /// Leaves what this shard would have if it had not lost the deletion. Spreading that erases what has come back.
+    fn take_over(
+        self,
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+        lasting: LastingDeletion,
+    ) -> Result<(), DiskError> {
+        if !lasting.is_missed_by(self.standing) {
+            return Ok(());
+        }
+        let LastingDeletion { deletion, number, floor } = lasting;
+        let (standing, stage) = if lasting.has_ended() {
+            roster::remove(rows, tenant)?;
+            // The operator may be waiting for an order, which is then meant for the present owner.
+            let state = self.stage.map_or(TenantState::Active, |_| self.standing.state);
+            let number = number.max(self.standing.number) + 1;
+            (Standing { number, state, floor, deletion }, self.stage)
+        } else {
+            let (number, state) = (number.max(self.standing.number + 1), TenantState::Deleting);
+            roster::create(rows, tenant)?;
+            (Standing { number, state, ..self.standing }, Some(Stage::Erase))
+        };
+        let recovery_epoch = RecoveryEpoch::default();
+        self.replace(rows, tenant, Lifecycle { standing, stage, recovery_epoch })
+    }
+
+    /// Whether this shard has taken a deletion over, and still has the tokens and quotas of the tenant that it ended.
+    pub(super) fn has_former_owner(
+        self,
+        rows: &impl Rows,
+        tenant: &Name,
+    ) -> Result<bool, DiskError> {
+        let deletion = self.standing.deletion;
+        Ok(deletion > 0 && Standing::load(rows, tenant)?.deletion < deletion)
+    }
+
     /// Progress with any order but the present one is ignored.
     pub(super) fn advance(
         self,
@@ -164,6 +217,7 @@ impl Lifecycle {
         }
         let stage = match (stage, progress) {
             _ if number != standing.number => return Ok(()),
+            (_, Progress::Overtaken(lasting)) => return self.take_over(rows, tenant, lasting),
             (_, Progress::Outbid(other)) => {
                 standing.number = other + 1;
                 stage

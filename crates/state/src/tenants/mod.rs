@@ -4,6 +4,7 @@ mod account;
 pub(super) mod erased;
 mod erasure;
 mod grant;
+mod lasting;
 pub(super) mod lifecycle;
 mod missing;
 mod reservations;
@@ -19,6 +20,7 @@ use torpor_model::{Code, Digest, Generation, Name, Problem};
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
 pub use self::erasure::Erasure;
 pub use self::grant::{Demand, QuotaGrant, Share};
+pub use self::lasting::LastingDeletion;
 pub use self::lifecycle::{Lifecycle, PendingOrder, Progress, Stage};
 pub use self::missing::MissingStandings;
 pub use self::reservations::Reservation;
@@ -289,6 +291,16 @@ impl TenantCommand {
             _ if is_deleting => {
                 let detail = format_args!("the tenant {tenant} is being deleted");
                 Ok(Verdict::Rejected(Code::Conflict.because(detail)))
+            }
+            TenantAction::Put { .. }
+            | TenantAction::AddToken { .. }
+            | TenantAction::AddLimitedToken { .. }
+            | TenantAction::ReinstateToken { .. }
+                if terms.is_some() && lifecycle.has_former_owner(rows, tenant)? =>
+            {
+                let detail =
+                    "since the last recovery, an earlier tenant of this name is being erased again";
+                Ok(Verdict::Rejected(Code::ShardUnavailable.because(detail)))
             }
             TenantAction::Order { state, unix_ms, recovery_epoch } => {
                 let lifecycle = Lifecycle { recovery_epoch: *recovery_epoch, ..lifecycle };

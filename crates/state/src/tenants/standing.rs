@@ -3,10 +3,13 @@
 //! So a call's holder reads it with the route, and a change of it is acknowledged as one of routes is. A tenant
 //! that was never suspended or deleted has no row. Other rows stay for good, so that no late order brings back an earlier state.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Ownership, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
+use super::LastingDeletion;
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::{Item, Items};
 
@@ -28,6 +31,8 @@ pub struct NewStanding {
     pub state: TenantState,
     /// Nothing may be left of the calls of any owner before this one, who may have the name by now.
     pub next_owner: Option<Ownership>,
+    /// A deletion with one of these numbers was lost in a recovery, and no longer counts.
+    pub outbid: Range<u64>,
 }
 
 fn key(tenant: &Name) -> Key {
@@ -69,7 +74,11 @@ impl Standing {
             let tenant =
                 tenant.ok_or_else(|| DiskError::Damaged("a standing has no tenant".into()))?;
             start = key(&tenant).end();
-            items.insert(name, Item::Standing(tenant, rows::decode(&row.value)?));
+            let item = match LastingDeletion::load(rows, &tenant)? {
+                Some(lasting) => Item::Deleted(tenant, lasting),
+                None => Item::Standing(tenant, rows::decode(&row.value)?),
+            };
+            items.insert(name, item);
         }
         Ok(items)
     }
@@ -115,6 +124,7 @@ impl Standing {
             _ => (is_undone || earlier.state == TenantState::Deleting)
                 .then_some(Ownership { number: self.deletion, floor: copy.floor }),
         };
-        Ok((copy, Some(NewStanding { tenant, state: copy.state, next_owner })))
+        let outbid = self.deletion + 1..self.number;
+        Ok((copy, Some(NewStanding { tenant, state: copy.state, next_owner, outbid })))
     }
 }

@@ -107,7 +107,8 @@ fn an_erasure_leaves_nothing_of_its_tenant_and_all_of_others() {
     let left: BTreeSet<u8> = group.rows.keys().map(|key| key[0]).collect();
     assert_eq!(left, [Space::Clock, Space::Timeline, Space::Standing].map(|it| it as u8).into());
 
-    group.stand(2, TenantState::Active);
+    let reopened = Standing { number: 2, deletion: 1, ..Standing::default() };
+    group.run(Command::Standing(service("s").tenant, reopened));
     assert_eq!(group.change(deploy("a", 100)), Err(Code::ComponentNotFound));
     group.upload("s", "a", 0);
     assert_eq!(group.change(deploy("a", 100)), Ok(7));
@@ -408,7 +409,7 @@ fn a_recovery_outbids_a_lost_suspension_and_a_lost_deletion() {
 
 #[test]
 fn a_tenant_is_revived_whole_or_else_once_its_erasure_has_ended() {
-    for (format, entries) in [5, 6].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 20)]) {
+    for (format, entries) in [(5, 0), (5, 1), (5, 20), (6, 0)] {
         let (mut group, tenant) = (Group::default(), service("s").tenant);
         group.fill_tenant();
         group.stand(1, TenantState::Deleting);
@@ -433,6 +434,49 @@ fn a_tenant_is_revived_whole_or_else_once_its_erasure_has_ended() {
         group.upload("s", "a", 0);
         assert!(group.change(deploy("a", 100)).unwrap() > 5);
     }
+}
+
+#[test]
+fn an_erasure_that_has_begun_in_format_6_is_held_against_every_order_that_would_revive() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    group.fill_tenant();
+    group.stand(1, TenantState::Deleting);
+    let (floor, from) = Default::default();
+    let erasure =
+        Erasure { tenant: tenant.clone(), number: 1, deletion: 1, floor, shard: Hash(0), from };
+    group.run(Command::Erase(erasure));
+    for state in [TenantState::Active, TenantState::Suspended] {
+        let ordered = Standing { number: 9, state, ..Standing::default() };
+        let answer = group.run(Command::Standing(tenant.clone(), ordered));
+        assert!(
+            matches!(answer, ShardResponse::Deleted(it) if it.deletion == 1 && !it.has_ended())
+        );
+        assert_eq!(Standing::load(&group, &tenant).unwrap().state, TenantState::Deleting);
+    }
+}
+
+#[test]
+fn a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    let lasting = LastingDeletion { deletion: 1, number: 2, floor: Generation(6) };
+    group.run(Command::Recovery(RecoveryCommand::CheckDeletion(tenant.clone(), lasting)));
+    let put = |group: &mut Group| {
+        let action = TenantAction::Put { quotas: Default::default(), unix_ms: 0 };
+        let token = Token { incarnation: Incarnation(1), number: group.index };
+        rejection(group.run(Command::Tenant(TenantCommand {
+            tenant: tenant.clone(),
+            token,
+            action,
+        })))
+    };
+    assert_eq!(put(&mut group), Some(Code::ShardUnavailable));
+    let own = Query::Tenant { tenant: tenant.clone(), query: TenantQuery::Lifecycle };
+    let Ok(ShardResponse::Lifecycle(Lifecycle { standing, .. })) = query(&group, &own) else {
+        panic!("it has none")
+    };
+    group.run(Command::Standing(tenant.clone(), standing));
+    group.erase_for(tenant.as_str(), standing.number, 1).unwrap();
+    assert_eq!(put(&mut group), None);
 }
 
 #[test]

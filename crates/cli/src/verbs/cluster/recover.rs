@@ -17,7 +17,7 @@ use crate::settings::Settings;
 const LOSSES: &str = "\
     A shard that may lose something loses what its source lacks:\n  \
       - Deploys, deletes, secrets, key-value writes, and tokens that were made.\n  \
-      - Suspensions and deletions of tenants. Send them again: a name's next owner can read what comes back.\n  \
+      - Suspensions of tenants, and deletions that no other shard has begun to carry out. Send them again.\n  \
       - Recorded outcomes. Such a key runs again if it is sent again.\n\
     Its tenants' tokens are suspended, as any may have been revoked: see `torpor tenant reinstate`.\n\
     Its services' next generations skip far ahead, and its schedules miss the ticks until now.";

@@ -26,10 +26,11 @@ impl Gathering {
     pub fn merge(&mut self, page: Items) {
         let page_end = page.keys().nth(self.limit - 1).cloned();
         for (place, mut item) in page {
-            if let (Item::Holdings(more), Some(Item::Holdings(sum))) =
-                (&mut item, self.items.get(&place))
-            {
-                *more = more.plus(*sum);
+            match (&mut item, self.items.get(&place)) {
+                (Item::Holdings(more), Some(Item::Holdings(sum))) => *more = more.plus(*sum),
+                (Item::Deleted(_, one), Some(Item::Deleted(_, other))) => *one = *other.max(one),
+                (_, Some(Item::Deleted(..))) => continue,
+                _ => {}
             }
             self.items.insert(place, item);
         }

@@ -16,8 +16,8 @@ use torpor_model::tenant::{Ownership, TenantState};
 use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::planted::{Bug, Planted};
 use torpor_state::{
-    Command, Erasure, Lifecycle, Progress, ShardResponse, Stage, Standing, TenantAction,
-    TenantQuery,
+    Command, Erasure, LastingDeletion, Lifecycle, Progress, ShardResponse, Stage, Standing,
+    TenantAction, TenantQuery,
 };
 
 use super::{Ending, Step};
@@ -37,13 +37,15 @@ pub(super) struct Order {
     began_in: RecoveryEpoch,
     /// Some shard has yet to carry out the last deletion.
     is_undone: bool,
+    /// The latest deletion that a shard has held against the order.
+    lasting: Option<LastingDeletion>,
 }
 
 impl Order {
     pub fn begin(tenant: Name) -> (Order, Step) {
         let step = Step::of_tenant(&tenant, TenantQuery::Lifecycle);
         let (lifecycle, began_in) = Default::default();
-        (Order { tenant, lifecycle, awaited: 0, began_in, is_undone: false }, step)
+        (Order { tenant, lifecycle, awaited: 0, began_in, is_undone: false, lasting: None }, step)
     }
 
     pub fn hear(&mut self, found: ShardResponse, io: &mut Io) -> Step {
@@ -53,7 +55,18 @@ impl Order {
                 && ordered.state != TenantState::Deleting
                 && it.deletion < ordered.deletion;
         }
+        if let ShardResponse::Deleted(it) = found {
+            self.lasting = self.lasting.max(Some(it));
+        }
         match found {
+            ShardResponse::Standing(_) | ShardResponse::Deleted(_)
+                if let Some(lasting) = self.lasting =>
+            {
+                match self.ends_round() {
+                    true => self.record(Progress::Overtaken(lasting)),
+                    false => Step::Send(Vec::new()),
+                }
+            }
             ShardResponse::Lifecycle(lifecycle)
                 if lifecycle.stage.is_some() || lifecycle.recovery_epoch != io.recovery_epoch =>
             {

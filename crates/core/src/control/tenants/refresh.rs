@@ -1,7 +1,7 @@
 //! Making a recovered or restored shard agree with all others, at the node that leads it.
 //!
 //! Some facts are *owned* by one shard and copied in others: a tenant's standing, and that a domain's service exists.
-//! Either side may have gone back, and the owner is always right. Each [`Pass`] brings one kind of copy to its owners:
+//! Either side may have gone back, and the owner is right, unless it has lost a deletion that lasts. Each [`Pass`] brings one kind of copy to its owners:
 //!
 //! ```text
 //! survey a page ─► send each item to its shard ─► after the last pass, record which shards were silent
@@ -104,7 +104,7 @@ impl Refresh {
             Heard::Gathered(all) => {
                 self.more_after = all.items.keys().nth(PAGE_ITEMS - 1).cloned();
                 let page = all.items.into_values().take(PAGE_ITEMS);
-                commands.extend(page.filter_map(|item| self.command_for(item)));
+                commands.extend(page.flat_map(|item| self.commands_for(item)));
                 self.awaited = commands.len();
             }
             Heard::ShardResponse(ShardResponse::Domains(DomainResponse::Disowned(domain))) => {
@@ -143,18 +143,27 @@ impl Refresh {
         Step::Survey(Survey { topic, after, limit: PAGE_ITEMS })
     }
 
-    fn command_for(&self, item: Item) -> Option<(Hash, Command)> {
-        match item {
+    fn commands_for(&self, item: Item) -> impl Iterator<Item = (Hash, Command)> {
+        let if_own =
+            |command| Some(to_its_shard(command)).filter(|(owner, _)| self.range.contains(owner));
+        let (here, check) = match item {
             Item::Standing(tenant, standing) if self.pass == Pass::StandingsCopiedHere => {
-                Some((self.shard(), Command::Standing(tenant, standing)))
+                (Some(Command::Standing(tenant, standing)), None)
             }
             Item::Standing(tenant, copy) => {
-                Some(to_its_shard(RecoveryCommand::CheckStanding(tenant, copy)))
-                    .filter(|(owner, _)| self.range.contains(owner))
+                (None, if_own(RecoveryCommand::CheckStanding(tenant, copy)))
             }
-            Item::Domain(domain) => Some(to_its_shard(RecoveryCommand::CheckDomain(domain)))
-                .filter(|(owner, _)| self.pass == Pass::DomainsOwnedHere || self.reaches(*owner)),
+            Item::Deleted(tenant, lasting) => (
+                Some(Command::Recovery(RecoveryCommand::EnforceDeletion(tenant.clone(), lasting))),
+                if_own(RecoveryCommand::CheckDeletion(tenant, lasting)),
+            ),
+            Item::Domain(domain) => {
+                let check = to_its_shard(RecoveryCommand::CheckDomain(domain));
+                let is_due = self.pass == Pass::DomainsOwnedHere || self.reaches(check.0);
+                (None, is_due.then_some(check))
+            }
             other => unreachable!("it did not ask for {other:?}"),
-        }
+        };
+        here.map(|command| (self.shard(), command)).into_iter().chain(check)
     }
 }

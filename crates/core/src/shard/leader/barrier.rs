@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use torpor_state::map::Hash;
-use torpor_state::{Command, DomainCommand, Query, ShardResponse, Survey, Topic};
+use torpor_state::{Command, DomainCommand, Query, RecoveryCommand, ShardResponse, Survey, Topic};
 
 use super::Requester;
 use crate::wire::Op;
@@ -32,6 +32,11 @@ impl Scope {
         match op {
             Op::Command(Command::Change(change), _) => Some(one(&change.service)),
             Op::Command(
+                Command::Standing(tenant, _)
+                | Command::Recovery(RecoveryCommand::EnforceDeletion(tenant, _)),
+                _,
+            ) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
+            Op::Command(
                 Command::Begin(_)
                 | Command::Finish(_)
                 | Command::KeyValue(_)
@@ -49,9 +54,6 @@ impl Scope {
                 _ => None,
             },
             Op::Command(Command::Prune(prune), _) => Some(one(&prune.service)),
-            Op::Command(Command::Standing(tenant, _), _) => {
-                Some(Scope::Tenant(Hash::of_tenant(tenant)))
-            }
             Op::Query(Query::Growth(change) | Query::GrowthWithin(change, _)) => {
                 Some(one(&change.service))
             }

@@ -5,12 +5,14 @@ use torpor_core::control::{DomainRequest, TenantRequest};
 use torpor_model::domain::Host;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Name, OutcomeKind};
+use torpor_state::format::{FORMAT, UNCONFIRMED_FORMAT};
 use torpor_state::map::Hash;
 
-use super::tests::run;
+use super::tests::{run, run_in_format};
 use super::*;
 use crate::audit::RECOVERY;
-use crate::scenarios::load::add_tenant;
+use crate::scenarios::load::{add_tenant, sent_in};
+use crate::scenarios::succeeded;
 use crate::scenarios::tenants::{await_free_name, expect_no_rows};
 
 /// The pool that will go back, which has the tenant's own shard, and a service in it and one outside.
@@ -47,6 +49,11 @@ impl Cast {
     }
 
     fn go_back(&self, world: &mut World) -> Script {
+        self.go_back_amid(world, &[])
+    }
+
+    /// These are called from before the recovery until well after it, and must never answer.
+    fn go_back_amid(&self, world: &mut World, deleted: &[ServiceId]) -> Script {
         self.pool[1..].iter().for_each(|node| world.stop(*node, FOR_GOOD));
         world.shunned.extend(&self.pool[1..]);
         world.start(self.pool[0]);
@@ -54,8 +61,36 @@ impl Cast {
         // The checkers would miss what the recovery takes.
         world.history.clear();
         begin(world);
-        recover_amid(0, world, Refill::Empty, None).map(drop)
+        if deleted.is_empty() {
+            return recover_amid(0, world, Refill::Empty, None).map(drop);
+        }
+        let span = world.now..world.now + secs(60);
+        world.start_stream(world.stream(deleted, "/echo", 100), secs(60));
+        recover_amid(0, world, Refill::Empty, None)?;
+        assert!(world.now + secs(15) < span.end, "the calls must outlast the recovery");
+        world.run_for(span.end - world.now);
+        let calls = sent_in(world, &span);
+        assert!(!calls.is_empty());
+        assert_eq!(calls.into_iter().find(succeeded), None);
+        Ok(())
     }
+
+    /// Deletes the tenant, and waits until its name is free.
+    fn delete(&self, world: &mut World) -> Script {
+        order(world, &self.services[0].tenant, TenantState::Deleting)?;
+        await_free_name(world, &self.services[0].tenant)
+    }
+}
+
+/// As an upgrade would, but with a node down.
+fn confirm_format(world: &mut World) {
+    for node in world.nodes() {
+        world.machines[node].programs.founding_format = FORMAT;
+        if world.machines[node].process.is_some() {
+            world.stop(node, ms(100));
+        }
+    }
+    world.run_for(secs(5));
 }
 
 fn bind(
@@ -158,40 +193,112 @@ fn a_first_suspension_that_its_own_shard_has_lost_holds_in_no_other() {
 
 #[test]
 fn a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice() {
-    run(0, 10, |world| {
+    run_in_format(UNCONFIRMED_FORMAT, 0, 10, |world| {
         let cast = Cast::deploy(world)?;
         let [revived, erased] = &cast.services;
         let last = world.clients.acknowledged[erased];
         cast.mark(world);
-        order(world, &revived.tenant, TenantState::Deleting)?;
-        await_free_name(world, &revived.tenant)?;
+        cast.delete(world)?;
+        confirm_format(world);
         cast.go_back(world)?;
-        torpor_check::expect_failure("a holder still remembers the deletion", || {
-            expect_keys_to_run(world, revived).unwrap();
-        });
-        // So long does a node remember one.
-        world.run_for(secs(10));
         expect_keys_to_run(world, revived)?;
         world.deploy(erased, None)?;
         assert!(world.clients.acknowledged[erased] > last);
-        order(world, &revived.tenant, TenantState::Deleting)?;
-        await_free_name(world, &revived.tenant)
+        cast.delete(world)
     });
+}
+
+#[test]
+fn a_tenant_that_comes_back_before_any_erasure_is_served_at_once() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        cast.mark(world);
+        order(world, &cast.services[0].tenant, TenantState::Deleting)?;
+        cast.go_back(world)?;
+        cast.services.iter().try_for_each(|service| expect_keys_to_run(world, service))
+    });
+}
+
+#[test]
+fn a_deletion_that_its_own_shard_has_lost_holds_from_the_first_call() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        let services = world.clients.services.clone();
+        cast.mark(world);
+        cast.delete(world)?;
+        cast.go_back_amid(world, &services)?;
+        await_free_name(world, &services[0].tenant)?;
+        expect_no_rows(world, &services)
+    });
+}
+
+/// The pool goes back to before the name changed hands.
+fn lose_next_owner(world: &mut World) -> Script<Cast> {
+    let cast = Cast::deploy(world)?;
+    cast.mark(world);
+    cast.delete(world)?;
+    world.deploy(&cast.services[1], None)?;
+    Ok(cast)
 }
 
 #[test]
 fn a_former_owner_does_not_come_back_beside_the_next_ones_services() {
     run(0, 10, |world| {
+        let cast = lose_next_owner(world)?;
+        cast.go_back_amid(world, &cast.services[..1])?;
+        expect_no_rows(world, &cast.services[..1])?;
+        expect_keys_to_run(world, &cast.services[1])
+    });
+}
+
+#[test]
+fn nor_does_one_that_was_suspended_when_its_shard_was_last_whole() {
+    run(0, 10, |world| {
         let cast = Cast::deploy(world)?;
-        let [formers, nexts] = &cast.services;
+        order(world, &cast.services[0].tenant, TenantState::Suspended)?;
         cast.mark(world);
-        order(world, &formers.tenant, TenantState::Deleting)?;
-        await_free_name(world, &formers.tenant)?;
-        world.deploy(nexts, None)?;
+        cast.delete(world)?;
+        world.deploy(&cast.services[1], None)?;
+        cast.go_back_amid(world, &cast.services[..1])?;
+        expect_no_rows(world, &cast.services[..1])?;
+        expect_keys_to_run(world, &cast.services[1])
+    });
+}
+
+#[test]
+fn nor_does_one_whose_deletion_was_in_the_format_of_version_0_4() {
+    run_in_format(UNCONFIRMED_FORMAT, 0, 10, |world| {
+        let cast = lose_next_owner(world)?;
+        confirm_format(world);
         cast.go_back(world)?;
         world.run_for(secs(15));
-        let erased = expect_no_rows(world, std::slice::from_ref(formers));
-        torpor_check::expect_failure("its own shard outbids the deletion", || erased.unwrap());
-        expect_keys_to_run(world, nexts)
+        let erased = expect_no_rows(world, &cast.services[..1]);
+        torpor_check::expect_failure("that version may have revived it", || erased.unwrap());
+        expect_keys_to_run(world, &cast.services[1])
+    });
+}
+
+#[test]
+fn a_deletion_just_after_a_recovery_erases_both_owners() {
+    run(0, 10, |world| {
+        let cast = lose_next_owner(world)?;
+        cast.go_back(world)?;
+        cast.delete(world)?;
+        expect_no_rows(world, &cast.services)
+    });
+}
+
+#[test]
+fn no_owner_comes_back_if_the_last_one_was_being_erased() {
+    run(0, 10, |world| {
+        let cast = lose_next_owner(world)?;
+        let [_, nexts] = &cast.services;
+        order(world, &nexts.tenant, TenantState::Deleting)?;
+        while expect_no_rows(world, std::slice::from_ref(nexts)).is_err() {
+            world.run_for(ms(1));
+        }
+        cast.go_back_amid(world, &cast.services)?;
+        await_free_name(world, &nexts.tenant)?;
+        expect_no_rows(world, &cast.services)
     });
 }
