@@ -1,19 +1,29 @@
-# After a restore or a seed, a name's former owner had the next owner's data (open)
+# After a restore or a seed, a name's former owner had the next owner's data (open for deletions in format 5)
 
 **Found by** a tester of the operator's tools. A name changed hands after the last backup, and its tenant's shard was seeded from that backup. The first owner's token then read the second one's data in 5 of 12 services. A backup during which the name changed hands did the same.
 
 **Cause.** The tenant's own shard was taken to be right about everything, so it outbid the copies which said that a later deletion had ended. That lowered their floors, and both owners' generations counted as one tenant's.
 
-**What failed.** We let the tenant's shard take over any deletion that a copy showed to be finished, and erase the former owner. That ended both of the tester's cases. Another tester then found three faults, and it was undone:
+**What failed.** The first fix let the tenant's shard take over any deletion that a copy showed to be finished. Another tester found these faults, and it was undone:
 
-- 0.4.0 lets such a tenant go on. The confirmation of an upgrade, or a restore of a backup of 0.4.0, erased it while it was in use. We had looked for use in its own shard's audit trail, which has no calls, no writes and no deploys in other shards.
-- The takeover used `Stage::Reopen`, in which a new deletion counts as a repeat. So that was acknowledged and never done.
-- The shard served before the deletion was in force there.
+| Fault | Now |
+|---|---|
+| It erased a tenant that 0.4.0 had revived, and that was in use. Its guard looked for use in the audit trail, which has no calls, and which a reinstated token fooled. | Nothing guesses at use. Only an erasure of store format 6 counts, and any recovery that lost it came later, so 0.4.0 had no part in it. |
+| The takeover used `Stage::Reopen`, in which a new deletion counts as a repeat | It has no stage. The shard gets the row that it would have had, and the usual spreading after a recovery erases what came back. |
+| Recovered shards served before the deletion was in force | Each stops the tenant itself, before it serves |
+| A second owner in mid-erasure let the first come back | An erasure counts from its first entry, and one that has not ended is resumed |
 
-**Fix to try.** Take a deletion over only after a reopening that is logged in format 6, from a state with no uncompared recovery behind it. Nothing marks such a reopening yet. The takeover needs a stage of its own, and must set the shard's copy before it serves.
-The comparison must also take the copy with the latest deletion, and not whichever came last.
+**Fix.** An erasure of format 6 leaves a row (`state/tenants/lasting.rs`). A shard with that row takes no order for an earlier owner, however late it answers. The tenant's own shard goes on from the latest such deletion.
 
-**Test.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` is expected to fail.
+**Not chosen.**
 
-**Also open.** Holders came to remember deletions for 10 s while that takeover was in, so no test met a revived tenant. By reading, one learns the deletion again in the new recovery epoch, and refuses that tenant's calls for as long.
-`a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice` expects that failure, and checks the keys again afterwards.
+- Voiding only the former owner's tokens. Its services would still run, and could call the next owner's.
+- Closing the next owner's services. That punishes the living tenant, in shards that lost nothing.
+- Reviving unless a shard shows a next owner. That owner may have left only outcomes, log lines or uploads.
+
+**Cost.** A recovery no longer brings back a tenant that another shard has begun to erase. If all shards that know of that are silent, the tenant runs until one answers, and is erased then, with what its services have written meanwhile.
+
+**Open.** A deletion that was carried out in format 5 looks the same whether the name has a next owner, or 0.4.0 has revived the tenant. It is outbid as before. A backup from after that deletion has it, so only older ones and stale survivors are affected.
+`nor_does_one_whose_deletion_was_in_the_format_of_version_0_4` is expected to fail.
+
+**Tests.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` and those around it in `sim/scenarios/recovery/copies.rs`. `an_erasure_that_has_begun_in_format_6_is_held_against_every_order_that_would_revive` and `a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase` in the state.

@@ -9,6 +9,8 @@
 **Fix.** The shard that has begun an erasure decides. Until that has ended, each order that would bring the tenant back takes the erasure one step further instead, and its sender repeats it.
 So in each shard a tenant comes back whole or with nothing. An erasure that began in format 5 has left no row, but for a name's first owner the raised floor shows it.
 
+An erasure of format 6 has since come to [end the tenant in all shards](former-owner-gets-next-ones-data.md), so this now serves those of format 5.
+
 **Cost.** Such an erasure takes one step for each repeat of the order, so at most about 2.5 MB a second. The tenant's calls in that shard are refused meanwhile.
 
 **Open.** Until an upgrade from 0.4.0 is confirmed, entries must apply as they did there, so a tenant with an earlier order can come back half erased. So can a name's later owner whose erasure began before the confirmation.

@@ -20,7 +20,17 @@ over 10 s. A fresh one can get that refusal just after a long freeze, and is sen
 
 **A proxy that holds a request for longer than its receipt** made it act again, as it then has the same bytes as a new one. A date in each request was first rejected, because a client's clock may be wrong.
 Now the command sends `Torpor-Sent`, and a node refuses a change that is too old by that. The refusal has the node's time, by which the command dates its next attempt. A guard like `If-Match` was not taken: quotas have no version.
-A client that sends no date still cannot be helped, short of receipts that never end. `late_orders::an_order_that_comes_again_after_a_day_does_nothing` replaces the expected failure of that name.
+`late_orders::an_order_that_comes_again_after_a_day_does_nothing` replaces the expected failure of that name.
+
+**No design helps a client that sends no date.** Take two histories: a proxy delivers one request again after two days, and a job sends the same prune with the same key every other day. The cluster gets the same bytes at the same times, and must act in only the second, since a key is free again after its 24 hours.
+
+| Option | Verdict |
+|---|---|
+| Receipts that last longer | Moves the bound, and the same two histories meet there |
+| Receipts that never end | The job is acknowledged and does nothing, for good, and each order takes room for ever |
+| Refusing every change without a date | Breaks each client of 0.4.0, and plain `curl` |
+
+So the key's retention is a limit, which the page on HTTP states.
 
 **Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`,
 `late_orders::an_order_that_lay_in_a_frozen_node_is_refused`, and

@@ -13,7 +13,9 @@
 **Open.** Ticks can still run twice if only one clock is right: the command's while all nodes are behind, or a minority's while the command and the quorum are. The nodes then see exactly what they see when that one clock is ahead,
 and one wrong clock is promised to hold no tick back. So the two promises conflict. The same goes for a command that is further behind than the bounds above, if the nodes' clocks go back later.
 
-**Fix to try.** Wait whenever any clock is ahead of the quorum's, and let the operator say which is right. That gives up the second promise, and needs a new command.
+**No rule keeps both.** Say that the command reads 12:10 and all nodes 12:00, and the backup is from 11:00. If the command is right, the old cluster may have fired the tick of 12:05, which must not run again. If the nodes are, it has not, and must run.
+The backup ends before either time and the old cluster is gone, so nothing else differs. Waiting for the latest clock would settle the first case, but one clock that is a year ahead would then stop all schedules for a year, and one wrong clock is by far the likelier fault.
+Only the operator could say which is right, by setting the clocks before the restore.
 
 **Tests.** `a_commands_clock_that_is_ahead_is_outvoted_while_a_replica_is_down`, `no_tick_runs_twice_if_one_node_bears_out_the_commands_clock` and `a_command_whose_clock_was_behind_at_a_restore_leaves_no_lost_tick_open`. `no_tick_runs_twice_if_only_the_commands_clock_is_right` is expected to fail.
 

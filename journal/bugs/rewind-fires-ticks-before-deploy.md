@@ -21,6 +21,14 @@ Now every replica watches. Once a shard has gone back, its nodes also store when
 That costs one commit for each step of such a node's clock.
 
 **Open.** If the clocks step while all replicas' machines reboot, nothing has timed the gap. It looks just like an outage after a deploy under clocks that were ahead, whose ticks must run.
+No rule can serve both, as each node reads the same clocks in them:
+
+| | The deploy | 6 s later | After the reboot | The ticks between |
+|---|---|---|---|---|
+| Clocks fall behind, and are put right | 12:00, right | 11:30, wrong | 12:00 | Were before the deploy, and must not fire |
+| Clocks were ahead, are put right, and the power fails for 30 minutes | 12:00, wrong | 11:30, right | 12:00 | Came due in the outage, and must fire |
+
+Only a clock outside those machines could tell them apart. Skipping would drop due ticks with no trace, and the schedule's `grace` already bounds how many fire.
 `nor_do_clocks_that_return_while_all_machines_reboot` is expected to fail.
 
 **Tests.** `clocks_that_return_in_two_steps_leave_no_ticks_from_before_a_deploy`, `clocks_that_return_while_all_nodes_are_down_leave_no_ticks_from_before_a_deploy` and `nor_do_clocks_that_return_while_the_leader_reboots` in the simulator. `clocks_that_were_behind_for_a_while_leave_no_ticks_from_before_a_schedule_was_added` and `an_outage_after_a_rewind_misses_no_tick_within_its_grace`.
