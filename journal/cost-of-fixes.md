@@ -57,3 +57,4 @@ In availability:
 - While calls linger on a node that has left a shard, a tenant's deletion takes 2 s longer, and holds up that shard's changes.
 - A forwarded call whose wake ends within about 3% of its timeout and one transit of its deadline is refused, where a quick guest could have answered in time.
 - Near its quota on storage, a repeat of a key with a large outcome can run its guest tentatively before it is replayed.
+- A recovery no longer brings back a tenant that another shard has begun to erase. Each recovered shard commits one more entry for each name that was ever deleted, before it serves.
