@@ -153,6 +153,10 @@ fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
     });
 }
 
+fn of_all(streams: u32, frame: impl Fn(u32) -> Vec<u8>) -> Vec<u8> {
+    Vec::from_iter((0..streams).flat_map(|index| frame(2 * index + 1)))
+}
+
 #[test]
 fn small_messages_that_wait_for_their_guests_end_no_connection() {
     const STREAMS: u32 = 200;
@@ -160,18 +164,38 @@ fn small_messages_that_wait_for_their_guests_end_no_connection() {
     cluster.deploy("flow", FLOW, STREAMING);
     cluster.call(0, "flow", "/wait/0").send().text();
     let mut socket = raw::connect(&cluster.file.nodes[0].calls);
-    let of_all = |frame: &dyn Fn(u32) -> Vec<u8>| {
-        Vec::from_iter((0..STREAMS).flat_map(|index| frame(2 * index + 1)))
-    };
-    let heads = of_all(&|it| raw::head(it, HOST, "/wait/6000", &[], 0));
+    let heads = of_all(STREAMS, |it| raw::head(it, HOST, "/wait/6000", &[], 0));
     raw::send(&mut socket, &[raw::opening(), heads].concat());
     // Those that come together are joined.
     for _ in 0..400 {
-        raw::send(&mut socket, &of_all(&|it| raw::frame(raw::DATA, 0, it, b"x")));
+        raw::send(&mut socket, &of_all(STREAMS, |it| raw::frame(raw::DATA, 0, it, b"x")));
         std::thread::sleep(Duration::from_millis(5));
     }
-    raw::send(&mut socket, &of_all(&|it| raw::frame(raw::DATA, raw::END_STREAM, it, b"")));
+    raw::send(&mut socket, &of_all(STREAMS, |it| raw::frame(raw::DATA, raw::END_STREAM, it, b"")));
     assert!(raw::bodies_of_http2(&mut socket, STREAMS as usize).contains(&"waited".into()));
+}
+
+/// Returns once the node has read them, so they are joined with no later frames.
+fn send_apart(socket: &mut TcpStream, frames: &[u8]) {
+    raw::send(socket, &[frames, &raw::frame(PING, 0, 0, &[0; 8])].concat());
+    next_frame(socket, PING);
+}
+
+#[test]
+fn known_issue_small_messages_behind_a_backlog_end_their_connection() {
+    const STREAMS: u32 = 24;
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    cluster.call(0, "flow", "/wait/0").send().text();
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    let heads = of_all(STREAMS, |it| raw::head(it, HOST, "/wait/600000", &[], 0));
+    send_apart(&mut socket, &[raw::opening(), heads].concat());
+    let backlogs = of_all(STREAMS, |it| raw::frame(raw::DATA, 0, it, &[0; 16 << 10]).repeat(32));
+    send_apart(&mut socket, &[raw::frame(raw::SETTINGS, ACK, 0, &[]), backlogs].concat());
+    let messages = of_all(STREAMS, |it| raw::frame(raw::DATA, 0, it, b"x"));
+    let mut send = |rounds| (0..rounds).for_each(|_| send_apart(&mut socket, &messages));
+    send(500);
+    torpor_check::expect_failure("hyper counts each as 256 bytes", || send(2000));
 }
 
 /// Stream 1 is a download that only the socket holds back, and stream 3 a POST to `path`.
