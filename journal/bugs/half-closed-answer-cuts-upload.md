@@ -17,3 +17,4 @@ We first took `100 Continue` for an acceptance. A tester showed that this lost t
 **Cost.** Such a guest learns of a clean close 1 s later. One that pauses for longer has its upload cut, with an error.
 
 **Test.** `early_answers::a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it`, which failed without the fix.
+`known_issue_a_pause_after_a_half_close_cuts_an_upload_and_only_the_log_tells` is expected to fail.

@@ -15,3 +15,5 @@ for up to 5 s, since a server whose reply fails gives up what it has received an
 
 **What the fix broke.** A tester found that the node read an endless download for those 5 s, and that such sockets used up their tenant's share. Now it discards at most 16 MiB, and only if the guest wrote
 something, or for HTTP if the answer came early (`sockets::a_download_that_its_guest_has_closed_is_not_read_on`).
+
+**Open.** A socket that only the guest has closed still holds its share for those 5 s. `known_issue_sockets_that_only_the_guest_has_closed_hold_its_share` is expected to fail.

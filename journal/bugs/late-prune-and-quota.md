@@ -35,3 +35,4 @@ So the key's retention is a limit, which the page on HTTP states.
 **Tests.** `late_orders::a_request_that_comes_again_after_its_command_does_nothing`,
 `late_orders::an_order_that_lay_in_a_frozen_node_is_refused`, and
 `a_clients_key_outlasts_the_nodes_own_repeats_and_a_service_keeps_only_so_many` in the core.
+`an_undated_order_that_comes_again_after_a_day_does_nothing` is expected to fail.

@@ -18,7 +18,7 @@ The other way round, the operator's repeat of a secret and of a purge acted on t
 - A domain's receipt had a name that 0.4.0 does not find after `--back`. Until the format is confirmed it has the old name. No test in the project shows this one.
 - A command that was paused between attempts dated each anew. All have the first one's date. No test in the project shows this one either.
 
-**Left**, the first two with a test that is expected to fail:
+**Left** by this fix. The first two were [mended later](next-owners-certificate-is-dropped.md), but for what that file says.
 
 - A deletion before the upgrade is confirmed leaves no row, so its receipts act as in 0.4.0 until they end.
 - A certificate's receipt is still replayed if its domain was removed before the deletion, and is not added again first.

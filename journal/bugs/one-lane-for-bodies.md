@@ -14,7 +14,6 @@ names its lane. The receiver also refuses a dispatch that was overtaken, so the 
 
 **Cost.** One byte in each envelope, and one hash of the tenant's name for each call.
 
-**Left.** A body is not cut into pieces, so it can wait for one body of each other tenant. A response that is shed is lost after its guest ran.
+**Left.** A body is not cut into pieces, so it can wait for one body of each other tenant. A response that is shed is lost after its guest ran. Bodies have since come to go [in pieces, on credit](../large-bodies.md), which ended both.
 
 **Tests.** Those in `server/src/links/tests/bodies.rs`.
-`known_issue_a_tenant_that_has_filled_the_lane_loses_responses_of_guests_that_ran` is expected to fail.

@@ -16,6 +16,6 @@ or a count, first has it marked. So it does not matter which shard was recovered
 An estimate that is too high refuses calls until a count has ended. A book's row has two more fields.
 
 **Tests.** The simulator's `quotas::losses`, and `a_book_from_before_an_upgrade_or_a_recovery_is_counted_again_and_holds_calls_until_then` in the core.
-`a_first_quota_holds_while_a_shard_is_down` is expected to fail.
+`a_first_quota_holds_while_a_shard_is_down` was expected to fail, and now passes.
 
 **Review.** A developer who had not written the fix found its tests as strict. The core's test now tells the book of the era itself, and `quotas::losses` shows that a real recovery or restore does.
