@@ -1,7 +1,7 @@
 //! One of two pools goes back, so that facts and their copies come from different moments.
 
 use torpor_check::history::Answer;
-use torpor_core::control::{DomainRequest, TenantRequest};
+use torpor_core::control::{DomainRequest, TenantReply, TenantRequest};
 use torpor_model::domain::Host;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Name, OutcomeKind};
@@ -300,5 +300,28 @@ fn no_owner_comes_back_if_the_last_one_was_being_erased() {
         cast.go_back_amid(world, &cast.services)?;
         await_free_name(world, &nexts.tenant)?;
         expect_no_rows(world, &cast.services)
+    });
+}
+
+#[test]
+fn a_shard_that_goes_back_into_one_deletion_and_has_lost_another_spares_the_third_owner() {
+    run(0, 10, |world| {
+        let cast = Cast::deploy(world)?;
+        let [formers, nexts] = &cast.services;
+        order(world, &formers.tenant, TenantState::Deleting)?;
+        cast.mark(world);
+        await_free_name(world, &formers.tenant)?;
+        world.deploy(nexts, None)?;
+        cast.delete(world)?;
+        world.deploy(nexts, None)?;
+        cast.go_back_amid(world, &cast.services[..1])?;
+        expect_no_rows(world, &cast.services[..1])?;
+        let standing = TenantRequest::Standing { tenant: nexts.tenant.clone() };
+        let reply = world.ask(None, &ControlRequest::Tenant(standing))?;
+        let Ok(ControlReply::Tenant(TenantReply::Standing(it))) = reply else {
+            panic!("{reply:?}")
+        };
+        assert_eq!((it.ownership, it.state), (3, TenantState::Active));
+        expect_keys_to_run(world, nexts)
     });
 }
