@@ -21,8 +21,10 @@ use crate::responses::UNCOUNTED_BYTES_MAX;
 
 /// After this wait for credit, the guest is behind.
 const STALLED_AFTER: Duration = Duration::from_millis(10);
-/// It is not, once its client has kept it waiting this much longer than it was behind.
+/// It is not, once its client has kept it waiting this long.
 const CAUGHT_UP_AFTER: Duration = Duration::from_millis(250);
+/// An upload of a declared length has more to come. So the time that its guest was behind is added, up to this.
+const DECLARED_PATIENCE_MAX: Duration = Duration::from_secs(3);
 const AHEAD_BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Backlog {
@@ -31,6 +33,7 @@ pub(super) struct Backlog {
     ahead: Permit,
     /// How much longer it may wait for its client, and keep the window.
     patience: Duration,
+    patience_max: Duration,
     behind_since: Option<Instant>,
 }
 
@@ -45,6 +48,7 @@ impl Backlog {
             window,
             ahead: budget.open(tenant),
             patience: CAUGHT_UP_AFTER,
+            patience_max: length.map_or(CAUGHT_UP_AFTER, |_| DECLARED_PATIENCE_MAX),
             behind_since: None,
         })
     }
@@ -88,7 +92,8 @@ impl Backlog {
 
     async fn await_client<T>(&mut self, gathered: impl Future<Output = T>) -> T {
         self.ahead.resize(0);
-        self.patience += self.behind_since.take().map_or(Duration::ZERO, |it| it.elapsed());
+        let behind = self.behind_since.take().map_or(Duration::ZERO, |it| it.elapsed());
+        self.patience = (self.patience + behind).min(self.patience_max);
         let mut gathered = std::pin::pin!(gathered);
         if self.window.units() > 0 {
             let began = Instant::now();
@@ -132,5 +137,18 @@ mod tests {
         assert_eq!(budget.used(), STREAM_WINDOW_BYTES as usize);
         backlog.await_client(wait(100)).await;
         assert_eq!(budget.used(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_upload_soon_returns_its_window_however_long_its_guest_was_behind() {
+        for (length, idle_ms) in [(None, 300), (Some(6 << 20), 3100)] {
+            let budget = Budget::new(64 << 20);
+            let mut backlog = Backlog::reserve(length, None, &budget).unwrap();
+            backlog.fall_behind();
+            assert!(backlog.window.try_grow_to(window_bytes(length), Limit::Share));
+            sleep(Duration::from_secs(600)).await;
+            backlog.await_client(sleep(Duration::from_millis(idle_ms))).await;
+            assert_eq!(budget.used(), 0, "{length:?}");
+        }
     }
 }
