@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
 use super::relays::{accept, read_through, with_server};
-use super::{GUESTS, has_logged};
+use super::{FLOW, GUESTS, STREAMING, has_logged};
 use crate::harness::{Answer, Ask, Cluster, raw, wait_for, wait_until};
 
 const WHOLE: &[u8] = b"HTTP/1.1 202 Accepted\r\nkeep-alive: timeout=0\r\ncontent-length: 0\r\n\r\n";
@@ -234,4 +234,21 @@ fn known_issue_a_dropped_answer_resets_a_server_whose_kernel_has_the_whole_uploa
     assert_eq!(call.join().unwrap().body, "Ok(202)");
     let progress = server.write_all(&vec![0; 12 << 20]);
     torpor_check::expect_failure("it looks read", || assert!(progress.is_ok()));
+}
+
+#[test]
+fn known_issue_an_http2_client_that_expects_an_invitation_gets_the_echos_head_first() {
+    const STATUS_200: u8 = 0x88;
+    let cluster = Cluster::start(1);
+    cluster.deploy("flow", FLOW, STREAMING);
+    cluster.call(0, "flow", "/wait/0").send().text();
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    let fields = [("expect", "100-continue"), ("content-length", "3000000")];
+    let head = raw::head(1, "flow.default.localhost", "/echo", &fields, 0);
+    raw::send(&mut socket, &[raw::opening(), head].concat());
+    let mut frames = std::iter::repeat_with(|| raw::read_frame(&mut socket));
+    let (.., first) = frames.find(|(kind, ..)| *kind == raw::HEADERS).unwrap();
+    torpor_check::expect_failure("hyper has no interim answers in HTTP/2", || {
+        assert_ne!(first[0], STATUS_200)
+    });
 }
