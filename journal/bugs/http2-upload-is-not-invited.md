@@ -1,6 +1,6 @@
 # A client that waits for `100 Continue` over HTTP/2 can wait for good
 
-**Found by** an independent tester of clients, as a lead. `nghttp --expect-continue` with 3 MB for a streaming echo gets the answer's head, sends nothing, and times out. Small bodies, buffered ones, and guests that read before they answer only cost it its 1 s.
+**Found by** a tester, as a lead. `nghttp --expect-continue` with 3 MB for a streaming echo gets the answer's head, sends nothing, and times out. Small bodies, buffered ones, and guests that read before they answer only cost it its 1 s.
 
 **Cause.** Hyper sends no interim answer over HTTP/2. That client sends its body after 1 s without one, but never once it has a final status.
 
