@@ -216,6 +216,12 @@ impl TenantCommand {
         {
             reservation.keep(rows, clock, &self.tenant, charge.growth)?;
         }
+        if let (TenantAction::RevokeToken { id, .. }, Some(_)) = (&self.action, terms)
+            && is_first
+            && was_done(&verdict)
+        {
+            tokens::remember_revoked(rows, clock, &self.tenant, *id)?;
+        }
         let is_deletion =
             matches!(self.action, TenantAction::Order { state: TenantState::Deleting, .. });
         Ok(match verdict {

@@ -10,8 +10,13 @@ use torpor_model::{Code, Digest, Name};
 
 use super::{Lifecycle, Verdict};
 use crate::audit;
+use crate::expiry::GroupClock;
+use crate::once::Trace;
 use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, take_or_default};
 use crate::rules::Rules;
+
+/// For so long, a revoked token cannot be made again.
+const REVOKED_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// Its value has the other fields of its summary, as far as the version that wrote it had them.
 pub fn token_key(tenant: &Name, token: Digest) -> Key {
@@ -60,6 +65,10 @@ pub(super) fn add(
     (label, terms): (&str, &TokenTerms),
     dated @ (unix_ms, _): (u64, Rules),
 ) -> Result<Verdict, DiskError> {
+    if revocation(tenant, TokenId::of(token)).is_kept(rows)? {
+        let detail = "the token with this secret has been revoked: use a new secret";
+        return Ok(Verdict::Rejected(Code::Conflict.because(detail)));
+    }
     super::put(rows, tenant, &Default::default(), dated, None)?;
     let lasts_ms = terms.lasts.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
     let expires_unix_ms = lasts_ms.map(|it| unix_ms.saturating_add(it));
@@ -72,6 +81,20 @@ pub(super) fn add(
     let id = TokenId::of(token).to_string();
     audit::record_tenant(rows, tenant, dated, AuditAction::AddToken, id)?;
     Ok(Verdict::Done { created: true })
+}
+
+fn revocation(tenant: &Name, id: TokenId) -> Trace {
+    Trace::of(&Key::of_tenant(Space::Token, tenant).number(id.0).0)
+}
+
+/// A request that names its token's secret may be repeated with no key, and must not bring that token back.
+pub(super) fn remember_revoked(
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+    tenant: &Name,
+    id: TokenId,
+) -> Result<(), DiskError> {
+    revocation(tenant, id).keep(rows, clock, clock.now + REVOKED_FOR)
 }
 
 /// `action` revokes the token, or reinstates it.

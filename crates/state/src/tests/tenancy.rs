@@ -3,6 +3,7 @@ use std::cell::Cell;
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::tenant::{AuditAction, Quota, TenantState, TokenId};
 
+use super::lifecycle::rejection;
 use super::*;
 use crate::map::RecoveryEpoch;
 
@@ -494,6 +495,30 @@ fn an_undated_order_that_comes_again_after_a_day_does_nothing() {
     group.run(prune);
     let kept = group.history().len();
     torpor_check::expect_failure("its receipt has ended", || assert_eq!(kept, 2));
+}
+
+/// Makes a token, revokes it, and asks for the same one a month later. Returns that answer's code, and whether it is good.
+fn repeat_after_revocation(mut group: Group) -> (Option<Code>, bool) {
+    let (tenant, token) = (service("s").tenant, Digest::of(b"chosen by the client"));
+    let add = TenantAction::AddToken { token, label: String::new(), unix_ms: 0 };
+    for _ in 0..2 {
+        assert_eq!(rejection(group.act(add.clone())), None);
+    }
+    group.act(TenantAction::RevokeToken { id: TokenId::of(token), unix_ms: 0 });
+    group.sweep_at(30 * DAY_MS);
+    let code = rejection(group.act(add));
+    (code, query(&group, &Query::Token { tenant, token }).unwrap() != ShardResponse::Nothing)
+}
+
+#[test]
+fn a_repeated_request_brings_no_revoked_token_back() {
+    assert_eq!(repeat_after_revocation(Group::default()), (Some(Code::Conflict), false));
+}
+
+#[test]
+fn a_token_that_was_revoked_before_the_confirmation_stays_so() {
+    let (_, is_good) = repeat_after_revocation(Group { is_unconfirmed: true, ..Group::default() });
+    torpor_check::expect_failure("version 0.4 must apply both alike", || assert!(!is_good));
 }
 
 #[test]

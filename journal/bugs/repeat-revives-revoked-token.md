@@ -1,0 +1,15 @@
+# A repeated request brought a revoked token back
+
+**Found by** a reader of the code. It was shown by a test of the state.
+
+**How it showed.** A token was made from a client's `secret`, and revoked. The same request came again, with no `Idempotency-Key` or after a day, and the token was good again.
+
+**Cause.** The manual offers the `secret` as the way to make that request repeatable. But a revocation only deleted the token's row, so nothing told a repeat from a first request.
+
+**Fix.** A revocation leaves a trace for 90 days, and a request for that token gets `conflict` meanwhile. The trace names nobody, so it also outlasts the tenant.
+
+**Left.** Until an upgrade is confirmed, an entry must leave the same rows as in 0.4.0, so a revocation leaves no trace.
+
+**Cost.** A secret cannot be used again on purpose either. A shard with such a trace logs its clock once a minute.
+
+**Tests.** `a_repeated_request_brings_no_revoked_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` is an expected failure.
