@@ -24,5 +24,5 @@ So they now all lie under one hash, whose receipts every successor gets: `a_spli
 
 **Left,** with an expected failure in each of those two tests:
 
-- An erasure that 0.4.0 led has left nothing of the operator's changes. Countersigns are also lost if the leader dies just after the erasure's entry.
+- An erasure that 0.4.0 led has left nothing of the operator's changes. Countersigns can also be lost [if the leader dies and the next one has restarted](move-loses-countersigns.md).
 - A receipt of 0.4.0 stays in doubt if its effect has been overwritten since, or if it is about a certificate.

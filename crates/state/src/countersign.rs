@@ -64,6 +64,13 @@ impl Countersign {
 }
 
 impl Command {
+    /// Its token, if it is a countersign.
+    pub fn as_countersign(&self) -> Option<Token> {
+        let Command::Tenant(it) = self else { return None };
+        (it.tenant.as_str() == SIGNER && it.action == TenantAction::Release(it.token))
+            .then_some(it.token)
+    }
+
     /// What must follow it in format 5, unless it is rejected.
     pub(crate) fn countersign(&self, rows: &impl Rows) -> Result<Option<Command>, DiskError> {
         let owner;

@@ -395,6 +395,8 @@ pub struct Applied {
     pub is_accounted: bool,
     /// The leader logs them next.
     pub countersigns: Vec<Command>,
+    /// Its token, if the entry is one itself.
+    pub countersigned: Option<Token>,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
 }
@@ -423,6 +425,7 @@ pub fn apply(
     };
     let mut countersigns =
         Vec::from_iter(if terms.is_none() { command.countersign(rows)? } else { None });
+    let countersigned = command.as_countersign();
     let is_accounted = command.is_accounted_by_sender();
     if entry.data.is_empty() {
         storage::complete(rows)?;
@@ -558,6 +561,7 @@ pub fn apply(
     countersigns.retain(|_| !matches!(found, ShardResponse::Rejected(_)));
     Ok(Applied {
         countersigns,
+        countersigned,
         found,
         standing: standing.map(Box::new),
         missing_standings: concerns_standings

@@ -104,6 +104,8 @@ pub(crate) struct Leader {
     proposed: BTreeMap<u64, (Instant, Purpose)>,
     /// Chores in `unproposed` or `proposed`, so that each is done once at a time.
     chores: BTreeSet<Chore>,
+    /// Nobody would ask for these again. So they go ahead of all else, also in a handover's pause.
+    pub countersigns: Vec<Command>,
 
     /// What waits for a quorum to confirm this leader, by round. The next round has key `NEXT`.
     unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
@@ -188,6 +190,7 @@ impl Leader {
             concerns_followers: false,
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
+            countersigns: Vec::new(),
             unconfirmed: BTreeMap::new(),
             renewals: BTreeMap::new(),
             claim_renewals: Vec::new(),
@@ -385,6 +388,7 @@ impl Leader {
         }
         self.run_schedules(io);
         self.parent_leases.ask(self.group, replica.parent_voters.as_deref(), io);
+        self.propose_countersigns(replica, io.now);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             let first = match std::mem::take(&mut self.concerns_followers) {
@@ -420,6 +424,19 @@ impl Leader {
             }
         }
         self.acknowledge(io);
+    }
+
+    fn propose_countersigns(&mut self, replica: &mut Replica, now: Instant) {
+        if self.countersigns.is_empty() {
+            return;
+        }
+        let encode = |command| state::encode(self.clock.stamp(now), command);
+        match replica.propose(self.countersigns.iter().map(encode).collect()) {
+            Some(first) => self.proposed.extend(
+                (first..).zip(self.countersigns.drain(..).map(|_| (now, Purpose::Countersign))),
+            ),
+            None => self.countersigns.iter().for_each(|_| self.clock.withdraw(now)),
+        }
     }
 
     /// Whether writes and steps of calls with keys should wait for more. Each proposal costs every follower a
@@ -538,7 +555,7 @@ impl Leader {
             };
             self.scheduler.applied(step, *outlook, io);
         }
-        applied.countersigns.iter().for_each(|it| self.propose(it, Purpose::Countersign, io));
+        self.countersigns.extend(applied.countersigns);
         match purpose {
             Purpose::Countersign => {}
             Purpose::Request(requester) => {

@@ -180,9 +180,54 @@ fn repeat_until(world: &mut World, end: Instant, call: (NodeId, CallDraft), firs
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Plan;
     use crate::dice::Dice;
+    use crate::faults::Fault;
     use crate::setup::Setup;
+    use crate::{Plan, churn};
+
+    /// Before the format is confirmed, a name's second owner writes until its shard has another leader or has moved.
+    /// Then it repeats each write. `disturb` gets the shard's leader and a follower.
+    fn repeats_are_replayed_after(disturb: fn(&mut World, NodeId, NodeId)) {
+        let mut world = World::new(Plan::default(), Setup::calm(4), Dice::new(0), None);
+        found(&mut world);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        let service = add_tenant(&mut world, TENANT, 1).unwrap().remove(0);
+        delete(&mut world, NodeId(1), &service).unwrap();
+        world.deploy(&service, None).unwrap();
+        let shard = world.shard_of(&service);
+        let leader = world.leader_of(shard).unwrap();
+        let mut followers = world.map.replicas(shard).to_vec();
+        followers.retain(|it| *it != leader);
+        let (mut writes, end) = (Vec::new(), world.now + secs(60));
+        while world.shard_of(&service) == shard
+            && world.leader_of(shard).is_none_or(|it| it == leader)
+        {
+            assert!(world.now < end, "nothing has changed");
+            writes.push(stores::write(&mut world, &service, "value"));
+            world.control(followers[0], writes[writes.len() - 1].clone(), Box::new(|_, _| {}));
+            world.run_for(ms(1));
+            if writes.len() == 200 {
+                disturb(&mut world, leader, followers[1]);
+            }
+        }
+        world.run_for(secs(5));
+        for write in &writes {
+            world.ask(None, write).unwrap().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_move_loses_no_countersign() {
+        repeats_are_replayed_after(|world, _, follower| {
+            world.control(follower, churn::drain(follower), Box::new(|_, _| {}))
+        });
+    }
+
+    #[test]
+    fn a_change_of_leader_loses_no_countersign() {
+        repeats_are_replayed_after(|world, leader, _| world.strike(Fault::Crash, leader, secs(2)));
+    }
 
     #[test]
     fn no_late_request_meets_the_next_owner_before_the_format_is_confirmed() {
