@@ -426,6 +426,11 @@ impl Leader {
         self.acknowledge(io);
     }
 
+    fn has_countersigns_under_way(&self) -> bool {
+        !self.countersigns.is_empty()
+            || self.proposed.values().any(|(_, it)| matches!(it, Purpose::Countersign))
+    }
+
     fn propose_countersigns(&mut self, replica: &mut Replica, now: Instant) {
         if self.countersigns.is_empty() {
             return;

@@ -182,12 +182,12 @@ mod tests {
     use super::*;
     use crate::dice::Dice;
     use crate::faults::Fault;
+    use crate::machine::Lag;
     use crate::setup::Setup;
     use crate::{Plan, churn};
 
-    /// Before the format is confirmed, a name's second owner writes until its shard has another leader or has moved.
-    /// Then it repeats each write. `disturb` gets the shard's leader and a follower.
-    fn repeats_are_replayed_after(disturb: fn(&mut World, NodeId, NodeId)) {
+    /// A service of a name's second owner, before the format is confirmed.
+    fn second_owner() -> (World, ServiceId) {
         let mut world = World::new(Plan::default(), Setup::calm(4), Dice::new(0), None);
         found(&mut world);
         world.nodes().for_each(|node| world.start(node));
@@ -195,6 +195,31 @@ mod tests {
         let service = add_tenant(&mut world, TENANT, 1).unwrap().remove(0);
         delete(&mut world, NodeId(1), &service).unwrap();
         world.deploy(&service, None).unwrap();
+        (world, service)
+    }
+
+    #[test]
+    fn a_repeat_that_overtakes_its_countersign_is_replayed() {
+        let (mut world, service) = second_owner();
+        let lag = Lag { by: ms(20), until: Instant::NEVER };
+        world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+        for gap in 0..20 {
+            let host = format!("d{gap}.example").parse().unwrap();
+            let write = stores::write(&mut world, &service, "value");
+            for request in [write, add_domain(&mut world, &service, host)] {
+                let judge = |_: &mut World, answer: ControlResult| _ = answer.unwrap();
+                world.control(NodeId(1), request.clone(), Box::new(judge));
+                world.run_for(ms(5) * gap);
+                world.ask(Some(NodeId(2)), &request).unwrap().unwrap();
+                world.run_for(secs(1));
+            }
+        }
+    }
+
+    /// Writes until the shard has another leader or has moved, and then repeats each write. `disturb` gets the shard's
+    /// leader and a follower.
+    fn repeats_are_replayed_after(disturb: fn(&mut World, NodeId, NodeId)) {
+        let (mut world, service) = second_owner();
         let shard = world.shard_of(&service);
         let leader = world.leader_of(shard).unwrap();
         let mut followers = world.map.replicas(shard).to_vec();
