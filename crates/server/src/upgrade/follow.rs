@@ -1,5 +1,6 @@
 //! Carrying out the cluster's orders: keeping each, converting the store, preparing, and pausing for a switch.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::stop::Serving;
 
 /// A program that is there can fail to start on a machine that is short of memory or processes.
 const FIND_AGAIN_AFTER: Duration = Duration::from_secs(30);
+const KEEP_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Follower {
     pub places: Places,
@@ -36,17 +38,39 @@ impl Follower {
         loop {
             let order = *orders.borrow_and_update();
             tokio::select! {
-                Some(program) = self.follow(order), if order.number > 0 => return program,
+                program = self.follow(order), if order.number > 0 => return program,
                 _ = orders.changed() => {}
             }
         }
     }
 
-    /// Looks again whenever the operator changes the node's programs, until nothing is left to wait for.
-    async fn follow(&self, order: Order) -> Option<Found> {
+    /// Returns only if the order is to switch.
+    async fn follow(&self, order: Order) -> Found {
         let heard = Instant::now();
         self.tell(UpgradeEvent::Ordered(order)).await;
         let kept = self.keep(order).await;
+        let mut is_kept = kept.is_ok();
+        // The node stores what the order allows in any case, so its next start needs the order.
+        let keep_later = async {
+            while !is_kept {
+                tokio::time::sleep(KEEP_AGAIN_AFTER).await;
+                is_kept = self.keep(order).await.is_ok();
+            }
+            pending().await
+        };
+        tokio::select! {
+            Some(program) = self.carry_out(order, heard, kept) => program,
+            never = keep_later => never,
+        }
+    }
+
+    /// Looks again whenever the operator changes the node's programs, until nothing is left to wait for.
+    async fn carry_out(
+        &self,
+        order: Order,
+        heard: Instant,
+        kept: anyhow::Result<()>,
+    ) -> Option<Found> {
         // The others will switch even if it is not kept, and can tell it again.
         if let Some(wanted) = self.with_places(move |it| it.wanted(order)).await {
             let program = self.until_found(order, wanted).await;

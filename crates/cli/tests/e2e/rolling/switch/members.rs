@@ -170,3 +170,22 @@ fn the_check_tries_the_addresses_that_were_edited() {
     assert_eq!(running(&cluster, 0), Some(next));
     std::net::TcpStream::connect(free).unwrap();
 }
+
+#[test]
+fn an_order_that_could_not_be_kept_is_kept_once_the_disk_allows() {
+    let mut cluster = Cluster::start(1);
+    let [_, next] = install_next(&cluster);
+    cluster.cli(UPGRADE).ok();
+    // As on a full disk, no file can be put there.
+    let order = cluster.data(0).join("upgrade.json");
+    fs::remove_file(&order).and_then(|()| fs::create_dir(&order)).unwrap();
+    cluster.control(0, "/v1/cluster/upgrade").post(r#"{"step":"confirm"}"#).send().json(200);
+    let log = cluster.path(".torpor/n1.log");
+    wait_until("it to fail", || fs::read_to_string(&log).unwrap().contains("UpgradeFailed"));
+    fs::remove_dir(&order).unwrap();
+    wait_until("the order to be kept", || order.is_file());
+    let kept: Value = serde_json::from_slice(&fs::read(order).unwrap()).unwrap();
+    assert_eq!(kept["store_format"], next["store_format"]);
+    cluster.power_cut();
+    wait_running(&cluster, &[0], &next);
+}
