@@ -36,5 +36,5 @@ A decimal of over 38 digits that lies all but halfway between two numbers may ro
 **The last one.** One of 15,000 fresh programs did not compile: it had a `yield` in the pattern of a `for…of`, inside `try` with `finally`. The loop's target is parsed before the `of`, so a generator
 that was ended there did not know of the loop's iterator. Without the `finally` it compiled, and by reading left that iterator unclosed. Patch 26 looks ahead for the `of`.
 
-A fresh run after it, of 40,000 cases from each generator, had four differences. In each, Node leaves the standard: it compares a `BigInt` with an object whose text is no integer
+A fresh run after it, of 40,000 cases from each generator (3,000 of `sorts`), had four differences. In each, Node leaves the standard: it compares a `BigInt` with an object whose text is no integer
 as with a number (three cases), and leaves the `length` of an empty array writable if `preventExtensions` came before `freeze`.
