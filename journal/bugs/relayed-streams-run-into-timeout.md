@@ -11,3 +11,6 @@
 **Not taken.** A small send buffer: a guest that writes all before it reads then deadlocked with a talking server far sooner, as a test showed. Letting any outbound piece renew a call. A guest could then keep its client waiting for the first piece beyond its `timeout`.
 
 **Test.** `a_callee_that_waits_for_its_callers_slow_client_is_not_cut_off` and `an_upload_that_a_slow_server_takes_from_a_callee_keeps_both_calls_alive`. Both failed without the fix.
+
+**Open.** A guest that reads an upload, has one server check it and then sends it to a slow store gets no renewal for that second request. The holder sees only credits, which do not say whose bytes they are for.
+Both rules that were tried failed a tester's case. `known_issue_an_upload_that_is_passed_on_a_second_time_renews_nothing` is expected to fail.

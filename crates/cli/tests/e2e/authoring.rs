@@ -234,6 +234,8 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     let source = "import { Hono } from 'hono';
         import { streamText } from 'hono/streaming';
         const app = new Hono().get('/:sum', (it) => it.text(Number(it.req.param('sum')).toLocaleString()));
+        class Context { static of() { return new Context() } }
+        app.get('/a/name', (it) => it.text(`${Context.of().constructor.name} ${it.constructor.name}`));
         app.get('/', (it) => streamText(it, (out) => out.writeln('first').then(() => out.sleep(900_000))));
         app.post('/', (it) => new Response(it.req.raw.body.pipeThrough(new TextDecoderStream()).pipeThrough(new TextEncoderStream())));
         export default app;";
@@ -242,6 +244,7 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     assert!(!deployed.stderr.contains("warning: "), "{deployed:?}");
     deployed.ok();
     assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().whole(), "1,234.5");
+    assert_eq!(cluster.call(0, "2-fresh", "/a/name").send().whole(), "Context Context");
     assert_first_piece_arrives(&cluster, "2-fresh", "/");
     let beyond_a_whole_body = "0123456789".repeat(2_000_000);
     let echo = cluster.call(0, "2-fresh", "/").post(beyond_a_whole_body.clone()).send();

@@ -335,4 +335,14 @@ mod tests {
         upload.note(&Frame::End(Default::default()));
         assert_eq!([2, 3, 4, 3].map(|it| upload.is_carried_by(it)), [true, true, false, true]);
     }
+
+    #[test]
+    fn known_issue_an_upload_that_is_passed_on_a_second_time_renews_nothing() {
+        let mut upload = Upload::default();
+        upload.note(&Frame::Data("a".into()));
+        upload.note(&Frame::End(Default::default()));
+        assert!(upload.is_carried_by(0));
+        let is_renewed = upload.is_carried_by(1);
+        torpor_check::expect_failure("it looks like the guest's own work", || assert!(is_renewed));
+    }
 }
