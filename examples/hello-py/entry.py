@@ -5,10 +5,12 @@ import os
 from torpor_runtime import (
     catalogs,
     client,
+    files,
     forks,
     generators,
     heap,
     imports,
+    locales,
     locks,
     sockets,
     strftime,
@@ -24,6 +26,7 @@ from wit_world.imports.types import IncomingRequest, ResponseOutparam
 
 imports.adapt(
     {
+        "locale": locales.adapt,
         "tempfile": temporary.adapt,
         "threading": locks.adapt,
         "queue": locks.adapt_queue,
@@ -68,4 +71,5 @@ imports.adapt(client.ADAPTERS)
 imports.keep()
 zones.keep()
 catalogs.keep()
+files.close_all()
 heap.seal()

@@ -3,6 +3,7 @@
 import copy
 import gc
 import json
+import locale
 import os
 import random
 import socket
@@ -18,6 +19,8 @@ from importlib import import_module
 # WebOb needs one more package from Python 3.13 on.
 NAMES = ["bottle", "bson", "dateutil.tz", "pytz", "requests", "urllib3", "webob"]
 bottle, bson, tz, pytz, requests, urllib3, webob = map(import_module, NAMES)
+unidecode = import_module("unidecode").unidecode
+UNCLOSED = open(__file__, "rb", buffering=0)
 
 SHARED = [datetime.now(), random.random(), os.environ.get("greeting")]
 STARTED = time.monotonic()
@@ -69,6 +72,11 @@ def state() -> str:
         lambda: tempfile.TemporaryFile("w+").write("né"),
         lambda: time.monotonic() <= time.monotonic_ns() / 1e9,
         lengthened,
+        lambda: unidecode("Weiß, Москва"),
+        UNCLOSED.fileno,
+        lambda: locale.setlocale(locale.LC_ALL, "de_DE.UTF-8"),
+        lambda: bool(locale.setlocale(locale.LC_ALL, locale.setlocale(locale.LC_ALL))),
+        lambda: time.strftime("%H %Z", MOMENT.utctimetuple()),
     ]
     return json.dumps({"fresh": fresh, "same": list(map(outcome, checks))})
 

@@ -1,14 +1,16 @@
 """Keeps all that a call may import.
 
 A component has no files, and so only the modules that were loaded at build time. This follows
-their `import` statements, also those inside functions, and keeps what they name as compressed
-bytecode. A call unpacks only what it imports.
+their `import` statements, also those inside functions, and the names that they compute within a
+package. It keeps what those name as compressed bytecode. A call unpacks only what it imports.
 """
 
 import dis
 import encodings
 import marshal
 import os
+import pkgutil
+import re
 import sys
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -29,6 +31,8 @@ TOOLS = {
     *("urllib.request", "webbrowser", "zipfile"),
 }
 LIBRARY = (os.path.dirname(encodings.__path__[0]) + os.sep, "frozen")
+# Such as `tables.x%03x`, or what stands before the first field of an f-string.
+NAME_TEMPLATE = re.compile(r"((?:\w+\.)+)(\w*)(?:$|[%{])")
 
 # By name: its path, whether it is a package, and its code, which a namespace package lacks.
 modules: dict[str, tuple[str, bool, bytes]] = {}
@@ -98,8 +102,21 @@ def code_of(spec: ModuleSpec) -> CodeType | None:
         return None
 
 
+def computed_by(code: CodeType) -> Iterator[str]:
+    """The modules whose names begin as one of its texts does, if it imports by name."""
+    if not {"__import__", "import_module"}.isdisjoint(code.co_names):
+        texts = (it for it in code.co_consts if isinstance(it, str))
+        for template in filter(None, map(NAME_TEMPLATE.match, texts)):
+            package, start = template.groups()
+            spec = find(package[:-1])
+            folders = spec and spec.submodule_search_locations or []
+            names = (it.name for it in pkgutil.iter_modules(folders))
+            yield from (package + it for it in names if it.startswith(start))
+
+
 def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[str]:
-    """The names that its statements may import. Some are no modules."""
+    """The names that it may import. Some are no modules."""
+    yield from computed_by(code)
     if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
         # The two values before an import are its level and its members.
         level: Any = None

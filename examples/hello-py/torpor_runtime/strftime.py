@@ -7,7 +7,7 @@ from typing import Any
 
 from .stand_ins import replace
 
-PORTABLE = re.compile(r"(?:[^%]|%[aAbBcdHIjmMpSUwWxXyYzZ%])*+")
+PORTABLE = re.compile(r"(?:[^%]|%[aAbBcdHIjmMpSUwWxXyYz%])*+")
 DIRECTIVE = re.compile(r"%([-_0^#]*)(\d*)[EO]?(.?)", re.DOTALL)
 # By their usual width.
 NUMBERS = dict.fromkeys("GsuwY", 1) | dict.fromkeys("CdegHIklmMSUVWy", 2) | {"j": 3}
@@ -22,6 +22,8 @@ def filled(moment: Any, directive: re.Match[str]) -> str:
     if letter not in NUMBERS and letter not in TEXTS:
         return directive[0]
     text = plain(f"%{STAND_INS.get(letter, letter)}", moment)
+    if letter == "Z" and moment[8] >= 0:
+        text = text or "UTC"
     width, padding = int(given_width or 0), flags.strip("^#")[-1:]
     if letter in NUMBERS:
         text, padding = str(int(text)), padding or ("_" if letter in "ekls" else "0")

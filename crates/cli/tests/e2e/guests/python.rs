@@ -47,24 +47,40 @@ fn fresh_state(cluster: &Cluster) -> Value {
 fn packages_find_what_a_forking_server_gives_them() {
     let (cluster, origin) = project("guests/probe-py/packages.py");
     let packages = "bottle==0.13.4 pymongo==4.21.0 python-dateutil==2.9.0.post0 pytz==2025.2 \
-        requests==2.34.2 webob==1.8.11";
+        requests==2.34.2 unidecode==1.4.0 webob==1.8.11";
     append(&cluster, "requirements.txt", &packages.replace(' ', "\n"));
     let deployed = cluster.cli(&["deploy", "--build", "app"]);
     let warnings = deployed.stderr.lines().filter_map(|it| it.strip_prefix("warning: app.py:"));
     assert_eq!(
         Vec::from_iter(warnings.map(|it| it.split(['.', ',']).next().unwrap())),
         [
-            "22: top-level code takes the time",
-            "22: top-level code takes a random value",
-            "22: top-level code takes a variable",
-            "23: top-level code takes the time",
+            "25: top-level code takes the time",
+            "25: top-level code takes a random value",
+            "25: top-level code takes a variable",
+            "26: top-level code takes the time",
         ],
         "{deployed:?}"
     );
     deployed.ok();
     let (hooks, time) = ("['before', 'child']", " 3:04pm JUL 5 15  7 %Q 5%");
     let file = r"(2, b'\x00\x00', '.csv')";
-    let same = json!([hooks, "True", "True", "RuntimeError", "11", "0", time, "2", "True", file]);
+    let same = json!([
+        hooks,
+        "True",
+        "True",
+        "RuntimeError",
+        "11",
+        "0",
+        time,
+        "2",
+        "True",
+        file,
+        "Weiss, Moskva",
+        "ValueError",
+        "Error",
+        "True",
+        "15 UTC"
+    ]);
     assert_eq!(fresh_state(&cluster)["same"], same);
     assert_eq!(
         cluster.call(0, "app", &format!("/clients?{}", origin.url)).send().whole(),
