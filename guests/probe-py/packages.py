@@ -5,6 +5,7 @@ import gc
 import json
 import locale
 import os
+import pkgutil
 import random
 import socket
 import tempfile
@@ -136,6 +137,7 @@ app.get("/")(lambda: "warm")
 app.get("/state")(state)
 app.get("/clients")(clients)
 app.post("/file")(lambda: str(len(bottle.request.files["a"].file.read())))
+app.get("/modules")(lambda: str(any(pkgutil.iter_modules(bson.__path__))))
 app.get("/deep")(lambda: outcome(lambda: json.loads("[" * 1_000_000)))
 app.post("/length")(lambda: str(len(bottle.request.body.read())))
 

@@ -27,7 +27,7 @@
 **Tried, and wrong guesses.** Two differences were Node's: it matches `\B` inside an emoji, and closes a plain iterator whose `next` throws under `for await`. The generators avoid both.
 The standard's tests still differ from Node in corners that were left: `caller` and functions in blocks in sloppy code, which no module is; early syntax errors, which the bundler reports;
 buffers that shrink in mid-call; and the order of traps in some built-in functions. Around a direct `eval`, a parameter is still copied, and one that `var` declares again starts as its argument.
-A decimal of over 38 digits that lies all but halfway between two numbers may round the other way. Two labels on one loop are a `SyntaxError`.
+A decimal of over 38 digits that lies all but halfway between two numbers may round the other way.
 
 **Cost.** A successful match stores two references. A parameter of a function with default values is checked as a `let` is. The rare languages now throw.
 
@@ -38,3 +38,6 @@ that was ended there did not know of the loop's iterator. Without the `finally` 
 
 A fresh run after it, of 40,000 cases from each generator (3,000 of `sorts`), had four differences. In each, Node leaves the standard: it compares a `BigInt` with an object whose text is no integer
 as with a number (three cases), and leaves the `length` of an empty array writable if `preventExtensions` came before `freeze`.
+
+A tester of the clients then ran the standard's tests through `eval`. An `eval` inside a strict one got copies of its `var`s, as QuickJS shares only a function's variables (patch 27).
+`continue` knew only the last of a loop's labels (patch 28). Both cases in `cases/patches.txt` failed first. A class field named `get` before a generator method still needs its semicolon, which the bundler adds.

@@ -54,10 +54,10 @@ fn packages_find_what_a_forking_server_gives_them() {
     assert_eq!(
         Vec::from_iter(warnings.map(|it| it.split(['.', ',']).next().unwrap())),
         [
-            "25: top-level code takes the time",
-            "25: top-level code takes a random value",
-            "25: top-level code takes a variable",
             "26: top-level code takes the time",
+            "26: top-level code takes a random value",
+            "26: top-level code takes a variable",
+            "27: top-level code takes the time",
         ],
         "{deployed:?}"
     );
@@ -98,6 +98,8 @@ fn packages_find_what_a_forking_server_gives_them() {
     let steady = cluster.call(0, "app", &format!("/steady?{}", origin.url)).send();
     assert_eq!(steady.whole(), "200");
     assert_eq!(cluster.call(0, "app", "/idle").send().whole(), "OSError");
+    let modules = cluster.call(0, "app", "/modules").send().whole().to_owned();
+    expect_failure("a call has no folders to list", || assert_eq!(modules, "True"));
     let deep = cluster.call(0, "app", "/deep").send();
     expect_failure("deep recursion in Python's C code traps", || {
         assert_eq!(deep.text(), "RecursionError");
