@@ -1,4 +1,4 @@
-# After a restore or a seed, a name's former owner had the next owner's data (open for deletions in format 5)
+# After a restore or a seed, a name's former owner had the next owner's data (partly open)
 
 **Found by** a tester of the operator's tools. A name changed hands after the last backup, and its tenant's shard was seeded from that backup. The first owner's token then read the second one's data in 5 of 12 services. A backup during which the name changed hands did the same.
 
@@ -25,5 +25,9 @@
 
 **Open.** A deletion that was carried out in format 5 looks the same whether the name has a next owner, or 0.4.0 has revived the tenant. It is outbid as before. A backup from after that deletion has it, so only older ones and stale survivors are affected.
 `nor_does_one_whose_deletion_was_in_the_format_of_version_0_4` is expected to fail.
+
+**Also open,** as a tester of this fix found. While all shards that know are silent, the deleted tenant can deploy a new service, if its token was reinstated or kept. That generation is above the floor, so the erasure takes it for the next owner's and spares it.
+Two fixes were weighed, and neither was built. Sparing nothing would also erase what the operator has deployed for the next owner meanwhile. Refusing deploys until all shards have answered would stop every tenant of a recovered shard for as long as another is down.
+`what_a_deleted_tenant_deploys_while_no_shard_tells_of_that_is_erased` is expected to fail.
 
 **Tests.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` and those around it in `sim/scenarios/recovery/copies.rs`. `an_erasure_that_has_begun_in_format_6_is_held_against_every_order_that_would_revive` and `a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase` in the state.

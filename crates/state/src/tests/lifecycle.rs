@@ -510,3 +510,18 @@ fn a_split_keeps_what_tells_the_owners_receipts_apart() {
     let late = Command::Change(command("s", deploy("a", 100), u64::MAX));
     assert_eq!([late, write].map(|it| rejection(heir.run(it))), [Some(Code::KeyReused), None]);
 }
+
+#[test]
+fn what_a_deleted_tenant_deploys_while_no_shard_tells_of_that_is_erased() {
+    let (mut group, tenant) = (Group::default(), service("s").tenant);
+    let reopen = RecoveryCommand::Reopen { operator_ms: DAY_MS, suspend_tokens: false };
+    group.run(Command::Recovery(reopen));
+    group.upload("s", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
+    let late = Standing { number: 3, floor: Generation(6), deletion: 1, ..Standing::default() };
+    group.run(Command::Standing(tenant.clone(), late));
+    group.erase_for(tenant.as_str(), 3, 1).unwrap();
+    torpor_check::expect_failure("its generation is taken for the next owner's", || {
+        assert_eq!(group.history().len(), 0);
+    });
+}
