@@ -181,23 +181,33 @@ impl Board<'_> {
         true
     }
 
-    /// Only a replica that stays takes calls while the successor elects its leader. So a move that would keep
-    /// none first keeps one, in the place of the new replica that lies closest to it.
-    fn first_step(&self, part: &Part, mut goal: Vec<NodeId>) -> Vec<NodeId> {
+    /// Only a replica that stays takes calls while the successor elects its leader. So a move that would keep none
+    /// that answers first keeps one: in the place of the new replica that lies closest to it, or else beside them all.
+    /// No quorum may need that one, as its disk or its links may be the reason for the move.
+    fn first_step(&self, part: &Part, goal: Vec<NodeId>) -> Vec<NodeId> {
         let Shard { group, replicas, .. } = &part.shard;
-        let keeps_none = !group.is_root() && !replicas.iter().any(|node| goal.contains(node));
-        let answers = |node: &&NodeId| {
-            !self.silent.contains(node) && self.map.membership(**node) != Some(Membership::Dead)
+        let answers = |node: &NodeId| {
+            !self.silent.contains(node) && self.map.membership(*node) != Some(Membership::Dead)
         };
-        let kept = replicas.iter().filter(answers).find_map(|node| self.map.member(*node));
-        if let Some(kept) = kept.filter(|_| keeps_none && goal.len() > 1) {
-            let closeness = |node: &&mut NodeId| {
-                let member = self.map.member(**node).expect("it was chosen");
-                (member.zone == kept.zone, member.machine() == kept.machine())
-            };
-            *goal.iter_mut().max_by_key(closeness).expect("it has several") = kept.id;
-        }
-        goal
+        let keeps_none =
+            !group.is_root() && !goal.iter().any(|it| replicas.contains(it) && answers(it));
+        let fit = replicas.iter().filter(|node| answers(node) && !self.crowded.contains(node));
+        let Some(kept) =
+            fit.filter_map(|node| self.map.member(*node)).next().filter(|_| keeps_none)
+        else {
+            return goal;
+        };
+        let closeness = |node: &&NodeId| {
+            let member = self.map.member(**node).expect("it was chosen");
+            (member.zone == kept.zone, member.machine() == kept.machine())
+        };
+        let closest = goal.iter().filter(|node| !replicas.contains(node)).max_by_key(closeness);
+        let replaced = goal.iter().map(|node| if Some(node) == closest { kept.id } else { *node });
+        let steps: [Vec<_>; 2] = [replaced.collect(), [&goal[..], &[kept.id]].concat()];
+        let needs_only_new = |step: &Vec<NodeId>| {
+            step.iter().filter(|node| !replicas.contains(node)).count() * 2 > step.len()
+        };
+        steps.into_iter().find(needs_only_new).unwrap_or(goal)
     }
 
     fn is_sound(&self, part: &Part) -> bool {

@@ -373,3 +373,40 @@ fn a_drain_gives_up_no_zone_because_a_replica_in_another_is_dead() {
     run(&mut map);
     assert!(map.all().all(|it| it.replicas.contains(&NodeId(5))));
 }
+
+/// All of `old` members that answer are drained for `new` ones. Returns the replicas of each shard's first successor.
+fn first_steps(old: u16, new: u16, unfit: &Unfit) -> Vec<Vec<u16>> {
+    let mut map = map_of(old);
+    (old + 1..=old + new).for_each(|number| join(&mut map, number, number));
+    let drained = Vec::from_iter((1..=old).filter(|it| !unfit.silent.contains(&NodeId(*it))));
+    drained.iter().for_each(|node| set(&mut map, *node, Membership::Draining));
+    let mut planned = map.clone();
+    plan(&mut planned, unfit, Planted::default());
+    run_beside(&mut map, unfit);
+    assert!(drained.iter().all(|node| !map.nodes_in_use().contains(&NodeId(*node))));
+    let steps = planned.moves.iter().filter(|it| !it.from.is_root());
+    let steps =
+        Vec::from_iter(steps.map(|it| it.successors[0].replicas.iter().map(|it| it.0).collect()));
+    assert!(!steps.is_empty());
+    steps
+}
+
+#[test]
+fn a_replica_that_is_kept_for_a_move_has_room_and_no_quorum_needs_it() {
+    for (new, short) in (1..=6).flat_map(|new| (1..=3).map(move |short| (new, short))) {
+        for step in first_steps(3, new, &crowded(short)) {
+            let kept = step.iter().filter(|node| **node <= 3).count();
+            assert_eq!(kept, usize::from(new > 1), "{step:?}");
+            assert!(!step.contains(&short) && (step.len() - kept) * 2 > step.len(), "{step:?}");
+        }
+    }
+}
+
+#[test]
+fn a_silent_replica_does_not_count_as_kept_in_a_move() {
+    let unfit = Unfit { silent: [NodeId(1)].into(), ..Unfit::default() };
+    for step in (3..=4).flat_map(|new| first_steps(3, new, &unfit)) {
+        assert!(step.contains(&2) != step.contains(&3), "{step:?}");
+        assert!(step.iter().filter(|node| **node > 3).count() * 2 > step.len(), "{step:?}");
+    }
+}
