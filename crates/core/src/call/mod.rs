@@ -126,6 +126,8 @@ pub(crate) struct AcceptedCall {
     deadline: Deadline,
     /// At its entry. The deadline cannot count the quickest transit, which no clock shows.
     earliest_arrival: Instant,
+    /// A call from before this machine's boot is dated at the boot, and so this much too late.
+    before_boot: Duration,
     stamp_age: Duration,
     accept_by: Instant,
     lease: EffectLease,
@@ -290,8 +292,8 @@ impl AcceptedCall {
         let CallTiming { sent, waited, arrived, stamp_age, accept_by, call_lease, .. } = timing;
         let (deadline, lease) =
             (Deadline::new(&call, now - waited), EffectLease::first(call_lease));
-        // A call from before this machine's boot is dated at the boot, which is that much less in doubt.
-        call.uncertainty = call.uncertainty.saturating_sub(waited - (now - deadline.arrived));
+        let before_boot = waited - (now - deadline.arrived);
+        call.uncertainty = call.uncertainty.saturating_sub(before_boot);
         let tenant = Hash::of_tenant(&call.service.tenant);
         let (timeout, allowed, route_ends) = Default::default();
         let (received, wanted_until) = (now, deadline.latest());
@@ -302,6 +304,7 @@ impl AcceptedCall {
             call,
             deadline,
             earliest_arrival: arrived,
+            before_boot,
             stamp_age,
             accept_by,
             lease,

@@ -371,7 +371,8 @@ impl AcceptedCall {
     /// the quickest transit. An old stamp dates the arrival too early by up to both clocks' drift, which must refuse no call.
     fn given_up_at(&self) -> Instant {
         let drift = max_elapsed(self.stamp_age) - min_elapsed(self.stamp_age);
-        self.earliest_arrival + min_elapsed(self.deadline.longest + DEADLINE_GRACE.max(drift))
+        let span = min_elapsed(self.deadline.longest + DEADLINE_GRACE.max(drift));
+        self.earliest_arrival + span - self.before_boot
     }
 }
 
