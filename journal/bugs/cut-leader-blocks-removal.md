@@ -18,4 +18,8 @@ would go round, and no leader would last long enough to give the move up.
 
 **Left.** If no replica that stays hears all that the move needs, it waits for the link. `known_issue_a_move_waits_while_no_replica_hears_all_the_new_ones` is expected to fail.
 
+A tester found a second case. A drain waits for the other member of its zone, if only the link between that one and the root's leader is cut, as that leader takes it for silent. 0.4.0 gave the zone up after 30 s, which is worse.
+The root's leader has no word of what other replicas hear, and yielding on its own view would send the lead round beside a dead member, so that none would ever be marked dead. We did not change it.
+`known_issue_a_drain_waits_while_the_roots_leader_misses_the_other_member_of_its_zone` is expected to fail.
+
 **Tests.** `a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed` and `a_leader_that_is_cut_off_from_a_new_replica_does_not_hold_up_a_removal` in the simulator.

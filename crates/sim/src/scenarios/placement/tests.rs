@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torpor_model::api::Membership;
 use torpor_model::{Code, Instant};
-use torpor_state::map::{NodeId, Shard};
+use torpor_state::map::{GroupId, NodeId, Shard};
 
 use super::change_members;
 use crate::clients::Stream;
@@ -181,6 +181,27 @@ fn known_issue_a_move_waits_while_no_replica_hears_all_the_new_ones() {
         |it: &mut World| it.map.all().all(|group| group.replicas.len() == 5).then_some(());
     let moved = world.wait_for("the moves", secs(200), has_all);
     torpor_check::expect_failure("only a leader sends copies", || assert_eq!(moved, Ok(())));
+}
+
+/// The first and the fourth member share one of three zones.
+#[test]
+fn known_issue_a_drain_waits_while_the_roots_leader_misses_the_other_member_of_its_zone() {
+    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    prepare(&mut world).unwrap();
+    change_members(&mut world, churn::join(4)).unwrap();
+    world.run_for(secs(130));
+    let is_replica = |node: &NodeId| world.map.replicas(GroupId::ROOT).contains(node);
+    let mut pair = [1, 4].map(NodeId);
+    pair.sort_by_key(is_replica);
+    let ([spare, drained], leader) = (pair, world.leader_of(GroupId::ROOT).unwrap());
+    assert!(!pair.contains(&leader));
+    cut(&mut world, leader, spare);
+    world.run_for(secs(5));
+    world.ask(Some(leader), &churn::drain(drained)).unwrap().unwrap();
+    let has_left = |it: &mut World| (!it.map.nodes_in_use().contains(&drained)).then_some(());
+    let moved = world.wait_for("the drain", secs(200), has_left);
+    torpor_check::expect_failure("it is taken for silent", || assert_eq!(moved, Ok(())));
 }
 
 /// The copy outlasts the minute after which a leader offers to step aside for the group's first replica.
