@@ -11,7 +11,7 @@ use torpor_core::config::Bounds;
 use torpor_core::event::{Effect, Event, Port};
 use torpor_core::telemetry::calls::History;
 use torpor_model::Instant;
-use torpor_model::activation::HostId;
+use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::stream::{Frame, GuestEnd};
 use torpor_state::disk::Track;
 use torpor_state::map::NodeId;
@@ -82,6 +82,11 @@ impl Process {
             must_poll: false,
             timer: Instant::NEVER,
         }
+    }
+
+    /// Whether its last step has ordered that run stopped, and the order has yet to leave.
+    pub fn is_cancelling(&self, run: ActivationId) -> bool {
+        self.outbox.iter().any(|it| matches!(it, Effect::Cancel { id, .. } if *id == run))
     }
 
     /// What it would do next.

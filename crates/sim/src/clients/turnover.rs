@@ -22,12 +22,14 @@ pub struct Turnover {
     freed_keys: Vec<CallKey>,
     /// The highest that an earlier owner had.
     floor: Generation,
+    has_operator: bool,
 }
 
 impl Default for Turnover {
     fn default() -> Turnover {
-        let (own_keys, freed_keys, floor) = Default::default();
-        Turnover { state: Register::new(TenantState::Active), own_keys, freed_keys, floor }
+        let (own_keys, freed_keys, floor, has_operator) = Default::default();
+        let state = Register::new(TenantState::Active);
+        Turnover { state, own_keys, freed_keys, floor, has_operator }
     }
 }
 
@@ -37,8 +39,11 @@ fn service() -> ServiceId {
 }
 
 impl World {
+    /// A later workload only calls, as the first one's operator may have stopped in the middle of a step.
     pub(super) fn plan_turnover(&mut self, end: Instant) {
-        self.move_in();
+        if !std::mem::replace(&mut self.clients.turnover.has_operator, true) {
+            self.move_in();
+        }
         self.recur(ms(80), end, |world| {
             world.workload_entry().into_iter().for_each(|entry| world.call_passing_tenant(entry));
         });
@@ -158,5 +163,29 @@ impl World {
                 format!("a call at {start:?} got {answer:?} after {orders:?}"),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::{Dice, secs};
+    use crate::setup::Setup;
+
+    #[test]
+    fn a_second_workload_moves_nobody_in_behind_a_deletion() {
+        let mut world = World::new(Default::default(), Setup::calm(3), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        world.plan_turnover(world.now);
+        let is_deleting = |it: &mut World| it.clients.deleted.get(&service()).map(drop);
+        world.wait_for("a deletion", secs(60), is_deleting).unwrap();
+        world.run_for(secs(3));
+        world.winding_down = true;
+        world.run_for(secs(20));
+        world.winding_down = false;
+        world.plan_turnover(world.now + secs(3));
+        world.run_for(secs(4));
+        assert_eq!(world.report.failures, []);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use torpor_check::history::Call;
 use torpor_core::config::LEASE;
 use torpor_model::Instant;
 use torpor_model::activation::ActivationId;
@@ -10,6 +11,7 @@ use torpor_state::map::NodeId;
 
 use crate::clock::longest;
 use crate::process::STEP_DELAY_MAX;
+use crate::scenarios;
 use crate::world::World;
 
 /// From a node's reading of a message until its cell host has the order.
@@ -38,6 +40,11 @@ impl Abandoned {
 impl World {
     /// The word is still on its way, and the entry has not been silent for so long that none is needed.
     pub(super) fn is_unwarned(&mut self, holder: NodeId, call: u64, run: ActivationId) -> bool {
+        // The step that gives a replay also discards the run, and a freeze can come between the two.
+        let is_replayed = |it: &Call| it.id == call && it.answer().is_some_and(|it| it.replayed);
+        if self.process(holder).is_cancelling(run) && scenarios::calls(self).any(is_replayed) {
+            return true;
+        }
         let Abandoned { calls, cancelled, thaws } = &self.observer.abandoned;
         let thawed = thaws.get(&holder).copied().unwrap_or_default();
         if cancelled.contains(&(holder, run)) && self.now <= thawed + REACTION {
@@ -56,10 +63,13 @@ impl World {
 mod tests {
     use torpor_check::history::Record;
     use torpor_model::Code;
+    use torpor_state::map::Hash;
 
     use super::*;
     use crate::clients::CallDraft;
     use crate::dice::{Dice, ms, secs};
+    use crate::faults::{Ambush, Fault, Moment};
+    use crate::rare::{Rare, State};
     use crate::setup::Setup;
 
     /// The holder freezes `lead_in` after a call was sent, and its link breaks. Returns whether the guest
@@ -98,6 +108,45 @@ mod tests {
         for (lead_in, freeze) in [(5, 195), (0, 195), (5, 1900), (5, 4000)] {
             assert!(!starts_late(ms(lead_in), ms(freeze), false), "frozen for {freeze} ms");
         }
+    }
+
+    #[test]
+    fn a_run_that_is_discarded_for_a_replay_may_start_while_its_node_is_frozen() {
+        let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        world.setup.evicted_percent = 0;
+        let service = world.name_services(1).remove(0);
+        world.deploy(&service, None).unwrap();
+        let holder = world.map.replicas(world.shard_of(&service))[0];
+        let key = loop {
+            let key = world.new_key();
+            if !world.map.shard_at(Hash::of_call(&service, &key)).replicas.contains(&holder) {
+                break key;
+            }
+        };
+        let draft = CallDraft { key: Some(key), ..CallDraft::plain(&service) };
+        let call = |world: &mut World| {
+            let answer =
+                world.wait_on(secs(2), |it, then| _ = it.call(holder, draft.clone(), then));
+            answer.unwrap().unwrap()
+        };
+        world.run_for(secs(1));
+        assert_eq!(call(&mut world).code, None);
+        // An ambush is sprung at half of its chances.
+        for _ in 0..10 {
+            world.hosts(holder).for_each(|host| world.freeze_host(holder, host, ms(300)));
+            let (fault, moment, node) = (Fault::Freeze, Moment::Replies, Some(holder));
+            world.faults.lay(Ambush { fault, span: secs(1), moment, after: true, node });
+            assert!(call(&mut world).replayed);
+            let answered = world.now;
+            world.run_for(secs(2));
+            let is_late = |it: &Record| matches!(it, Record::Run(run) if run.start > answered);
+            assert!(world.history.iter().any(is_late));
+        }
+        assert!(world.reached.contains_key(&State::Rare(Rare::FrozenBeforeEffect)));
+        world.check_history();
+        assert_eq!(world.report.failures, []);
     }
 
     #[test]

@@ -15,14 +15,18 @@ use crate::process::STEP_DELAY_MAX;
 use crate::world::World;
 
 impl World {
-    /// Those of the node that have not been over for longer than `span` at `time`, oldest first.
+    /// Those of the node that after which it has not run for longer than `span` at `time`, oldest first.
     fn pauses_within(
         &self,
         node: NodeId,
         span: Duration,
         time: Instant,
     ) -> impl Iterator<Item = &Range<Instant>> {
-        self.machines[node].pauses.iter().filter(move |pause| time <= pause.end + span)
+        let pauses = &self.machines[node].pauses;
+        pauses.iter().filter(move |pause| {
+            let later = pauses.iter().filter(|it| it.start >= pause.end);
+            time <= pause.end + span + later.map(|it| it.end.min(time) - it.start).sum::<Duration>()
+        })
     }
 
     /// Whether the node may still believe in a lease from before a pause.
@@ -69,6 +73,26 @@ impl World {
                 let detail = format!("n{} leapt {by:?} for {span:?} at n{}", node.0, paused.0);
                 self.fail("WrongLeap", detail);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::{Dice, ms, secs};
+    use crate::setup::Setup;
+
+    #[test]
+    fn a_check_from_before_two_pauses_lasts_only_while_the_node_has_hardly_run() {
+        for (between, is_covered) in [(ms(1), true), (2 * CHECK_LASTS, false)] {
+            let mut world = World::new(Default::default(), Setup::calm(3), Dice::new(0), None);
+            let (node, first) = (NodeId(1), Instant(0) + secs(1));
+            let second = first + secs(4) + between;
+            world.machines[node].pauses = vec![first..first + secs(4), second..second + secs(4)];
+            world.now = second + secs(4);
+            let checked = world.last_check(node, Instant(0), world.now);
+            assert_eq!(checked, if is_covered { first } else { second });
         }
     }
 }
