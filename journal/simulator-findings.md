@@ -153,4 +153,14 @@ Several builds ran about 15,000 random seeds from 32,000,000, 1,050 of `hidden-p
 | `rolling-upgrade`, 31000066 | Too many compiles | The scenario's. All services lay in the pool that was upgraded last, so four holders of subleases had to compile for themselves. Those compiles no longer count while no replica has the code. | |
 | `late-peers`, 31000066 | A refusal | The [cost of the first fix](bugs/guest-starts-after-its-deadline.md). The scenario now allows it after 400 ms, which is weaker. | |
 
+Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,440 of `hidden-pause`, and about 77 of each other scenario from 42,000,000.
+
+| Seeds | Rule | Cause | Kept as |
+|---|---|---|---|
+| Random, 43003084 | `RanAbandoned` | The nodes': [a call that is older than its holder's boot](bugs/guest-starts-after-its-deadline.md) | A test |
+| `resize`, 42000063 | A refusal | The nodes', and open: [a removal does not wait for a body](bugs/removal-refuses-an-upload.md). The scenario's operator was meant to wait for a node's clients, but asked the core. It now asks the clients, so the scenario no longer shows this. | An expected failure |
+| Random, 43002485 | `WrittenAfterFence` | The check's. A piece had passed its last check when its machine was paused, and was paused again after 0.2 ms. The promise allows that delay. The check counted the second pause toward the age of the node's check, and now counts only the time in which the node ran. | `a_check_from_before_two_pauses_lasts_only_while_the_node_has_hardly_run` |
+| Random, 43002560 | `RanAbandoned` | The check's. One step gave a replay and discarded the duplicate's own run, and the node froze between those two effects. Its host then started that run, of which nothing leaves the node. That is now excused only for a replay, while the order to stop has yet to leave. | `a_run_that_is_discarded_for_a_replay_may_start_while_its_node_is_frozen` |
+| Random, 43002617 | `StaleStanding` | The clients'. A second workload, for the loss of a quorum, deployed for a deleted tenant's name without noting that it was free again. It now only calls. | `a_second_workload_moves_nobody_in_behind_a_deletion` |
+
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.

@@ -177,6 +177,10 @@ impl World {
     }
 
     /// When a call was sent, if it is still open.
+    pub fn has_client_at(&self, entry: NodeId) -> bool {
+        self.clients.calls.values().any(|it| it.record.entry == node_index(entry))
+    }
+
     pub fn start_of_call(&self, id: u64) -> Option<Instant> {
         Some(self.clients.calls.get(&RequestId(id))?.record.start)
     }

@@ -81,8 +81,7 @@ pub fn resize(world: &mut World) -> Script {
     // A drained node is still an entry, until its operator takes it out of use.
     world.shunned.extend(&founders);
     world.wait_for("its clients to be done", world.setup.workload.timeout + LEASE, |world| {
-        let gauges = founders.iter().flat_map(|node| world.process(*node).node.gauges());
-        gauges.filter(|(name, _)| *name == "entry_calls").all(|(_, calls)| calls == 0).then_some(())
+        (!founders.iter().any(|node| world.has_client_at(*node))).then_some(())
     })?;
     founders.iter().try_for_each(|node| change_members(world, churn::remove(*node)))?;
     world.wait_until_placed()?;

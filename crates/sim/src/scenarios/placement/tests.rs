@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use torpor_core::wire::SMALL_BODY_BYTES_MAX;
 use torpor_model::api::Membership;
+use torpor_model::stream::Streams;
 use torpor_model::{Code, Instant};
 use torpor_state::map::{GroupId, NodeId, Shard};
 
 use super::change_members;
-use crate::clients::Stream;
+use crate::clients::{CallDraft, Stream};
 use crate::dice::{Dice, ms, secs};
 use crate::machine::Lag;
 use crate::network::Barrier;
@@ -129,6 +131,28 @@ fn no_call_is_refused_at_a_move_to_a_single_new_replica() {
     let mut codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
     let is_any_refused = codes.any(|code| code == Code::RouteUnavailable);
     torpor_check::expect_failure("there is no replica to keep", || assert!(!is_any_refused));
+}
+
+#[test]
+fn known_issue_a_removal_refuses_a_call_whose_body_is_still_coming() {
+    let mut world = World::new(Plan::default(), Setup::calm(5), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    let (service, leaving) = (prepare(&mut world).unwrap().remove(0), NodeId(5));
+    change_members(&mut world, churn::drain(leaving)).unwrap();
+    world.wait_until_placed().unwrap();
+    world.call_until_success(leaving, &service).unwrap();
+    let since = world.now;
+    world.setup.workload.slow_percent = 100;
+    let body = vec![b' '; 2 * SMALL_BODY_BYTES_MAX].into();
+    let upload = CallDraft { body, streams: Streams::Both, ..CallDraft::plain(&service) };
+    (0..60).for_each(|_| _ = world.call(leaving, upload.clone(), Box::new(|_, _| {})));
+    world.run_for(ms(10));
+    change_members(&mut world, churn::remove(leaving)).unwrap();
+    world.wait_for_answers().unwrap();
+    let codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
+    let codes = Vec::from_iter(codes);
+    assert!(codes.iter().all(|code| *code == Code::RouteUnavailable), "{codes:?}");
+    torpor_check::expect_failure("only the edge knows of it", || assert_eq!(codes, []));
 }
 
 fn cut(world: &mut World, one: NodeId, other: NodeId) {
