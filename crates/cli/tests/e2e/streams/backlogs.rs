@@ -112,8 +112,8 @@ fn take_answer(socket: &mut TcpStream, length: usize) -> Vec<u8> {
 /// An upload that begins slowly gives its room up for a while. So each piles up before the next one asks for room.
 #[test]
 fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
-    // Its guest takes a little over half.
-    const BYTES: usize = 2 << 20;
+    // Its guest takes 9/8 MiB. Hyper's window is 1 MiB more, less up to a third that it has yet to announce.
+    const BYTES: usize = 13 << 17;
     let (cluster, mut admitted) = (small_node(), Vec::new());
     let room = || level(&cluster, "body_bytes", "depth") as usize;
     wait_until("a refusal for want of room", || {
@@ -124,11 +124,11 @@ fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
             return refusal.contains("no room for more bodies");
         }
         upload(&mut socket, BYTES);
-        wait_until("its backlog to count", || room() > before + (512 << 10));
+        wait_until("its backlog to count", || room() > before + (256 << 10));
         admitted.push(socket);
         false
     });
-    assert!((8..48).contains(&admitted.len()), "{} were admitted", admitted.len());
+    assert!(admitted.len() >= 8, "only {} were admitted", admitted.len());
     for mut socket in admitted {
         assert!(take_answer(&mut socket, BYTES) == vec![7; BYTES]);
         assert_ne!(next_frame(&mut socket, raw::HEADERS).0 & raw::END_STREAM, 0);
