@@ -234,3 +234,24 @@ fn rejected_changes_hold_up_no_other() {
     assert!(world.now - since < secs(9), "{:?}", world.now - since);
     assert_eq!((world.audit(), world.report.failures), (Ok(()), Vec::new()));
 }
+
+#[test]
+fn known_issue_a_sublease_lapses_once_its_holder_is_the_only_replica() {
+    let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    (world.setup.workload.services, world.setup.workload.timeout) = (1, secs(300));
+    let service = prepare(&mut world).unwrap().remove(0);
+    let replicas = world.map.replicas(world.shard_of(&service));
+    let last = world.nodes().find(|it| !replicas.contains(it)).unwrap();
+    spread(&mut world, &service, &[last], secs(2)).unwrap();
+    let since = world.now;
+    call_long(&mut world, last, &service, secs(200));
+    for node in world.nodes().filter(|node| *node != last) {
+        change_members(&mut world, churn::drain(node)).unwrap();
+    }
+    let is_alone = |it: &mut World| (it.map.nodes_in_use().len() == 1).then_some(());
+    world.wait_for("the drains", secs(150), is_alone).unwrap();
+    world.run_for(secs(201));
+    let answer = calls(&world).find(|it| it.start == since).and_then(|it| it.answer()).unwrap();
+    torpor_check::expect_failure("it asks only others", || assert_eq!(answer.code, None));
+}
