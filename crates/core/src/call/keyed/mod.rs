@@ -31,6 +31,7 @@ use torpor_state::{
 use self::claiming::Claimant;
 use self::habits::Habits;
 use self::parked::{PARKED_FOR, Parked};
+use super::host_calls::InheritedClaim;
 use super::{AcceptedCall, Arrival, CallId, Deadline, FencedResult, never_started, rejection};
 use crate::config::{LEASE, TICK, min_elapsed};
 use crate::io::{Io, Signal};
@@ -178,6 +179,8 @@ impl Keyed {
     }
 
     pub fn recall(&mut self, mut accepted: AcceptedCall, refusal: Box<Reply>, io: &mut Io) {
+        // They were no part of its first attempt's fingerprint, as that was pinned.
+        InheritedClaim::take(&mut accepted.call.request);
         let Some(mut call) = self.open(&mut accepted, io) else { return };
         call.stage = Stage::Recalling(refusal);
         call.look(io);
