@@ -14,5 +14,6 @@ and name different groups. An entry that finds no holder now also takes one that
 **Cost.** One more handover for such a move, and no more copies. For a moment one node takes all of the shard's calls.
 
 **Open.** A move to a single new replica has no place for one that stays, as none is kept [that a quorum would need](move-keeps-a-hung-disk.md). `no_call_is_refused_at_a_move_to_a_single_new_replica` is expected to fail.
+A tester of the record also saw one in ten calls with keys get `outcome_unavailable` in ordinary moves, with syncs of 300 ms. It was not traced, and no fix was tried. `known_issue_a_move_on_slow_disks_leaves_keys_undecided` is expected to fail.
 
 **Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without the fix, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.

@@ -64,6 +64,16 @@ fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
     holds(|world| resize(world, ms(300), true, "/sleep/4500/data"));
 }
 
+#[test]
+fn known_issue_a_move_on_slow_disks_leaves_keys_undecided() {
+    let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    resize(&mut world, ms(400), true, "/sleep/1/data").unwrap();
+    let codes = calls(&world).filter_map(|it| it.answer()?.code);
+    let undecided = codes.filter(|it| *it == Code::OutcomeUnavailable).count();
+    torpor_check::expect_failure("their ledger pauses for too long", || assert_eq!(undecided, 0));
+}
+
 /// Five members join five. The `drained` ones of those are told to go at once.
 fn refused_at_a_move_that_keeps_no_replica(seed: u64, drained: u16) -> usize {
     let plan = Plan { seed, ..Plan::default() };
