@@ -25,13 +25,14 @@ Without the refusal by a guess, a burst stored 53 outcomes where 50 fit. Near th
 **Open.** The same tester stored five times the quota with guests that sleep for 500 ms and then answer with 500 KB. Their claims commit long before their sizes are known. From then on a run can be observed, so
 its outcome must be recorded or lost, and we record it. Outcomes of up to 16 KiB are not counted ahead either.
 
-Until they end, such calls look just like ones with small answers. So a bound needs one of three things, and each is worse than an excess that expires with its keys:
+Until they end, such calls look just like ones with small answers. So a bound needs one of these, and we judged each worse than an excess that expires with its keys:
 
 | Way | Price |
 |---|---|
 | Refuse the claim by a guess, or count it as 1 MiB | Tried twice. Calls that fit are refused far from the quota. |
 | Record a failure in place of an outcome that does not fit | The result of a guest that has acted is lost for good. |
 | Make the key new again, if the guest has not acted | Its log lines and usage have left the node, so two runs could be observed. |
+| Near the quota, claim only at the guest's first effect or at its end | Not tried. It bounds no guest that acts. Log lines wait for the end or are dropped, and each duplicate runs in full. |
 
 A slow guest can also still be cut off by the wait, if it needs over nine tenths of its time and its service's last run was quick, with a large outcome.
 

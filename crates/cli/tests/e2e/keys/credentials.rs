@@ -115,6 +115,24 @@ fn credentials_that_a_service_passes_on_count_too() {
 }
 
 #[test]
+fn a_caller_with_a_key_gets_its_deleted_callees_outcome() {
+    let cluster = probe(1, "");
+    cluster.deploy("front", CAPABLE, "capabilities.allowed_services = ['probe']");
+    let call = |outer: &str, inner: &str| {
+        let fetch = format!("fetch http://probe.torpor.internal/nonce idempotency-key={inner}");
+        cluster.call(0, "front", "/").post(fetch).key(outer).send().text().to_owned()
+    };
+    let (inner, _) = under_new_keys("k", |key| call(key, key).starts_with("200").then_some(()));
+    cluster.cli(&["delete", "probe"]).ok();
+    let (_, repeat) = under_new_keys("outer", |outer| {
+        let is_decided =
+            |it: &String| it.starts_with(char::is_numeric) && !it.contains("retry-after");
+        Some(call(outer, &inner)).filter(is_decided)
+    });
+    assert!(repeat.contains("torpor-replayed: true"), "{repeat}");
+}
+
+#[test]
 fn a_changes_key_is_for_the_token_that_used_it() {
     let cluster = probe(1, "");
     cluster.cli(&["tenant", "create"]).ok();
