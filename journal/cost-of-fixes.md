@@ -58,4 +58,4 @@ In availability:
 - A forwarded call whose wake ends within about 3% of its timeout and one transit of its deadline is refused, where a quick guest could have answered in time.
 - Near its quota on storage, a repeat of a key with a large outcome can run its guest tentatively before it is replayed.
 - A recovery no longer brings back a tenant that another shard has begun to erase. Each recovered shard commits one more entry for each name that was ever deleted, before it serves.
-- A revoked token's secret cannot be used again for 90 days.
+- The secret of a revoked token, or of a deleted tenant's, cannot be used again for 90 days. An expired or suspended one cannot be renewed with it.

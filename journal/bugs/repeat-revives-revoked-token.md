@@ -8,8 +8,11 @@
 
 **Fix.** A revocation leaves a trace for 90 days, and a request for that token gets `conflict` meanwhile. The trace names nobody, so it also outlasts the tenant.
 
-**Left.** Until an upgrade is confirmed, an entry must leave the same rows as in 0.4.0, so a revocation leaves no trace.
+**A tester of the fix** revived three other kinds of token in the same way: a deleted tenant's, which then read the next owner's data, one that a restore had suspended, and an expired one.
+An erasure now leaves the same trace for each token, and a request gets `conflict` if its token's row is there and void. A good token is replaced as before.
+
+**Left.** Until an upgrade is confirmed, an entry must leave the same rows as in 0.4.0, so none of this holds. A trace ends, so that their number is bounded.
 
 **Cost.** A secret cannot be used again on purpose either. A shard with such a trace logs its clock once a minute.
 
-**Tests.** `a_repeated_request_brings_no_revoked_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` is an expected failure.
+**Tests.** `a_repeated_request_brings_no_void_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` is an expected failure.

@@ -106,6 +106,10 @@ impl World {
                     world.check_token(index, tenant);
                 }
                 Err(problem) if problem.code.is_transient() => {}
+                // A recovery has suspended it while it was being added again.
+                Err(problem)
+                    if (problem.code, done) == (Code::Conflict, Stage::Added)
+                        && world.clients.tokens[index].stage == Stage::Revoking => {}
                 Err(problem) => world.fail("WrongToken", format_args!("{index} got {problem}")),
             }),
         );

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Generation, Name};
 
-use super::{Standing, erased};
+use super::{Standing, erased, tokens};
 use crate::audit::StoredEntry;
 use crate::countersign::Countersign;
 use crate::map::Hash;
@@ -275,6 +275,9 @@ impl Walk<'_> {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
             (Some(Space::Receipt), _) if change::may_be_operators(rows, &row.key)? => {
                 self.dropped.push(Countersign::dropped(&row.key));
+            }
+            (Some(Space::Token), _) if self.leaves_traces => {
+                tokens::remember_revoked(rows, self.clock, self.tenant, tokens::id_of(row))?;
             }
             (Some(Space::DomainListing), _) => {
                 let host = crate::rows::decode(&row.value)?;

@@ -323,10 +323,16 @@ impl TenantCommand {
                 *token,
                 (label, &TokenTerms::default()),
                 (*unix_ms, rules),
+                terms.is_some(),
             ),
-            TenantAction::AddLimitedToken { token, label, terms, unix_ms } => {
-                tokens::add(rows, tenant, *token, (label, terms), (*unix_ms, rules))
-            }
+            TenantAction::AddLimitedToken { token, label, terms: limits, unix_ms } => tokens::add(
+                rows,
+                tenant,
+                *token,
+                (label, limits),
+                (*unix_ms, rules),
+                terms.is_some(),
+            ),
             TenantAction::RevokeToken { id, unix_ms } => {
                 tokens::change(rows, tenant, *id, AuditAction::RevokeToken, (*unix_ms, rules))
             }

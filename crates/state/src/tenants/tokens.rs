@@ -64,9 +64,11 @@ pub(super) fn add(
     token: Digest,
     (label, terms): (&str, &TokenTerms),
     dated @ (unix_ms, _): (u64, Rules),
+    has_terms: bool,
 ) -> Result<Verdict, DiskError> {
-    if revocation(tenant, TokenId::of(token)).is_kept(rows)? {
-        let detail = "the token with this secret has been revoked: use a new secret";
+    if has_terms && is_void(rows, tenant, TokenId::of(token), unix_ms)? {
+        let detail =
+            "the token with this secret is revoked, suspended or expired: use a new secret";
         return Ok(Verdict::Rejected(Code::Conflict.because(detail)));
     }
     super::put(rows, tenant, &Default::default(), dated, None)?;
@@ -87,7 +89,14 @@ fn revocation(tenant: &Name, id: TokenId) -> Trace {
     Trace::of(&Key::of_tenant(Space::Token, tenant).number(id.0).0)
 }
 
-/// A request that names its token's secret may be repeated with no key, and must not bring that token back.
+/// A request that names its token's secret may be repeated with no key, and must not bring such a token back.
+fn is_void(rows: &impl Rows, tenant: &Name, id: TokenId, unix_ms: u64) -> Result<bool, DiskError> {
+    let Some(row) = row(rows, tenant, id)? else { return revocation(tenant, id).is_kept(rows) };
+    let TokenSummary { suspended, expires_unix_ms, .. } = summary(&row)?;
+    Ok(suspended || expires_unix_ms.is_some_and(|end_ms| end_ms <= unix_ms))
+}
+
+/// Also for a token that goes with its tenant.
 pub(super) fn remember_revoked(
     rows: &mut impl RowsMut,
     clock: &mut GroupClock,
@@ -136,6 +145,6 @@ fn scan(rows: &impl Rows, tenant: &Name, from: u64, limit: usize) -> Result<Vec<
     rows.scan(&all.clone().number(from).0, &all.end().0, limit)
 }
 
-fn id_of(row: &Row) -> TokenId {
+pub(super) fn id_of(row: &Row) -> TokenId {
     TokenId::of(Digest(*row.key.last_chunk().expect("a token's key ends in its digest")))
 }

@@ -169,7 +169,7 @@ fn a_shard_that_has_missed_a_deletion_erases_only_the_earlier_owner() {
 
 impl Group {
     /// Deletes the tenant by the order with `number`, as a leader does in this store format.
-    fn pass_name_on(&mut self, number: u64, format: u32) {
+    pub(super) fn pass_name_on(&mut self, number: u64, format: u32) {
         self.stand(number, TenantState::Deleting);
         let (tenant, (floor, from)) = (service("s").tenant, Default::default());
         let erasure = Erasure { tenant, number, deletion: number, floor, shard: Hash(0), from };

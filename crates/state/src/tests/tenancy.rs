@@ -497,28 +497,43 @@ fn an_undated_order_that_comes_again_after_a_day_does_nothing() {
     torpor_check::expect_failure("its receipt has ended", || assert_eq!(kept, 2));
 }
 
-/// Makes a token, revokes it, and asks for the same one a month later. Returns that answer's code, and whether it is good.
-fn repeat_after_revocation(mut group: Group) -> (Option<Code>, bool) {
-    let (tenant, token) = (service("s").tenant, Digest::of(b"chosen by the client"));
-    let add = TenantAction::AddToken { token, label: String::new(), unix_ms: 0 };
-    for _ in 0..2 {
-        assert_eq!(rejection(group.act(add.clone())), None);
-    }
-    group.act(TenantAction::RevokeToken { id: TokenId::of(token), unix_ms: 0 });
-    group.sweep_at(30 * DAY_MS);
-    let code = rejection(group.act(add));
-    (code, query(&group, &Query::Token { tenant, token }).unwrap() != ShardResponse::Nothing)
+/// Makes a token that lasts for a year, `ends` it, and asks for it again on some `day`. Returns that answer's code.
+fn repeat_after(mut group: Group, ends: fn(&mut Group, TokenId), day: u64) -> Option<Code> {
+    let token = Digest::of(b"chosen by the client");
+    let terms = TokenTerms { scopes: None, lasts: Some(Duration::from_millis(365 * DAY_MS)) };
+    let add = |unix_ms| TenantAction::AddLimitedToken {
+        token,
+        label: String::new(),
+        terms: terms.clone(),
+        unix_ms,
+    };
+    assert_eq!([0, 0].map(|at| rejection(group.act(add(at)))), [None; 2]);
+    ends(&mut group, TokenId::of(token));
+    group.sweep_at(day * DAY_MS);
+    rejection(group.act(add(day * DAY_MS)))
+}
+
+fn revoke(group: &mut Group, id: TokenId) {
+    group.act(TenantAction::RevokeToken { id, unix_ms: 0 });
 }
 
 #[test]
-fn a_repeated_request_brings_no_revoked_token_back() {
-    assert_eq!(repeat_after_revocation(Group::default()), (Some(Code::Conflict), false));
+fn a_repeated_request_brings_no_void_token_back() {
+    let delete: fn(&mut Group, _) = |group, _| group.pass_name_on(1, format::FORMAT);
+    let recover: fn(&mut Group, _) = |group, _| {
+        let reopen = RecoveryCommand::Reopen { operator_ms: 0, suspend_tokens: true };
+        group.run(Command::Recovery(reopen));
+    };
+    let codes = [(delete, 30), (revoke, 30), (recover, 30), (|_, _| {}, 365)]
+        .map(|(ends, day)| repeat_after(Group::default(), ends, day));
+    assert_eq!(codes, [Some(Code::Conflict); 4]);
+    assert_eq!(repeat_after(Group::default(), |_, _| {}, 364), None);
 }
 
 #[test]
 fn a_token_that_was_revoked_before_the_confirmation_stays_so() {
-    let (_, is_good) = repeat_after_revocation(Group { is_unconfirmed: true, ..Group::default() });
-    torpor_check::expect_failure("version 0.4 must apply both alike", || assert!(!is_good));
+    let code = repeat_after(Group { is_unconfirmed: true, ..Group::default() }, revoke, 30);
+    torpor_check::expect_failure("version 0.4 must apply both alike", || assert!(code.is_some()));
 }
 
 #[test]
