@@ -15,4 +15,4 @@ An erasure now leaves the same trace for each token, and a request gets `conflic
 
 **Cost.** A secret cannot be used again on purpose either. A shard with such a trace logs its clock once a minute.
 
-**Tests.** `a_repeated_request_brings_no_void_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` is an expected failure.
+**Tests.** `a_repeated_request_brings_no_void_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` and `a_token_that_was_revoked_long_ago_stays_so` are expected failures.

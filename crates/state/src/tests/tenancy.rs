@@ -531,6 +531,12 @@ fn a_repeated_request_brings_no_void_token_back() {
 }
 
 #[test]
+fn a_token_that_was_revoked_long_ago_stays_so() {
+    let code = repeat_after(Group::default(), revoke, 91);
+    torpor_check::expect_failure("its trace has ended", || assert!(code.is_some()));
+}
+
+#[test]
 fn a_token_that_was_revoked_before_the_confirmation_stays_so() {
     let code = repeat_after(Group { is_unconfirmed: true, ..Group::default() }, revoke, 30);
     torpor_check::expect_failure("version 0.4 must apply both alike", || assert!(code.is_some()));
