@@ -10,6 +10,7 @@ use crate::harness::{Cluster, Flow, raw, wait_until};
 use crate::overload::level;
 
 const HOST: &str = "flow.default.localhost";
+const WINDOW_BYTES: usize = 1 << 20;
 const ACK: u8 = 0x1;
 const PING: u8 = 0x6;
 const WINDOW_UPDATE: u8 = 0x8;
@@ -59,13 +60,14 @@ fn next_frame(socket: &mut TcpStream, wanted: u8) -> (u8, Vec<u8>) {
     }
 }
 
-/// Starts an echo on a connection of its own, whose client takes no byte of an answer yet. Says if it was admitted.
-fn begin_echo(cluster: &Cluster, length: usize) -> (TcpStream, bool) {
+/// Sends a head on a connection of its own, whose client takes no byte of an answer yet. Says if it was admitted.
+fn begin_upload(cluster: &Cluster) -> (TcpStream, bool) {
     const STATUS_200: u8 = 0x88;
     let mut socket = raw::connect(&cluster.file.nodes[0].calls);
     raw::send(&mut socket, &[raw::PREFACE, &stream_windows(0)].concat());
     next_frame(&mut socket, raw::SETTINGS);
-    let head = raw::head(1, HOST, "/echo", &[("content-length", &length.to_string())], 0);
+    let (path, length) = (format!("/accept/{WINDOW_BYTES}/0"), WINDOW_BYTES.to_string());
+    let head = raw::head(1, HOST, &path, &[("content-length", &length)], 0);
     raw::send(&mut socket, &[raw::frame(raw::SETTINGS, ACK, 0, &[]), head].concat());
     let is_admitted = next_frame(&mut socket, raw::HEADERS).1[0] == STATUS_200;
     (socket, is_admitted)
@@ -80,26 +82,6 @@ fn open_windows() -> Vec<u8> {
         .concat()
 }
 
-/// Returns once the node has read it all.
-fn upload(socket: &mut TcpStream, length: usize) {
-    const PIECE_BYTES: usize = 16 << 10;
-    let mut window = 1 << 20;
-    for _ in 0..length / PIECE_BYTES {
-        while window < PIECE_BYTES {
-            let (kind, _, stream, payload) = raw::read_frame(socket);
-            assert!(kind != raw::RESET && kind != raw::GOAWAY, "the node gave up");
-            if (kind, stream) == (WINDOW_UPDATE, 1) {
-                window += u32::from_be_bytes(payload.try_into().unwrap()) as usize;
-            }
-        }
-        raw::send(socket, &raw::frame(raw::DATA, 0, 1, &[7; PIECE_BYTES]));
-        window -= PIECE_BYTES;
-    }
-    let end = [raw::frame(raw::DATA, raw::END_STREAM, 1, &[]), raw::frame(PING, 0, 0, &[0; 8])];
-    raw::send(socket, &end.concat());
-    next_frame(socket, PING);
-}
-
 fn take_answer(socket: &mut TcpStream, length: usize) -> Vec<u8> {
     raw::send(socket, &open_windows());
     let mut body = Vec::new();
@@ -109,38 +91,40 @@ fn take_answer(socket: &mut TcpStream, length: usize) -> Vec<u8> {
     body
 }
 
-/// An upload that begins slowly gives its room up for a while. So each piles up before the next one asks for room.
+/// No guest reads before its answer is taken. So the node never waits for a client, however slow the machine is.
 #[test]
 fn an_upload_of_a_declared_length_is_refused_for_want_of_room_and_not_cut() {
-    // Its guest takes 9/8 MiB. Hyper's window is 1 MiB more, less up to a third that it has yet to announce.
-    const BYTES: usize = 13 << 17;
     let (cluster, mut admitted) = (small_node(), Vec::new());
-    let room = || level(&cluster, "body_bytes", "depth") as usize;
     wait_until("a refusal for want of room", || {
-        let (before, (mut socket, is_admitted)) = (room(), begin_echo(&cluster, BYTES));
-        if !is_admitted {
-            let refusal = String::from_utf8(take_answer(&mut socket, 1)).unwrap();
-            assert!(refusal.contains("overloaded"), "{refusal}");
-            return refusal.contains("no room for more bodies");
+        let (mut socket, is_admitted) = begin_upload(&cluster);
+        if is_admitted {
+            admitted.push(socket);
+            return false;
         }
-        upload(&mut socket, BYTES);
-        wait_until("its backlog to count", || room() > before + (256 << 10));
-        admitted.push(socket);
-        false
+        let refusal = String::from_utf8(take_answer(&mut socket, 1)).unwrap();
+        assert!(refusal.contains("overloaded"), "{refusal}");
+        refusal.contains("no room for more bodies")
     });
-    assert!(admitted.len() >= 8, "only {} were admitted", admitted.len());
-    for mut socket in admitted {
-        assert!(take_answer(&mut socket, BYTES) == vec![7; BYTES]);
-        assert_ne!(next_frame(&mut socket, raw::HEADERS).0 & raw::END_STREAM, 0);
+    assert!((8..48).contains(&admitted.len()), "{} were admitted", admitted.len());
+    let body = raw::frame(raw::DATA, 0, 1, &[0; WINDOW_BYTES / 64]).repeat(64);
+    let end = [raw::frame(raw::DATA, raw::END_STREAM, 1, &[]), raw::frame(PING, 0, 0, &[0; 8])];
+    for socket in &mut admitted {
+        raw::send(socket, &[&body[..], &end.concat()].concat());
+        next_frame(socket, PING);
     }
+    // One that is cut returns its room.
+    assert!(level(&cluster, "body_bytes", "depth") as usize >= admitted.len() * WINDOW_BYTES);
+    admitted.iter_mut().for_each(|socket| drop(take_answer(socket, WINDOW_BYTES)));
 }
 
-/// More than the node has windows for. Their guests fall behind, as the clients begin to read late.
-#[test]
-fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
+/// Their guests fall behind, as the clients begin to read late.
+fn echo_many(count: usize, is_declared: bool) {
     const BYTES: usize = 6 << 20;
     let (cluster, body) = (small_node(), bytes::Bytes::from(vec![0; BYTES]));
-    let ask = cluster.call(0, "flow", "/echo").method("POST").version(Version::HTTP_2);
+    let mut ask = cluster.call(0, "flow", "/echo").method("POST").version(Version::HTTP_2);
+    if is_declared {
+        ask = ask.header("content-length", &BYTES.to_string());
+    }
     let echo = || {
         let mut flow = Flow::admitted(&ask, |it| it.write(body.clone()));
         flow.finish();
@@ -148,8 +132,18 @@ fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
         let (echoed, is_complete) = flow.read_to_end();
         assert_eq!((echoed.len(), is_complete), (BYTES, true));
     };
+    std::thread::scope(|scope| (0..count).for_each(|_| drop(scope.spawn(echo))));
+}
+
+#[test]
+fn uploads_that_have_room_arrive_whole_though_their_guests_fall_behind() {
+    echo_many(12, true);
+}
+
+#[test]
+fn known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room() {
     torpor_check::expect_failure("its guest runs before its backlog shows", || {
-        std::thread::scope(|scope| (0..48).for_each(|_| drop(scope.spawn(echo))))
+        echo_many(48, false)
     });
 }
 
