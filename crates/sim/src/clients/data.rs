@@ -324,12 +324,16 @@ impl World {
         self.clients.data.lone_pauses.push(self.now);
     }
 
-    /// In a cluster of one, no peer makes a node's clock catch up with a pause.
     fn true_deadline(&self, guest: &Guest) -> Instant {
-        let unseen = self.machines[guest.node].pauses.iter().filter(|pause| {
-            pause.start >= guest.began && self.clients.data.lone_pauses.contains(&pause.start)
+        self.past_lone_pauses(guest.node, guest.began, guest.deadline)
+    }
+
+    /// In a cluster of one, no peer makes a node's clock catch up with a pause.
+    pub fn past_lone_pauses(&self, node: NodeId, since: Instant, deadline: Instant) -> Instant {
+        let unseen = self.machines[node].pauses.iter().filter(|pause| {
+            pause.start >= since && self.clients.data.lone_pauses.contains(&pause.start)
         });
-        unseen.fold(guest.deadline, |deadline, pause| match pause.start < deadline {
+        unseen.fold(deadline, |deadline, pause| match pause.start < deadline {
             true => deadline + (pause.end - pause.start),
             false => deadline,
         })

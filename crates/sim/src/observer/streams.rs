@@ -34,8 +34,10 @@ pub(super) struct WatchedStream {
 
 impl World {
     pub fn observe_stream_start(&mut self, call: u64, holder: NodeId, service: &ServiceId) {
-        let (boot, good_until) =
-            (self.process(holder).node.incarnation(), self.lease_bound(holder, service));
+        let process = self.process(holder);
+        let (boot, last_step) = (process.node.incarnation(), process.heard.of(holder));
+        let good_until =
+            self.past_lone_pauses(holder, last_step, self.lease_bound(holder, service));
         let (service, (read_bytes, declared_bytes, complete_bytes, uploader, is_broken)) =
             (service.clone(), Default::default());
         let watched = WatchedStream {

@@ -225,6 +225,7 @@ fn in_bad_weather(world: &mut World, services: &[ServiceId; 2]) -> Script {
 mod tests {
     use super::*;
     use crate::clients::CallDraft;
+    use crate::faults::{Ambush, Moment};
     use crate::{Plan, Scenario};
 
     #[test]
@@ -239,6 +240,23 @@ mod tests {
         assert!(world.pause(node, 2 * LEASE));
         expect(&mut world, call, StreamEnding::Complete, STREAM_TIME).unwrap();
         assert_eq!(world.report.failures, []);
+    }
+
+    #[test]
+    fn a_stream_of_a_lone_node_may_start_as_a_hidden_pause_ends() {
+        for seed in 0..8 {
+            let mut world =
+                World::new(Plan::default(), setup(Setup::calm(1)), Dice::new(seed), None);
+            let node = NodeId(1);
+            world.start(node);
+            world.wait_until_ready().unwrap();
+            let service = add_tenant(&mut world, "app", 1).unwrap().remove(0);
+            let (fault, moment, span) = (Fault::HiddenPause, Moment::Runs, 2 * LEASE);
+            world.faults.lay(Ambush { fault, span, moment, after: true, node: None });
+            let call = world.open_stream(node, draft(&service, Behaviour::Writes(EVENTS)));
+            expect(&mut world, call, StreamEnding::Complete, STREAM_TIME).unwrap();
+            assert_eq!(world.report.failures, [], "seed {seed}");
+        }
     }
 
     #[test]
