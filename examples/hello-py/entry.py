@@ -43,6 +43,7 @@ class IncomingHandler(exports.IncomingHandler):
     def handle(self, request: IncomingRequest, response_out: ResponseOutparam) -> None:
         if WitWorld.has_been_called:
             os.environ.update(get_environment())
+        files.reserve()
         generators.seed_anew()
         forks.enter_child()
         if own_handler is None:
@@ -71,5 +72,5 @@ imports.adapt(client.ADAPTERS)
 imports.keep()
 zones.keep()
 catalogs.keep()
-files.close_all()
+files.note()
 heap.seal()

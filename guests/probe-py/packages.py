@@ -21,7 +21,7 @@ from importlib import import_module
 NAMES = ["bottle", "bson", "dateutil.tz", "pytz", "requests", "urllib3", "webob"]
 bottle, bson, tz, pytz, requests, urllib3, webob = map(import_module, NAMES)
 unidecode = import_module("unidecode").unidecode
-UNCLOSED = open(__file__, "rb", buffering=0)
+UNCLOSED = os.open(__file__, os.O_RDONLY)
 
 SHARED = [datetime.now(), random.random(), os.environ.get("greeting")]
 STARTED = time.monotonic()
@@ -74,7 +74,8 @@ def state() -> str:
         lambda: time.monotonic() <= time.monotonic_ns() / 1e9,
         lengthened,
         lambda: unidecode("Weiß, Москва"),
-        UNCLOSED.fileno,
+        lambda: UNCLOSED
+        in [it.fileno() for it in [socket.socket() for _ in range(12)]],
         lambda: locale.setlocale(locale.LC_ALL, "de_DE.UTF-8"),
         lambda: bool(locale.setlocale(locale.LC_ALL, locale.setlocale(locale.LC_ALL))),
         lambda: time.strftime("%H %Z", MOMENT.utctimetuple()),

@@ -5,12 +5,13 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | `unidecode` made "Wei, " of "Weiß, Москва", so all Cyrillic slugs were equal. | It computes the names of its tables, and takes an `ImportError` for "no table". | `imports.py` keeps the modules whose names begin as a text of the importing function does. |
-| With `logging.basicConfig(filename=…)`, a call's seventh connection got the log's lines. | The snapshot kept the file's number, and a call numbers its sockets anew. Our own `chdir` had made such a build succeed. | `files.py` closes the open files before the snapshot. |
+| With `logging.basicConfig(filename=…)`, a call's seventh connection got the log's lines. | The snapshot kept the file's number, and a call numbers its sockets anew. Our own `chdir` had made such a build succeed. | In each call, `files.py` gives those numbers to sockets that are never connected. |
 | `setlocale` took any name, and changed nothing. | The C library | `locales.py` raises for all but C. |
 | `%Z` emptied `time.strftime` for a plain tuple. | The C library knows no zone for that. | `strftime.py` fills it in. |
 
 **Not taken.** Keeping all of each package that imports by name, which would add most of Django. Raising another error than `ImportError` for a module that was not kept, which would end programs that work.
-`%Z` of `time.gmtime()` stays `UTC`, as with musl on Linux. A bare number from `os.open` cannot be found, and is still stale.
+`%Z` of `time.gmtime()` stays `UTC`, as with musl on Linux.
+We first closed the open files before the snapshot. The fix's tester showed that this missed a bare number from `os.open`, and ended readers that had all of their file in a buffer.
 
 **Cost.** A service is larger by such modules. A program that sets another locale now fails.
 

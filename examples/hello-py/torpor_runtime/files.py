@@ -1,12 +1,30 @@
-"""Closes the files that top-level code has left open. A call gives their numbers to its sockets."""
+"""Keeps a call's sockets off the numbers of the files that top-level code has left open.
 
-import gc
-import io
+The C library hands those out anew in each call, so what was written to such a file would go to a server.
+"""
+
+import _socket
+import os
+import stat
+from contextlib import suppress
+
+DESCRIPTORS_MAX = 128
+
+left_open: set[int] = set()
 
 
-def close_all() -> None:
-    gc.unfreeze()
-    for it in gc.get_objects():
-        # `isinstance` would ask a proxy for its class, which may raise.
-        if issubclass(type(it), io.FileIO) and not it.closed and it.fileno() > 2:
-            it.close()
+def note() -> None:
+    for number in range(3, DESCRIPTORS_MAX):
+        with suppress(OSError):
+            if not stat.S_ISDIR(os.fstat(number).st_mode):
+                left_open.add(number)
+
+
+def reserve() -> None:
+    """Gives each number to a socket that is never connected. A call that can make none needs none."""
+    numbers: list[int] = []
+    with suppress(OSError):
+        while left_open and max(numbers, default=0) < max(left_open):
+            numbers.append(_socket.socket().detach())
+    for number in set(numbers) - left_open:
+        os.close(number)

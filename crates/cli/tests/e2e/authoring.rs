@@ -235,6 +235,7 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
         import { streamText } from 'hono/streaming';
         const app = new Hono().get('/:sum', (it) => it.text(Number(it.req.param('sum')).toLocaleString()));
         class Context { static of() { return new Context() } }
+        app.get('/a/text', (it) => it.text(`${() => { const inner = () => 1; return inner }}`));
         app.get('/a/name', (it) => it.text(`${Context.of().constructor.name} ${it.constructor.name}`));
         app.get('/', (it) => streamText(it, (out) => out.writeln('first').then(() => out.sleep(900_000))));
         app.post('/', (it) => new Response(it.req.raw.body.pipeThrough(new TextDecoderStream()).pipeThrough(new TextEncoderStream())));
@@ -245,6 +246,8 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     deployed.ok();
     assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().whole(), "1,234.5");
     assert_eq!(cluster.call(0, "2-fresh", "/a/name").send().whole(), "Context Context");
+    let text = cluster.call(0, "2-fresh", "/a/text").send().whole().to_owned();
+    torpor_check::expect_failure("it calls esbuild's helper", || assert!(!text.contains("__name")));
     assert_first_piece_arrives(&cluster, "2-fresh", "/");
     let beyond_a_whole_body = "0123456789".repeat(2_000_000);
     let echo = cluster.call(0, "2-fresh", "/").post(beyond_a_whole_body.clone()).send();

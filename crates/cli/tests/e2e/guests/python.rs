@@ -76,7 +76,7 @@ fn packages_find_what_a_forking_server_gives_them() {
         "True",
         file,
         "Weiss, Moskva",
-        "ValueError",
+        "False",
         "Error",
         "True",
         "15 UTC"
