@@ -15,7 +15,7 @@ use crate::process::STEP_DELAY_MAX;
 use crate::world::World;
 
 impl World {
-    /// Those of the node that after which it has not run for longer than `span` at `time`, oldest first.
+    /// Those of the node after which it has not run for longer than `span` at `time`, oldest first.
     fn pauses_within(
         &self,
         node: NodeId,

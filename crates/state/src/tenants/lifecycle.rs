@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{AuditAction, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
-use super::{LastingDeletion, Standing, roster};
+use super::{LastingDeletion, MissingStandings, Standing, roster, tenant_key};
 use crate::audit;
 use crate::map::{Hash, RecoveryEpoch};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
@@ -193,14 +193,12 @@ impl Lifecycle {
         self.replace(rows, tenant, Lifecycle { standing, stage, recovery_epoch })
     }
 
-    /// Whether this shard has taken a deletion over, and still has the tokens and quotas of the tenant that it ended.
-    pub(super) fn has_former_owner(
-        self,
-        rows: &impl Rows,
-        tenant: &Name,
-    ) -> Result<bool, DiskError> {
+    /// Whether tokens and quotas that are given now may go with an earlier tenant's: this shard has taken a deletion over
+    /// and has yet to erase those, or the name seems free and a shard that may know of a deletion has not answered.
+    pub(super) fn may_erase(self, rows: &impl Rows, tenant: &Name) -> Result<bool, DiskError> {
         let deletion = self.standing.deletion;
-        Ok(deletion > 0 && Standing::load(rows, tenant)?.deletion < deletion)
+        Ok(deletion > 0 && Standing::load(rows, tenant)?.deletion < deletion
+            || rows.get(&tenant_key(tenant).0)?.is_none() && MissingStandings::are_any_left(rows)?)
     }
 
     /// Progress with any order but the present one is ignored.

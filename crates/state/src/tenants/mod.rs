@@ -302,10 +302,9 @@ impl TenantCommand {
             | TenantAction::AddToken { .. }
             | TenantAction::AddLimitedToken { .. }
             | TenantAction::ReinstateToken { .. }
-                if terms.is_some() && lifecycle.has_former_owner(rows, tenant)? =>
+                if terms.is_some() && lifecycle.may_erase(rows, tenant)? =>
             {
-                let detail =
-                    "since the last recovery, an earlier tenant of this name is being erased again";
+                let detail = "since the last recovery, not every shard has confirmed that no earlier tenant of this name is left";
                 Ok(Verdict::Rejected(Code::ShardUnavailable.because(detail)))
             }
             TenantAction::Order { state, unix_ms, recovery_epoch } => {

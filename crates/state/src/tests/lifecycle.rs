@@ -480,6 +480,27 @@ fn a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase() 
 }
 
 #[test]
+fn no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent() {
+    let mut group = Group::default();
+    let put = |group: &mut Group, tenant: &str| {
+        let action = TenantAction::Put { quotas: Default::default(), unix_ms: 0 };
+        let token = Token { incarnation: Incarnation(1), number: group.index };
+        let command = TenantCommand { tenant: tenant.parse().unwrap(), token, action };
+        rejection(group.run(Command::Tenant(command)))
+    };
+    let refresh = |group: &mut Group, ranges| {
+        let missing = crate::MissingStandings { segment: 0, ranges };
+        group.run(Command::Recovery(RecoveryCommand::StandingsRefreshed(missing)));
+    };
+    assert_eq!(put(&mut group, "old"), None);
+    refresh(&mut group, vec![Hash(0)..=Hash(1)]);
+    assert_eq!(put(&mut group, "old"), None);
+    assert_eq!(put(&mut group, "new"), Some(Code::ShardUnavailable));
+    refresh(&mut group, Vec::new());
+    assert_eq!(put(&mut group, "new"), None);
+}
+
+#[test]
 fn a_tenant_is_not_revived_half_erased_before_the_format_is_confirmed() {
     let mut group = Group { is_unconfirmed: true, ..Group::default() };
     group.fill_tenant();
