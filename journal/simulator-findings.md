@@ -163,5 +163,6 @@ Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,440 of
 | Random, 43002560 | `RanAbandoned` | The check's. One step gave a replay and discarded the duplicate's own run, and the node froze between those two effects. Its host then started that run, of which nothing leaves the node. That is now excused only for a replay, while the order to stop has yet to leave. | `a_run_that_is_discarded_for_a_replay_may_start_while_its_node_is_frozen` |
 | Random, 43002617, and 46004320 of a later build | `StaleStanding` | The clients'. A second workload, for the loss of a quorum, deployed for a deleted tenant's name without noting that it was free again. It now only calls. | `a_second_workload_moves_nobody_in_behind_a_deletion` |
 | Random, 46005985 of a later build | `WrittenAfterFence` | The check's. A lone node's pause is no gap in a stream's lease, but one that came between the order to run and the guest's start was not counted. | `a_stream_of_a_lone_node_may_start_as_a_hidden_pause_ends` |
+| Random, 49000731 of a later build | `Leak` | The model's. The healing cut a pause short, but an order in a host's pipe still waited for its planned end, so the order to cancel overtook it. | `what_a_pause_has_put_off_comes_in_its_turn_if_that_pause_is_cut_short` |
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.

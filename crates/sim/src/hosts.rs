@@ -289,6 +289,24 @@ mod tests {
     }
 
     #[test]
+    fn what_a_pause_has_put_off_comes_in_its_turn_if_that_pause_is_cut_short() {
+        let (mut world, node, _) = one_node();
+        let seen = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+        let order = |world: &mut World, number| {
+            let seen = seen.clone();
+            world.on_host(node, HostId(0), PIPE_DELAY, move |_| seen.borrow_mut().push(number));
+        };
+        order(&mut world, 1);
+        assert!(world.pause(node, secs(10)));
+        world.run_for(secs(1));
+        world.thaw_host(node, HostId(0));
+        world.thaw(node);
+        order(&mut world, 2);
+        world.run_for(secs(10));
+        assert_eq!(*seen.borrow(), [1, 2]);
+    }
+
+    #[test]
     fn the_passage_of_a_large_body_to_its_host_is_no_wait() {
         // Too little is left of this for the host to make up for its stall.
         assert_eq!(after_slow_passage(BODY_BYTES_MAX, ms(330)), None);

@@ -1,6 +1,8 @@
 //! A machine, and the life of the node's process on it: start, freeze, thaw and stop.
 
+use std::cell::Cell;
 use std::ops::{Index, IndexMut, Range};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +25,7 @@ use crate::faults::{Fault, PAUSES_APART};
 use crate::process::{Input, Process, STEP_DELAY_MAX};
 use crate::rare::Rare;
 use crate::trace::trace;
-use crate::world::World;
+use crate::world::{Happening, World};
 
 /// One seed in this many may set `trust_clock`.
 const TRUSTING_SEEDS: u64 = 7;
@@ -401,9 +403,14 @@ impl World {
     /// A pause may end early.
     fn end_freeze(&mut self, node: NodeId) {
         let (now, machine) = (self.now, &mut self.machines[node]);
+        let put_off = machine.process.as_mut().map(|it| std::mem::take(&mut it.put_off));
         if let Some(pause) = machine.pauses.last_mut().filter(|pause| now < pause.end) {
             pause.end = now;
             machine.clock.stand_still(now, now);
+            for (due, slot) in put_off.into_iter().flatten() {
+                let delay = due - self.clock(node);
+                slot.take().into_iter().for_each(|it| self.after_on_clock(node, delay, it));
+            }
         }
         for kind in [FaultKind::Frozen, FaultKind::ClockStopped, FaultKind::Slow] {
             self.record_fault(node, kind, false);
@@ -419,9 +426,16 @@ impl World {
     ) {
         let (due, pauses) = (self.clock(node) + delay, self.machines[node].pauses.len());
         let delay = self.machines[node].clock.when(due) - self.now;
-        self.after_in(node, delay, move |world| match world.machines[node].pauses.len() > pauses {
-            true => world.after_on_clock(node, due - world.clock(node), happening),
-            false => happening(world),
+        let slot = Rc::new(Cell::new(Some(Box::new(happening) as Happening)));
+        if self.machines[node].pauses.last().is_some_and(|pause| self.now < pause.end) {
+            self.process(node).put_off.push((due, slot.clone()));
+        }
+        self.after_in(node, delay, move |world| match slot.take() {
+            Some(it) if world.machines[node].pauses.len() > pauses => {
+                world.after_on_clock(node, due - world.clock(node), it)
+            }
+            Some(it) => it(world),
+            None => {}
         });
     }
 }

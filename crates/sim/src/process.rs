@@ -2,6 +2,7 @@
 //!
 //! A fault can strike between any two of these, so a step may be finished seconds after it began.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,6 +50,8 @@ pub struct Process {
     pub thaw_at: Option<Instant>,
     /// The tasks of its driver that became due meanwhile.
     pub after_thaw: Vec<Happening>,
+    /// What waits for its clock to go on, and until which time. Whoever carries it out takes it.
+    pub put_off: Vec<(Instant, Rc<Cell<Option<Happening>>>)>,
     /// Set from the signal on. The node itself knows later, and not at all while it is frozen.
     pub is_asked_to_stop: bool,
     /// For each track.
@@ -74,6 +77,7 @@ impl Process {
             inbox: VecDeque::new(),
             thaw_at: None,
             after_thaw: Vec::new(),
+            put_off: Vec::new(),
             is_asked_to_stop: false,
             writing: Default::default(),
             snapshots_idle_at: Instant(0),
