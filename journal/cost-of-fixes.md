@@ -59,3 +59,4 @@ In availability:
 - Near its quota on storage, a repeat of a key with a large outcome can run its guest tentatively before it is replayed.
 - A recovery no longer brings back a tenant that another shard has begun to erase. Each recovered shard commits one more entry for each name that was ever deleted, before it serves.
 - The secret of a revoked token, or of a deleted tenant's, cannot be used again for 90 days. An expired or suspended one cannot be renewed with it.
+- While some shard is silent after a recovery or a restore, no tenant can be created in a recovered shard.

@@ -13,6 +13,8 @@
 `%Z` of `time.gmtime()` stays `UTC`, as with musl on Linux.
 We first closed the open files before the snapshot. The fix's tester showed that this missed a bare number from `os.open`, and ended readers that had all of their file in a buffer.
 
+That tester also found every service 2 MB larger, as the runtime's own texts counted. `a_new_python_project_serves_and_imports_inside_a_call` now bounds the size.
+
 **Cost.** A service is larger by such modules. A program that sets another locale now fails.
 
 **Test.** Four more checks in `packages_find_what_a_forking_server_gives_them`, each of which failed first.

@@ -116,7 +116,9 @@ def computed_by(code: CodeType) -> Iterator[str]:
 
 def imported_by(code: CodeType, package: str, unwanted: set[str]) -> Iterator[str]:
     """The names that it may import. Some are no modules."""
-    yield from computed_by(code)
+    # The runtime names by texts just what is not to be kept.
+    if package != __package__:
+        yield from computed_by(code)
     if dis.opmap["IMPORT_NAME"] in code.co_code[::2]:
         # The two values before an import are its level and its members.
         level: Any = None

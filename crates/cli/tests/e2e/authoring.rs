@@ -276,6 +276,7 @@ fn a_new_typescript_project_has_data_and_secrets_as_it_is() {
 #[ignore = "needs Python and its registry"]
 fn a_new_python_project_serves_and_imports_inside_a_call() {
     let cluster = a_new_project_serves("python", |_| ());
+    assert!(fs::metadata(cluster.path("2-fresh/app.wasm")).unwrap().len() < 18_500_000);
     fs::copy(repo("guests/probe-py/late.py"), cluster.path("2-fresh/app.py")).unwrap();
     cluster.cli(&["deploy", "--build", "2-fresh"]).ok();
     let call =
