@@ -38,9 +38,11 @@ fn a_timeline_follows_a_call_or_a_fault() {
     let forwarded: Vec<_> = calls_where("Dispatch { id: RequestId(").collect();
     let succeeded =
         |id: &&str| trace.contains(&format!("call {id}: Answered(Answer {{ outcome: Success"));
-    let mut ran = calls_where("starts a guest for call ");
-    let call = ran.find(|id| forwarded.contains(id) && succeeded(id)).unwrap();
-    let told = timeline(&["--call", call]).ok();
+    let ran = calls_where("starts a guest for call ");
+    let served = ran.filter(|id| forwarded.contains(id) && succeeded(id));
+    // A guest that goes on after its response ends later than its call.
+    let mut told = served.map(|id| timeline(&["--call", id]).ok());
+    let told = told.find(|it| !it.contains("/after for ")).unwrap();
     let mut rest = &told[..];
     for step in [
         "client sends call",
