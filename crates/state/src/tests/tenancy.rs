@@ -510,7 +510,11 @@ fn repeat_after(mut group: Group, ends: fn(&mut Group, TokenId), day: u64) -> Op
     assert_eq!([0, 0].map(|at| rejection(group.act(add(at)))), [None; 2]);
     ends(&mut group, TokenId::of(token));
     group.sweep_at(day * DAY_MS);
-    rejection(group.act(add(day * DAY_MS)))
+    let check = Query::Token { tenant: service("s").tenant, token };
+    let before = query(&group, &check).unwrap();
+    let code = rejection(group.act(add(day * DAY_MS)));
+    assert!(code.is_none() || query(&group, &check).unwrap() == before);
+    code
 }
 
 fn revoke(group: &mut Group, id: TokenId) {
