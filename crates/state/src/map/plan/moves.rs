@@ -191,12 +191,10 @@ impl Board<'_> {
         };
         let keeps_none =
             !group.is_root() && !goal.iter().any(|it| replicas.contains(it) && answers(it));
-        let fit = replicas.iter().filter(|node| answers(node) && !self.crowded.contains(node));
-        let Some(kept) =
-            fit.filter_map(|node| self.map.member(*node)).next().filter(|_| keeps_none)
-        else {
-            return goal;
-        };
+        let kept =
+            replicas.iter().filter(|node| answers(node)).filter_map(|node| self.map.member(*node));
+        let kept = kept.min_by_key(|member| self.crowded.contains(&member.id));
+        let Some(kept) = kept.filter(|_| keeps_none) else { return goal };
         let closeness = |node: &&NodeId| {
             let member = self.map.member(**node).expect("it was chosen");
             (member.zone == kept.zone, member.machine() == kept.machine())

@@ -410,3 +410,12 @@ fn a_silent_replica_does_not_count_as_kept_in_a_move() {
         assert!(step.iter().filter(|node| **node > 3).count() * 2 > step.len(), "{step:?}");
     }
 }
+
+#[test]
+fn a_replica_without_room_is_kept_in_a_move_if_none_has_any() {
+    let unfit = Unfit { crowded: [1, 2, 3].map(NodeId).into(), ..Unfit::default() };
+    for step in (2..=6).flat_map(|new| first_steps(3, new, &unfit)) {
+        assert_eq!(step.iter().filter(|node| **node <= 3).count(), 1, "{step:?}");
+        assert!(step.len() >= 3, "{step:?}");
+    }
+}
