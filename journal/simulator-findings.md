@@ -164,5 +164,7 @@ Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,440 of
 | Random, 43002617, and 46004320 of a later build | `StaleStanding` | The clients'. A second workload, for the loss of a quorum, deployed for a deleted tenant's name without noting that it was free again. It now only calls. | `a_second_workload_moves_nobody_in_behind_a_deletion` |
 | Random, 46005985 of a later build | `WrittenAfterFence` | The check's. A lone node's pause is no gap in a stream's lease, but one that came between the order to run and the guest's start was not counted. | `a_stream_of_a_lone_node_may_start_as_a_hidden_pause_ends` |
 | Random, 49000731 of a later build | `Leak` | The model's. The healing cut a pause short, but an order in a host's pipe still waited for its planned end, so the order to cancel overtook it. | `what_a_pause_has_put_off_comes_in_its_turn_if_that_pause_is_cut_short` |
+| Random, 48005304 of a later build | `WrongCaller` | The check's. A stream moves the deadlines of all calls below it, and the check allowed that only for its own callee. | |
+| `spill`, 49000008 of a later build | A stalling holder kept 65% of its calls, where 50% may | Open, and not traced. No call was wrong. An entry learns of a stall only from those of its calls that meet one, so we suspect chance. | |
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.

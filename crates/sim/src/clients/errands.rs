@@ -50,6 +50,8 @@ struct Caller {
     time_left: Duration,
     /// It or one of its own callers responds early, which gives it its whole `timeout`.
     outlives_deadline: bool,
+    /// The call of it or of one of its own callers, if that streams.
+    stream: Option<u64>,
 }
 
 impl World {
@@ -157,9 +159,11 @@ impl World {
             true => activation.limits.timeout.0,
             false => lease.deadline.0 - self.clock(node),
         };
-        // Each piece of a stream moves its deadline, and so its callee's, up to its client's.
-        if request.streams >= Streams::Response {
-            let clients_left = self.time_left_of_client(guests::call_of(request));
+        // Each piece of a stream moves its deadline, and so those of all calls below it, up to its client's.
+        let stream = (request.streams >= Streams::Response).then(|| guests::call_of(request));
+        let stream = stream.or(above.and_then(|it| it.stream));
+        if let Some(stream) = stream {
+            let clients_left = self.time_left_of_client(stream);
             time_left = time_left.max(clients_left.min(self.setup.workload.timeout));
         }
         let name: Name = callee.parse().expect("it is a service's name");
@@ -173,8 +177,13 @@ impl World {
         };
         let (number, mut call) = self.open_call(node, draft, Box::new(|_, _| {}));
         self.observe_forwarding(number);
-        let caller =
-            Caller { service: service.service.clone(), depth, time_left, outlives_deadline };
+        let caller = Caller {
+            service: service.service.clone(),
+            depth,
+            time_left,
+            outlives_deadline,
+            stream,
+        };
         self.clients.errands.callers.insert(number.0, caller);
         self.observer.effects.callers.insert(number.0, actor.clone());
         let headers = &mut call.request.headers;
