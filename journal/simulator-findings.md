@@ -153,7 +153,8 @@ Several builds ran about 15,000 random seeds from 32,000,000, 1,050 of `hidden-p
 | `rolling-upgrade`, 31000066 | Too many compiles | The scenario's. All services lay in the pool that was upgraded last, so four holders of subleases had to compile for themselves. Those compiles no longer count while no replica has the code. | |
 | `late-peers`, 31000066 | A refusal | The [cost of the first fix](bugs/guest-starts-after-its-deadline.md). The scenario now allows it after 400 ms, which is weaker. | |
 
-Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,440 of `hidden-pause`, and about 77 of each other scenario from 42,000,000.
+Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,540 of `hidden-pause`, and about 77 of each other scenario from 42,000,000.
+Three later builds ran 31,000 random seeds, 440 of `hidden-pause` and about 24 of each other.
 
 | Seeds | Rule | Cause | Kept as |
 |---|---|---|---|
@@ -165,6 +166,6 @@ Then `058b757c` ran 17,000 random seeds from 41,000,000 and 43,000,000, 1,440 of
 | Random, 46005985 of a later build | `WrittenAfterFence` | The check's. A lone node's pause is no gap in a stream's lease, but one that came between the order to run and the guest's start was not counted. | `a_stream_of_a_lone_node_may_start_as_a_hidden_pause_ends` |
 | Random, 49000731 of a later build | `Leak` | The model's. The healing cut a pause short, but an order in a host's pipe still waited for its planned end, so the order to cancel overtook it. | `what_a_pause_has_put_off_comes_in_its_turn_if_that_pause_is_cut_short` |
 | Random, 48005304 of a later build | `WrongCaller` | The check's. A stream moves the deadlines of all calls below it, and the check allowed that only for its own callee. | |
-| `spill`, 49000008 of a later build | A stalling holder kept 65% of its calls, where 50% may | Open, and not traced. No call was wrong. An entry learns of a stall only from those of its calls that meet one, so we suspect chance. | |
+| `spill`, 49000008 of a later build | A stalling holder kept 65% of its calls, where 50% may | Open. An entry learns of a stall only from those of its calls that meet one. This holder was home to few services, so each entry gave it about 2 calls a second where the scenario reckons with 8. The limit stays. | |
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.
