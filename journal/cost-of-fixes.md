@@ -45,6 +45,7 @@ In availability:
 - A switch to the next program waits for dead, drained and invited members too.
 - Streams get small windows sooner: on a node of 1 GiB, about 13 of a tenant's downloads have 1 MiB under way, where 48 had. With no room to spare a window has 2 KiB, where it had 16 and took other tenants' room. Such a stream is slower, and keeps its seat.
 - An HTTP/2 upload of a declared length is refused if its tenant has no room for 1 MiB. A node of 1 GiB takes 48 whose guests are behind, or about 190 new slow ones a second.
+- One whose client pauses for over 3 s gives that room up, and is [cut more often](bugs/idle-streams-keep-their-windows.md) if its tenant has none afterwards.
 - Calls whose requests stream share seven eighths of the cells, where they had all.
 - A tenant is counted once more as it becomes full. A domain's proof takes 4 s if the first DNS server is dead.
 - An upload to the control listener that stalls for 2 s, or is slower than 8 KiB a second, can be ended for another tenant's.
