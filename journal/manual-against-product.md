@@ -13,7 +13,7 @@ It comes from reading the pages, the tests and [the bugs' files](bugs/). Subject
 |---|---|
 | Ready without its code, and the steps for replacing a disk | [Fixed](bugs/old-disk-is-ready-without-code.md) |
 | An old disk of a lone replica | [Fixed](bugs/old-lone-disk.md). A limit if it knew no other member. |
-| Revived tenants after a recovery; what a name's next owner inherits | [Fixed](ownership.md). [Open](bugs/former-owner-gets-next-ones-data.md) if the tenant's own shard lost the deletion. |
+| Revived tenants after a recovery; what a name's next owner inherits | [Fixed](ownership.md). [Open](bugs/former-owner-gets-next-ones-data.md) for deletions in 0.4.0's format, and for deploys while all shards that know are silent. |
 | A callee that writes twice, or hides behind `executed: no`, after a recovery | [Fixed](bugs/short-keyed-callee-writes-again.md), [both](bugs/refusal-hides-callees-write.md) |
 | Invented tenants' shares of seats, bodies and spans | [Fixed](bugs/invented-names-at-the-edge.md). Open for connections and the pace of bodies. |
 | Silent and trickling uploads against other tenants | [Fixed](bugs/silent-upload-blocks-deploys.md), [both](bugs/flood-cuts-steady-downloads.md) |
@@ -26,7 +26,7 @@ It comes from reading the pages, the tests and [the bugs' files](bugs/). Subject
 | A socket's last bytes | [Fixed](bugs/last-writes-to-a-socket-are-lost.md), with a line in the log for a cut. The 5 s are a trade. |
 | `response_too_large` for want of room | Fixed before, and the page was stale |
 | Open bugs that were reworded as behaviour | Each is fixed, or a known issue again |
-| An order that a proxy holds for a day | [Fixed](bugs/late-prune-and-quota.md) with `Torpor-Sent`. Open without it. |
+| An order that a proxy holds for a day | [Fixed](bugs/late-prune-and-quota.md) with `Torpor-Sent`. A limit without it. |
 | The soft quota on storage | [Fixed](bugs/concurrent-writes-pass-the-quota.md) for writes, idle shards and lifted quotas. [Open](bugs/keyed-calls-pass-the-quota.md) for slow calls with keys. Some slack is a limit. |
 | Late answers in a flood, and seconds with no success | [Fixed](bugs/flood-starves-some-connections.md) on one node. [Open](bugs/late-on-shared-cores.md) on five, 40 and 400. A limit beyond the rate of reading. |
 | Failing seeds, and whether a sweep holds | [The simulator's page](../docs/simulator.md#what-a-sweep-shows) has the latest sweep |
@@ -40,7 +40,7 @@ It comes from reading the pages, the tests and [the bugs' files](bugs/). Subject
 | A forwarded call overruns its `timeout` | [Open](bugs/timeout-overrun-with-no-replica-heard.md) with no replica heard. The 700 ms, and a key's 50 ms, are trades. |
 | The faults of componentize-js | Limit, as no host can see them. The page lists all again. |
 | What a recovery cannot know; the odds of losing a shard | Limit. The 100 ms that a survivor can lack are a trade. |
-| A pause after the last check; a call at a frozen node; the date of an unread call | Limit |
+| A pause after the last check; a call at a frozen node; the date of an unread call | Limit. The refusal of a fresh call that cannot be dated is also listed as [open](bugs/unread-call-has-a-wrong-date.md). |
 | A tick that is lost with its claimer; missed ticks that fire later; all clocks wrong | Limit |
 | `undecided` as a fourth outcome, and more of it in a flood | Limit in a partition, and a trade in an overload |
 | An old token on a node that is put back; a client with only `ca.pem` | Limit, without certificates that expire |
