@@ -38,6 +38,10 @@ def behave(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[
         raise KeyError("as asked")
     elif path == "/length":
         yield f"{environ.get('CONTENT_LENGTH')} {len(body)}".encode()
+    elif path == "/sum":
+        from decimal import Decimal
+
+        yield str(Decimal("0.1") * 3).encode()
     elif path == "/stalls":
         yield b"first\n"
         time.sleep(900)

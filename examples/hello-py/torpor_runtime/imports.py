@@ -19,7 +19,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 # The interpreter imports these by itself, where no statement shows it.
-HIDDEN = ["_pylong", "_strptime", "traceback", "warnings"]
+HIDDEN = ["_pylong", "_strptime", "numbers", "traceback", "warnings"]
 # The library needs these only if it lacks their versions in C, or is run from a shell.
 NEEDLESS = {"_py_abc", "_pydatetime", "_pydecimal", "doctest", "site"}
 # The library's functions import these for tests, tools, files and sockets. They would make
