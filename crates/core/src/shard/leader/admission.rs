@@ -157,11 +157,11 @@ impl Leader {
                     && !io.planted(Bug::ReadPastWrite) =>
             {
                 io.note(Note::ReadBehindWrite, self.group);
-                self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
+                self.read_behind_log(requester, query, io);
             }
             // It looks at a receipt.
             Op::Query(query @ Query::Bind(_)) if self.has_countersigns_under_way() => {
-                self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
+                self.read_behind_log(requester, query, io);
             }
             Op::Query(query) => self.reads.push(requester, query),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {

@@ -122,7 +122,12 @@ const PROPOSALS_PER_COMMIT: u32 = 4;
 enum Purpose {
     Request(Requester),
     /// The query must see every entry before this one.
-    Query(Requester, Box<Query>),
+    Query {
+        requester: Requester,
+        query: Box<Query>,
+        /// The clock has leapt since, so it must go behind the later entries too.
+        is_overtaken: bool,
+    },
     Chore(Chore),
     Countersign,
 }
@@ -271,10 +276,22 @@ impl Leader {
     /// After a leap, a write in the log may be of a call that had failed before a waiting read came.
     pub fn put_reads_behind_writes(&mut self, io: &mut Io) {
         if !self.requests.fences.is_empty() && !io.planted(Bug::ReadPastLeap) {
+            // A pause is made up for in several leaps, and such a write can be taken between two of them.
+            let waiting = self.proposed.values_mut().map(|(_, purpose)| purpose);
+            for purpose in waiting.chain(self.unproposed.iter_mut().map(|(_, purpose)| purpose)) {
+                if let Purpose::Query { is_overtaken, .. } = purpose {
+                    *is_overtaken = true;
+                }
+            }
             for (requester, query) in self.reads.take_all() {
-                self.propose(&Command::Mark, Purpose::Query(requester, Box::new(query)), io);
+                self.read_behind_log(requester, query, io);
             }
         }
+    }
+
+    fn read_behind_log(&mut self, requester: Requester, query: Query, io: &Io) {
+        let purpose = Purpose::Query { requester, query: Box::new(query), is_overtaken: false };
+        self.propose(&Command::Mark, purpose, io);
     }
 
     pub fn forget(&mut self, restarted: NodeId) {
@@ -462,7 +479,7 @@ impl Leader {
         self.clock.withdraw(now);
         match purpose {
             Purpose::Countersign => {}
-            Purpose::Request(requester) | Purpose::Query(requester, _) => {
+            Purpose::Request(requester) | Purpose::Query { requester, .. } => {
                 self.turns.end(requester, 0, now);
                 self.requests.forget(requester);
             }
@@ -572,7 +589,10 @@ impl Leader {
                 self.turns.end(requester, applied.work_bytes, io.now);
                 self.found_at(position.index, requester, applied.found, io);
             }
-            Purpose::Query(requester, query) => self.reads.push(requester, *query),
+            Purpose::Query { requester, query, is_overtaken: true } => {
+                self.read_behind_log(requester, *query, io)
+            }
+            Purpose::Query { requester, query, .. } => self.reads.push(requester, *query),
             Purpose::Chore(chore) => {
                 self.chores.remove(&chore);
                 if chore == Chore::GiveUp {

@@ -267,3 +267,24 @@ fn a_rollback_is_held_to_a_quota_that_its_leader_had_not_heard_of() {
     let [(entry, _)] = &lone.leader.unproposed[..] else { panic!("it is proposed") };
     assert!(entry.ends_with(&postcard::to_stdvec(&Limit::Quota(0)).unwrap()));
 }
+
+#[test]
+fn a_read_goes_behind_a_write_that_is_taken_between_two_leaps() {
+    let mut lone = Lone::with_room_for(1000);
+    lone.set_values(1);
+    let call = KeyValueCall { store: "default".into(), op: KeyValueOp::Get(vec!["0".into()]) };
+    let access = Access { service: service_of("hoarder"), generation: Generation(1), call };
+    let op = Op::Query(Query::KeyValue { access, bytes_max: 1 << 20 });
+    let (id, recovery_epoch) = (RpcId(lone.io.number()), lone.io.recovery_epoch);
+    let read = Rpc { id, term: 1, recovery_epoch, expires: lone.io.now + TICK, op };
+    lone.leader.receive(lone.io.config.node, LeaderMessage::Rpc(read.into()), &mut lone.io);
+    lone.leader.put_reads_behind_writes(&mut lone.io);
+    lone.set_values(1);
+    lone.leader.put_reads_behind_writes(&mut lone.io);
+
+    // Two writes with a mark between them, and then a mark behind both.
+    for (entries, is_read) in [(3, false), (1, true)] {
+        assert_eq!(lone.commit(Duration::ZERO, 0), entries);
+        assert_eq!(lone.leader.has_reads_for_round(), is_read);
+    }
+}
