@@ -41,7 +41,7 @@ def behave(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[
     elif path == "/sum":
         from decimal import Decimal
 
-        yield str(Decimal("0.1") * 3).encode()
+        yield f"{Decimal('1000.1') * 3:_}".encode()
     elif path == "/stalls":
         yield b"first\n"
         time.sleep(900)

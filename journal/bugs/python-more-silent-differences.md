@@ -9,7 +9,7 @@
 | `setlocale` took any name, and changed nothing. | The C library | `locales.py` raises for all but C. |
 | `%Z` emptied `time.strftime` for a plain tuple. | The C library knows no zone for that. | `strftime.py` fills it in. |
 
-Another tester found that `import decimal` inside a view failed. Its C code imports `numbers`, which is now kept. `a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib` has that case.
+Another tester found that `import decimal` inside a view failed. So did some formats of a `Decimal`. Its C code imports `numbers`, and for those formats `_pydecimal`. Both are now kept. `a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib` has that case.
 
 **Not taken.** Keeping all of each package that imports by name, which would add most of Django. Raising another error than `ImportError` for a module that was not kept, which would end programs that work.
 `%Z` of `time.gmtime()` stays `UTC`, as with musl on Linux.

@@ -21,7 +21,7 @@ from typing import Any
 # The interpreter imports these by itself, where no statement shows it.
 HIDDEN = ["_pylong", "_strptime", "numbers", "traceback", "warnings"]
 # The library needs these only if it lacks their versions in C, or is run from a shell.
-NEEDLESS = {"_py_abc", "_pydatetime", "_pydecimal", "doctest", "site"}
+NEEDLESS = {"_py_abc", "_pydatetime", "doctest", "site"}
 # The library's functions import these for tests, tools, files and sockets. They would make
 # every service 1 MB larger, so they are kept only if other code names them.
 TOOLS = {

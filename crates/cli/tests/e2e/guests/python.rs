@@ -174,7 +174,7 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
     );
     assert_first_piece_arrives(&cluster, "app", "/stalls");
     assert_eq!(post_chunked(&cluster, 50_000), "None 50000");
-    assert_eq!(call("/sum").send().whole(), "0.3");
+    assert_eq!(call("/sum").send().whole(), "3_000.3");
     assert_eq!(call("/replaces").send().status, 409);
     assert_eq!(call("/throws").send().status, 500);
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("KeyError: 'as asked'"));
