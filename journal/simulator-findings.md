@@ -158,6 +158,7 @@ Three later builds ran 31,000 random seeds, 440 of `hidden-pause` and about 24 o
 
 | Seeds | Rule | Cause | Kept as |
 |---|---|---|---|
+| `hidden-pause`, 44000100 of a later build | `NotLinearizable` | The nodes': [a read passes a late write](bugs/read-passes-a-late-write.md) | A test |
 | Random, 43003084 | `RanAbandoned` | The nodes': [a call that is older than its holder's boot](bugs/guest-starts-after-its-deadline.md) | A test |
 | `resize`, 42000063 | A refusal | The nodes', and open: [a removal does not wait for a body](bugs/removal-refuses-an-upload.md). The scenario's operator was meant to wait for a node's clients, but asked the core. It now asks the clients, so the scenario no longer shows this. | An expected failure |
 | Random, 43002485 | `WrittenAfterFence` | The check's. A piece had passed its last check when its machine was paused, and was paused again after 0.2 ms. The promise allows that delay. The check counted the second pause toward the age of the node's check, and now counts only the time in which the node ran. | `a_check_from_before_two_pauses_lasts_only_while_the_node_has_hardly_run` |
