@@ -18,6 +18,8 @@ A tester found parsing ISO dates with microseconds in JavaScript about 17 times 
 
 The fixes from `51cc5461` to `5662c4e9` cost nothing that shows, by the same method: 16,277 and 17,983 calls a second over HTTP/1.1, and 15,571 and 15,946 over HTTP/2. The ranges overlap.
 
+So it is from `058b757c` to `b883c068`: medians of 17,037 and 17,206 over HTTP/1.1, and 15,157 and 15,756 over HTTP/2, whose runs went from 12,793 to 17,821. Calls with keys were not timed, nor JavaScript with `--keep-names`.
+
 In availability:
 
 - A tenant may send 2,000 keyed requests a day that only renew a domain or change nothing. Each leaves a receipt, which no quota counted.
