@@ -168,6 +168,7 @@ Three later builds ran 31,000 random seeds, 440 of `hidden-pause` and about 24 o
 | Random, 49000731 of a later build | `Leak` | The model's. The healing cut a pause short, but an order in a host's pipe still waited for its planned end, so the order to cancel overtook it. | `what_a_pause_has_put_off_comes_in_its_turn_if_that_pause_is_cut_short` |
 | Random, 48005304 of a later build | `WrongCaller` | The check's. A stream moves the deadlines of all calls below it, and the check allowed that only for its own callee. | |
 | `far-from-outposts`, 50000025 of the last sweep | A refusal | The nodes', and open. A guest must start by the end that its lease had when it got its cell, whatever renewals follow. A replica was cut from its leader, the sublease had 455 ms left, and the wake took 487 ms. The call did not run. | |
+| `sites`, 50000027 of the last sweep | `quota_exceeded` | Open, and probably the scenario's. It calls on at once after it has freed the disks. The ledger's leader had measured its own room 39 ms before, and seems not yet to have heard of its peers'. The call did not run. | |
 | `spill`, 49000008 of a later build | A stalling holder kept 65% of its calls, where 50% may | Open. An entry learns of a stall only from those of its calls that meet one. This holder was home to few services, so each entry gave it about 2 calls a second where the scenario reckons with 8. The limit stays. | |
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.
