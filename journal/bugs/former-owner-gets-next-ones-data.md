@@ -32,5 +32,6 @@ Two fixes were weighed, and neither was built. Sparing nothing would also erase 
 
 **A regression,** from the same tester. A tenant came and went during a backup, and the only pool that knew of it started late after the restore. A new tenant of that name, created meanwhile, was erased in its place.
 A shard now creates no tenant until all have answered it (`no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent`). A deploy by the operator creates no tenant, so that is still taken, and is lost if the backup caught the erasure midway.
+The last tester found that `resume` creates such a tenant too, once it has had a call. Its token and quotas are then taken, and erased. That is open: `Order` needs the same guard, for a tenant that has no row.
 
 **Tests.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` and those around it in `sim/scenarios/recovery/copies.rs`. `an_erasure_that_has_begun_in_format_6_is_held_against_every_order_that_would_revive` and `a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase` in the state.

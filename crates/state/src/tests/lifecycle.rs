@@ -496,6 +496,12 @@ fn no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent() 
     refresh(&mut group, vec![Hash(0)..=Hash(1)]);
     assert_eq!(put(&mut group, "old"), None);
     assert_eq!(put(&mut group, "new"), Some(Code::ShardUnavailable));
+    let (tenant, (unix_ms, recovery_epoch)) = ("resumed".parse().unwrap(), Default::default());
+    let action = TenantAction::Order { state: TenantState::Active, unix_ms, recovery_epoch };
+    let token = Token { incarnation: Incarnation(1), number: group.index };
+    group.run(Command::Tenant(TenantCommand { tenant, token, action }));
+    let code = put(&mut group, "resumed");
+    torpor_check::expect_failure("an order creates it", || assert!(code.is_some()));
     refresh(&mut group, Vec::new());
     assert_eq!(put(&mut group, "new"), None);
 }
