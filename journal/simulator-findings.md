@@ -169,6 +169,12 @@ Three later builds ran 31,000 random seeds, 440 of `hidden-pause` and about 24 o
 | Random, 48005304 of a later build | `WrongCaller` | The check's. A stream moves the deadlines of all calls below it, and the check allowed that only for its own callee. | |
 | `far-from-outposts`, 50000025 of the last sweep | A refusal | The nodes', and open. A guest must start by the end that its lease had when it got its cell, whatever renewals follow. A replica was cut from its leader, the sublease had 455 ms left, and the wake took 487 ms. The call did not run. | |
 | `sites`, 50000027 of the last sweep | `quota_exceeded` | Open, and probably the scenario's. It calls on at once after it has freed the disks. The ledger's leader had measured its own room 39 ms before, and seems not yet to have heard of its peers'. The call did not run. | |
+| `sites`, 50000047 of the last sweep | `quota_exceeded` | Open. It shows as 50000027 does. | |
+| Random, 50044040 of the last sweep | `NoProgress` | The audit's, and open. Rows expired at nearly every tick, so the leader committed a sweep each 100 ms and its followers stayed an entry or two behind. The audit wants all at one position at one instant. Its later steps did not run for this seed. | |
+| `stop-all`, 50000052 of the last sweep | The scenario's | Open. Its caller lives for 3 s, and the model's slow wake made the callee's success come 1 ms after that. | |
+| `resize`, 50000066 of the last sweep | A refusal | The scenario's, and open. It excuses the refusal of a call with a key and 62 ms, but not the replay of that refusal to a repeat with 5 s. | |
 | `spill`, 49000008 of a later build | A stalling holder kept 65% of its calls, where 50% may | Open. An entry learns of a stall only from those of its calls that meet one. This holder was home to few services, so each entry gave it about 2 calls a second where the scenario reckons with 8. The limit stays. | |
+
+The last sweep's first 26,700 random seeds ran on `c204c1c8`, and the rest on `2f1ace91`, which has one more fix for reads after a leap of the clock. Before it, eight of 48,000 random seeds had failed, and one of 2,000 of `hidden-pause`.
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.
