@@ -30,6 +30,7 @@ pub mod stop_signals;
 mod tcp;
 mod text;
 mod thread_cache;
+mod top_level;
 mod wire;
 
 pub use appender::Appender;
@@ -49,4 +50,5 @@ pub use host::{
 };
 pub use slices::{Role, ask_for_slices};
 pub use tcp::{TcpSilence, unacknowledged_bytes};
+pub use top_level::top_level_reads;
 pub use wire::{EVENT_FDS_MAX, EventFdListener};

@@ -47,6 +47,8 @@ pub enum Role {
     Listing {
         parts: Vec<(Digest, u32)>,
     },
+    /// A component whose top-level code has looked for variables.
+    Snapshot(crate::top_level::TopLevelReads),
 }
 
 /// A [`Role`] without its details.

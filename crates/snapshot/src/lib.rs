@@ -3,9 +3,11 @@
 
 mod memory;
 mod probe;
+mod reads;
 mod rehearsal;
 mod request;
 
 pub use crate::memory::{main_module, with_memory};
+pub use crate::reads::add_top_level_reads;
 pub use crate::rehearsal::Rehearsal;
 pub use crate::request::WarmUp;

@@ -291,6 +291,7 @@ impl ChangeCommand {
             {
                 rollback::keep_secrets(rows, service, release)?;
             }
+            release.revisions().try_for_each(|it| files::check_top_level(rows, service, it))?;
         }
         let floor = if planted.has(Bug::NoGenerationFloor) {
             number

@@ -38,6 +38,7 @@ use torpor_cell::Source;
 use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::activation::ComponentFacts;
+use torpor_model::files::Role;
 use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Marks, PutError, Reader, Record};
 use torpor_state::DiskError;
@@ -151,8 +152,13 @@ impl CodeService {
         })
     }
 
-    pub async fn warnings(&self, component: Bytes) -> Vec<&'static str> {
-        self.pool.run(move || torpor_cell::upload_warnings(&component)).await
+    /// What kind of component it is, and the warnings for its uploader.
+    pub async fn inspect(&self, component: Bytes) -> (Role, Vec<&'static str>) {
+        let inspect = move || {
+            let role = torpor_cell::top_level_reads(&component).map(Role::Snapshot);
+            (role.unwrap_or(Role::Component), torpor_cell::upload_warnings(&component))
+        };
+        self.pool.run(inspect).await
     }
 
     /// Checks a component, and compiles it unless this node has its code.

@@ -41,7 +41,6 @@ use torpor_core::control::{Bearer, ControlRequest};
 use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody, SENT_HEADER};
-use torpor_model::files::Role;
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::{Scope, TokenId};
@@ -364,10 +363,9 @@ impl ControlEdge {
         let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.permit_max() >> 20 << 20);
         let component = self.read(&mut seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
         let seat = self.ask_for_room(seat, &service, digest, component.len()).await?;
-        let warnings = self.code.warnings(component.clone()).await;
+        let (role, warnings) = self.code.inspect(component.clone()).await;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
-        let request =
-            ControlRequest::Upload { service, component: digest, facts, role: Role::Component };
+        let request = ControlRequest::Upload { service, component: digest, facts, role };
         let reply = seat.ask(request, Some(bundle));
         Ok(render::stored(reply.await?, &json!({ "component": digest, "warnings": warnings })))
     }
