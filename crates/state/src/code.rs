@@ -99,15 +99,6 @@ fn before(now: GroupTime, span: Duration) -> i64 {
 }
 
 impl CodeCommand {
-    pub(super) fn home(&self) -> Option<Hash> {
-        match self {
-            CodeCommand::Record { service, .. } | CodeCommand::Record0_4(service, ..) => {
-                Some(Hash::of_service(service))
-            }
-            CodeCommand::Collect0_4 { .. } | CodeCommand::Collect { .. } => None,
-        }
-    }
-
     pub(super) fn apply(
         self,
         rows: &mut impl RowsMut,

@@ -1,59 +1,15 @@
-//! The hash that each row and each request belongs to, which says where it goes when a shard splits.
+//! The hash that each row and each query belongs to, which says where it goes when a shard splits.
 
 use std::ops::RangeInclusive;
 
 use torpor_model::ServiceId;
 
 use super::rows::{self, DiskError, Row, Rows, RowsMut, Space};
-use super::schedules::{Due, ScheduleCommand};
+use super::schedules::Due;
+use super::spaces::{Description, Home};
 use super::storage::Charged;
-use super::{Command, Query, countersign, expiry};
+use super::{Query, countersign, expiry};
 use crate::map::Hash;
-
-impl Command {
-    /// None for one that is about a whole group.
-    pub fn home(&self) -> Option<Hash> {
-        Some(match self {
-            Command::RecordCode { service, .. } => Hash::of_service(service),
-            Command::Code(command) => return command.home(),
-            Command::Domain(command) => return command.home(),
-            Command::Recovery(command) => return command.home(),
-            Command::Certificates(change, _) => change.hash(),
-            Command::Change(change) => Hash::of_service(&change.service),
-            Command::KeyValue(command) => command.access.hash(),
-            Command::Prune(command) => Hash::of_service(&command.service),
-            Command::Tenant(command) => command.hash(),
-            Command::Begin(begin) => Hash::of_call(&begin.service, &begin.key),
-            Command::Finish(finish) => Hash::of_call(&finish.service, &finish.key),
-            Command::PutTenant { tenant } | Command::AddToken { tenant, .. } => {
-                Hash::of_tenant(tenant)
-            }
-            // Others than the leader record one firing at a time.
-            Command::Schedules(ScheduleCommand::Record(ended)) => {
-                Hash::of_service(&ended.first()?.service)
-            }
-            Command::Schedules(ScheduleCommand::GiveBack { service, .. }) => {
-                Hash::of_service(service)
-            }
-            Command::Mark
-            | Command::AnonymousChange(_)
-            | Command::Change0_3(_)
-            | Command::Finish0_4(..)
-            | Command::KeyValue0_4(..)
-            | Command::Change0_4(_)
-            | Command::Prune0_4(_)
-            | Command::Tenant0_4(_)
-            | Command::Sweep0_4
-            | Command::Sweep
-            | Command::Standing(..)
-            | Command::Erase(_)
-            | Command::EraseWithoutTraces(_)
-            | Command::PublishMap(_)
-            | Command::Schedules(_)
-            | Command::Placement(_) => return None,
-        })
-    }
-}
 
 impl Query {
     /// None for one that is about a whole group.
@@ -92,64 +48,26 @@ impl Query {
     }
 }
 
-enum Home {
-    At(Hash),
-    /// Each successor gets a copy.
-    Everywhere,
-    /// A total, which each successor adds up from its own rows.
-    Recounted,
-}
-
-fn home(key: &[u8], value: &[u8]) -> Result<Home, DiskError> {
+/// Whether the successor with this range gets the row.
+fn is_within(key: &[u8], value: &[u8], range: &RangeInclusive<Hash>) -> Result<bool, DiskError> {
     let unknown = || DiskError::Damaged(format!("a row has the unknown key {key:?}"));
-    let (space, rest) = key.split_first().ok_or_else(unknown)?;
+    let (home, rest) = (Description::of(key).ok_or_else(unknown)?.home, &key[1..]);
     let hash = |bytes: Option<&[u8; 8]>| bytes.map(|it| Hash(u64::from_be_bytes(*it)));
-    let found = match Space::of(*space).ok_or_else(unknown)? {
-        Space::Clock
-        | Space::Collection
-        | Space::Timeline
-        | Space::Map
-        | Space::Standing
-        | Space::OrderPace => {
-            return Ok(Home::Everywhere);
+    let found = match home {
+        Home::Everywhere => return Ok(true),
+        Home::Recounted => return Ok(false),
+        Home::KeptRow => return is_within(rest.get(8..).ok_or_else(unknown)?, &[], range),
+        Home::FirstHashOrCountersign
+            if hash(rest.first_chunk()).is_some_and(countersign::are_at) =>
+        {
+            return Ok(true);
         }
-        Space::Once if hash(rest.first_chunk()).is_some_and(countersign::are_at) => {
-            return Ok(Home::Everywhere);
-        }
-        Space::Usage | Space::Stored => return Ok(Home::Recounted),
-        Space::Expiry => return home(rest.get(8..).ok_or_else(unknown)?, &[]),
-        Space::Due => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
-        Space::Listing => service_named(rest).as_ref().map(Hash::of_service),
-        Space::Audit
-        | Space::Roster
-        | Space::PendingOrder
-        | Space::DomainListing
-        | Space::CertificateTime => hash(rest.last_chunk()),
-        Space::Generation
-        | Space::Code
-        | Space::Unused
-        | Space::Receipt
-        | Space::Call
-        | Space::Tenant
-        | Space::Token
-        | Space::Values
-        | Space::Account
-        | Space::Trash
-        | Space::Once
-        | Space::QuotaAccount
-        | Space::Metered
-        | Space::Lifecycle
-        | Space::Domain
-        | Space::LostDomain
-        | Space::HasDomains
-        | Space::Retirement
-        | Space::ChallengeSeed
-        | Space::Certificate
-        | Space::Certified
-        | Space::AuditIndex
-        | Space::Schedule => hash(rest.first_chunk()),
+        Home::FirstHash | Home::FirstHashOrCountersign => hash(rest.first_chunk()),
+        Home::LastHash => hash(rest.last_chunk()),
+        Home::NamedService => service_named(rest).as_ref().map(Hash::of_service),
+        Home::DueService => Some(Hash::of_service(&rows::decode::<Due>(value)?.service)),
     };
-    found.map(Home::At).ok_or_else(unknown)
+    Ok(range.contains(&found.ok_or_else(unknown)?))
 }
 
 pub(super) fn service_named(names: &[u8]) -> Option<ServiceId> {
@@ -177,7 +95,7 @@ pub fn inherit_change(
 ) -> Result<(), DiskError> {
     let is_expiry = key[0] == Space::Expiry as u8;
     let mut successor = Charged::new(successor);
-    if !matches!(Space::of(key[0]), Some(Space::Usage | Space::Stored))
+    if Description::of(key).is_none_or(|it| it.home != Home::Recounted)
         && (is_expiry || value.is_none())
         && let Some(earlier) = successor.get(key)?
     {
@@ -196,16 +114,9 @@ fn add(
     successor: &mut impl RowsMut,
     range: &RangeInclusive<Hash>,
 ) -> Result<(), DiskError> {
-    match home(key, value)? {
-        Home::At(hash) if !range.contains(&hash) => Ok(()),
-        Home::Recounted => Ok(()),
-        Home::At(_) | Home::Everywhere => {
-            successor.put(key, value)?;
-            if key[0] == Space::Expiry as u8 {
-                expiry::charge_again(successor, value)
-            } else {
-                Ok(())
-            }
-        }
+    if !is_within(key, value, range)? {
+        return Ok(());
     }
+    successor.put(key, value)?;
+    if key[0] == Space::Expiry as u8 { expiry::charge_again(successor, value) } else { Ok(()) }
 }

@@ -11,6 +11,7 @@ mod catalog;
 pub mod certificates;
 mod change;
 mod code;
+pub mod commands;
 mod countersign;
 pub mod disk;
 mod domains;
@@ -36,6 +37,7 @@ mod rules;
 pub mod schedules;
 mod secrets;
 mod segments;
+mod spaces;
 mod storage;
 mod survey;
 mod tenants;
@@ -118,6 +120,7 @@ impl Incarnation {
     }
 }
 
+/// [`Command::describe`] says what each needs of its sender and its leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Changes nothing. That it commits is what matters.
@@ -426,7 +429,7 @@ pub fn apply(
     let mut countersigns =
         Vec::from_iter(if terms.is_none() { command.countersign(rows)? } else { None });
     let countersigned = command.as_countersign();
-    let is_accounted = command.is_accounted_by_sender();
+    let is_accounted = command.describe().cost.reporter == commands::Reporter::Sender;
     if entry.data.is_empty() {
         storage::complete(rows)?;
     }

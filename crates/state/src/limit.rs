@@ -10,7 +10,7 @@ use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::{Holdings, Quota};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
-use super::certificates::{CertificateChange, Edit};
+use super::certificates::CertificateChange;
 use super::domains::{self, DOMAIN_BYTES, DomainCommand};
 use super::rows::{DiskError, Key, Rows, Space};
 use super::rules::Rules;
@@ -65,7 +65,9 @@ impl Limit {
 
     /// Sees to it that the command adds no more than is left.
     pub(super) fn hold(self, command: &mut Command, rows: &impl Rows) -> Result<Held, DiskError> {
-        let Some(tenant) = command.growing_tenant().cloned() else { return Ok(Held::Free) };
+        let Some(tenant) = command.describe().growing_tenant().cloned() else {
+            return Ok(Held::Free);
+        };
         let left = self.left(rows, &tenant)?;
         let refuse_beyond = |growth: ShardResponse| match growth {
             ShardResponse::Growth { growth, .. } if growth.storage_bytes > left => {
@@ -121,7 +123,14 @@ impl Limit {
                 }
                 _ => Held::Free,
             },
-            _ => Held::Free,
+            // There is room enough.
+            Command::Begin(_)
+            | Command::KeyValue(_)
+            | Command::Change(_)
+            | Command::Change0_4(_)
+            | Command::Domain(_)
+            | Command::Certificates(..) => Held::Free,
+            _ => unreachable!("a command that is described as growing has a rule here"),
         })
     }
 }
@@ -193,41 +202,6 @@ impl Held {
             }
             (Held::Refused(cause), _) => ShardResponse::Rejected(cause),
             (_, found) => found,
-        }
-    }
-}
-
-impl Command {
-    /// The tenant that may store more after it. A `Finish` has room since its `Begin`.
-    pub fn growing_tenant(&self) -> Option<&Name> {
-        let service = match self {
-            Command::Begin(begin) => &begin.service,
-            Command::KeyValue(write) => &write.access.service,
-            Command::Code(CodeCommand::Record { service, .. }) => service,
-            Command::Change(change) | Command::Change0_4(change) => &change.service,
-            Command::Domain(command) => match &**command {
-                DomainCommand::Bind { binding, .. } => &binding.service,
-                _ => return None,
-            },
-            Command::Certificates(change, _) => match &**change {
-                CertificateChange::Edit { by, edit: Edit::Put(_), .. } => return by.as_ref(),
-                _ => return None,
-            },
-            _ => return None,
-        };
-        Some(&service.tenant)
-    }
-
-    /// Whether its sender tells the tenant's account what it adds. For any other the leader does.
-    pub(super) fn is_accounted_by_sender(&self) -> bool {
-        match self {
-            Command::Change(change) | Command::Change0_4(change) => {
-                matches!(change.change, Change::Deploy { .. })
-            }
-            Command::Erase(_) | Command::EraseWithoutTraces(_) => true,
-            command => {
-                matches!(command, Command::KeyValue(_) | Command::Code(CodeCommand::Record { .. }))
-            }
         }
     }
 }

@@ -11,6 +11,7 @@ use torpor_model::{Digest, Generation, GenerationRecord, Name, ServiceId};
 
 use super::catalog::StoredGeneration;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
+use super::spaces::{Description, Restore};
 use super::{GroupTime, LogSegments, home, placement, schedules, tenants, unsettled};
 use crate::disk::LogPosition;
 use crate::domains::{self, Binding, DomainResponse, retirement};
@@ -145,7 +146,9 @@ impl RecoveryCommand {
                 });
                 resumed_key().put(rows, &Resumed { generation, tick_ms: 0 })?;
                 if suspend_tokens && !planted.has(Bug::RecoveryRevivesTokens) {
-                    for_each_row(rows, Space::Token, tenants::suspend_token)?;
+                    Space::all()
+                        .filter(|it| it.describe().restore == Restore::SuspendToken)
+                        .try_for_each(|space| for_each_row(rows, space, tenants::suspend_token))?;
                 }
                 let backed_up_ms = backed_up_key().get(rows)?.unwrap_or_default();
                 rows.delete(&backed_up_key().0)?;
@@ -153,16 +156,6 @@ impl RecoveryCommand {
             }
         };
         applied.map(|()| ShardResponse::Nothing)
-    }
-
-    pub(super) fn home(&self) -> Option<Hash> {
-        match self {
-            RecoveryCommand::CheckStanding(tenant, _)
-            | RecoveryCommand::CheckDeletion(tenant, _) => Some(Hash::of_tenant(tenant)),
-            RecoveryCommand::CheckDomain(it) => Some(Hash::of_service(&it.1.service)),
-            RecoveryCommand::DropDomain(it) => Some(Hash::of_host(&it.0)),
-            _ => None,
-        }
     }
 }
 
@@ -181,8 +174,7 @@ fn for_each_row<R: RowsMut>(
     Ok(())
 }
 
-/// Gives a group a row of a backup, if that lies in its range. The moves that the old cluster gave up
-/// stay behind, as the new one gives their names to its own.
+/// Gives a group a row of a backup, if that lies in its range.
 pub fn restore_row(
     row: &Row,
     group: &mut impl RowsMut,
@@ -191,19 +183,26 @@ pub fn restore_row(
     match row.key.strip_prefix(&[UNSETTLED]) {
         Some(key) if unsettled::hash_in(key).is_some_and(|hash| !range.contains(&hash)) => Ok(()),
         Some(key) => unsettled::restore(group, key, &row.value),
-        None if row.key == placement::given_up_key().0 => Ok(()),
-        None if row.key == placement::upgrade_key().0 => Ok(()),
-        None if row.key == placement::steps_key().0 => Ok(()),
+        None if stays_behind(&row.key) => Ok(()),
         None => home::inherit_row(row, group, range),
     }
+}
+
+fn stays_behind(key: &[u8]) -> bool {
+    let orders = [placement::given_up_key, placement::upgrade_key, placement::steps_key];
+    Description::of(key).is_some_and(|it| it.restore == Restore::WithoutOrders)
+        && orders.iter().any(|order| order().0 == key)
 }
 
 impl Row {
     /// What a backup keeps of a row, if its shard was marked at `mark`, which was `began_ms`.
     pub(crate) fn backed_up(self, mark: GroupTime, began_ms: u64) -> Row {
-        schedules::doubt_firings(&self, began_ms)
-            .or_else(|| unsettled::doubt_outcome(&self, mark))
-            .map_or(self.clone(), |value| Row { value, ..self })
+        let doubted = Description::of(&self.key).and_then(|it| match it.restore {
+            Restore::DoubtFirings => schedules::doubt_firings(&self, began_ms),
+            Restore::DoubtOutcome => unsettled::doubt_outcome(&self, mark),
+            Restore::Same | Restore::SuspendToken | Restore::WithoutOrders => None,
+        });
+        Row { value: doubted.unwrap_or(self.value), key: self.key }
     }
 
     /// What a backup keeps of a page of unsettled keys, which was read at `unix_ms`.

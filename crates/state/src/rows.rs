@@ -73,17 +73,20 @@ pub trait RowsMut: Rows {
 
 macro_rules! spaces {
     ($($(#[$doc:meta])* $space:ident = $byte:literal,)*) => {
-        /// The first byte of a key. Each needs a rule in `home.rs`.
-        #[derive(Clone, Copy)]
+        /// The first byte of a key. [`Space::describe`] says how each is treated.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub(super) enum Space { $($(#[$doc])* $space = $byte,)* }
 
         impl Space {
-            pub fn of(byte: u8) -> Option<Space> {
+            pub const fn of(byte: u8) -> Option<Space> {
                 match byte { $($byte => Some(Space::$space),)* _ => None }
             }
         }
     };
 }
+
+/// New spaces take bytes from this one on. Stored erasures know nothing of them.
+pub(super) const FIRST_LATER_SPACE: u8 = 64;
 
 spaces! {
     Clock = 1,
@@ -103,6 +106,9 @@ spaces! {
     Values = 30,
     Account = 31,
     Trash = 32,
+    /// What keeps a repeat from acting again: receipts and their traces (`once.rs`), keys' claims on writes (`writes.rs`),
+    /// limits of former callers, reservations, and each node's last report of usage. Only the latter never expires.
+    /// A key does not tell which it is, so all are treated alike. Give a new kind of row a space of its own.
     Once = 33,
     QuotaAccount = 34,
     Metered = 35,

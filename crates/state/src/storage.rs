@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use torpor_model::activation::ComponentFacts;
 use torpor_model::{Generation, GenerationRecord, Name, ServiceId};
 
-use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space};
-use crate::map::Hash;
+use super::rows::{DiskError, Key, Row, Rows, RowsMut, Space};
+use super::spaces::{Description, Payer};
 
 /// What a row costs beyond its key and its value.
 pub(super) const ROW_OVERHEAD_BYTES: u64 = 64;
@@ -22,36 +21,20 @@ pub(super) const STEP_BYTES: u64 = 64 << 10;
 const SCHEDULE_BYTES: u64 = 8 << 10;
 const SCAN_ROWS: usize = 256;
 
-/// A service's `Usage` rows add up its outcomes and its older audit entries, and its `Account` rows
-/// its key-value data and its schedules.
-const CHARGED: [Space; 6] = [
-    Space::Usage,
-    Space::Account,
-    Space::Code,
-    Space::Generation,
-    Space::Receipt,
-    Space::DomainListing,
-];
-
 /// By how much tenants' totals changed, in whole steps.
 pub(super) type Steps = Vec<(Name, i64)>;
 
 /// The tenant that is charged for the row with this key, if any.
-fn payer(key: &[u8]) -> Option<&[u8]> {
-    let names = match CHARGED.into_iter().find(|space| key.first() == Some(&(*space as u8)))? {
-        Space::Usage => &key[1..],
-        _ => key.get(1 + size_of::<Hash>()..)?,
-    };
-    names.split(|byte| *byte == 0).next()
+fn payer(key: &[u8]) -> Option<(&[u8], Payer)> {
+    let space = Description::of(key).filter(|it| it.is_charged())?;
+    Some((space.layout.tenant(key)?, space.payer))
 }
 
-fn cost(key: &[u8], value: &[u8]) -> Result<i64, DiskError> {
-    let bytes = match Space::of(key[0]) {
-        Some(Space::Usage) => rows::decode(value)?,
-        Some(Space::Account) => rows::decode::<(Generation, u64)>(value)?.1,
-        Some(Space::Code) => rows::decode::<ComponentFacts>(value)?.size_bytes,
-        Some(Space::DomainListing) => super::domains::DOMAIN_BYTES,
-        _ => (key.len() + value.len()) as u64 + ROW_OVERHEAD_BYTES,
+fn cost(payer: Payer, key: &[u8], value: &[u8]) -> Result<i64, DiskError> {
+    let bytes = match payer {
+        Payer::TenantBySize => (key.len() + value.len()) as u64 + ROW_OVERHEAD_BYTES,
+        Payer::TenantByValue(bytes) => bytes(value)?,
+        Payer::IncludedIn(_) | Payer::Nobody => 0,
     };
     Ok(bytes as i64)
 }
@@ -114,8 +97,8 @@ impl<'a, R: RowsMut> Charged<'a, R> {
     }
 
     fn note(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
-        let Some(tenant) = payer(key) else { return Ok(()) };
-        let cost = |value: Option<&[u8]>| value.map_or(Ok(0), |value| cost(key, value));
+        let Some((tenant, payer)) = payer(key) else { return Ok(()) };
+        let cost = |value: Option<&[u8]>| value.map_or(Ok(0), |value| cost(payer, key, value));
         let change = cost(value)? - cost(self.rows.get(key)?.as_deref())?;
         *self.changes.entry(tenant.to_vec()).or_default() += change;
         Ok(())
@@ -187,14 +170,16 @@ pub(super) fn complete(rows: &mut impl RowsMut) -> Result<(), DiskError> {
         rows.delete(&key)?;
     }
     let mut totals = BTreeMap::<Vec<u8>, i64>::new();
-    for space in CHARGED {
+    for space in Space::all().filter(|it| it.describe().is_charged()) {
         let (mut start, end) = (Key::new(space), Key::new(space).end());
         while let page = rows.scan(&start.0, &end.0, SCAN_ROWS)?
             && let Some(last) = page.last()
         {
             start = Key(last.key.to_vec()).bytes(&[0]);
-            for (row, tenant) in page.iter().filter_map(|row| Some((row, payer(&row.key)?))) {
-                *totals.entry(tenant.to_vec()).or_default() += cost(&row.key, &row.value)?;
+            for (row, (tenant, payer)) in
+                page.iter().filter_map(|row| Some((row, payer(&row.key)?)))
+            {
+                *totals.entry(tenant.to_vec()).or_default() += cost(payer, &row.key, &row.value)?;
             }
         }
     }

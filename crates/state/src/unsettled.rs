@@ -40,9 +40,8 @@ fn doubted(mut record: CallRecord, mark: GroupTime) -> Option<Bytes> {
     })
 }
 
-/// The same for any row of a backup. Its key may expire before [`Unsettled::read`] could find it.
+/// The same for a record among the rows of a backup. Its key may expire before [`Unsettled::read`] could find it.
 pub(super) fn doubt_outcome(row: &Row, mark: GroupTime) -> Option<Bytes> {
-    row.key.strip_prefix(&[Space::Call as u8])?;
     doubted(rows::decode(&row.value).ok()?, mark)
 }
 

@@ -87,6 +87,16 @@ pub enum Growth {
 
 impl Guard {
     pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+
+    pub(crate) fn fence(&self) -> Option<Instant> {
+        match self {
+            Guard::Fence(fence) | Guard::FenceWhileActing(fence) | Guard::FenceAnd(fence, _) => {
+                Some(*fence)
+            }
+            Guard::Given(given) => given.1.fence(),
+            Guard::None | Guard::Synced(_) | Guard::Patient => None,
+        }
+    }
 }
 
 impl Op {
@@ -101,7 +111,7 @@ impl Op {
     pub(crate) fn home(&self) -> Option<Hash> {
         match self {
             Op::Query(query) => query.home(),
-            Op::Command(command, _) => command.home(),
+            Op::Command(command, _) => command.describe().home.hash(),
         }
     }
 }

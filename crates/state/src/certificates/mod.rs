@@ -26,7 +26,7 @@ use crate::rows::{DiskError, Key, Rows, RowsMut, Space, Stop};
 use crate::{GroupClock, ShardResponse, Standing, Terms, Token, audit, domains};
 
 /// Where the cluster's one ACME account lies.
-const ACCOUNT_HASH: Hash = Hash(0);
+pub(crate) const ACCOUNT_HASH: Hash = Hash(0);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {

@@ -254,19 +254,6 @@ pub(crate) fn disown(rows: &mut impl RowsMut, host: &Host, old: Binding) -> Resu
 }
 
 impl DomainCommand {
-    pub(crate) fn home(&self) -> Option<Hash> {
-        match self {
-            DomainCommand::Seed { tenant, .. } => Some(Hash::of_tenant(tenant)),
-            DomainCommand::Open(service) | DomainCommand::Close(Retirement { service, .. }) => {
-                Some(Hash::of_service(service))
-            }
-            DomainCommand::Bind { host, .. } | DomainCommand::Unbind { host, .. } => {
-                Some(Hash::of_host(host))
-            }
-            DomainCommand::Retire { .. } => None,
-        }
-    }
-
     /// Given the service that its name leads to.
     fn is_in_effect(&self, owner: &Option<ServiceId>) -> bool {
         match self {

@@ -13,7 +13,8 @@ use crate::audit::StoredEntry;
 use crate::countersign::Countersign;
 use crate::map::Hash;
 use crate::once::Trace;
-use crate::rows::{DiskError, Key, Row, RowsMut, Space};
+use crate::rows::{DiskError, FIRST_LATER_SPACE, Key, Row, RowsMut, Space};
+use crate::spaces::{self, Description, Layout};
 use crate::{
     CallRecord, Command, GroupClock, ShardResponse, catalog, change, domains, expiry, home,
 };
@@ -22,39 +23,6 @@ use crate::{
 const ENTRY_BYTES: usize = 256 << 10;
 const READ_BYTES: usize = 2 << 10;
 const PAGE_ROWS: usize = 32;
-
-/// Where a space has a tenant's rows.
-#[derive(Clone, Copy)]
-enum Layout {
-    ByService,
-    ByExpiry,
-    UnderName,
-    UnderHash,
-}
-
-/// In the order of their keys. Totals go with what they add up, and the tenant's own row with the end of its order.
-const SPACES: [(Space, Layout); 20] = [
-    (Space::Generation, Layout::ByService),
-    (Space::Listing, Layout::UnderName),
-    (Space::Code, Layout::ByService),
-    (Space::Receipt, Layout::ByService),
-    (Space::Expiry, Layout::ByExpiry),
-    (Space::Token, Layout::UnderHash),
-    (Space::Schedule, Layout::ByService),
-    (Space::Unused, Layout::ByService),
-    (Space::Values, Layout::ByService),
-    (Space::Account, Layout::ByService),
-    (Space::Trash, Layout::ByService),
-    (Space::QuotaAccount, Layout::UnderHash),
-    (Space::Metered, Layout::UnderHash),
-    (Space::Audit, Layout::UnderName),
-    (Space::AuditIndex, Layout::UnderHash),
-    (Space::DomainListing, Layout::ByService),
-    (Space::HasDomains, Layout::ByService),
-    (Space::Retirement, Layout::ByService),
-    (Space::ChallengeSeed, Layout::UnderHash),
-    (Space::OrderPace, Layout::UnderName),
-];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Erasure {
@@ -146,6 +114,12 @@ impl Erasure {
     }
 }
 
+/// Whether it is a later space with no rows. That must cost a walk nothing, so that a stored entry ends where it did.
+fn is_unused(rows: &impl RowsMut, space: Space) -> Result<bool, DiskError> {
+    let all = Key::new(space);
+    Ok(space as u8 >= FIRST_LATER_SPACE && rows.scan(&all.0, &all.end().0, 1)?.is_empty())
+}
+
 struct Walk<'a> {
     tenant: &'a Name,
     floor: Generation,
@@ -160,13 +134,19 @@ struct Walk<'a> {
 impl Walk<'_> {
     /// Returns where the next entry goes on, unless all is gone.
     fn go_on(&mut self, rows: &mut impl RowsMut, mut at: Key) -> Result<Option<Key>, DiskError> {
-        for (space, layout) in SPACES {
+        for space in Space::all() {
+            let description = space.describe();
+            let is_expiry = description.erasure == spaces::Erasure::WithKeptRow;
+            // A receipt goes with its expiry row, which says how long its trace must stay.
+            let is_traced = space == Space::Receipt && self.leaves_traces;
+            if !(is_expiry || description.is_searched()) || is_traced || is_unused(rows, space)? {
+                continue;
+            }
+            let layout = description.layout;
             let all = match layout {
-                // Each goes with its expiry row, which says how long its trace must stay.
-                _ if matches!(space, Space::Receipt) && self.leaves_traces => continue,
-                Layout::ByService | Layout::ByExpiry => Key::new(space),
-                Layout::UnderName => Key::new(space).name(self.tenant.as_str()),
-                Layout::UnderHash => Key::of_tenant(space, self.tenant),
+                Layout::Service | Layout::Other => Key::new(space),
+                Layout::Name => Key::new(space).name(self.tenant.as_str()),
+                Layout::Tenant => Key::of_tenant(space, self.tenant),
             };
             let end = all.end();
             at.0 = at.0.max(all.0);
@@ -174,39 +154,52 @@ impl Walk<'_> {
                 if self.bytes >= ENTRY_BYTES {
                     return Ok(Some(at));
                 }
-                at = self.step(rows, layout, &at, &end)?.unwrap_or_else(|| end.clone());
+                let next = match layout {
+                    Layout::Service => self.step_over_service(rows, &at, &end)?,
+                    Layout::Name | Layout::Tenant | Layout::Other => {
+                        self.step(rows, is_expiry, &at, &end)?
+                    }
+                };
+                at = next.unwrap_or_else(|| end.clone());
             }
         }
         Ok(None)
     }
 
-    /// Returns the key after what it has dealt with, unless nothing was left before `end`.
-    fn step(
+    /// As [`Walk::step`], within the rows of the next service. Another tenant's are passed over.
+    fn step_over_service(
         &mut self,
         rows: &mut impl RowsMut,
-        layout: Layout,
         at: &Key,
         end: &Key,
     ) -> Result<Option<Key>, DiskError> {
-        if let Layout::ByService = layout {
-            let Some(first) = self.read(rows, at, end, 1)?.pop() else { return Ok(None) };
-            let service = first.key.get(1 + size_of::<Hash>()..).and_then(home::service_named);
-            let service =
-                service.ok_or_else(|| DiskError::Damaged("a row has no service".into()))?;
-            let end = Key(first.key[..1 + size_of::<Hash>()].into()).service(&service).end();
-            return Ok(Some(match service.tenant == *self.tenant {
-                true => self.step(rows, Layout::UnderHash, at, &end)?.unwrap_or(end),
-                false => end,
-            }));
-        }
+        let Some(first) = self.read(rows, at, end, 1)?.pop() else { return Ok(None) };
+        let service = Layout::Service.names(&first.key).and_then(home::service_named);
+        let service = service.ok_or_else(|| DiskError::Damaged("a row has no service".into()))?;
+        let end = Key(first.key[..1 + size_of::<Hash>()].into()).service(&service).end();
+        Ok(Some(match service.tenant == *self.tenant {
+            true => self.step(rows, false, at, &end)?.unwrap_or(end),
+            false => end,
+        }))
+    }
+
+    /// Erases a page of rows, which are all the tenant's or else expiry rows. Returns the key after it, unless nothing
+    /// was left before `end`.
+    fn step(
+        &mut self,
+        rows: &mut impl RowsMut,
+        is_expiry: bool,
+        at: &Key,
+        end: &Key,
+    ) -> Result<Option<Key>, DiskError> {
         let page = self.read(rows, at, end, PAGE_ROWS)?;
         for row in &page {
-            match layout {
-                Layout::ByExpiry if !self.owns_expiry(row) => {}
-                Layout::ByExpiry if self.spares(rows, expiry::kept_key(row))? => {}
-                Layout::ByExpiry => self.forget(rows, row)?,
-                _ if self.spares(rows, &row.key)? => {}
-                _ => self.erase(rows, row)?,
+            if is_expiry {
+                if self.owns_expiry(row) && !self.spares(rows, expiry::kept_key(row))? {
+                    self.forget(rows, row)?;
+                }
+            } else if !self.spares(rows, &row.key)? {
+                self.erase(rows, row)?;
             }
         }
         Ok(page.last().map(|last| Key(last.key.to_vec()).bytes(&[0])))
@@ -236,13 +229,9 @@ impl Walk<'_> {
     }
 
     fn owns_expiry(&self, expiry: &Row) -> bool {
-        let Some((space, rest)) = expiry::kept_key(expiry).split_first() else { return false };
-        let names = match Space::of(*space) {
-            Some(Space::Call | Space::Receipt) => &rest[size_of::<Hash>()..],
-            Some(Space::Audit) => rest,
-            _ => return false,
-        };
-        names.split(|byte| *byte == 0).next() == Some(self.tenant.as_str().as_bytes())
+        let kept = expiry::kept_key(expiry);
+        let space = Description::of(kept).filter(|it| it.is_erased_by_expiry());
+        space.and_then(|it| it.layout.tenant(kept)) == Some(self.tenant.as_str().as_bytes())
     }
 
     /// Whether a row of the tenant's name is its next owner's. A service is the last owner's if any of its generations is.
@@ -256,8 +245,7 @@ impl Walk<'_> {
             };
             Ok::<_, DiskError>(record.map(|it| it.generation))
         };
-        let is_by_service =
-            SPACES.iter().any(|it| it.0 as u8 == key[0] && matches!(it.1, Layout::ByService));
+        let is_by_service = Description::of(key).is_some_and(|it| it.layout == Layout::Service);
         let generation = match Space::of(key[0]) {
             Some(Space::Call) => Key(key.into()).get::<CallRecord>(rows)?.map(|it| it.generation),
             Some(Space::Audit) => {

@@ -50,7 +50,7 @@ pub(super) struct Refresh {
 
 fn to_its_shard(command: RecoveryCommand) -> (Hash, Command) {
     let command = Command::Recovery(command);
-    (command.home().expect("it is about one hash"), command)
+    (command.describe().home.hash().expect("it is about one hash"), command)
 }
 
 impl Refresh {

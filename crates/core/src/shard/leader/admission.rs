@@ -169,7 +169,7 @@ impl Leader {
                     if let Some((tenant, weight)) = turn {
                         self.turns.begin(requester, &tenant, weight);
                     }
-                    if let Some(tenant) = command.growing_tenant() {
+                    if let Some(tenant) = command.describe().growing_tenant() {
                         io.rpcs.log_window.note(tenant, io.now);
                     }
                     let limit = self.storage.admit(&command, io);

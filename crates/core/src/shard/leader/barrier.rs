@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use torpor_state::map::Hash;
-use torpor_state::{Command, DomainCommand, Query, RecoveryCommand, ShardResponse, Survey, Topic};
+use torpor_state::{Query, ShardResponse, Survey, Topic, commands};
 
 use super::Requester;
 use crate::wire::Op;
@@ -22,7 +22,7 @@ pub(super) enum Scope {
 }
 
 impl Scope {
-    /// None for an RPC that reads no route, and so waits for none. Any that is not named here waits
+    /// None for an RPC that reads no route, and so waits for none. A query that is not named here waits
     /// for all, which costs it up to a lease while a replica is silent.
     pub fn of(op: &Op) -> Option<Scope> {
         let one = |id: &torpor_model::ServiceId| Scope::Service {
@@ -30,30 +30,12 @@ impl Scope {
             service: Hash::of_service(id),
         };
         match op {
-            Op::Command(Command::Change(change), _) => Some(one(&change.service)),
-            Op::Command(
-                Command::Standing(tenant, _)
-                | Command::Recovery(RecoveryCommand::EnforceDeletion(tenant, _)),
-                _,
-            ) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
-            Op::Command(
-                Command::Begin(_)
-                | Command::Finish(_)
-                | Command::KeyValue(_)
-                | Command::Schedules(_)
-                | Command::Tenant(_)
-                | Command::Code(_)
-                | Command::Erase(_)
-                | Command::Recovery(_)
-                | Command::Certificates(..)
-                | Command::Placement(_),
-                _,
-            ) => None,
-            Op::Command(Command::Domain(command), _) => match &**command {
-                DomainCommand::Open(service) => Some(one(service)),
-                _ => None,
+            Op::Command(command, _) => match command.describe().barrier {
+                commands::Barrier::None => None,
+                commands::Barrier::Service(service) => Some(one(service)),
+                commands::Barrier::Tenant(tenant) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
+                commands::Barrier::Shard => Some(Scope::Shard),
             },
-            Op::Command(Command::Prune(prune), _) => Some(one(&prune.service)),
             Op::Query(Query::Growth(change) | Query::GrowthWithin(change, _)) => {
                 Some(one(&change.service))
             }
@@ -85,7 +67,7 @@ impl Scope {
                 | Query::Domains { .. }
                 | Query::Map,
             ) => None,
-            _ => Some(Scope::Shard),
+            Op::Query(_) => Some(Scope::Shard),
         }
     }
 

@@ -1,4 +1,7 @@
 //! What a leader checks before it proposes a command.
+//!
+//! A claim and a result have their own rules for a fence. Any other command that comes after its fence has been
+//! dropped by then (`requests::write_fence`).
 
 use torpor_model::{Code, Problem};
 use torpor_state::Command;

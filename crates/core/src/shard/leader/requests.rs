@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_fair::{Tally, Turn};
 use torpor_model::{CallKey, Instant, Name, OutcomeKind, Problem, ServiceId};
+use torpor_state::commands::Fence;
 use torpor_state::map::NodeId;
 use torpor_state::{Command, Demand, Incarnation, Query, TenantQuery, Token};
 
@@ -174,21 +175,33 @@ impl Subject {
     }
 }
 
-/// The tenant whose key-value operation it is.
+/// The tenant for which it reads or writes a service's data.
 pub(super) fn accessor(op: &Op) -> Option<&Name> {
     match op {
-        Op::Command(Command::KeyValue(command), _) => Some(&command.access.service.tenant),
+        Op::Command(command, guard) => {
+            let description = command.describe();
+            description.tenant.filter(|_| is_write(description.fence, guard))
+        }
         Op::Query(Query::KeyValue { access, .. }) => Some(&access.service.tenant),
-        _ => None,
+        Op::Query(_) => None,
+    }
+}
+
+/// Whatever comes with a fence is a write, unless [`Leader::check`](super::Leader::check) has a rule for it.
+fn is_write(fence: Fence, guard: &Guard) -> bool {
+    match fence {
+        Fence::Write => true,
+        Fence::None => guard.fence().is_some(),
+        Fence::Claim(_) | Fence::Outcome(_) => false,
     }
 }
 
 /// From then on, somebody may have been told that the write will not come any more.
 pub(super) fn write_fence(rpc: &Rpc) -> Instant {
-    match rpc.op {
-        Op::Command(Command::KeyValue(_), Guard::Fence(fence) | Guard::FenceAnd(fence, _)) => {
-            fence.min(rpc.expires)
+    match &rpc.op {
+        Op::Command(command, guard) if is_write(command.describe().fence, guard) => {
+            guard.fence().map_or(Instant::NEVER, |fence| fence.min(rpc.expires))
         }
-        _ => Instant::NEVER,
+        Op::Command(..) | Op::Query(_) => Instant::NEVER,
     }
 }

@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::api::Change;
 use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{Digest, Instant, Name, ServiceId};
 use torpor_state::map::{GroupId, Hash};
 use torpor_state::planted::Bug;
 use torpor_state::{
     Applied, Begin, CodeCommand, Command, KeyValueCommand, Limit, Query, ShardResponse, Token,
-    UploadQuery, room,
+    UploadQuery, commands, room,
 };
 
 use super::lines;
@@ -64,13 +63,6 @@ impl Promise {
     }
 }
 
-/// Whether it is a change that a full tenant may be refused, and whose size its sender has not checked.
-fn is_unchecked_change(command: &Command) -> bool {
-    matches!(command, Command::Change(it)
-        if !matches!(it.change, Change::Deploy { .. } | Change::Delete | Change::Purge))
-        || matches!(command, Command::Domain(_) | Command::Certificates(..))
-}
-
 /// What the writes in the log may add, unless this one adds nothing.
 fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
     let may_grow = |_: &u64| write.quota_bytes > 0 && write.access.growth_bytes_max() > 0;
@@ -112,12 +104,14 @@ impl Storage {
         io: &mut Io,
     ) -> Option<&'a Name> {
         let Op::Command(command, _) = &rpc.op else { return None };
-        let tenant = command.growing_tenant()?;
-        let waits = match command {
-            Command::Begin(_) | Command::KeyValue(_) => {
+        let description = command.describe();
+        let tenant = description.growing_tenant()?;
+        let waits = match description.cost.growth {
+            commands::Growth::OfCall => {
                 quota_grant::was_full(tenant, io) || quota_grant::awaits_portion(tenant, io)
             }
-            _ => is_unchecked_change(command) && quota_grant::awaits_fresh(tenant, io),
+            commands::Growth::OfRequest => quota_grant::awaits_fresh(tenant, io),
+            commands::Growth::Admitted | commands::Growth::None => false,
         };
         let waits = match command {
             Command::Begin(begin) => waits || self.awaits_room(begin, rpc.expires, io),
@@ -192,10 +186,9 @@ impl Storage {
 
     /// The limit for a command that is about to be proposed.
     pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
-        let tenant = command.growing_tenant()?;
-        // All else has been held to the tenant's account by its sender.
-        let is_unchecked = matches!(command, Command::Begin(_) | Command::KeyValue(_))
-            || is_unchecked_change(command);
+        let description = command.describe();
+        let tenant = description.growing_tenant()?;
+        let is_unchecked = description.cost.growth != commands::Growth::Admitted;
         let quota = quota_grant::of_storage(tenant, io).and_then(|it| {
             it.storage_bytes
                 .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota }))

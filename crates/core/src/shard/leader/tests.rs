@@ -288,3 +288,23 @@ fn a_read_goes_behind_a_write_that_is_taken_between_two_leaps() {
         assert_eq!(lone.leader.has_reads_for_round(), is_read);
     }
 }
+
+#[test]
+fn any_command_that_comes_after_its_fence_is_dropped() {
+    let guards: [fn(Instant) -> Guard; 4] = [
+        Guard::Fence,
+        Guard::FenceWhileActing,
+        |fence| Guard::FenceAnd(fence, Growth::MayBeNone),
+        |fence| Guard::Given((state::Premise::None, Guard::Fence(fence)).into()),
+    ];
+    for guard in guards {
+        for (fence, entries) in [(Instant(0), 0), (Instant(0) + TICK, 1)] {
+            let mut lone = Lone::new();
+            let (id, recovery_epoch) = (RpcId(lone.io.number()), lone.io.recovery_epoch);
+            let op = Op::Command(Command::Mark, guard(fence));
+            let rpc = Rpc { id, term: 1, recovery_epoch, expires: lone.io.now + LEASE, op };
+            lone.leader.receive(lone.io.config.node, LeaderMessage::Rpc(rpc.into()), &mut lone.io);
+            assert_eq!(lone.commit(Duration::ZERO, 0), entries, "{:?}", guard(fence));
+        }
+    }
+}

@@ -7,10 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::api::Change;
 use torpor_model::{Instant, Name};
-use torpor_state::Command;
-use torpor_state::certificates::{CertificateChange, Edit};
+use torpor_state::commands::Work;
 
 use super::Requester;
 use crate::config::TICK;
@@ -40,20 +38,14 @@ struct Load {
 
 /// The tenant and the weight of an RPC that takes turns.
 pub(super) fn weigh(op: &Op) -> Option<(&Name, usize)> {
-    match op {
-        Op::Command(Command::Change(command), _) => {
-            let searches = matches!(command.change, Change::RollbackToPrevious { .. });
-            Some((&command.service.tenant, if searches { TENANT_WEIGHT_MAX } else { 1 }))
-        }
-        Op::Command(Command::Prune(prune), _) => Some((&prune.service.tenant, TENANT_WEIGHT_MAX)),
-        // These may count all receipts of their name.
-        Op::Command(bind @ Command::Domain(_), _) => Some((bind.growing_tenant()?, 1)),
-        Op::Command(Command::Certificates(change, _), _) => match &**change {
-            CertificateChange::Edit { by, edit: Edit::Renew, .. } => Some((by.as_ref()?, 1)),
-            _ => None,
-        },
-        _ => None,
-    }
+    let Op::Command(command, _) = op else { return None };
+    let description = command.describe();
+    let weight = match description.cost.work {
+        Work::Slight => return None,
+        Work::Much => 1,
+        Work::History => TENANT_WEIGHT_MAX,
+    };
+    Some((description.tenant?, weight))
 }
 
 impl Turns {

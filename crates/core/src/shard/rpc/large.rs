@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use torpor_model::{Instant, Name};
+use torpor_state::Query;
 use torpor_state::map::{GroupId, NodeId};
-use torpor_state::{Command, Query, size_of};
 
 use super::Rpcs;
 use super::windows::Transfer;
@@ -19,16 +19,18 @@ pub(crate) const SMALL_BYTES_MAX: usize = 8 << 10;
 impl Op {
     /// If it is large: whose it is, and the bytes that it carries or that its answer may.
     pub(crate) fn bulk(&self) -> Option<(&Name, usize)> {
-        let (service, bytes) = match self {
-            Op::Command(Command::Begin(it), _) => (&it.service, size_of(it.recorded.as_ref()?)),
-            Op::Command(Command::Finish(it), _) => (&it.service, size_of(&it.recorded)),
-            Op::Command(Command::KeyValue(it), _) => (&it.access.service, size_of(&it.access)),
-            Op::Command(Command::Change(it), _) => (&it.service, size_of(&it.change)),
-            Op::Query(Query::LargeCall { service, bytes_max, .. }) => (service, *bytes_max),
-            Op::Query(Query::KeyValue { access, bytes_max }) => (&access.service, *bytes_max),
-            _ => return None,
+        let (tenant, bytes) = match self {
+            Op::Command(command, _) => {
+                let description = command.describe();
+                (description.tenant?, description.cost.bytes?.size())
+            }
+            Op::Query(Query::LargeCall { service, bytes_max, .. }) => (&service.tenant, *bytes_max),
+            Op::Query(Query::KeyValue { access, bytes_max }) => {
+                (&access.service.tenant, *bytes_max)
+            }
+            Op::Query(_) => return None,
         };
-        (bytes > SMALL_BYTES_MAX).then_some((&service.tenant, bytes))
+        (bytes > SMALL_BYTES_MAX).then_some((tenant, bytes))
     }
 }
 
