@@ -11,7 +11,7 @@ use std::io::Read;
 use std::sync::LazyLock;
 use std::time::SystemTime;
 
-use torpor_snapshot::{WarmUp, with_memory};
+use torpor_snapshot::{WarmUp, add_top_level_reads, with_memory};
 
 use crate::sandbox::Inputs;
 use crate::script::Script;
@@ -44,5 +44,7 @@ pub fn componentize(
     for warning in [script.check_top_level(&run)?, script.check_warm_up(&run)?].iter().flatten() {
         log += &format!("warning: {warning}\n");
     }
-    Ok(Built { component: with_memory(&ENGINE, &run.sealed.memory)?, log })
+    let mut component = with_memory(&ENGINE, &run.sealed.memory)?;
+    add_top_level_reads(&mut component, &run.sealed.reads);
+    Ok(Built { component, log })
 }

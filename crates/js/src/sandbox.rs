@@ -69,6 +69,8 @@ pub struct Inputs {
 pub struct Sealed {
     pub memory: Vec<u8>,
     pub log: String,
+    /// The variables that were looked for, one on each line.
+    pub reads: String,
 }
 
 impl Sandbox {
@@ -106,10 +108,12 @@ impl Sandbox {
     }
 
     pub fn seal(mut self) -> anyhow::Result<Sealed> {
+        let log = self.log();
+        self.store.data_mut().log.clear();
         let stack_top: u32 = self.call("seal", ())?;
         let mut memory = self.memory.data(&self.store).to_vec();
         memory[..stack_top as usize].fill(0);
-        Ok(Sealed { memory, log: self.log() })
+        Ok(Sealed { memory, log, reads: self.log() })
     }
 
     pub fn log(&self) -> String {

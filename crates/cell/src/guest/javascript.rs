@@ -16,7 +16,8 @@ pub(super) const STOPPED: &[u8] =
     b"Warning: JS event loop terminated without completing the request.\n";
 
 /// A text from each version of Torpor's own engine whose wrong answers a later one has mended.
-const OLD_ENGINES: [&str; 1] = ["export { open } from 'torpor:web'"];
+const OLD_ENGINES: [&str; 2] =
+    ["export { open } from 'torpor:web'", "export { open } from 'torpor:web@2'"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum GaveUp {

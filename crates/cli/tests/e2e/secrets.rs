@@ -85,3 +85,50 @@ fn a_node_without_the_key_refuses_until_it_is_given_one() {
     cluster.power_cut();
     cluster.assert_hello(0..1, 2, VALUE);
 }
+
+/// Deploys a script whose handler answers with `answer`, and whose manifest ends with `rest`.
+fn deploy_script(cluster: &Cluster, top: &str, answer: &str, rest: &str) -> Ran {
+    let script = format!("{top}; export default {{ fetch: () => new Response(`${{{answer}}}`) }}");
+    fs::write(cluster.path("app.js"), script).unwrap();
+    let manifest = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
+    fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    cluster.cli(&["deploy", "--build"])
+}
+
+#[test]
+fn no_change_sets_a_name_that_top_level_code_has_missed() {
+    let cluster = Cluster::start(1);
+    let answer = || cluster.call(0, "js", "/").send().text().to_owned();
+    let top = "const key = globalThis.process?.env?.KEY ?? 'public default'";
+    deploy_script(&cluster, top, "key", "variables.KEY = 'set'").fails(1, "reads KEY");
+    deploy_script(&cluster, top, "key", "variables.OTHER = 'set'").ok();
+    set_secret(&cluster, &["KEY"], VALUE).fails(1, "reads KEY");
+    assert_eq!(answer(), "public default");
+
+    // Nor does a secret reach the older side of a canary, or an older generation.
+    deploy_script(&cluster, "", "process.env.KEY", "").ok();
+    cluster.change(&["rollback"]);
+    cluster.change(&["deploy", "--canary", "50"]);
+    set_secret(&cluster, &["KEY"], VALUE).fails(1, "reads KEY");
+    cluster.change(&["rollout", "100"]);
+    set_secret(&cluster, &["KEY"], VALUE).ok();
+    assert_eq!(answer(), VALUE);
+    cluster.cli(&["rollback", "--to", "1"]).fails(1, "reads KEY");
+    deploy_script(&cluster, top, "key", "").fails(1, "reads KEY");
+    deploy_script(&cluster, "const all = { ...process.env }", "all.KEY", "")
+        .fails(1, "lists all variables, and so reads KEY");
+    let warm_up = "[[build.warm_up]]\npath = '/'";
+    deploy_script(&cluster, "let kept", "kept ??= `${process.env.KEY}`", warm_up)
+        .fails(1, "reads KEY");
+    assert_eq!(answer(), VALUE);
+}
+
+#[test]
+fn a_call_finds_its_settings_in_process_env_below_what_the_script_has_changed() {
+    let cluster = Cluster::start(1);
+    let top = "const { env } = process; env.OWN = 1; env.OWN; delete env.GONE; env.GONE";
+    let variables = "[variables]\nOWN = 'set'\nGONE = 'set'\nKEY = 'set'";
+    deploy_script(&cluster, top, "Object.entries(env).sort()", variables).ok();
+    set_secret(&cluster, &["KEY"], VALUE).ok();
+    assert_eq!(cluster.call(0, "js", "/").send().text(), format!("KEY,{VALUE},OWN,1"));
+}

@@ -17,7 +17,7 @@ const UNCOLLECTED_BYTES: usize = 4 << 20;
 const WEB: &str = include_str!(env!("WEB_BUNDLE"));
 /// Nodes tell an old engine by this text. When a release mends wrong answers, add it to
 /// `OLD_ENGINES` in `torpor-cell`, and raise its number here.
-const KEY_VALUE: &str = "export { open } from 'torpor:web@2'";
+const KEY_VALUE: &str = "export { open } from 'torpor:web@3'";
 
 /// Room for the argument of `load` or `warm_up`.
 #[unsafe(no_mangle)]
@@ -80,7 +80,7 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
         export(&native)?;
     }
     ctx.globals().set("native", native)?;
-    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web@2", WEB)?.eval()?;
+    let (web, evaluated) = Module::declare(ctx.clone(), "torpor:web@3", WEB)?.eval()?;
     evaluated.finish::<()>()?;
     Module::evaluate(ctx.clone(), "torpor:key-value", KEY_VALUE)?.finish::<()>()?;
     Ok(Persistent::save(ctx, web.namespace()?))
@@ -93,14 +93,17 @@ unsafe extern "C" fn warm_up(request: *mut u8, length: usize) -> bool {
     run(|ctx| call(ctx, "warmUp", (Bytes(request),)))
 }
 
-/// Ends the build. Gives the top of the stack, below which memory holds only leftovers.
+/// Ends the build, and prints which variables it has looked for. Gives
+/// the top of the stack, below which memory holds only leftovers.
 #[unsafe(no_mangle)]
 extern "C" fn seal() -> *const u8 {
     unsafe extern "C" {
         static __stack_high: u8;
     }
     let context = context();
-    context.with(|ctx| call::<()>(&ctx, "seal", ()).expect("it runs no code of the service"));
+    for step in ["printMissed", "seal"] {
+        context.with(|ctx| call::<()>(&ctx, step, ()).expect("it runs no code of the service"));
+    }
     let runtime = context.runtime();
     runtime.set_interrupt_handler(None);
     runtime.run_gc();

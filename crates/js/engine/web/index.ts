@@ -21,6 +21,7 @@ import { clearTimeout, report, setInterval, setTimeout, WeakRef } from "./loop.j
 import { Request, Response } from "./messages.js";
 import { native } from "./native.js";
 import { performance } from "./performance.js";
+import { process } from "./process.js";
 import { FetchEvent, listening } from "./service.js";
 import * as text from "./text.js";
 import * as urls from "./urls.js";
@@ -29,6 +30,7 @@ import { define } from "./values.js";
 export { seal, tracePlace } from "./building.js";
 export { open } from "./key-value.js";
 export { report, trackRejection, turn } from "./loop.js";
+export { printMissed } from "./process.js";
 export { load, serve, warmUp } from "./service.js";
 
 const classes = {
@@ -68,6 +70,7 @@ define(globalThis, {
   Intl,
   navigator: { userAgent: "Torpor", language: "en-US", languages: ["en-US"], hardwareConcurrency: 1 },
   performance,
+  process,
   reportError: report,
   self: globalThis,
   setInterval,
