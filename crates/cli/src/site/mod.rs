@@ -1,6 +1,7 @@
 //! A route's files on the user's disk. Each is hashed first, and read again only if it must be uploaded.
 
 mod folder;
+mod hidden;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Metadata};

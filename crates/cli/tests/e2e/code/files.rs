@@ -141,6 +141,18 @@ fn nothing_outside_the_folder_or_hidden_in_it_is_published() {
 }
 
 #[test]
+fn a_frameworks_output_is_published_without_its_server() {
+    let cluster = Cluster::start(1);
+    let paths = ["/app.js", "/_redirects", "/_worker.js", "/_headers", "/_routes.json"];
+    paths.iter().for_each(|path| write(&cluster, &path[1..], "text"));
+    write(&cluster, ".assetsignore", "\u{feff}_routes.json\r\n");
+    manifest(&cluster, "publish_hidden = ['_redirects']");
+    cluster.change(&["deploy"]);
+    let status = |path| cluster.call(0, "site", path).send().status;
+    assert_eq!(paths.map(status), [200, 200, 404, 404, 404]);
+}
+
+#[test]
 fn a_site_is_deployed_over_http_and_names_only_its_own_services_parts() {
     let cluster = Cluster::start(1);
     let put = |place: &str, bytes: &[u8]| {
