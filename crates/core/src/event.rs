@@ -95,6 +95,8 @@ pub enum Event {
         calls: u32,
     },
     Surveyed(Surveyed),
+    /// The driver's own lines for a service's log.
+    Remark(Box<CallOutput>),
 
     Written(Written),
     Read {

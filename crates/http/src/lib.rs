@@ -3,6 +3,7 @@
 //! The listeners, a guest's calls to services and its outbound requests all go by these, so that a
 //! message reads the same whichever way it comes.
 
+pub mod cookies;
 pub mod headers;
 pub mod reply;
 pub mod trailers;

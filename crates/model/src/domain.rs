@@ -49,7 +49,8 @@ impl Host {
     }
 }
 
-fn is_under(host: &str, domain: &str) -> bool {
+/// Whether `host` is `domain` or lies below that, in any letter case.
+pub fn is_under(host: &str, domain: &str) -> bool {
     let host = host.strip_suffix('.').unwrap_or(host).as_bytes();
     let (below, end) = host.split_at(host.len().saturating_sub(domain.len()));
     end.eq_ignore_ascii_case(domain.as_bytes()) && matches!(below, [] | [.., b'.'])

@@ -18,6 +18,7 @@ mod code;
 mod compilers;
 mod console;
 mod contexts;
+mod cookies;
 mod disks;
 mod domains;
 mod floods;

@@ -211,6 +211,7 @@ impl Node {
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
             Event::DiskSpace(disk) => io.disk = disk,
             Event::Surveyed(surveyed) => Gathering::surveyed(surveyed, io),
+            Event::Remark(output) => self.logs.add(*output, io),
             Event::Written(written) => self.written(written),
             Event::Read { id, result } => self.read(id, result),
             Event::CodePushed { upload, to, synced } => self.control.pushed(upload, to, synced, io),

@@ -21,7 +21,6 @@ use super::activity::{Exchange, Stage};
 use super::call::Download;
 use super::connection::CLIENT_TIMEOUT;
 use super::payload::{Keeper, Unwritten};
-use super::reply;
 use super::transfer::{Transfer, answer_stream_with};
 use crate::driver::End;
 
@@ -88,7 +87,7 @@ impl Streamed {
             }
             Ok(Piece::End(_)) if had_ended => None,
             Ok(Piece::End(trailers)) => {
-                reply::trailers(&trailers).map(|it| Ok(Frame::trailers(it)))
+                self.flow.download.trailers(&trailers).map(|it| Ok(Frame::trailers(it)))
             }
             Err(problem) if had_ended => Some(Err(problem)),
             // Hyper would drop what it has not written yet.

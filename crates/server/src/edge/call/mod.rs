@@ -3,6 +3,7 @@
 mod addressing;
 mod admission;
 mod awaited;
+mod cookies;
 mod domains;
 mod lobby;
 mod peeking;
@@ -23,6 +24,7 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
+use self::cookies::Author;
 pub(crate) use self::lobby::{Leaving, Lobby};
 pub(super) use self::peeking::Requests;
 use self::response::{Ended, Rest, account, rejection};
@@ -82,10 +84,14 @@ impl Edge for CallEdge {
         reply.call.get_or_insert(ids.own);
         let (opened, ended) = (underway.end(), now());
         let reply = account(reply, ended - arrived, timeout);
+        let author = Author::of(&opened, &reply);
         let mut answer = match stream {
             None => self.render(head, opened, reply, ended),
             Some(stream) => Box::pin(self.begin_download((head, opened), reply, stream)).await,
         };
+        if let Some(author) = author {
+            author.confine_answer(&mut answer, &self.domain, &self.inputs);
+        }
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());
         }

@@ -4,18 +4,19 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
-use http::Version;
 use http::header::EXPECT;
 use http::request::Parts;
+use http::{HeaderMap, Version};
 use tokio::sync::watch;
 use torpor_cell::now;
 use torpor_core::event::{Event, FencedReply, Port, RequestId};
 use torpor_fair::{Limit, Permit};
-use torpor_model::call::{Call, LedgerStatus, Reply};
+use torpor_model::call::{Call, Headers, LedgerStatus, Reply};
 use torpor_model::stream::{Piece, Reader, Streams};
 use torpor_model::{Code, Instant, Problem, ServiceId};
 
 use super::addressing::request;
+use super::cookies::Author;
 use super::response::Rest;
 use super::underway::Opened;
 use super::{CallEdge, SEAT_BYTES};
@@ -53,6 +54,8 @@ pub(in crate::edge) struct Download {
     metrics: Arc<Metrics>,
     recorder: Recorder,
     opened: Opened,
+    /// The cluster's.
+    domain: String,
 }
 
 impl CallEdge {
@@ -147,6 +150,7 @@ impl CallEdge {
             metrics,
             recorder,
             opened,
+            domain: self.domain.clone(),
         };
         download.line.end.0.reader(|it| it.open(now(), download.reserve()));
         let fenced =
@@ -162,6 +166,13 @@ impl CallEdge {
 impl Download {
     pub fn poll_read(&self, context: &Context) -> Poll<Result<Piece, Problem>> {
         self.line.poll(context, |it| it.read(now(), self.reserve()))
+    }
+
+    /// None if none of them may pass.
+    pub fn trailers(&self, trailers: &Headers) -> Option<HeaderMap> {
+        let mut passed = reply::trailers(trailers)?;
+        Author::of(&self.opened, &self.head)?.confine(&mut passed, &self.domain, &self.line.inputs);
+        (!passed.is_empty()).then_some(passed)
     }
 
     pub fn end(&self) -> Arc<End> {
