@@ -9,8 +9,9 @@
 
 **Passed over.** Believing the guest on both paths. The usual echo makes a trailers' future of its own, so cut bodies would have looked complete.
 
-**Left.** After a 0.2 read has failed, our WASI repeats the error for later reads and for the trailers, and Wasmtime's says that the stream is closed and has none. WASI allows both, but the manual says that guests behave the same either way.
-`known_issue_the_two_differ_on_a_body_whose_read_has_failed` is expected to fail.
+**A third difference.** After a 0.2 read had failed, our WASI repeated the error for later reads and for the trailers, and Wasmtime's said that the stream was closed and had none. WASI allows both, but the second
+looks like a normal end. `exchange/incoming.rs` now wraps Wasmtime's stream and its trailers. It also keeps an error that only a poll has met, since a guest may go from there straight to the trailers.
+The fuzzer's guest now always reads again and asks for the trailers.
 
 **Cost.** None. The fuzzer found no difference in sockets, or in the answers of callees.
 

@@ -235,11 +235,3 @@ async fn so_does_0_2_with_streams_connections_and_callees() {
 async fn so_does_0_3_with_streams_and_callees() {
     fuzz(WANDER_P3, Some(Peers::default())).await;
 }
-
-#[tokio::test]
-async fn known_issue_the_two_differ_on_a_body_whose_read_has_failed() {
-    let difference = compare(WANDER_SOCKETS, Some(Peers::asking_again())).await.err();
-    let is_of_trailers = |it: &String| it.contains("directly: Some(\"ending");
-    assert!(difference.iter().all(is_of_trailers), "{difference:?}");
-    torpor_check::expect_failure("only ours repeats the error", || assert_eq!(difference, None));
-}

@@ -4,7 +4,7 @@ use wasip2::http::outgoing_handler;
 use wasip2::http::types::*;
 use wasip2::io::streams::StreamError;
 
-use super::{STEPS_MAX, config, summed};
+use super::{STEPS_MAX, summed};
 use crate::Dice;
 use crate::p2::streamed;
 use crate::shared::sorted;
@@ -45,11 +45,10 @@ fn read_some(source: &mut Source, dice: &mut Dice) {
     let (bytes, error) = read(stream, dice.count(), dice.once_in(2));
     let end = note!((bytes, streamed(error.map_or(Ok(()), Err)))).1.err();
     if let Some((stream, body)) = source.take_if(|_| end.is_some() || dice.once_in(3)) {
-        drop(stream);
-        // A host that has told a read of an error need not tell it again.
-        if end.is_some_and(|it| it != "closed") && config::get("asks_again").unwrap().is_none() {
-            return;
+        if end.is_some() {
+            note!(streamed(stream.read(1))).ok();
         }
+        drop(stream);
         let trailers = IncomingBody::finish(body);
         trailers.subscribe().block();
         let ending = trailers.get().unwrap().unwrap();

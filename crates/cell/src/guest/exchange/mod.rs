@@ -5,6 +5,7 @@
 
 mod answer;
 mod delivery;
+mod incoming;
 mod outflow;
 mod p2;
 mod p3;
@@ -33,6 +34,7 @@ pub(super) const NO_RESPONSE: &str = "the guest gave no response";
 /// Replaces some functions of `wasi:http` that `linker` already has.
 pub(super) fn link(linker: &mut Linker<State>) -> Result<()> {
     p2::link(linker)?;
+    incoming::link(linker)?;
     pace::link(linker)?;
     if linker.engine().get_concurrency_support() { relay::link(linker) } else { Ok(()) }
 }

@@ -29,7 +29,6 @@ const REFUSES: u16 = 3;
 pub struct Peers {
     peers: BTreeMap<GuestEnd, Peer>,
     answers: Vec<(HostCallId, HostResult)>,
-    asks_again: bool,
 }
 
 #[derive(Default)]
@@ -60,11 +59,6 @@ fn own_trailers() -> Headers {
 }
 
 impl Peers {
-    /// Their guests ask for the trailers of a body whose read has failed.
-    pub fn asking_again() -> Peers {
-        Peers { asks_again: true, ..Peers::default() }
-    }
-
     /// Gives the call a body, which may follow it.
     pub fn begin(&mut self, call: &mut Activation, seed: u64) {
         let pick = |divisor: u64, count: u64| (seed / divisor % count) as usize;
@@ -72,9 +66,6 @@ impl Peers {
         let (kind, request) =
             (["whole", "streaming"][usize::from(call.streaming)], &mut call.request);
         call.variables.insert("flows".into(), kind.into());
-        if self.asks_again {
-            call.variables.insert("asks_again".into(), String::new());
-        }
         let (body, mut client) = (contents([0, 10, 70_000, 400_000][pick(4, 4)]), Peer::default());
         request.method = "POST".into();
         request.streams =
