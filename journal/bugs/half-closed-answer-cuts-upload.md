@@ -14,7 +14,22 @@ What is left is a frame that tells the cell of the end, so that it fails only a 
 
 We first took `100 Continue` for an acceptance. A tester showed that this lost the 413 after it.
 
-**Cost.** Such a guest learns of a clean close 1 s later. One that pauses for longer has its upload cut, with an error.
+**The timer was a guess.** A guest that paused for over 1 s had its upload cut, while its call succeeded. Now the end is held until the request is written, and only facts end that wait:
 
-**Test.** `early_answers::a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it`, which failed without the fix.
-`known_issue_a_pause_after_a_half_close_cuts_an_upload_and_only_the_log_tells` is expected to fail.
+| Fact | Who sees it |
+|---|---|
+| A write has brought a reset. A read does not report that after an end, so the socket's error is watched. | `outbound/written.rs` |
+| The answer has a length or chunks, and is incomplete. This is how a server that dies in mid-stream looks, and it now fails 1 s sooner. | `outbound/half_close.rs` |
+| Nothing but this answer can wake the guest | `cell/guest/sending/deadlock.rs`, after the frame `HalfClosed` |
+| The service's `timeout` | The core |
+
+**Wrong first plans.** Failing each guest that waits for the answer would fail JavaScript's `await fetch(url, { body })`, which waits while its body is written, even with no pause.
+Giving the guest the answer's end at once would let a relay respond, which ends its client's request and so cuts the upload again.
+
+So the cell looks for a deadlock: the guest is not woken, and has no timer, no other host call, and no other stream that it waits for. In doubt it waits. It looks twice, since a task that passes
+a whole component's writes on may not have run yet. Only guests that stream are followed.
+
+**Cost.** A guest that also waits for something else, and writes no more, learns of a server that answered completely and then closed only at its `timeout`. That was so already if the server kept the connection open.
+
+**Tests.** In `early_answers`: `a_server_that_accepts_an_upload_and_shuts_its_own_side_gets_all_of_it`, `a_guest_may_pause_after_a_half_close_even_while_it_waits_for_the_answer`, `a_guests_client_may_pause_after_a_half_close`,
+`a_guest_that_waits_only_for_the_answer_of_a_server_that_has_closed_gets_an_error` and `javascript_hears_of_a_server_that_is_gone_as_soon_as_that_can_be_known`.

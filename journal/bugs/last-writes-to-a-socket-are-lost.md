@@ -16,4 +16,13 @@ for up to 5 s, since a server whose reply fails gives up what it has received an
 **What the fix broke.** A tester found that the node read an endless download for those 5 s, and that such sockets used up their tenant's share. Now it discards at most 16 MiB, and only if the guest wrote
 something, or for HTTP if the answer came early (`sockets::a_download_that_its_guest_has_closed_is_not_read_on`).
 
-**Open.** A socket that only the guest has closed still holds its share for those 5 s. `known_issue_sockets_that_only_the_guest_has_closed_hold_its_share` is expected to fail.
+**The 5 s were a guess too.** A server that stalled for 7 s got an eighth of 1 MiB. The cell gave up bytes that were not acknowledged, and the node closed on those that were. Both now wait for the service's `timeout`.
+The cell's timer is simply gone, as a guest's work after its response has that limit anyway.
+
+A longer wait would have used up a tenant's share even sooner, so an acknowledged socket leaves the share for a pool (`outbound/closing.rs`). That has half of the descriptors that idle connections had, so the shares
+are as large as before. When it is full, the tenant with the most loses its oldest. Keeping the share for such a socket instead would bring the refusals back.
+
+**Cost.** A server that never reads holds its guest's cell for the `timeout`, which is 30 s by default.
+
+**Tests.** `sockets::a_server_that_stalls_gets_all_whether_or_not_its_machine_had_it`, `sockets_that_only_the_guest_has_closed_leave_its_share`, `the_services_timeout_ends_the_wait_for_a_server`,
+and `early_answers::an_upload_waits_for_a_server_that_stalls_after_its_guest_has_returned`.

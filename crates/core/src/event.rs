@@ -234,6 +234,8 @@ pub enum Effect {
         owner: Owner,
         outbound: Box<Egress>,
         valid_until: MachineTime,
+        /// Its service's. A connection that the guest is done with waits so long for its server's close.
+        timeout: Duration,
     },
     AbortOutbound(HostCallId),
 

@@ -32,13 +32,7 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
     let is_head = reply.ledger_status == LedgerStatus::Streaming;
     let mut answer = match reply.outcome {
         Outcome::Success(response) if is_head => convert_head(response, method, is_guests_own),
-        Outcome::Success(mut response) => {
-            let has_body = method != Method::HEAD && !has_no_body(response.status);
-            let trailers = crate::trailers::detach(&mut response.headers).filter(|_| has_body);
-            let mut answer = convert(response, method, is_guests_own);
-            trailers.map(|it| answer.extensions_mut().insert(it));
-            answer
-        }
+        Outcome::Success(response) => convert_whole(response, method, is_guests_own),
         Outcome::Problem(mut problem) => {
             if invites_retry && reply.ledger_status == LedgerStatus::Undecided {
                 problem.detail = format!("{}; {REPEAT_ADVICE}", problem.detail);
@@ -110,12 +104,21 @@ pub fn has_no_body(status: u16) -> bool {
 
 /// A guest's response or a server's, as it is passed on. It still lacks [`frame`].
 pub fn pass_on(response: Response, method: &Method) -> Answer {
-    convert(response, method, |_| true)
+    convert_whole(response, method, |_| true)
 }
 
 /// The same for the head of a stream, which needs no [`frame`].
 pub fn pass_on_head(response: Response, method: &Method) -> Answer {
     convert_head(response, method, |_| true)
+}
+
+/// Its trailers go among the answer's extensions.
+fn convert_whole(mut response: Response, method: &Method, keeps: impl Fn(&str) -> bool) -> Answer {
+    let has_body = method != Method::HEAD && !has_no_body(response.status);
+    let trailers = crate::trailers::detach(&mut response.headers).filter(|_| has_body);
+    let mut answer = convert(response, method, keeps);
+    trailers.map(|it| answer.extensions_mut().insert(it));
+    answer
 }
 
 /// Its body is still to come, so what it says of that body stays.

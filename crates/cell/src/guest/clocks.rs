@@ -13,7 +13,8 @@ use wasmtime_wasi::p2::bindings::clocks::monotonic_clock as p2;
 use wasmtime_wasi::p2::{DynPollable, Pollable, subscribe};
 use wasmtime_wasi::p3::bindings::clocks::monotonic_clock as p3;
 
-use super::{Machine, State, Wait};
+use super::sending::Idleness;
+use super::{Machine, State};
 
 pub(super) const RESOLUTION_NS: u64 = 1;
 
@@ -37,11 +38,12 @@ impl HasData for HasState {
 pub(super) struct Clocks {
     machine: Arc<dyn Machine>,
     origin: Instant,
+    idleness: Option<Arc<Idleness>>,
 }
 
 impl Clocks {
-    pub fn new(machine: Arc<dyn Machine>) -> Clocks {
-        Clocks { origin: machine.now(), machine }
+    pub fn new(machine: Arc<dyn Machine>, idleness: Option<Arc<Idleness>>) -> Clocks {
+        Clocks { origin: machine.now(), machine, idleness }
     }
 
     pub fn now_ns(&self) -> u64 {
@@ -60,12 +62,13 @@ impl Clocks {
         self.at(self.now_ns().saturating_add(duration_ns))
     }
 
-    pub fn sleep_until(&self, at: Instant) -> Wait<'_> {
-        self.machine.sleep_until(at)
+    pub async fn sleep_until(&self, at: Instant) {
+        let _sleeping = self.idleness.as_deref().map(Idleness::sleep);
+        self.machine.sleep_until(at).await
     }
 
     fn timer(&self, at: Instant) -> Timer {
-        Timer { machine: self.machine.clone(), at, must_yield: at <= self.machine.now() }
+        Timer { clocks: self.clone(), at, must_yield: at <= self.machine.now() }
     }
 
     fn timer_at(&self, mark_ns: u64) -> Timer {
@@ -88,7 +91,7 @@ impl HostWallClock for Clocks {
 }
 
 struct Timer {
-    machine: Arc<dyn Machine>,
+    clocks: Clocks,
     at: Instant,
     /// Guests' executors wait for no time at all to let the host make progress.
     must_yield: bool,
@@ -100,7 +103,7 @@ impl Pollable for Timer {
         if std::mem::take(&mut self.must_yield) {
             tokio::task::yield_now().await;
         }
-        self.machine.sleep_until(self.at).await;
+        self.clocks.sleep_until(self.at).await;
     }
 }
 

@@ -124,18 +124,10 @@ impl Collecting {
     }
 
     pub fn set_trailers(&mut self, trailers: Headers) -> Result<(), Problem> {
-        match self.collector.link.is_streaming {
-            true => check_fields(&trailers).map(|()| self.trailers = trailers)?,
-            false => self.collector.link.drop_trailers(trailers.len()),
-        }
-        Ok(())
+        check_fields(&trailers).map(|()| self.trailers = trailers)
     }
 
     pub fn set_trailer_map(&mut self, trailers: &HeaderMap) -> Result<(), Problem> {
-        if !self.collector.link.is_streaming {
-            self.collector.link.drop_trailers(trailers.len());
-            return Ok(());
-        }
         // Before they are copied.
         check_size(trailers.len(), headers::size(trailers))?;
         self.set_trailers(headers::flatten(trailers))

@@ -179,12 +179,6 @@ impl HostLink {
         self.mask.get_or_init(|| heap::weigh(|| Mask::new(&self.secrets)).0)
     }
 
-    pub fn drop_trailers(&self, count: usize) {
-        if count > 0 {
-            self.remark("dropped the trailers of a body: Torpor does not carry them");
-        }
-    }
-
     pub fn count_unanswered(&self, change: i32) {
         self.requests_unanswered.fetch_add(change, Ordering::Relaxed);
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use torpor_model::{Code, Problem, Span};
 
 use super::memory::Rest;
+use super::sending::{Idleness, Sending};
 use super::{HostLink, Machine, fault};
 use crate::engine::{Footprint, StackCount};
 
@@ -22,7 +23,8 @@ pub(super) async fn run<T>(
     time_up: impl Future<Output = Problem>,
 ) -> Result<T, Problem> {
     // Tokio's budget would make ready host calls look pending to the guest.
-    let mut guest = pin!(tokio::task::unconstrained(guest));
+    let guest = pin!(tokio::task::unconstrained(guest));
+    let mut guest = pin!(Idleness::follow(Sending::idleness(link), guest));
     let (holding, mut used) = (&link.holding, Duration::ZERO);
     let (mut footprint, mut rest) = (Footprint::default(), None::<Rest>);
     let stacks = StackCount::default();

@@ -175,7 +175,7 @@ async fn ask(
     let declared = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     let stream =
         body.stream().or_else(|| host.ends_with(SERVICE_DOMAIN).then(|| Stream::new(link)));
-    let request = flatten(link, &head, body.depart(link, declared).await?);
+    let request = flatten(link, &head, body.depart(link, declared).await?)?;
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));
@@ -199,9 +199,7 @@ async fn ask(
             match (call(request).await, head.zip(stream.as_ref())) {
                 (result, Some((head, stream))) if wants_whole(&result) => {
                     let (body, trailers) = upload::await_whole(stream).await?;
-                    let mut whole = flatten(link, &head, Departure::Whole(body));
-                    let too_large = ErrorCode::HttpRequestTrailerSectionSize(None);
-                    trailers::attach(&mut whole.headers, &trailers).or(Err(too_large))?;
+                    let whole = flatten(link, &head, Departure::Whole(body, trailers))?;
                     body_follows = false;
                     call(Request { streams: Streams::Declined, ..whole }).await
                 }
@@ -324,10 +322,10 @@ fn check(link: &HostLink, head: &Parts) -> Result<(), ErrorCode> {
     Ok(())
 }
 
-fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Request {
-    let (bytes, body, streams) = match body {
-        Departure::Whole(body) if link.is_streaming => (body.len(), body, Streams::Response),
-        Departure::Whole(body) => (body.len(), body, Streams::Announced),
+fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Result<Request, ErrorCode> {
+    let whole = if link.is_streaming { Streams::Response } else { Streams::Announced };
+    let (bytes, (body, trailers), streams) = match body {
+        Departure::Whole(body, trailers) => (body.len(), (body, trailers), whole),
         Departure::Follows(length) => {
             (length.unwrap_or(0) as usize, Default::default(), Streams::Both)
         }
@@ -339,15 +337,17 @@ fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Request {
     for names in head.headers.get_all(TRAILER).iter().filter(|_| streams == Streams::Both) {
         passed.push(TRAILER.as_str(), names.as_bytes());
     }
-    Request {
+    let mut headers = passed.build();
+    trailers::attach(&mut headers, &trailers).or(Err(upload::TRAILERS_TOO_LARGE))?;
+    Ok(Request {
         method: head.method.as_str().into(),
         scheme: if secure { Scheme::Https } else { Scheme::Http },
         authority: head.uri.authority().map_or("", |it| it.as_str()).into(),
         target: target.into(),
-        headers: passed.build(),
+        headers,
         body,
         streams,
-    }
+    })
 }
 
 fn from_network(failure: NetworkFailure) -> ErrorCode {

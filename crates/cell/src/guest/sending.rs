@@ -2,20 +2,26 @@
 //! last byte, whatever the guest drops meanwhile.
 //!
 //! A write or a close never waits for the node. So a guest that returns keeps its cell until these tasks
-//! have ended, and its log tells of all that may not have arrived.
+//! have ended, or until its service's `timeout`. Its log tells of all that may not have arrived.
 
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+pub(super) mod deadlock;
+mod idleness;
+
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use tokio::task::AbortHandle;
-use torpor_model::stream::LINGER_MAX;
 use wasmtime_wasi::runtime::{AbortOnDropJoinHandle, spawn};
 
+pub(super) use self::idleness::Idleness;
 use super::Stream;
 use super::host_link::HostLink;
 use super::memory::Counted;
 
 #[derive(Default)]
-pub(super) struct Sending(Mutex<Vec<Task>>);
+pub(super) struct Sending {
+    tasks: Mutex<Vec<Task>>,
+    idleness: OnceLock<Arc<Idleness>>,
+}
 
 struct Task {
     stream: Weak<Stream>,
@@ -40,6 +46,11 @@ impl Sending {
         abort
     }
 
+    /// None unless the guest streams, so that other calls do not pay for it.
+    pub fn idleness(link: &HostLink) -> Option<&Arc<Idleness>> {
+        link.is_streaming.then(|| link.sending.idleness.get_or_init(Arc::default))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.all().is_empty()
     }
@@ -49,18 +60,11 @@ impl Sending {
         let all = std::mem::take(&mut *link.sending.all());
         let has_more = |it: &Task| it.stream.upgrade().is_some_and(|it| it.leave());
         let open = Vec::from_iter(all.into_iter().filter(has_more));
-        let delivered = async {
-            for mut task in open {
-                _ = (&mut *task.handle).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = delivered => {}
-            () = link.sleep(LINGER_MAX) => link.remark(format_args!(
-                "the guest's last bytes may be lost: they were not taken within {LINGER_MAX:?} of its return"
-            )),
+        let undelivered = Undelivered(link);
+        for mut task in open {
+            _ = (&mut *task.handle).await;
         }
+        std::mem::forget(undelivered);
     }
 
     pub fn hang_up(&self) {
@@ -68,7 +72,16 @@ impl Sending {
     }
 
     fn all(&self) -> MutexGuard<'_, Vec<Task>> {
-        self.0.lock().expect("a panic ends the host")
+        self.tasks.lock().expect("a panic ends the host")
+    }
+}
+
+/// Dropping it tells the log that a wait for the guest's last bytes was cut short.
+struct Undelivered<'a>(&'a HostLink);
+
+impl Drop for Undelivered<'_> {
+    fn drop(&mut self) {
+        self.0.remark("the guest's last bytes may be lost: the call ended before they were taken");
     }
 }
 

@@ -19,6 +19,7 @@ use super::console::Printer;
 use super::host_link::HostLink;
 use super::memory::Limiter;
 use super::outgoing::Outgoing;
+use super::sending::Sending;
 use super::{direct, preemption};
 use crate::engine::Start;
 use crate::heap;
@@ -49,7 +50,7 @@ impl State {
         limiter: Limiter,
         link: Arc<HostLink>,
     ) -> Store<State> {
-        let clocks = Clocks::new(machine.clone());
+        let clocks = Clocks::new(machine.clone(), Sending::idleness(&link).cloned());
         let state = State {
             direct: direct::Wasi::new(link.clone(), clocks.clone()),
             clocks,

@@ -15,11 +15,13 @@ use torpor_model::call::Headers;
 use torpor_model::host_call::HostCallId;
 use torpor_model::stream::{Duplex, Frame, GuestEnd, PIECE_BYTES_MAX, Piece, Reader, Writer};
 use torpor_model::{Code, Instant, Problem};
+use wasmtime_wasi::runtime::AbortOnDropJoinHandle;
 use wasmtime_wasi_http::p2::bindings::http::types::ErrorCode;
 
 use super::host_link::HostLink;
 use super::memory::Holding;
 use super::pause_limit::PauseLimit;
+use super::sending::deadlock::{self, Prospect};
 use crate::heap;
 
 const UNSENT_BYTES_MAX: usize = 2 * PIECE_BYTES_MAX;
@@ -52,6 +54,10 @@ struct State {
     /// The response has cut the request short, and the log has yet to say so.
     is_cut_untold: bool,
     pause_limit: Option<Box<PauseLimit>>,
+    /// The last read found nothing.
+    is_awaited: bool,
+    /// From when its server has half-closed.
+    deadlock_watch: Option<AbortOnDropJoinHandle<()>>,
     is_closed: bool,
     /// It is a TCP connection's, whose directions end apart.
     is_connection: bool,
@@ -88,8 +94,12 @@ impl Stream {
         }
     }
 
-    pub fn receive(&self, frame: Frame) {
+    pub fn receive(self: &Arc<Self>, frame: Frame) {
         self.with(|it| {
+            if let (Frame::HalfClosed, Some(GuestEnd { activation, .. })) = (&frame, it.end) {
+                let watch = || deadlock::watch(self.link.clone(), activation, Arc::downgrade(self));
+                it.deadlock_watch.get_or_insert_with(watch);
+            }
             it.is_closed |=
                 it.is_connection && matches!(frame, Frame::Reset(_) | Frame::Success(_));
             if let Some(limit) = &mut it.pause_limit
@@ -279,6 +289,7 @@ impl Stream {
         let first = std::mem::take(head.body_mut());
         self.with(|it| {
             (*head.body_mut(), it.has_head) = (Bytes::copy_from_slice(&first), true);
+            it.is_awaited = fence.is_some();
             reply::begin_reading(head, fence, &mut it.duplex.reader)
         });
         std::future::poll_fn(|context| {
@@ -298,7 +309,7 @@ impl Stream {
     }
 
     /// Breaks the answer, and calls its request off.
-    pub(super) fn time_out(&self) {
+    pub(super) fn time_out(self: &Arc<Self>) {
         let end = self.with(|it| it.end.filter(|_| it.is_under_way()));
         self.receive(Frame::Reset(
             Code::DeadlineExceeded.because("the callee sent no more in time"),
@@ -308,7 +319,7 @@ impl Stream {
 
     /// For an answer that was announced. It counts toward the guest's memory, as a whole one does.
     pub(super) async fn collect(&self, length: usize) -> Result<Result<Bytes, Problem>, Problem> {
-        self.with(|it| it.has_head = true);
+        self.with(|it| (it.has_head, it.is_awaited) = (true, true));
         let mut body = self.reader(|it, _, _| it.begin_collecting(length));
         self.link.holding.count(length as i64);
         if let Err(no_room) = self.link.holding.check() {
@@ -354,6 +365,7 @@ impl Stream {
         }
         let piece = self.reader(|reader, now, reserve| reader.read(now, reserve));
         self.with(|it| {
+            it.is_awaited = piece.is_pending();
             it.pause_limit.as_mut().map(|it| it.set_waiting(&self.link, piece.is_pending()))
         });
         let piece = ready!(piece);
@@ -430,6 +442,22 @@ impl Stream {
 
     pub(super) fn is_left(&self) -> bool {
         self.with(|it| it.is_left)
+    }
+
+    /// If in doubt, it may wake the guest.
+    pub(super) fn prospect(&self) -> Prospect {
+        self.with(|it| {
+            let Duplex { reader, writer } = &it.duplex;
+            let is_leaving = writer.has_ended() && writer.is_heard() && !writer.is_taken();
+            match (it.deadlock_watch.is_some(), reader.outcome()) {
+                _ if it.is_closed => Prospect::Nothing,
+                (_, Some(_)) if it.has_head => Prospect::Nothing,
+                _ if is_leaving || !it.has_room() => Prospect::MayWake,
+                (true, _) if !writer.has_ended() => Prospect::AwaitsGuest { has_head: it.has_head },
+                (_, None) if it.is_awaited && !it.has_stopped_reading => Prospect::MayWake,
+                _ => Prospect::Nothing,
+            }
+        })
     }
 
     /// Whether the reader has all up to the end. None while it may yet.

@@ -26,10 +26,12 @@ use super::stream::{Ending, Stream};
 
 const PAUSE: Duration = Duration::from_millis(2);
 const TOO_LARGE: ErrorCode = ErrorCode::HttpRequestBodySize(Some(BODY_BYTES_MAX as u64));
+pub(super) const TRAILERS_TOO_LARGE: ErrorCode =
+    ErrorCode::HttpRequestTrailerSectionSize(Some(HEADER_BYTES_MAX as u32));
 
 pub(super) enum Upload {
-    /// With the number of its trailers, which are dropped.
-    Whole(Pieces, usize),
+    /// With its trailers.
+    Whole(Pieces, Headers),
     /// The guest may still be writing it. The answer comes through the same stream.
     Flowing(Arc<Stream>),
 }
@@ -43,7 +45,7 @@ pub(super) struct Pieces {
 
 /// How a body leaves.
 pub(super) enum Departure {
-    Whole(Bytes),
+    Whole(Bytes, Headers),
     /// With its length, if that is known.
     Follows(Option<u64>),
 }
@@ -59,9 +61,9 @@ impl Pieces {
 impl Upload {
     /// Of a whole component.
     pub async fn collect(mut frames: Body) -> Result<Upload, Error> {
-        let (mut pieces, mut trailers) = (Pieces::default(), 0);
+        let (mut pieces, mut trailers) = (Pieces::default(), Headers::default());
         while let Some(frame) = frames.frame().await.transpose()? {
-            trailers += frame.trailers_ref().map_or(0, |it| it.len());
+            trailers = frame.trailers_ref().map_or(trailers, headers::flatten);
             pieces.push(frame.into_data().unwrap_or_default())?;
         }
         Ok(Upload::Whole(pieces, trailers))
@@ -79,8 +81,7 @@ impl Upload {
     ) -> Result<Departure, ErrorCode> {
         let stream = match self {
             Upload::Whole(Pieces { pieces, .. }, trailers) => {
-                link.drop_trailers(trailers);
-                return Ok(Departure::Whole(pieces.concat().into()));
+                return Ok(Departure::Whole(pieces.concat().into(), trailers));
             }
             Upload::Flowing(stream) => stream,
         };
@@ -103,7 +104,7 @@ impl Upload {
                 .then(|| it.unsent_bytes())
         });
         if length.is_some_and(|it| it <= WHOLE_BYTES_MAX) {
-            return Ok(Departure::Whole(stream.take_all()));
+            return Ok(Departure::Whole(stream.take_all(), Headers::default()));
         }
         link.has_streamed_upload.store(true, Relaxed);
         Ok(Departure::Follows(length.map(|it| it as u64).or(declared)))
@@ -132,10 +133,9 @@ pub(super) fn end(stream: &Stream, ending: Ending) {
         ErrorCode::HttpRequestBodySize(_) => code,
         _ => ErrorCode::HttpProtocolError,
     });
-    let too_large = ErrorCode::HttpRequestTrailerSectionSize(Some(HEADER_BYTES_MAX as u32));
-    stream.end(
-        ending.and_then(|it| super::collector::check_fields(&it).map(|()| it).or(Err(too_large))),
-    );
+    stream.end(ending.and_then(|it| {
+        super::collector::check_fields(&it).map(|()| it).or(Err(TRAILERS_TOO_LARGE))
+    }));
 }
 
 /// A stream that gets what a whole component writes. Its task is the call's, so it outlasts the answer.

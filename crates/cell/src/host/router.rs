@@ -171,6 +171,12 @@ impl HostCallRouter {
         });
     }
 
+    /// How many of its host calls wait for their answers.
+    pub fn unanswered(&self, activation: ActivationId) -> usize {
+        let id = |number| HostCallId { activation, number };
+        self.waiting().range(id(0)..=id(u32::MAX)).count()
+    }
+
     pub fn hang_up(&self, activation: ActivationId) {
         let id = |number| HostCallId { activation, number };
         self.waiting().extract_if(id(0)..=id(u32::MAX), |_, _| true).for_each(drop);

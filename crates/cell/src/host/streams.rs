@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
 
+use torpor_model::activation::ActivationId;
 use torpor_model::stream::{Frame, GuestEnd};
 
 use crate::guest::Stream;
@@ -28,6 +29,12 @@ impl StreamTable {
 
     pub fn remove(&self, end: GuestEnd) {
         self.with(|it| _ = it.open.remove(&end));
+    }
+
+    pub fn of(&self, activation: ActivationId) -> Vec<Arc<Stream>> {
+        let ends = activation.into()..=GuestEnd { activation, host_call: Some(u32::MAX) };
+        let tables = self.0.lock().expect("a panic ends the host");
+        tables.open.range(ends).filter_map(|(_, it)| it.upgrade()).collect()
     }
 
     /// Says whether that is news.

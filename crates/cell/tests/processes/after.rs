@@ -119,10 +119,11 @@ async fn a_trap_or_a_limit_is_logged_and_leaves_the_response_alone() {
 }
 
 #[tokio::test]
-async fn trailers_that_are_dropped_are_logged() {
+async fn a_whole_response_has_its_trailers() {
     for (mut node, guest) in paths().await {
-        let Story { log, .. } = Story::whole(&mut node, get(guest, "/with-trailers")).await;
-        assert!(log.starts_with("dropped the trailers"), "{log}");
+        let ending = node.call(get(guest, "/with-trailers")).await;
+        let Ending::Answered(response) = ending else { panic!("{ending:?}") };
+        assert_eq!(response.headers.get("torpor-trailer"), Some(&b"grpc-status:13"[..]));
     }
 }
 

@@ -34,8 +34,6 @@ pub const WINDOW_BYTES_MAX: usize = 1 << 20;
 pub const PIECE_BYTES_MAX: usize = 128 << 10;
 /// A reader that works through a backlog tells so this often, with an empty credit, as only a frame renews a timeout.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// How long a reader is given to take a guest's last bytes. It leaves time to renew any lease.
-pub const LINGER_MAX: Duration = Duration::from_secs(5);
 /// What a frame takes of its credit beside its data, so that tiny frames cannot pile up.
 pub const FRAME_BYTES: usize = 256;
 
@@ -77,6 +75,10 @@ pub enum Frame {
     Fence(MachineTime),
     /// The call has succeeded, if this is read before then.
     Success(MachineTime),
+
+    // From a node, to a guest's host.
+    /// A server has accepted an upload, has said all and has shut its side. The answer's end waits for the upload's.
+    HalfClosed,
 }
 
 impl Frame {

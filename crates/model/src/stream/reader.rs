@@ -104,7 +104,11 @@ impl Reader {
                 self.outcome = Some(Ok(until))
             }
             Frame::Success(_) => self.fail(wrong_length()),
-            Frame::Credit(_) | Frame::AskFence | Frame::Taken | Frame::Fence(_) => {}
+            Frame::Credit(_)
+            | Frame::AskFence
+            | Frame::Taken
+            | Frame::Fence(_)
+            | Frame::HalfClosed => {}
         }
         if self.is_outbound {
             self.unasked += self.held_frames() - held;

@@ -288,8 +288,8 @@ impl Driver {
                 let result = self.outputs.room.carry(&tenant, result);
                 hosts.answer(host, id, tenant, result);
             }
-            Effect::SendOutbound { id, owner, outbound, valid_until } => {
-                self.outputs.outbound.send(id, owner, *outbound, valid_until);
+            Effect::SendOutbound { id, owner, outbound, valid_until, timeout } => {
+                self.outputs.outbound.send(id, owner, *outbound, valid_until, timeout);
             }
             Effect::AbortOutbound(id) => self.outputs.outbound.abort(id),
             Effect::ClockDoubted(span) => {

@@ -168,7 +168,15 @@ impl End {
 
     /// Gives no credit, but has the core send a reset if the call failed before this end was open.
     pub fn greet(&self) {
-        self.inputs.executor.post([Input::Frame(self.port, Frame::Credit(0))].into_iter());
+        self.post(Frame::Credit(0));
+    }
+
+    pub fn tell_of_half_close(&self) {
+        self.post(Frame::HalfClosed);
+    }
+
+    fn post(&self, frame: Frame) {
+        self.inputs.executor.post([Input::Frame(self.port, frame)].into_iter());
         self.inputs.executor.work();
     }
 

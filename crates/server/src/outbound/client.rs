@@ -4,12 +4,12 @@
 //! the guest's deadline, by aborting the request.
 
 use std::pin::pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
-use http::{HeaderValue, Method};
+use http::{HeaderName, HeaderValue, Method};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::task::JoinSet;
@@ -18,6 +18,7 @@ use torpor_cell::now;
 use torpor_core::event::{Event, Port};
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_http::headers;
+use torpor_http::trailers::{self, Trailers};
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::{Host, Origin};
 use torpor_model::host_call::socket::SocketCall;
@@ -27,18 +28,20 @@ use torpor_model::stream::{Reader, Streams, WHOLE_BYTES_MAX};
 use torpor_model::tenant::Owner;
 use torpor_model::{Code, Executed, Instant, Name, Problem};
 
+use super::closing::{Closer, Closing, GentleClose};
 use super::dial::{Connection, Dialer};
 use super::fence::Fence;
+use super::half_close::HalfClose;
 use super::idle::{Idle, Place, reusable_for};
 use super::socket;
 use super::stream::{Coupling, Download, Upload, both_ways};
-use super::transport::GentleClose;
 use crate::budget::{no_room_for, tie};
 use crate::driver::Inputs;
 
 pub(super) struct Client {
     pub dialer: Dialer,
     idle: Mutex<Idle<Connection>>,
+    closing: Closing,
     pub requests: Budget,
     pub bytes: Budget,
 }
@@ -47,11 +50,12 @@ type Failed<T> = Result<T, HostFailure>;
 
 impl Client {
     pub fn new(dialer: Dialer, connections_max: usize, bytes_max: usize) -> Client {
-        let idle_max = connections_max / 4;
+        let pooled_max = connections_max / 4;
         Client {
             dialer,
-            idle: Mutex::new(Idle::new(idle_max)),
-            requests: Budget::new(connections_max - idle_max),
+            idle: Mutex::new(Idle::new(pooled_max / 2)),
+            closing: Closing::new(pooled_max / 2),
+            requests: Budget::new(connections_max - pooled_max),
             bytes: Budget::new(bytes_max),
         }
     }
@@ -66,10 +70,10 @@ impl Client {
         guest: (HostCallId, &Inputs),
         owner: Owner,
         call: SocketCall,
-        valid_until: Instant,
+        (valid_until, timeout): (Instant, Duration),
     ) -> Failed<HostReply> {
         let tenant = owner.tenant.clone();
-        let permit = self.admit(&tenant)?;
+        let _permit = self.admit(&tenant)?;
         let end = guest.1.open_end(Port::Server(guest.0));
         end.0.reader(|it| it.begin_outbound(Default::default(), None, valid_until));
         let fence = Fence(end.0.clone());
@@ -82,7 +86,8 @@ impl Client {
                 let host = Host::Address(to.ip());
                 let (transport, _) =
                     self.dialer.connect((&owner, &fence), &host, to.port()).await?;
-                let connection = (transport, permit.clone());
+                let closer = Closer { pool: &self.closing, tenant: tenant.clone(), timeout };
+                let connection = (transport, &closer);
                 let relayed = socket::relay(connection, guest, (&tenant, &self.bytes), &end.0);
                 relayed.await.map_err(|error| NetworkFailure::RequestCut.because(&error))?;
                 HostReply::Closed
@@ -90,9 +95,9 @@ impl Client {
         })
     }
 
-    fn admit(&self, tenant: &Name) -> Result<Arc<Permit>, Problem> {
+    fn admit(&self, tenant: &Name) -> Result<Permit, Problem> {
         let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
-        claim.map(Arc::new).ok_or_else(|| no_room_for("outbound requests"))
+        claim.ok_or_else(|| no_room_for("outbound requests"))
     }
 
     /// The head of a stream and its frames go to the core on the way.
@@ -101,19 +106,27 @@ impl Client {
         (id, inputs): (HostCallId, &Inputs),
         owner: Owner,
         outbound: Outbound,
-        valid_until: Instant,
+        (valid_until, timeout): (Instant, Duration),
     ) -> Failed<HostReply> {
         let tenant = owner.tenant.clone();
-        let permit = self.admit(&tenant)?;
+        let _permit = self.admit(&tenant)?;
+        let closer = Closer { pool: &self.closing, tenant: tenant.clone(), timeout };
         let malformed = || Code::InvalidRequest.because("the outbound request is malformed");
         let origin = Origin::new(outbound.request.scheme, &outbound.request.authority);
         let place = (owner, origin.ok_or_else(malformed)?);
         let (mut request, mut sent) = (outbound.request, self.bytes.open(Some(tenant.clone())));
         let body = std::mem::take(&mut request.body);
         let (streams, declared) = (request.streams, headers::declared_length(&request.headers));
-        let length = if streams == Streams::Both { declared } else { Some(body.len() as u64) };
+        let trailers = trailers::detach(&mut request.headers).map(|Trailers(it)| it);
+        // Only chunks can have trailers, and hyper sends only those that the head names.
+        if let Some(trailers) = &trailers {
+            let names = Vec::from_iter(trailers.keys().map(HeaderName::as_str));
+            request.headers.push(TRAILER.as_str(), names.join(", "));
+        }
+        let whole_length = trailers.is_none().then_some(body.len() as u64);
+        let length = if streams == Streams::Both { declared } else { whole_length };
         let head = to_head(request, length).ok_or_else(malformed)?;
-        let bytes = size(&head) + body.len();
+        let bytes = size(&head) + body.len() + trailers.as_ref().map_or(0, headers::size);
         if !sent.try_grow_to(bytes, Limit::Share) {
             return Err(no_room_for("outbound bodies").into());
         }
@@ -122,7 +135,7 @@ impl Client {
         let (fence, upload) =
             (Fence(end.0.clone()), Some(&end.0).filter(|_| streams == Streams::Both));
         let (first, rest) = match upload {
-            None => (Default::default(), Upload::whole(tie(body, sent))),
+            None => (Default::default(), Upload::whole(tie(body, sent), trailers)),
             Some(end) => (body, Upload::streamed(end.clone(), sent, declared)),
         };
         end.0.reader(|it| it.begin_outbound(first, declared, valid_until));
@@ -183,6 +196,7 @@ impl Client {
         let is_small =
             head.body().size_hint().exact().is_some_and(|it| it <= WHOLE_BYTES_MAX as u64);
         let (written, mut close) = (connection.written.requests.clone(), None);
+        let is_half_closed = connection.written.is_half_closed.clone();
         // A server may accept a request by its head, and read the body afterwards. Any other answer ends the upload.
         let rest = async {
             let delivered = async {
@@ -202,7 +216,7 @@ impl Client {
             let delivered = delivered.inspect_err(reset)?;
             let transport = delivered.ok_or(NetworkFailure::RequestCut)?;
             if let Some(end) = upload {
-                close = is_early.then(|| GentleClose::new(transport, permit.clone()));
+                close = is_early.then(|| closer.gently(transport));
                 end.reader(Reader::confirm_end);
             }
             Failed::Ok(())
@@ -212,13 +226,15 @@ impl Client {
             false => HostFailure::from(NetworkFailure::RequestCut),
         };
         let (head, body) = split(head).map_err(cut)?;
+        let mut half_close = HalfClose::new(is_half_closed, &end.0, &head);
         let response = match Some(&*end.0).filter(|_| streams >= Streams::Response && !is_small) {
             None => {
                 let claim = self.bytes.open(Some(tenant));
-                let response = collect(head, body, claim, first_byte_by, pause_max).await;
+                let response =
+                    collect((head, body), &mut half_close, claim, first_byte_by, pause_max).await;
                 let response = response.map_err(cut)?;
                 if is_success {
-                    rest.await?;
+                    half_close.await_upload(rest).await?;
                 } else {
                     drop(rest);
                 }
@@ -232,9 +248,13 @@ impl Client {
                     budget: &self.bytes,
                     first_byte_by,
                     pause_max,
+                    half_close: half_close.clone(),
                 };
-                let coupling =
-                    if is_success { Coupling::AwaitsUpload } else { Coupling::EndsUpload };
+                let coupling = if is_success {
+                    Coupling::AwaitsUpload(half_close)
+                } else {
+                    Coupling::EndsUpload
+                };
                 both_ways(end, rest, download.run(body), coupling).await?;
                 head
             }
@@ -284,7 +304,7 @@ fn to_head(request: Request, length: Option<u64>) -> Option<http::Request<()>> {
         return None;
     }
     for (name, value) in headers::passed(&request.headers) {
-        let lower = http::HeaderName::from_lowercase(name.as_bytes()).ok()?;
+        let lower = HeaderName::from_lowercase(name.as_bytes()).ok()?;
         builder = builder.header(lower, HeaderValue::from_bytes(value).ok()?);
     }
     builder.method::<Method>(method).body(()).ok()
@@ -304,33 +324,39 @@ fn split(response: http::Response<Incoming>) -> Failed<(Response, Incoming)> {
     if !body.is_end_stream() && headers::has_other_coding(&head.headers) {
         return Err(NetworkFailure::ResponseCoded.into());
     }
-    let (status, headers) = (head.status.into(), headers::flatten(&head.headers));
+    let (status, mut headers) = (head.status.into(), headers::flatten(&head.headers));
+    let _forged = trailers::detach(&mut headers);
     Ok((Response { status, headers, body: Default::default() }, body))
 }
 
-/// Trailers are dropped.
+/// Its trailers go among its headers.
 async fn collect(
-    head: Response,
-    mut frames: Incoming,
+    (mut head, mut frames): (Response, Incoming),
+    half_close: &mut HalfClose<'_>,
     mut claim: Permit,
     first_byte_by: Option<Deadline>,
     pause_max: Option<Duration>,
 ) -> Failed<Response> {
-    let (head_bytes, mut body) = (head.headers.text_bytes(), Vec::new());
+    let mut body = Vec::new();
     loop {
         // With what is declared and still to come.
         if frames.size_hint().lower().saturating_add(body.len() as u64) > BODY_BYTES_MAX as u64 {
             return Err(NetworkFailure::ResponseTooLarge.into());
         }
-        if !claim.try_grow_to(head_bytes + body.len(), Limit::Share) {
+        if !claim.try_grow_to(head.headers.text_bytes() + body.len(), Limit::Share) {
             return Err(
                 Problem { executed: Executed::Yes, ..no_room_for("outbound bodies") }.into()
             );
         }
         let frame_by = if body.is_empty() { first_byte_by } else { after(pause_max) };
-        let frame = by(frame_by, NetworkFailure::ResponseTimeout, frames.frame()).await?;
+        let frame = by(frame_by, NetworkFailure::ResponseTimeout, half_close.read(frames.frame()))
+            .await??;
         let Some(frame) = frame else { break };
         let frame = frame.map_err(|error| NetworkFailure::ResponseIncomplete.because(&error))?;
+        if let Some(fields) = frame.trailers_ref() {
+            let attached = trailers::attach(&mut head.headers, &headers::flatten(fields));
+            attached.or(Err(NetworkFailure::ResponseHeadTooLarge))?;
+        }
         body.extend_from_slice(&frame.into_data().unwrap_or_default());
     }
     // The bytes count until the last copy of them is gone, on their way to the guest.

@@ -227,7 +227,7 @@ async fn speak_http(
     // The size of the buffer alone is no exact limit: one read may pass it.
     builder.max_buf_size(HEADER_BYTES_MAX).max_header_size(HEADER_BYTES_MAX);
     builder.max_headers(HEADERS_PARSED_MAX);
-    let (stream, written) = Counting::new(stream);
+    let (stream, written) = Counting::new(stream, transport.clone());
     let handshake = builder.handshake(TokioIo::new(stream));
     let (sender, connection) = handshake.await.or(Err(NetworkFailure::ConnectionRefused))?;
     let task = tokio::spawn(connection).abort_handle();

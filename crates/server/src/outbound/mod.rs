@@ -4,8 +4,10 @@
 
 mod addresses;
 mod client;
+mod closing;
 mod dial;
 mod fence;
+mod half_close;
 mod idle;
 mod listeners;
 mod socket;
@@ -16,6 +18,7 @@ mod written;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -107,15 +110,25 @@ impl Outbound {
         self.shared.client.dialer.listeners.follow(&map.members);
     }
 
-    pub fn send(&self, id: HostCallId, owner: Owner, outbound: Egress, fence: MachineTime) {
+    /// `timeout` is that of the guest's service.
+    pub fn send(
+        &self,
+        id: HostCallId,
+        owner: Owner,
+        outbound: Egress,
+        fence: MachineTime,
+        timeout: Duration,
+    ) {
         let (shared, valid_until) = (self.shared.clone(), fence.0);
         // Held over the spawn, so that a quick task finds its own entry.
         let mut tasks = self.shared.tasks();
         let task = self.runtime.as_ref().expect("it is not dropped").spawn(async move {
             let (client, guest) = (&shared.client, (id, &shared.inputs));
             let result = match outbound {
-                Egress::Request(it) => client.send(guest, owner, it, valid_until).await,
-                Egress::Socket(it) => client.use_socket(guest, owner, it, valid_until).await,
+                Egress::Request(it) => client.send(guest, owner, it, (valid_until, timeout)).await,
+                Egress::Socket(it) => {
+                    client.use_socket(guest, owner, it, (valid_until, timeout)).await
+                }
             };
             shared.tasks().remove(&id);
             shared.inputs.post(Event::Outbound { id, result });

@@ -4,25 +4,25 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::AsyncWriteExt;
 use torpor_cell::now;
 use torpor_core::event::Event;
-use torpor_fair::{Budget, Limit, Permit};
+use torpor_fair::{Budget, Limit};
 use torpor_model::call::Headers;
 use torpor_model::host_call::{HostCallId, HostReply};
 use torpor_model::stream::{Piece, Reader};
 use torpor_model::{Name, Problem};
 
+use super::closing::Closer;
 use super::stream::{Coupling, both_ways};
-use super::transport::{GentleClose, Transport};
+use super::transport::Transport;
 use crate::driver::{End, Inputs};
 
 /// Tells the guest that it is connected, and returns once both directions have ended.
 pub(super) async fn relay(
-    (transport, permit): (Transport, Arc<Permit>),
+    (transport, closer): (Transport, &Closer<'_>),
     (id, inputs): (HostCallId, &Inputs),
     (tenant, budget): (&Name, &Budget),
     end: &End,
@@ -33,7 +33,7 @@ pub(super) async fn relay(
     let upload = async {
         let has_written = relay.upload().await?;
         transport.delivered(true).await?;
-        _close = has_written.then(|| GentleClose::new(transport.clone(), permit));
+        _close = has_written.then(|| closer.gently(transport.clone()));
         end.reader(Reader::confirm_end);
         Ok(())
     };

@@ -9,6 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::HeaderMap;
 use hyper::body::{Body, Frame, Incoming};
 use tokio::sync::watch;
 use tokio::time::Instant as Deadline;
@@ -21,6 +22,7 @@ use torpor_model::host_call::{HostFailure, NetworkFailure};
 use torpor_model::stream::{Piece, Writer};
 
 use super::client::{after, by};
+use super::half_close::HalfClose;
 use crate::driver::{End, poll_gather};
 
 /// An error here makes hyper close the connection, so a server never takes a cut upload for a whole one.
@@ -34,14 +36,15 @@ pub(super) struct Upload {
 }
 
 enum Rest {
-    Whole(Bytes),
+    /// With its trailers.
+    Whole(Bytes, Option<HeaderMap>),
     /// With what is missing of a declared length. Hyper asks for nothing after that.
     Stream(Arc<End>, Permit, Option<u64>),
 }
 
 impl Upload {
-    pub fn whole(body: Bytes) -> Upload {
-        Upload::of((!body.is_empty()).then_some(Rest::Whole(body)))
+    pub fn whole(body: Bytes, trailers: Option<HeaderMap>) -> Upload {
+        Upload::of((!body.is_empty() || trailers.is_some()).then_some(Rest::Whole(body, trailers)))
     }
 
     pub fn streamed(end: Arc<End>, permit: Permit, declared: Option<u64>) -> Upload {
@@ -63,7 +66,12 @@ impl Body for Upload {
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let (frame, is_last) = match &mut self.rest {
             None => (None, true),
-            Some(Rest::Whole(bytes)) => (Some(Frame::data(std::mem::take(bytes))), true),
+            Some(Rest::Whole(bytes, trailers)) if bytes.is_empty() => {
+                (trailers.take().map(Frame::trailers), true)
+            }
+            Some(Rest::Whole(bytes, trailers)) => {
+                (Some(Frame::data(std::mem::take(bytes))), trailers.is_none())
+            }
             Some(Rest::Stream(end, permit, missing_bytes)) => {
                 let reserve = |bytes| permit.try_grow_to(bytes, Limit::Spare);
                 let read = ready!(end.poll_reader(context, |it| it.read(now(), reserve)));
@@ -96,10 +104,9 @@ impl Drop for Upload {
 }
 
 /// What the end of a download has to do with its upload.
-#[derive(PartialEq)]
-pub(super) enum Coupling {
+pub(super) enum Coupling<'a> {
     Apart,
-    AwaitsUpload,
+    AwaitsUpload(HalfClose<'a>),
     EndsUpload,
 }
 
@@ -110,19 +117,19 @@ pub(super) async fn both_ways<E>(
     end: &End,
     upload: impl Future<Output = Result<(), E>>,
     download: impl Future<Output = Result<Headers, E>>,
-    coupling: Coupling,
+    coupling: Coupling<'_>,
 ) -> Result<(), E> {
     let (mut upload, mut download) = (pin!(upload), pin!(download));
     let uploaded = tokio::select! {
         biased;
-        uploaded = &mut upload => if coupling == Coupling::EndsUpload { Ok(()) } else { uploaded },
+        uploaded = &mut upload => if matches!(coupling, Coupling::EndsUpload) { Ok(()) } else { uploaded },
         trailers = &mut download => {
             let trailers = trailers?;
-            if coupling == Coupling::AwaitsUpload {
-                return upload.await.map(|()| end.finish(Ok(trailers)));
+            if let Coupling::AwaitsUpload(mut half_close) = coupling {
+                return half_close.await_upload(upload).await.map(|()| end.finish(Ok(trailers)));
             }
             end.finish(Ok(trailers));
-            return if coupling == Coupling::Apart { upload.await } else { Ok(()) };
+            return if matches!(coupling, Coupling::Apart) { upload.await } else { Ok(()) };
         }
     };
     // A server often says why it hangs up. But a guest that only writes must hear of the failure too.
@@ -139,6 +146,7 @@ pub(super) struct Download<'a> {
     pub budget: &'a Budget,
     pub first_byte_by: Option<Deadline>,
     pub pause_max: Option<Duration>,
+    pub half_close: HalfClose<'a>,
 }
 
 impl Download<'_> {
@@ -147,8 +155,8 @@ impl Download<'_> {
         loop {
             self.end.writer_is(Writer::has_credit).await;
             let limit = self.first_byte_by.take().or_else(|| after(self.pause_max));
-            let gathered = poll_fn(|context| poll_gather(&mut body, context));
-            let (bytes, end) = by(limit, NetworkFailure::ResponseTimeout, gathered).await?;
+            let gathered = self.half_close.read(poll_fn(|context| poll_gather(&mut body, context)));
+            let (bytes, end) = by(limit, NetworkFailure::ResponseTimeout, gathered).await??;
             self.end.write(bytes, self.tenant, self.budget).await;
             if let Some(end) = end {
                 self.end.writer_is(|it| it.unsent_bytes() == 0).await;

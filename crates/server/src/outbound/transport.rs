@@ -13,19 +13,15 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
-use torpor_fair::Permit;
-use torpor_model::stream::{LINGER_MAX, PIECE_BYTES_MAX, PROGRESS_INTERVAL};
+use torpor_model::stream::{PIECE_BYTES_MAX, PROGRESS_INTERVAL};
 
 use super::fence::Fence;
 
 /// The kernel wakes nobody at an acknowledgment, so it is asked after pauses that double.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(32);
-/// What a [`GentleClose`] discards at most. A server that says more is sending a download.
-const REPLY_BYTES_MAX: u64 = 16 << 20;
 
 /// The socket is closed with the last clone.
 #[derive(Clone)]
@@ -55,6 +51,16 @@ impl Transport {
     /// With a reset the kernel drops what it has not sent, and the server sees no clean end.
     pub fn reset_at_close(&self, resets: bool) -> io::Result<()> {
         SockRef::from(&self.0.stream).set_linger(resets.then_some(Duration::ZERO))
+    }
+
+    /// It passes no fence, so it is only for a connection whose last byte has.
+    pub fn end_writing(&self) -> io::Result<()> {
+        SockRef::from(&self.0.stream).shutdown(Shutdown::Write)
+    }
+
+    /// Waits for a reset, which a read does not report after the end of its input.
+    pub async fn broken(self) {
+        _ = self.0.stream.ready(Interest::ERROR).await;
     }
 
     /// Takes memory only once something has come. Empty at the end.
@@ -96,37 +102,6 @@ impl Transport {
             peer.or(Err(io::ErrorKind::ConnectionReset))?;
             tokio::time::sleep(pause).await;
             pause = PAUSE_MAX.min(2 * pause);
-        }
-    }
-}
-
-/// Dropping it ends the connection, and discards what the server still says until that closes too.
-///
-/// A closed socket would answer with a reset, and a server that replies as it reads would give up the rest.
-pub(super) struct GentleClose(Option<(Transport, Arc<Permit>)>);
-
-impl GentleClose {
-    /// The socket counts toward its tenant's share by `permit`.
-    pub fn new(transport: Transport, permit: Arc<Permit>) -> GentleClose {
-        GentleClose(Some((transport, permit)))
-    }
-
-    pub fn forgo(mut self) {
-        self.0 = None;
-    }
-}
-
-impl Drop for GentleClose {
-    fn drop(&mut self) {
-        let Some((transport, permit)) = self.0.take() else { return };
-        let is_open = SockRef::from(&transport.0.stream).shutdown(Shutdown::Write).is_ok();
-        if let (true, Ok(runtime)) = (is_open, Handle::try_current()) {
-            runtime.spawn(async move {
-                let (_until_closed, mut nowhere) = (permit, tokio::io::sink());
-                let mut replies = transport.take(REPLY_BYTES_MAX);
-                let discarding = tokio::io::copy(&mut replies, &mut nowhere);
-                _ = tokio::time::timeout(LINGER_MAX, discarding).await;
-            });
         }
     }
 }
@@ -186,6 +161,6 @@ impl AsyncWrite for Transport {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         ready!(self.poll_fence(context))?;
-        Poll::Ready(SockRef::from(&self.0.stream).shutdown(Shutdown::Write))
+        Poll::Ready(self.end_writing())
     }
 }

@@ -1,7 +1,7 @@
 //! Counts the requests that have wholly left a connection for the kernel, which hyper does not tell.
 //!
 //! Hyper drops an unwritten request at the end of its input. But a server that has accepted one may shut only
-//! its own side, and read on. So that end is held back while the request is being written.
+//! its own side, and read on. So that end is held back until the request is written, or the connection is reset.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -9,20 +9,22 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
-use tokio::time::{Sleep, sleep};
 use torpor_model::limits::HEADER_BYTES_MAX;
 
-/// Only a write shows whether a server still reads. A guest that makes none for so long is told of the end.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
+use super::transport::Transport;
+
 const STATUS_AT: usize = "HTTP/1.1 ".len();
 
 /// A request counts at the first flush after its end, as hyper and TLS buffer it until then.
 pub(super) struct Counting<S> {
     stream: S,
+    /// That beneath `stream`.
+    transport: Transport,
+    is_half_closed: watch::Sender<bool>,
     has_ended: Arc<AtomicBool>,
     requests: watch::Sender<u64>,
     unwritten: Option<Unwritten>,
@@ -34,9 +36,8 @@ struct Unwritten {
     /// What has come after the last interim head, until it shows the final status.
     answer: Vec<u8>,
     is_accepted: Option<bool>,
-    is_blocked: bool,
-    /// From the end of the input, or from the last write after that.
-    silence: Option<Pin<Box<Sleep>>>,
+    /// From the end of the input on.
+    reset: Option<BoxFuture<'static, ()>>,
 }
 
 impl Unwritten {
@@ -52,23 +53,6 @@ impl Unwritten {
             self.is_accepted = self.answer.get(STATUS_AT).map(|digit| *digit == b'2');
         }
     }
-
-    fn note_write<T>(&mut self, written: Poll<T>) -> Poll<T> {
-        self.is_blocked = written.is_pending();
-        if let Some(silence) = &mut self.silence {
-            silence.as_mut().reset(tokio::time::Instant::now() + SILENCE_MAX);
-        }
-        written
-    }
-
-    fn poll_end_of_input(&mut self, context: &mut Context) -> Poll<()> {
-        while self.is_accepted == Some(true) {
-            let silence = self.silence.get_or_insert_with(|| Box::pin(sleep(SILENCE_MAX)));
-            ready!(silence.as_mut().poll(context));
-            (self.is_accepted, self.silence) = (Some(self.is_blocked), None);
-        }
-        Poll::Ready(())
-    }
 }
 
 pub(super) struct Written {
@@ -76,13 +60,21 @@ pub(super) struct Written {
     pub has_ended: Arc<AtomicBool>,
     /// It is closed with the stream.
     pub requests: watch::Receiver<u64>,
+    /// True once the end of the input has been held back.
+    pub is_half_closed: watch::Receiver<bool>,
 }
 
 impl<S> Counting<S> {
-    pub fn new(stream: S) -> (Counting<S>, Written) {
-        let ((requests, receiver), has_ended) = (watch::channel(0), Arc::<AtomicBool>::default());
-        let written = Written { has_ended: has_ended.clone(), requests: receiver };
-        (Counting { stream, has_ended, requests, unwritten: None }, written)
+    pub fn new(stream: S, transport: Transport) -> (Counting<S>, Written) {
+        let ((requests, counted), (is_half_closed, told)) =
+            (watch::channel(0), watch::channel(false));
+        let has_ended = Arc::<AtomicBool>::default();
+        let written =
+            Written { has_ended: has_ended.clone(), requests: counted, is_half_closed: told };
+        (
+            Counting { stream, transport, is_half_closed, has_ended, requests, unwritten: None },
+            written,
+        )
     }
 }
 
@@ -100,10 +92,18 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counting<S> {
             Ok(()) => bytes.is_empty(),
             Err(error) => error.kind() == io::ErrorKind::UnexpectedEof,
         };
-        match &mut self.unwritten {
-            Some(request) if is_end => ready!(request.poll_end_of_input(context)),
-            Some(request) => request.note_answer(bytes),
-            None => {}
+        let Counting { unwritten, transport, is_half_closed, .. } = &mut *self;
+        match unwritten {
+            Some(request) if !is_end => request.note_answer(bytes),
+            Some(request) if request.is_accepted == Some(true) => {
+                let reset = request.reset.get_or_insert_with(|| {
+                    is_half_closed.send_replace(true);
+                    Box::pin(transport.clone().broken())
+                });
+                ready!(reset.as_mut().poll(context));
+                *unwritten = None;
+            }
+            _ => {}
         }
         Poll::Ready(read)
     }
@@ -123,8 +123,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        self.unwritten.get_or_insert_default().note_write(written)
+        self.unwritten.get_or_insert_default();
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -132,14 +132,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counting<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let flushed = Pin::new(&mut self.stream).poll_flush(context);
-        if let Some(request) = &mut self.unwritten {
-            request.is_blocked = flushed.is_pending();
-        }
-        ready!(flushed)?;
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
         if self.has_ended.swap(false, Relaxed) {
             self.requests.send_modify(|count| *count += 1);
-            if self.unwritten.take().is_some_and(|it| it.silence.is_some()) {
+            if self.unwritten.take().is_some_and(|it| it.reset.is_some()) {
                 context.waker().wake_by_ref();
             }
         }

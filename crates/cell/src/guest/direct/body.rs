@@ -235,7 +235,7 @@ impl Recipient {
                 collecting.end(is_abandoned)?
             }
             Recipient::Server(pieces, attempt) => {
-                _ = attempt.send(end.map(|it| Upload::Whole(pieces, it.len())))
+                _ = attempt.send(end.map(|it| Upload::Whole(pieces, it)))
             }
             Recipient::Stream(stream) => upload::end(&stream, end),
             Recipient::Nobody => {}

@@ -232,21 +232,17 @@ impl Peer {
         let (may_stream, is_cut) = (request.streams >= Streams::Response, self.name == "cut");
         let is_whole =
             self.name == "whole" || !(may_stream || (self.is_callee && !body.is_empty()));
-        // Whether a body was declined first depends on when it was complete.
-        let has_trailers = framing == "trailers" && request.streams >= Streams::Declined;
-        let trailers = has_trailers.then(own_trailers).unwrap_or_default();
+        let trailers = (framing == "trailers").then(own_trailers).unwrap_or_default();
         if framing == "declared" || !may_stream {
             headers.push("content-length", bytes);
         }
         if is_whole {
-            let response = |headers| Response { status: 200, headers, body };
+            trailers::attach(&mut headers, &trailers).unwrap();
+            let response = Response { status: 200, headers, body };
             return Some(match self.is_callee {
                 _ if is_cut => Err(NetworkFailure::ResponseIncomplete.into()),
-                false => Ok(HostReply::Outbound(response(headers))),
-                true => {
-                    trailers::attach(&mut headers, &trailers).unwrap();
-                    Ok(reply(Outcome::Success(response(headers)), LedgerStatus::Unkeyed))
-                }
+                false => Ok(HostReply::Outbound(response)),
+                true => Ok(reply(Outcome::Success(response), LedgerStatus::Unkeyed)),
             });
         }
         self.duplex.writer.push(body);

@@ -243,13 +243,11 @@ fn limit_files(cluster: &mut Cluster) {
 }
 
 #[test]
-fn known_issue_sockets_that_only_the_guest_has_closed_hold_its_share() {
+fn sockets_that_only_the_guest_has_closed_leave_its_share() {
     let (mut cluster, server) = (granted(1), Server::new());
     limit_files(&mut cluster);
     let once = format!("connect 127.0.0.1:{}; write a; close; ", server.port);
-    let answer = run(&cluster, "direct", once.repeat(1024 / 8).trim_end_matches("; "));
-    torpor_check::expect_failure("the server may still be reading", || assert_eq!(answer, ""));
-    assert_eq!(answer, "error: No file descriptors available");
+    assert_eq!(run(&cluster, "direct", once.repeat(1024 / 8).trim_end_matches("; ")), "");
 }
 
 #[test]
@@ -350,6 +348,44 @@ fn a_server_that_replies_to_each_piece_gets_all_after_the_guest_has_returned() {
         }
         assert_eq!(io::read_to_string(socket).unwrap(), "");
     }
+}
+
+#[test]
+fn a_server_that_stalls_gets_all_whether_or_not_its_machine_had_it() {
+    let (cluster, server) = (granted(1), Server::new());
+    socket2::SockRef::from(&server.listener).set_recv_buffer_size(16 << 10).unwrap();
+    let scripts = [("fill 3", 3 << 16), ("fill 3; close", 3 << 16), ("write abc; close", 3)];
+    let cases = WAYS.into_iter().flat_map(|way| scripts.map(|script| (way, script)));
+    let stalled = Vec::from_iter(cases.map(|(way, (script, bytes))| {
+        let (socket, call) = server.meet(&cluster, way, script);
+        assert_eq!(text(call), "");
+        (socket, bytes)
+    }));
+    thread::sleep(Duration::from_secs(7));
+    for (mut socket, bytes) in stalled {
+        for _ in 0..3 {
+            socket.write_all(&[0; 256 << 10]).unwrap();
+            socket.read_exact(&mut vec![0; bytes / 3]).unwrap();
+        }
+        assert_eq!(io::read_to_string(socket).unwrap(), "");
+    }
+    assert!(WAYS.iter().all(|way| !cluster.cli(&["logs", way]).ok().contains("may be lost")));
+}
+
+#[test]
+fn the_services_timeout_ends_the_wait_for_a_server() {
+    let (cluster, server) = (Cluster::start_with(1, &OPEN_LOOPBACK), Server::new());
+    socket2::SockRef::from(&server.listener).set_recv_buffer_size(4 << 10).unwrap();
+    let rest = "limits.timeout = '3s'\ncapabilities.allowed_outbound_hosts = ['tcp://127.0.0.1:*']";
+    cluster.deploy("brief", "guests/dial.wasm", rest);
+    let (_never_read, call) = server.meet(&cluster, "brief", "fill 1");
+    assert_eq!(text(call), "");
+    await_line(&cluster, "brief", "last bytes may be lost");
+    cluster.wait_busy(0, 0);
+
+    let (mut socket, call) = server.meet(&cluster, "brief", "write a");
+    assert_eq!(text(call), "");
+    wait_until("a reset", || socket.write_all(b"a").is_err());
 }
 
 #[test]

@@ -5,12 +5,13 @@ use std::io::{BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 
-use super::relays::{accept, read_through, with_server};
+use super::relays::{accept, begin_upload, read_through, with_server};
 use super::{FLOW, GUESTS, STREAMING, has_logged};
-use crate::harness::{Answer, Ask, Cluster, raw, wait_for, wait_until};
+use crate::harness::{Answer, Ask, Cluster, Flow, raw, wait_for, wait_until};
 
 const WHOLE: &[u8] = b"HTTP/1.1 202 Accepted\r\nkeep-alive: timeout=0\r\ncontent-length: 0\r\n\r\n";
 const ENDLESS: &[u8] = b"HTTP/1.1 202 Accepted\r\n\r\n";
+const CHUNKED: &[u8] = b"HTTP/1.1 202 Accepted\r\ntransfer-encoding: chunked\r\n\r\n";
 /// More than the kernel buffers.
 const BYTES: usize = 6 << 20;
 
@@ -145,7 +146,7 @@ fn a_guest_that_reads_its_request_after_its_response_gets_an_error_and_a_line() 
     let (cluster, ..) = with_server();
     for guest in GUESTS {
         let ask = cluster.call(0, guest, "/accept/1/1").method("POST");
-        let mut flow = crate::harness::Flow::admitted(&ask, |_| {});
+        let mut flow = Flow::admitted(&ask, |_| {});
         assert_eq!(flow.read_to_end(), (b"x".into(), true));
         wait_until("its error", || has_logged(&cluster, guest, "0 bytes, cut"));
         assert!(has_logged(&cluster, guest, "lost the rest of the request"));
@@ -181,13 +182,24 @@ fn with_javascript() -> (Cluster, TcpListener) {
             await new Promise((wake) => setTimeout(wake, pause));
             yield half();
           }},
+          '/trickle': async function* () {{
+            for (const pause of [500, 900000]) {{
+              yield new Uint8Array([33]);
+              await new Promise((wake) => setTimeout(wake, pause));
+            }}
+          }},
           '/stuck': () => new ReadableStream({{ start: (it) => it.enqueue(half()) }}),
         }};
         export default {{ async fetch(request) {{
           const {{ pathname, search }} = new URL(request.url);
           const body = bodies[pathname](search.slice(1));
-          const {{ status }} = await fetch({url:?}, {{ method: 'POST', body, duplex: 'half' }});
-          return new Response(`${{status}}`);
+          try {{
+            const answer = await fetch({url:?}, {{ method: 'POST', body, duplex: 'half' }});
+            if (request.method == 'PUT') await answer.text();
+            return new Response(`${{answer.status}}`);
+          }} catch (error) {{
+            return new Response(error.message);
+          }}
         }} }};"
     );
     std::fs::write(cluster.path("app.js"), script).unwrap();
@@ -199,12 +211,70 @@ fn with_javascript() -> (Cluster, TcpListener) {
 }
 
 #[test]
-fn known_issue_a_pause_after_a_half_close_cuts_an_upload_and_only_the_log_tells() {
-    let ((cluster, listener), mut bytes) = (with_javascript(), Vec::new());
-    let read = |server| _ = half_closed(server).read_to_end(&mut bytes);
-    answer_early((cluster.call(0, "js", "/paced?20000"), &listener), ENDLESS, read);
-    wait_until("its line", || has_logged(&cluster, "js", "may be lost"));
-    torpor_check::expect_failure("it looks like a close", || assert!(bytes.len() > BYTES));
+fn a_guest_may_pause_after_a_half_close_even_while_it_waits_for_the_answer() {
+    let (cluster, listener) = with_javascript();
+    for (method, answer) in [("GET", ENDLESS), ("PUT", ENDLESS), ("GET", WHOLE)] {
+        let ask = cluster.call(0, "js", "/paced?6000").method(method);
+        let answer = answer_early((ask, &listener), answer, |it| take_all(half_closed(it)));
+        assert_eq!(answer.body, "202");
+    }
+    cluster.wait_busy(0, 0);
+    assert!(!has_logged(&cluster, "js", "may be lost"));
+}
+
+#[test]
+fn a_guests_client_may_pause_after_a_half_close() {
+    let (cluster, listener, path) = with_server();
+    for guest in GUESTS {
+        let mut client = begin_upload(&cluster, guest, &path);
+        let mut server = half_closed(accept_early(&listener, WHOLE));
+        std::thread::sleep(Duration::from_secs(2));
+        raw::send(&mut client, b"4\r\nlast\r\n0\r\n\r\n");
+        read_through(&mut server, "last\r\n0\r\n\r\n");
+        read_through(&mut client, "HTTP/1.1 202");
+    }
+}
+
+#[test]
+fn a_guest_that_waits_only_for_the_answer_of_a_server_that_has_closed_gets_an_error() {
+    let (cluster, listener, _) = with_server();
+    for guest in GUESTS {
+        let (ask, mut server) = (cluster.call(0, guest, &path("post-late", &listener, 1)), None);
+        let answer = answer_early((ask, &listener), WHOLE, |it| server = Some(half_closed(it)));
+        assert_eq!(answer.body, "Err(ErrorCode::HttpProtocolError)", "{guest}");
+        wait_until("its line", || has_logged(&cluster, guest, "waits only for the answer"));
+    }
+}
+
+#[test]
+fn javascript_hears_of_a_server_that_is_gone_as_soon_as_that_can_be_known() {
+    let (cluster, listener) = with_javascript();
+    let ask = |path| (cluster.call(0, "js", path).method("PUT"), &listener);
+    let discard = |it| _ = std::io::copy(&mut half_closed(it), &mut std::io::sink());
+    // It has nothing else to wait for.
+    assert_eq!(answer_early(ask("/stuck"), ENDLESS, discard).body, "terminated");
+    // The answer lacks its last chunk.
+    assert_eq!(answer_early(ask("/paced?900000"), CHUNKED, discard).body, "terminated");
+    // Its next write brings a reset.
+    let close = |mut server| read_through(&mut server, "!\r\n");
+    assert_eq!(answer_early(ask("/trickle"), WHOLE, close).body, "fetch failed");
+}
+
+#[test]
+fn an_upload_waits_for_a_server_that_stalls_after_its_guest_has_returned() {
+    let (cluster, listener, _) = with_server();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(4 << 10).unwrap();
+    let servers = GUESTS.map(|guest| {
+        let (ask, mut server) = (cluster.call(0, guest, &path("post", &listener, 100_000)), None);
+        assert_eq!(answer_early((ask, &listener), ENDLESS, |it| server = Some(it)).body, "Ok(202)");
+        server.unwrap()
+    });
+    std::thread::sleep(Duration::from_secs(7));
+    for mut server in servers {
+        raw::send(&mut server, b"reading");
+        let bytes = BufReader::new(server).bytes().map(Result::unwrap);
+        assert!(bytes.filter(|it| *it == b'x').nth(100_000 - 1).is_some());
+    }
 }
 
 #[test]

@@ -26,13 +26,17 @@ const LARGE_BYTES: usize = 20 << 20;
 
 /// One node with the [`GUESTS`], and `rest` in their manifests.
 fn serving(rest: &str) -> Cluster {
+    serving_as(&format!("{STREAMING}{rest}"))
+}
+
+/// The same, with only these `settings`.
+fn serving_as(settings: &str) -> Cluster {
     let cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
     for (service, file) in [("p2", FLOW), ("p3", "guests/flow_p3.wasm")] {
-        cluster.deploy(service, file, &format!("{STREAMING}{rest}"));
+        cluster.deploy(service, file, settings);
         std::fs::write(cluster.path("whole.wasm"), kept_whole(&std::fs::read(repo(file)).unwrap()))
             .unwrap();
-        let manifest =
-            format!("name = '{service}-whole'\nsource = 'whole.wasm'\n{STREAMING}{rest}");
+        let manifest = format!("name = '{service}-whole'\nsource = 'whole.wasm'\n{settings}");
         std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
         cluster.change(&["deploy"]);
     }

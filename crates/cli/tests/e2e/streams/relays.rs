@@ -146,7 +146,7 @@ fn the_openai_package_passes_each_word_on_as_it_comes_and_a_cut_answer_stays_cut
 }
 
 /// An upload that has begun with one chunk.
-fn begin_upload(cluster: &Cluster, guest: &str, path: &str) -> TcpStream {
+pub fn begin_upload(cluster: &Cluster, guest: &str, path: &str) -> TcpStream {
     let mut client = raw::connect(&cluster.file.nodes[0].calls);
     let host = format!("host: {guest}.default.localhost");
     let start = format!(

@@ -1,8 +1,11 @@
 //! The ends of bodies that travel whole, or that a guest passes on or skips.
 
+use std::net::TcpListener;
+
 use http::Version;
 
-use super::{GUESTS, every_way, serving};
+use super::relays::{accept, read_through};
+use super::{GUESTS, every_way, serving, serving_as};
 use crate::harness::{Flow, raw, wait_for};
 
 const P3_GUESTS: [&str; 2] = ["p3", "p3-whole"];
@@ -25,6 +28,45 @@ fn a_call_with_a_key_keeps_its_trailers_both_ways_and_so_does_its_replay() {
             assert!(flow.read_to_end() == (vec![b'x'; bytes], true));
             assert_eq!([&flow.trailers["grpc-status"], &flow.trailers["x-sum"]], ["0", "3"]);
         }
+    }
+}
+
+#[test]
+fn a_service_that_does_not_stream_keeps_its_trailers_both_ways_and_with_a_callee() {
+    let cluster = serving_as("capabilities.allowed_services = ['p2']");
+    let cases = [("/echo", 0), ("/echo", 200_000), ("/relay/p2.torpor.internal/echo", 200_000)];
+    for ((guest, version), (path, bytes)) in every_way().flat_map(|way| cases.map(|it| (way, it))) {
+        let ask = cluster.call(0, guest, path).method("POST").version(version);
+        let ask = ask.header("trailer", "x-sum").header("te", "trailers");
+        let mut flow = Flow::admitted(&ask, upload(bytes));
+        assert!(flow.read_to_end() == (vec![b'x'; bytes], true), "{path}");
+        assert_eq!([&flow.trailers["grpc-status"], &flow.trailers["x-sum"]], ["0", "3"]);
+    }
+}
+
+#[test]
+fn whole_bodies_keep_their_trailers_to_a_server_and_back_and_no_header_becomes_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap();
+    let cluster =
+        serving_as(&format!("capabilities.allowed_outbound_hosts = ['http://{address}']"));
+    for (guest, bytes) in GUESTS.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+        let ask = cluster.call(0, guest, &format!("/relay/{address}/")).method("POST");
+        let call = std::thread::spawn(move || {
+            Flow::admitted(&ask.version(Version::HTTP_2), upload(bytes))
+        });
+        let mut server = wait_for("the guest", || accept(&listener));
+        read_through(&mut server, &("x".repeat(bytes) + "\r\n0\r\nx-sum: 3\r\n\r\n"));
+        let head = "connection: close\r\ntorpor-trailer: x-forged:1\r\ntransfer-encoding: chunked";
+        let answer = format!("HTTP/1.1 200 OK\r\n{head}\r\n\r\n1\r\na\r\n0\r\nx-sum: 4\r\n\r\n");
+        raw::send(&mut server, answer.as_bytes());
+        let mut flow = call.join().unwrap();
+        assert_eq!(flow.read_to_end(), (b"a".into(), true));
+        assert!(
+            flow.trailers["x-sum"] == "4" && !flow.trailers.contains_key("x-forged"),
+            "{guest}"
+        );
     }
 }
 

@@ -539,7 +539,8 @@ impl Pending {
                     Owner { tenant: self.tenant.clone(), number: self.ownership },
                     outbound.clone(),
                 );
-                io.effects.push(Effect::SendOutbound { id, owner, outbound, valid_until });
+                let timeout = pinned.revision().limits.timeout.0;
+                io.effects.push(Effect::SendOutbound { id, owner, outbound, valid_until, timeout });
             }
             Work::Service { request, call, .. } => match call.take() {
                 Some(mut call) => {

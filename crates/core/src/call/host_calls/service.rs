@@ -39,7 +39,7 @@ pub(super) fn prepare(
     let key = key.map(|key| CallKey::from_header(&key)).transpose();
     let key = key.map_err(|invalid| Code::InvalidRequest.because(invalid))?;
 
-    request.headers.retain(|name| !name.starts_with(header::PREFIX));
+    request.headers.retain(|name| name == header::TRAILER || !name.starts_with(header::PREFIX));
     pass_trace(&parent.request, &mut request);
     request.headers.push(header::CALLER, parent.service.service.as_str());
     request.headers.push(header::DEPTH, depth.to_string());
