@@ -68,8 +68,10 @@ build_javascript_and_go() (
 build_python() (
   prepare_python
   cd "$root/examples/hello-py"
-  python_world 2
+  python_world template
+  componentize_py componentize torpor_runtime.pack -o /dev/null
   componentize_py componentize entry -o hello.wasm
+  cat .build/*.section >>hello.wasm
   cd "$root/guests/probe-py"
   python_world 2
   componentize_py componentize echo -o "$large/echo-py.wasm"

@@ -31,7 +31,7 @@ check_python() {
     --cache-dir="$tools/mypy" "$@"
 }
 
-# lint_python FOLDER 2|3 FILES...
+# lint_python FOLDER 2|3|template FILES...
 lint_python() (
   cd "$root/$1"
   python_world "$2"
@@ -49,8 +49,8 @@ prepare_python
 for folder in examples/guestbook/python examples/weather guests/apps/helpdesk guests/apps/receipts; do
   (cd "$root/$folder" && check_python app.py)
 done
-lint_python examples/hello-py 2 app.py entry.py torpor_runtime
-lint_python guests/probe-py 2 p2.py behave.py echo.py in_django.py late.py packages.py relay.py warm_up.py wsgi_app.py
+lint_python examples/hello-py template app.py entry.py torpor_runtime
+lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py packages.py relay.py warm_up.py with_files.py wsgi_app.py
 lint_python guests/probe-py 3 p3.py
 
 cd "$root/guests/probe-go"

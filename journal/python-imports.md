@@ -1,5 +1,7 @@
 # Python imports inside a call
 
+These rules were deleted when calls [got their files](python-files.md).
+
 **The problem.** A component has only the modules that were loaded at build time, and Python's library loads many on first use. So `strptime`, most codecs,
 `email`'s parser, `zoneinfo`, the division of very large numbers and any `import` inside a function failed in a call, after a good build and deploy.
 

@@ -2,16 +2,19 @@
 
 import os
 
+# Before all else, so that every other module comes from the archives.
+import torpor_runtime.files  # noqa: F401
 from torpor_runtime import (
-    catalogs,
+    archives,
     client,
-    files,
+    descriptors,
     forks,
     generators,
     heap,
     imports,
     locales,
     locks,
+    loops,
     sockets,
     strftime,
     temporary,
@@ -21,16 +24,20 @@ from torpor_runtime import (
     zones,
 )
 from wit_world import exports
+from wit_world.imports.archives import read as read_from_host
 from wit_world.imports.environment import get_environment
 from wit_world.imports.types import IncomingRequest, ResponseOutparam
 
 imports.adapt(
     {
+        "asyncio.selector_events": loops.adapt,
+        "dateutil.tz.tz": zones.adapt_dateutil,
         "locale": locales.adapt,
         "tempfile": temporary.adapt,
         "threading": locks.adapt,
         "queue": locks.adapt_queue,
         "time": strftime.adapt,
+        "zoneinfo": zones.adapt_zoneinfo,
     }
 )
 app = top_level.import_app()
@@ -43,7 +50,8 @@ class IncomingHandler(exports.IncomingHandler):
     def handle(self, request: IncomingRequest, response_out: ResponseOutparam) -> None:
         if WitWorld.has_been_called:
             os.environ.update(get_environment())
-        files.reserve()
+        archives.read = read_from_host
+        descriptors.reserve()
         generators.seed_anew()
         forks.enter_child()
         if own_handler is None:
@@ -60,17 +68,18 @@ class WitWorld:
 
     def prepare_warm_up(self) -> None:
         WitWorld.has_been_called = True
+        archives.read = read_from_host
 
     def warm_up(self, requests: str, is_traced: bool) -> str:
         log = warm_up.run(app.app, requests, is_traced)
+        archives.forget()
         heap.seal()
         return log
 
 
 sockets.open_to_calls()
 imports.adapt(client.ADAPTERS)
-imports.keep()
-zones.keep()
-catalogs.keep()
-files.note()
+zones.check_django()
+descriptors.note()
+archives.forget()
 heap.seal()

@@ -7,7 +7,7 @@ from flask import Flask, Response, abort, make_response, render_template, reques
 
 app = Flask(__name__)
 
-# A call has no files, so the templates are loaded now.
+# Otherwise each call would compile the template that it uses.
 for name in app.jinja_env.list_templates():
     app.jinja_env.get_template(name)
 

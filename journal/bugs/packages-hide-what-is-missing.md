@@ -4,7 +4,7 @@
 
 **Cause.** The engine has no `Intl.PluralRules`, and a call has no files. Both raise an error, which these packages catch.
 
-**Open.** Nothing was built. Adding the API or the files is a feature. A line in the log at each miss would also come from every package that only probes, and the value would stay wrong.
+**Open.** Python calls now [have their files](../python-files.md). Adding the API is a feature. A line in the log at each miss would also come from every package that only probes, and the value would stay wrong.
 A polyfill, or reading at the top, gives the right values.
 
-**Tests.** `gaps.txt` lists `Intl.PluralRules`, and fails once that works. `packages_find_what_a_forking_server_gives_them` expects `pkgutil` to fail.
+**Tests.** `gaps.txt` lists `Intl.PluralRules`, and fails once that works. For Python, `a_call_has_its_files_and_is_told_of_those_that_were_left_out`.

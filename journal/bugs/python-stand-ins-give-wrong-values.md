@@ -8,6 +8,6 @@
 
 `process_time` counted waits, and now raises, as WASI has no such clock. The read timeout of `requests` covered a whole upload from a generator: the node now starts the first-byte timeout again with each piece. A timer in Python would have covered the whole download in a service that does not stream.
 
-**Open.** Recursion through C traps from about 270 levels, before Python's own limit.
+Recursion through C trapped from about 270 levels, which [has its own entry](python-recursion-traps.md). So did an `os.scandir` that top-level code left open, as its handle was the build's. An [open file is now only memory](../python-files.md).
 
 **Test.** More checks in `packages_find_what_a_forking_server_gives_them`.

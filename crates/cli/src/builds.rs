@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer};
 use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::text_file;
-use torpor_snapshot::{Rehearsal, WarmUp};
+use torpor_snapshot::{Rehearsal, WarmUp, with_stack_guard};
 use walkdir::WalkDir;
 
 use crate::client::TOKEN_VARIABLE;
@@ -126,6 +126,9 @@ impl Build {
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
         }
         let Some(source) = &self.source else { return Ok(()) };
+        if self.script.is_none() && !self.commands.is_empty() {
+            guard_stack(source)?;
+        }
         let (component, log) = match &self.script {
             Some(script) => self.componentize(script).await?,
             None if self.warm_up.is_empty() => return Ok(()),
@@ -153,6 +156,16 @@ impl Build {
         let warm_up = move || Rehearsal::new(&bytes)?.warm_up(&requests);
         tokio::task::spawn_blocking(warm_up).await?.context("the warm-up failed")
     }
+}
+
+/// For a component that holds CPython. Later steps say what is wrong with a source that cannot be read.
+fn guard_stack(source: &Path) -> anyhow::Result<()> {
+    let Ok(bytes) = read_at_most(source, COMPONENT_BYTES_MAX, "a component") else { return Ok(()) };
+    let shown = source.display();
+    let Some(guarded) = with_stack_guard(&bytes).with_context(|| shown.to_string())? else {
+        return Ok(());
+    };
+    std::fs::write(source, guarded).with_context(|| format!("cannot write {shown}"))
 }
 
 /// The crate `glob` would walk every package's folder, several times a second.

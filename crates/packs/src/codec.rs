@@ -8,6 +8,7 @@ use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
 
 use crate::record::Damaged;
+use crate::seekable;
 
 const ZSTD_LEVEL: i32 = 3;
 const ZSTD_HIGH_LEVEL: i32 = 9;
@@ -28,6 +29,8 @@ pub enum Codec {
     Zstd = 2,
     /// For a `rest` that repeats a range of its `run`, which it then needs.
     ZstdAfterRun = 3,
+    /// For a `rest` with [seekable ranges](crate::seekable). It may take more room than the plain bytes.
+    Seekable = 4,
 }
 
 /// How much CPU may go into compressing.
@@ -42,7 +45,7 @@ pub(crate) enum Effort {
 
 impl Codec {
     pub(crate) fn from_byte(byte: u8) -> Result<Codec, Damaged> {
-        [Codec::Raw, Codec::Lz4, Codec::Zstd, Codec::ZstdAfterRun]
+        [Codec::Raw, Codec::Lz4, Codec::Zstd, Codec::ZstdAfterRun, Codec::Seekable]
             .get(usize::from(byte))
             .copied()
             .ok_or(Damaged)
@@ -52,7 +55,7 @@ impl Codec {
     pub(crate) fn compress(self, plain: &[u8], effort: Effort) -> (Codec, Cow<'_, [u8]>) {
         let lz4 = |mode| lz4::block::compress(plain, Some(mode), false).ok();
         let stored = match (self, effort) {
-            (Codec::Raw | Codec::ZstdAfterRun, _) => None,
+            (Codec::Raw | Codec::ZstdAfterRun | Codec::Seekable, _) => None,
             (Codec::Lz4, Effort::Low) => lz4(CompressionMode::DEFAULT),
             (Codec::Lz4, _) => lz4(CompressionMode::HIGHCOMPRESSION(LZ4_LEVEL)),
             // Its context is too large to keep.
@@ -79,6 +82,7 @@ impl Codec {
                 DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(stored, plain).ok())
             }
             Codec::ZstdAfterRun => None,
+            Codec::Seekable => return seekable::expand(stored, plain),
         };
         if filled == Some(plain.len()) { Ok(()) } else { Err(Damaged) }
     }

@@ -13,6 +13,7 @@ use crate::index::Slot;
 use crate::packs::Packs;
 use crate::pieces::Pieces;
 use crate::record::{Draft, HEADER_BYTES, Record, SECTION_BYTES_MAX, Section};
+use crate::seekable::SeekTable;
 
 /// Before the frame of a [`Codec::ZstdAfterRun`].
 const RANGE_BYTES: usize = 8;
@@ -58,9 +59,10 @@ impl Packs {
         };
         let zstd = |stored| Some((Codec::Zstd, frame(stored)?));
         let after_run = || Some((Codec::ZstdAfterRun, frame(rest.get(RANGE_BYTES..)?)?));
+        let seekable = || Some((Codec::Seekable, SeekTable::parse(rest).ok()?.plain_bytes));
         // A static file may be a frame itself.
         let run = (section(run, zstd(run).filter(|_| shared)), run);
-        let rest = (section(rest, zstd(rest).or_else(after_run)), rest);
+        let rest = (section(rest, zstd(rest).or_else(after_run).or_else(seekable)), rest);
         let (engine, shape, run_codec) = (None, None, Codec::Raw);
         let draft = Draft { name, engine, shared, shape, needs, run: &[], run_codec, rest: &[] };
         Some(draft.seal_sections(run, pieces.map(|_| head as u32), rest))

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{self, Codec, Effort};
 use crate::pieces::{ALL, Cut, Pieces};
+use crate::seekable::{self, Seekable};
 use crate::supplement::supplement_name;
 
 pub const HEADER_BYTES: usize = 192;
@@ -150,7 +151,8 @@ impl Section {
     fn decode_as(codec: Codec, fields: &mut &[u8]) -> Result<Section, Damaged> {
         let (stored_bytes, plain_bytes) = (fields.get_u32_le(), fields.get_u32_le());
         let section = Section { codec, stored_bytes, plain_bytes, checksum: fields.get_u64_le() };
-        let fits = stored_bytes <= plain_bytes && plain_bytes as usize <= SECTION_BYTES_MAX;
+        let fits = (stored_bytes <= plain_bytes || codec == Codec::Seekable)
+            && stored_bytes.max(plain_bytes) as usize <= SECTION_BYTES_MAX;
         if fits { Ok(section) } else { Err(Damaged) }
     }
 
@@ -240,6 +242,12 @@ impl Header {
         HEADER_BYTES + self.first_read_bytes.unwrap_or(self.run.stored_bytes) as usize
     }
 
+    /// As for [`Found::part`](crate::Found::part). The stored `rest` starts there. None if nothing is seekable.
+    pub fn seek_table_place(&self) -> Option<Range<usize>> {
+        let start = self.run.stored_bytes as usize;
+        (self.rest.codec == Codec::Seekable).then_some(start..start + seekable::TABLE_BYTES)
+    }
+
     fn run_end(&self) -> usize {
         HEADER_BYTES + self.run.stored_bytes as usize
     }
@@ -268,6 +276,17 @@ impl Record {
         draft
             .seal_around((section, stored), Some(stored.len() as u32), (run_codec, Cow::default()))
             .with_note(checksum)
+    }
+
+    /// Stores its `rest` anew, so that a cell host can read these ranges of it.
+    pub fn with_seekables(self, rest: &[u8], seekables: &[Seekable]) -> Record {
+        if seekables.is_empty() {
+            return self;
+        }
+        let stored = seekable::store(rest, seekables);
+        let header = Header { rest: Section::of(Codec::Seekable, rest, &stored), ..self.header };
+        let run = &self.bytes[HEADER_BYTES..header.run_end()];
+        Record { bytes: [&header.encode(), run, &stored].concat().into(), header }
     }
 
     pub fn with_note(self, note: u64) -> Record {

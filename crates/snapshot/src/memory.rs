@@ -10,10 +10,10 @@ pub(crate) const PREAMBLE_BYTES: usize = 8;
 pub(crate) const PAGE_BYTES: usize = 64 << 10;
 /// Blocks of zeros are left out.
 const BLOCK_BYTES: usize = 1 << 10;
-const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
+pub(crate) const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
 
 /// Each one's ID and content.
-fn sections(binary: &[u8]) -> anyhow::Result<Vec<(u8, &[u8])>> {
+pub(crate) fn sections(binary: &[u8]) -> anyhow::Result<Vec<(u8, &[u8])>> {
     let mut reader = BinaryReader::new(binary, 0);
     reader.read_bytes(PREAMBLE_BYTES)?;
     let mut sections = Vec::new();

@@ -3,12 +3,14 @@
 //! Invariant: no import gives it anything of this machine. So whatever code asks for a time, a random
 //! number or a secret, none can stay in its memory. To ask fails the warm-up, so that no stand-in stays either.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, anyhow, bail};
 use wasmtime::component::types::ComponentItem;
 use wasmtime::component::{
     Component, ComponentNamedList, Instance, InstancePre, Lift, Linker, Lower, ResourceType, Val,
 };
-use wasmtime::{Config, Engine, OptLevel, Store, StoreLimits, StoreLimitsBuilder};
+use wasmtime::{Config, Engine, OptLevel, Store, StoreContextMut, StoreLimits, StoreLimitsBuilder};
 
 use crate::probe::{READ_MEMORY, with_probe};
 use crate::{WarmUp, with_memory};
@@ -17,19 +19,22 @@ use crate::{WarmUp, with_memory};
 const PREPARE: &str = "prepare-warm-up";
 /// `func(requests: string, is-traced: bool) -> result<string, string>`. It takes JSON, and gives its log.
 const WARM_UP: &str = "warm-up";
+const ARCHIVES: &str = "torpor:component/archives@";
 /// The most that a service may start with.
 const MEMORY_BYTES_MAX: usize = 1 << 30;
 /// Code that is not optimised needs more than a call may use.
-const STACK_BYTES: usize = 1 << 20;
+const STACK_BYTES: usize = 16 << 20;
 const RANDOM_BYTES_MAX: u64 = 1 << 20;
 
 /// A compiled component. [`with_memory`] says which are fit for a snapshot.
 pub struct Rehearsal<'a> {
     component: &'a [u8],
     linked: InstancePre<Host>,
+    archives: Arc<[Vec<u8>]>,
 }
 
 struct Host {
+    archives: Arc<[Vec<u8>]>,
     limits: StoreLimits,
     /// The first thing that the component has asked for, and must not.
     deed: Option<&'static str>,
@@ -40,16 +45,32 @@ struct Running(Store<Host>, Instance);
 impl Rehearsal<'_> {
     pub fn new(component: &[u8]) -> Result<Rehearsal<'_>> {
         let mut config = Config::new();
-        config.cranelift_opt_level(OptLevel::None).max_wasm_stack(STACK_BYTES);
+        config
+            .cranelift_opt_level(OptLevel::None)
+            .max_wasm_stack(STACK_BYTES)
+            .async_stack_size(2 * STACK_BYTES);
         let engine = Engine::new(config.wasm_component_model_async(true))?;
         let compiled = Component::from_binary(&engine, &with_probe(component)?)?;
         let lacking = "warm_up needs a `script`, or a component from Python's template";
         compiled.get_export_index(None, WARM_UP).context(lacking)?;
-        Ok(Rehearsal { component, linked: linker(&compiled)?.instantiate_pre(&compiled)? })
+        let archives = torpor_split::archives(component).map(Vec::from).collect();
+        Ok(Rehearsal {
+            component,
+            linked: linker(&compiled)?.instantiate_pre(&compiled)?,
+            archives,
+        })
     }
 
     /// The component as the requests leave it, and its log.
     pub fn warm_up(&self, requests: &[WarmUp]) -> Result<(Vec<u8>, String)> {
+        let thread = std::thread::Builder::new().stack_size(2 * STACK_BYTES);
+        std::thread::scope(|scope| {
+            let running = thread.spawn_scoped(scope, || self.warm_up_here(requests))?;
+            running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    fn warm_up_here(&self, requests: &[WarmUp]) -> Result<(Vec<u8>, String)> {
         let (requests, mut running) = (serde_json::to_string(requests)?, self.start()?);
         let log = running.warm_up(&requests, false);
         if let Some(deed) = running.0.data().deed {
@@ -64,7 +85,10 @@ impl Rehearsal<'_> {
 
     fn start(&self) -> Result<Running> {
         let limits = StoreLimitsBuilder::new().memory_size(MEMORY_BYTES_MAX).build();
-        let mut store = Store::new(self.linked.engine(), Host { limits, deed: None });
+        let mut store = Store::new(
+            self.linked.engine(),
+            Host { archives: self.archives.clone(), limits, deed: None },
+        );
         store.limiter(|host| &mut host.limits);
         store.set_hostcall_fuel(usize::MAX);
         let instance = self.linked.instantiate(&mut store)?;
@@ -101,6 +125,11 @@ fn linker(component: &Component) -> Result<Linker<Host>> {
         for (name, item) in items.exports(engine) {
             let names = (interface.to_owned(), name.to_owned());
             match item.ty {
+                ComponentItem::ComponentFunc(_) if interface.starts_with(ARCHIVES) => {
+                    instance.func_wrap(name, |store: StoreContextMut<Host>, wanted| {
+                        Ok((store.data().read(wanted),))
+                    })?;
+                }
                 ComponentItem::Resource(_) => {
                     instance.resource(name, ResourceType::host::<()>(), |_, _| Ok(()))?;
                 }
@@ -118,10 +147,15 @@ fn linker(component: &Component) -> Result<Linker<Host>> {
 }
 
 impl Host {
+    fn read(&self, (archive, offset, length): (u32, u32, u32)) -> Vec<u8> {
+        let rest = self.archives.get(archive as usize).and_then(|it| it.get(offset as usize..));
+        rest.map_or(Vec::new(), |rest| rest[..rest.len().min(length as usize)].into())
+    }
+
     /// It gives a stand-in where it has one, so that a trace gets as far as the next line.
     fn answer(&mut self, interface: &str, function: &str, given: &[Val]) -> wasmtime::Result<Val> {
         let deed = match (interface.split('/').next(), function) {
-            // A call has no files either.
+            // A call has no folder either. Its files are in its archives.
             (_, "get-directories") => return Ok(Val::List(Vec::new())),
             // How a trace asks. An import of our own would be missing in a cell.
             (_, "initial-cwd") => {

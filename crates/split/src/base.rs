@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, Name};
 
-use crate::{Blocks, Split, Stored};
+use crate::{Blocks, Split, Stored, archive};
 
 /// A base becomes public only if it keeps one part in this many. Otherwise one odd upload could
 /// leave all later tenants with a useless one.
@@ -44,6 +44,13 @@ pub struct BaseNotes {
 
 impl Stored for BaseMemory {}
 impl Stored for BaseNotes {}
+
+impl BaseNotes {
+    /// The contents of its [archives](crate::archives).
+    pub fn archives(&self) -> impl Iterator<Item = &[u8]> {
+        self.sections.iter().filter_map(|section| archive::content(section))
+    }
+}
 
 impl Base {
     /// Whether an upload with this base's engine may be built on it.

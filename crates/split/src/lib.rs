@@ -14,6 +14,7 @@
 #![forbid(unsafe_code)]
 
 mod append;
+mod archive;
 mod base;
 mod blocks;
 pub mod bulk;
@@ -31,6 +32,7 @@ mod scan;
 mod sections;
 
 pub use append::with_padding;
+pub use archive::archives;
 pub use base::{Base, BaseMemory, BaseNotes};
 pub use blocks::{BLOCK_BYTES, Blocks};
 pub use image::{Image, Patch};

@@ -55,7 +55,10 @@ pub(crate) fn sections(binary: &[u8]) -> impl Iterator<Item = Result<Section<'_>
     std::iter::from_fn(move || (!reader.eof()).then(|| read_section(body, &mut reader)))
 }
 
-fn read_section<'a>(body: &'a [u8], reader: &mut BinaryReader<'a>) -> Result<Section<'a>, Whole> {
+pub(crate) fn read_section<'a>(
+    body: &'a [u8],
+    reader: &mut BinaryReader<'a>,
+) -> Result<Section<'a>, Whole> {
     let start = reader.current_position();
     let (id, length) = (reader.read_u8()?, reader.read_var_u32()?);
     let content = reader.read_bytes(length as usize)?;

@@ -45,5 +45,7 @@ def create(
 
 
 def adapt(tempfile: Any) -> None:
+    # It would search for a folder that it can write to.
+    tempfile.tempdir = "/tmp"
     tempfile.TemporaryFile = tempfile.NamedTemporaryFile = create
     tempfile.SpooledTemporaryFile.rollover = lambda _: None

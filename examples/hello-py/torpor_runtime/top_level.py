@@ -8,11 +8,9 @@ from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any
 
-from . import generators
+from . import archives, environment, files, generators
 
-PROJECT = os.path.dirname(os.path.dirname(__file__)) + os.sep
-# componentize-py shows no output of a build that succeeds, so the manifest's last command prints this.
-WARNINGS = PROJECT + "__pycache__/warnings.txt"
+PROJECT = f"{archives.PROJECT}/"
 CLOCKS = {"time", "time_ns", "monotonic", "monotonic_ns", "perf_counter"}
 
 monitoring: Any = getattr(sys, "monitoring")
@@ -54,7 +52,7 @@ def import_app() -> ModuleType:
                 watch(inner)
 
     def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
-        code = super(SourceFileLoader, loader).get_code(name)
+        code = files.get_code(loader, name)
         if loader.path.startswith(PROJECT):
             watch(code)
         return code
@@ -69,12 +67,12 @@ def import_app() -> ModuleType:
     monitoring.use_tool_id(TOOL, __name__)
     monitoring.register_callback(TOOL, monitoring.events.CALL, on_call)
     setattr(SourceFileLoader, "get_code", get_code)
-    os.chdir(PROJECT)
-    app = import_module("app")
-    delattr(SourceFileLoader, "get_code")
+    with environment.recording():
+        app = import_module("app")
+    setattr(SourceFileLoader, "get_code", files.get_code)
     for code in watched:
         monitoring.set_local_events(TOOL, code, 0)
-    os.makedirs(os.path.dirname(WARNINGS), exist_ok=True)
-    with open(WARNINGS, "w") as file:
-        file.writelines(warnings)
+    # componentize-py shows no output of a build that succeeds, so the manifest's last command prints this.
+    with archives.open_on_disk(f"{archives.OUTPUT}/notes.txt", "a") as file:
+        file.writelines([*warnings, *(f"warning: {it}\n" for it in archives.denials)])
     return app

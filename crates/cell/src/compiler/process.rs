@@ -77,7 +77,7 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         Source::Skeleton(bytes) => (parts::engine_name(bytes), bytes),
     };
     let of_module = match (source, profile) {
-        (Source::Skeleton(_), _) => Profile::Unchecked,
+        (Source::Skeleton(_), _) => Profile::for_module_of_engine(bytes),
         // A module needs none of Wasmtime's concurrency.
         (_, Profile::Copied) => Profile::Plain,
         _ => profile,

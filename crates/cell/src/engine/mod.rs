@@ -137,6 +137,10 @@ pub(crate) fn of_host(
             Profile::Copied | Profile::Plain | Profile::Unchecked => Engine::new(
                 config.with_host_memory(memories.clone()).with_host_stack(stacks.clone()),
             ),
+            Profile::Deep => {
+                let stacks = Arc::new(Stacks::new(cells as usize));
+                Engine::new(config.with_host_memory(memories.clone()).with_host_stack(stacks))
+            }
         }
     };
     Profile::ALL.into_iter().map(engine).collect()

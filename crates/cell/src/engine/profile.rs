@@ -4,7 +4,7 @@
 //! concurrent. Much data needs mapped images and 0.3 needs concurrency, but each of the two makes
 //! every other guest slower. The compiler chooses, and the native code says what it chose.
 
-use wasmtime::Config;
+use wasmtime::{Config, Engine};
 use wasmtime_environ::wasmparser::{ComponentTypeRef, Parser, Payload, Validator, WasmFeatures};
 
 use super::native_config;
@@ -13,6 +13,13 @@ use super::native_config;
 const COPIED_BYTES_MAX: usize = 512 << 10;
 /// Each is copied by code of its own.
 const COPIED_SEGMENTS_MAX: u32 = 256;
+/// Wasmtime's own bounds: for a guest's code, and for that together with the host's functions.
+pub(super) const STACK_BYTES: usize = 512 << 10;
+pub(super) const FIBER_BYTES: usize = 2 << 20;
+/// What [`Profile::Deep`] adds to both.
+const DEEP_BYTES: usize = 2560 << 10;
+/// An engine asks for that by an export with this name.
+const DEEP_STACK: &[u8] = b"torpor-deep-stack";
 /// The last byte of padding in an ELF header's identification, which is otherwise zero.
 const STAMP_OFFSET: usize = 15;
 
@@ -27,12 +34,14 @@ pub(crate) enum Profile {
     /// As `Plain`, and with no epoch checks. It is for the modules of shared engines, which signals
     /// [preempt](crate::guest::preemption).
     Unchecked,
+    /// As `Unchecked`, with a deep stack, which each of its calls takes from the host's budget.
+    Deep,
 }
 
 impl Profile {
     /// In the order of their stamps.
-    pub const ALL: [Profile; 4] =
-        [Profile::Mapped, Profile::Copied, Profile::Plain, Profile::Unchecked];
+    pub const ALL: [Profile; 5] =
+        [Profile::Mapped, Profile::Copied, Profile::Plain, Profile::Unchecked, Profile::Deep];
 
     /// The fastest that can run it. For bytes that are no valid component, any.
     pub fn for_component(bytes: &[u8]) -> Profile {
@@ -70,14 +79,30 @@ impl Profile {
         }
     }
 
+    /// For the module of an engine, which runs directly.
+    pub fn for_module_of_engine(skeleton: &[u8]) -> Profile {
+        memchr::memmem::find(skeleton, DEEP_STACK).map_or(Profile::Unchecked, |_| Profile::Deep)
+    }
+
+    pub fn checks_epochs(self) -> bool {
+        !matches!(self, Profile::Unchecked | Profile::Deep)
+    }
+
+    /// What the stack of this engine's guests has beyond the usual.
+    pub fn deep_stack_bytes(engine: &Engine) -> usize {
+        engine.get_max_wasm_stack() - STACK_BYTES
+    }
+
     /// Everything that its native code depends on.
     pub fn config(self) -> Config {
         let mut config = native_config();
         if self != Profile::Mapped {
             config.memory_init_cow(false);
         }
-        config.epoch_interruption(self != Profile::Unchecked);
-        if matches!(self, Profile::Plain | Profile::Unchecked) {
+        config.epoch_interruption(self.checks_epochs());
+        let more = if self == Profile::Deep { DEEP_BYTES } else { 0 };
+        config.max_wasm_stack(STACK_BYTES + more).async_stack_size(FIBER_BYTES + more);
+        if matches!(self, Profile::Plain | Profile::Unchecked | Profile::Deep) {
             config.wasm_features(ASYNC, false).concurrency_support(false);
         }
         config

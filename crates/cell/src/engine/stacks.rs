@@ -5,10 +5,12 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use rustix::mm::Advice;
 use rustix::param::page_size;
 use wasmtime::{Result, StackCreator, StackMemory, ensure};
 
 use super::mapping::{Mapping, READ_WRITE};
+use super::profile::{FIBER_BYTES, STACK_BYTES};
 use super::{Footprint, IDLE_CELLS_MAX, STACKS_PER_CELL};
 
 #[derive(Clone)]
@@ -109,6 +111,12 @@ unsafe impl StackMemory for Stack {
 
 impl Drop for Stack {
     fn drop(&mut self) {
+        // A call's budget covers a deep stack only while it runs.
+        if let Some(deep) =
+            self.mapping.as_mut().filter(|it| it.bytes() > page_size() + FIBER_BYTES)
+        {
+            let _ = deep.advise(page_size()..deep.bytes() - STACK_BYTES, Advice::LinuxDontNeed);
+        }
         let mut shelf = self.stacks.shelf();
         match shelf.idle.len() < IDLE_CELLS_MAX {
             true => shelf.idle.extend(self.mapping.take()),

@@ -4,6 +4,7 @@
 //! of its own.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
@@ -18,14 +19,14 @@ use torpor_model::host_call::{
 };
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::logs::{Output, Stream, TraceId};
-use torpor_model::{Generation, Instant, ServiceId};
+use torpor_model::{Digest, Generation, Instant, ServiceId};
 
-use super::Machine;
 use super::console::Console;
 use super::exchange::Answer;
 use super::mask::Mask;
 use super::memory::Holding;
 use super::sending::Sending;
+use super::{Machine, Reading};
 use crate::heap;
 use crate::host::HostCallRouter;
 
@@ -38,6 +39,7 @@ pub(super) struct HostLink {
     /// One has, so its body may outlast its answer.
     pub has_streamed_upload: AtomicBool,
     service: ServiceId,
+    component: Digest,
     generation: Generation,
     activation: ActivationId,
     trace_id: Option<TraceId>,
@@ -71,6 +73,7 @@ impl HostLink {
             is_streaming: activation.streaming,
             has_streamed_upload: AtomicBool::new(false),
             service: activation.service.clone(),
+            component: activation.component,
             generation: activation.lease.generation,
             activation: activation.lease.id,
             trace_id: activation.request.header(header::TRACEPARENT).and_then(TraceId::of),
@@ -101,6 +104,10 @@ impl HostLink {
 
     pub fn random(&self) -> StdRng {
         self.machine.random()
+    }
+
+    pub fn read_archive(&self, archive: usize, wanted: Range<usize>) -> Reading<'_> {
+        self.machine.read_archive(self.component, archive, wanted)
     }
 
     /// The variables and the secrets, as the guest sees them.
@@ -311,7 +318,7 @@ mod tests {
             streaming: false,
             request,
         };
-        let holding = budget.admit(&call, Initial::new(1, 0), Instant(0)).unwrap();
+        let holding = budget.admit(&call, Initial::default().with_pages(1), Instant(0)).unwrap();
         HostLink::open(router.clone(), &Arc::new(holding), &mut call)
     }
 

@@ -12,9 +12,9 @@ use wasmtime_wasi_http::p3::bindings::ServicePre;
 use super::memory::Initial;
 use super::preemption::Unchecked;
 use super::{
-    Missing, State, clocks, config, direct, exchange, image, key_value, outgoing, sockets,
+    Missing, State, archives, clocks, config, direct, exchange, image, key_value, outgoing, sockets,
 };
-use crate::engine::{Executable, Start};
+use crate::engine::{Executable, Profile, Start};
 
 pub(crate) struct Linker {
     components: ComponentLinker,
@@ -52,6 +52,7 @@ impl Linker {
             wasmtime_wasi::p3::add_to_linker(&mut linker)?;
             wasmtime_wasi_http::p3::add_to_linker(&mut linker)?;
         }
+        archives::link(&mut linker)?;
         clocks::link(&mut linker)?;
         exchange::link(&mut linker)?;
         outgoing::link(&mut linker)?;
@@ -75,6 +76,7 @@ impl Linker {
         let export =
             Export::Direct(direct::Linked::new(self.modules.instantiate_pre(module)?)?.into());
         let mut handler = Handler::new(export, module.resources_required());
+        handler.initial.deep_stack_bytes = Profile::deep_stack_bytes(self.engine()) as u64;
         if !self.engine().get_epoch_interruption() {
             let unchecked = Unchecked::of(&Executable::Module(module.clone()));
             handler.unchecked = Some(unchecked.context("nothing could preempt the module")?);
@@ -127,7 +129,7 @@ impl Handler {
 
     /// For an engine, whose tables have so many elements together.
     pub fn with_tables(self, elements: u64) -> Handler {
-        Handler { initial: Initial::new(0, elements), ..self }
+        Handler { initial: self.initial.with_tables(elements), ..self }
     }
 
     /// For an engine.

@@ -89,6 +89,7 @@ impl Budget {
             budget,
             id,
             limit,
+            deep_stack_bytes: initial.deep_stack_bytes,
             memory_bytes,
             host_bytes,
             peak_bytes,
@@ -98,12 +99,12 @@ impl Budget {
             denial,
             lent_bytes: Mutex::new((0, UNBUDGETED_STREAM_BYTES)),
         };
-        let body_bytes = call.request.body.len() as u64;
+        let taken_bytes = call.request.body.len() as u64 + initial.deep_stack_bytes;
         // Memories over the call's own limit are its own fault, and fail as they are made.
         let bytes = initial.memory_bytes.min(limit.0) + initial.table_bytes;
         if self.with_shared(|shared| {
-            shared.park_until(|it| it.admit(id, &call.service, bytes + body_bytes, now))
-                && shared.memory.take(id, body_bytes)
+            shared.park_until(|it| it.admit(id, &call.service, bytes + taken_bytes, now))
+                && shared.memory.take(id, taken_bytes)
         }) {
             return Ok(holding);
         }
@@ -138,21 +139,22 @@ pub(super) fn host_is_short() -> Problem {
 }
 
 /// At least what instantiating a component takes, and exactly that for one memory.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Initial {
     memory_bytes: u64,
     table_bytes: u64,
     has_one_memory: bool,
+    /// What its stack has beyond that of a cell.
+    pub deep_stack_bytes: u64,
 }
 
 impl Initial {
-    pub fn new(pages: u32, table_elements: u64) -> Initial {
-        let table_bytes = table_elements.saturating_mul(TABLE_ELEMENT_BYTES);
-        Initial { memory_bytes: u64::from(pages) * PAGE_BYTES, table_bytes, has_one_memory: true }
+    pub fn with_tables(self, elements: u64) -> Initial {
+        Initial { table_bytes: elements.saturating_mul(TABLE_ELEMENT_BYTES), ..self.with_pages(0) }
     }
 
     pub fn with_pages(self, pages: u32) -> Initial {
-        Initial { table_bytes: self.table_bytes, ..Initial::new(pages, 0) }
+        Initial { memory_bytes: u64::from(pages) * PAGE_BYTES, has_one_memory: true, ..self }
     }
 
     pub fn of(needs: ResourcesRequired) -> Initial {
@@ -162,6 +164,7 @@ impl Initial {
             memory_bytes: pages * PAGE_BYTES,
             table_bytes: elements * TABLE_ELEMENT_BYTES,
             has_one_memory: needs.num_memories == 1,
+            deep_stack_bytes: 0,
         }
     }
 }
@@ -174,6 +177,7 @@ pub(crate) struct Holding {
     budget: Budget,
     id: ActivationId,
     limit: Size,
+    deep_stack_bytes: u64,
     /// Linear memories.
     memory_bytes: AtomicU64,
     /// Tables, and what the host and its node hold for the guest.

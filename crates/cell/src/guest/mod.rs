@@ -2,6 +2,7 @@
 //!
 //! Cell hosts and the deterministic runner share all of this, and differ only in their [`Machine`].
 
+mod archives;
 mod cell;
 mod clocks;
 mod collector;
@@ -30,6 +31,7 @@ mod stream;
 mod upload;
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +39,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use torpor_model::activation::{Activation, Ending};
 use torpor_model::call::Response;
-use torpor_model::{Code, Instant, Problem};
+use torpor_model::{Code, Digest, Instant, Problem};
 use wasmtime::Store;
 use wasmtime_wasi::I32Exit;
 use wasmtime_wasi_http::FieldMapError;
@@ -62,6 +64,7 @@ use crate::detail::plain;
 use crate::host::HostCallRouter;
 
 pub(crate) type Wait<'a> = Pin<Box<dyn Future<Output = ()> + Send + 'a>>;
+pub(crate) type Reading<'a> = Pin<Box<dyn Future<Output = Vec<u8>> + Send + 'a>>;
 
 /// The clocks, the randomness and the metering that a guest runs on.
 pub(crate) trait Machine: Send + Sync {
@@ -75,6 +78,16 @@ pub(crate) trait Machine: Send + Sync {
 
     /// None where there is no node to ask, and every host call is denied.
     fn router(&self) -> Option<&HostCallRouter>;
+
+    /// As much of `wanted` as there is. Where no record is stored, every archive is empty.
+    fn read_archive(
+        &self,
+        _component: Digest,
+        _archive: usize,
+        _wanted: Range<usize>,
+    ) -> Reading<'_> {
+        Box::pin(async { Vec::new() })
+    }
 
     /// Makes the store's guest yield at short intervals, whatever its code does.
     fn arm(&self, store: &mut Store<State>);

@@ -109,7 +109,8 @@ impl Calls {
     pub fn new(settings: &Settings, router: Arc<HostCallRouter>) -> anyhow::Result<Calls> {
         let code = CodeCache::new(settings)?;
         let woken = Arc::new(Woken { ids: Mutex::default(), bell: router.bell() });
-        let machine = RealMachine::start(code.engines(), settings.wide_cells, router)?;
+        let machine =
+            RealMachine::start(code.engines(), settings.wide_cells, router, code.archives())?;
         let budget = Budget::new(settings.memory_bytes_max);
         let wide_cells = (settings.wide_cells < settings.cells)
             .then(|| torpor_fair::Budget::new(settings.wide_cells as usize));

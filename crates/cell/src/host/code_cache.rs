@@ -23,7 +23,7 @@ use torpor_split::{BaseMemory, Image, Patch, Stored};
 use wasmtime::Engine;
 
 use self::growth::Growth;
-use super::code_file::{Loader, Native, Read};
+use super::code_file::{Archives, Loader, Native, Read};
 use super::code_pages::CodePages;
 use super::images::{Base, Expanded, Service, Stem};
 use super::process::Settings;
@@ -172,6 +172,10 @@ impl CodeCache {
             }
             tokio::time::sleep(PRELOAD_INTERVAL).await;
         }
+    }
+
+    pub fn archives(&self) -> Archives {
+        self.loader.archives()
     }
 
     pub fn engines(&self) -> Vec<Engine> {
@@ -349,7 +353,9 @@ impl CodeCache {
         let Native { code, profile, bytes, missing } = self.loader.native(read, is_kept).await?;
         let bytes = bytes.max(match profile {
             Profile::Mapped => self.mapped_entry_bytes_min,
-            Profile::Copied | Profile::Plain | Profile::Unchecked => self.entry_bytes_min,
+            Profile::Copied | Profile::Plain | Profile::Unchecked | Profile::Deep => {
+                self.entry_bytes_min
+            }
         });
         let linker = &self.linkers[profile as usize];
         let handler = match code {

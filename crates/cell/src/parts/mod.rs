@@ -8,13 +8,14 @@
 //!
 //! A shared record is named by the hash of bytes that are no component, so no upload has its name.
 
+mod archives;
 mod packer;
 
 use anyhow::Context;
 use bytes::Bytes;
 use torpor_model::Digest;
 use torpor_packs::{Codec, Draft, Header, Record};
-use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Stored};
+use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Split, Stored};
 
 pub use torpor_split::packing_bytes;
 
@@ -70,8 +71,17 @@ pub fn whole_record(name: Digest, upload: &[u8], compiled: &Compiled) -> Record 
     let data = Executable::data(&run[HEADER_BYTES..]);
     let is_large = run.len() - data.len() >= LARGE_CODE_BYTES_MIN;
     let repeated = is_large.then(|| HEADER_BYTES + data.start..HEADER_BYTES + data.end);
-    Draft { name, engine, shared: false, shape: None, needs: &[], run, run_codec, rest: upload }
-        .seal_with_cold(&compiled.cold, repeated)
+    let draft = Draft {
+        name,
+        engine,
+        shared: false,
+        shape: None,
+        needs: &[],
+        run,
+        run_codec,
+        rest: upload,
+    };
+    archives::for_whole(draft.seal_with_cold(&compiled.cold, repeated), upload)
 }
 
 /// `artifact` was compiled from [`crate::Source::Skeleton`].
@@ -94,7 +104,8 @@ fn base_record(base: &Base, offered: bool) -> Record {
     let (run, rest) = (&base.memory.encode(), &base.notes.encode());
     let (name, shape) = (shared_name("base", &[run, rest]), offered.then_some(base.notes.engine));
     let run_codec = Codec::Zstd;
-    Draft { name, engine: None, shared: true, shape, needs: &[], run, run_codec, rest }.seal()
+    let draft = Draft { name, engine: None, shared: true, shape, needs: &[], run, run_codec, rest };
+    archives::for_base(draft.seal(), rest, &base.notes)
 }
 
 fn read_base(record: &Record) -> anyhow::Result<Base> {
@@ -103,10 +114,13 @@ fn read_base(record: &Record) -> anyhow::Result<Base> {
     Ok(Base { memory, notes })
 }
 
-fn service_record(name: Digest, needs: Needs, image: &Image, recipe: &Recipe) -> Record {
-    let (needs, run, rest) = (&[needs.engine, needs.base], &image.encode(), &recipe.encode());
+fn service_record(name: Digest, upload: &[u8], split: &Split, needs: Needs, base: &Base) -> Record {
+    let (needs, run) = (&[needs.engine, needs.base], &Image::new(split, &base.memory).encode());
+    let rest = &Recipe::new(split, &base.notes).encode();
     let run_codec = Codec::Raw;
-    Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest }.seal()
+    let draft =
+        Draft { name, engine: None, shared: false, shape: None, needs, run, run_codec, rest };
+    archives::for_service(draft.seal(), rest, upload, &base.notes)
 }
 
 /// The bytes that were uploaded as `name`, exactly. It needs no native code. Blocks.

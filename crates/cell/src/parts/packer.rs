@@ -11,7 +11,7 @@ use torpor_model::limits::MEMORY_MAX;
 use torpor_model::{Digest, Name};
 use torpor_packs::{Packs, PutError, Record};
 use torpor_sched::Cache;
-use torpor_split::{Base, Image, PAGE_BYTES, Recipe, Split};
+use torpor_split::{Base, PAGE_BYTES, Split};
 
 use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
 
@@ -97,8 +97,7 @@ impl Packer {
         if !split.is_like(&base.memory) {
             return Ok(Plan::Whole);
         }
-        let (image, recipe) = (Image::new(&split, &base.memory), Recipe::new(&split, &base.notes));
-        let record = service_record(digest, Needs { engine, base: name }, &image, &recipe);
+        let record = service_record(digest, upload, &split, Needs { engine, base: name }, &base);
         // The record is all that will be kept of the upload.
         if !rebuild(&record, &split.skeleton, &base).is_ok_and(|rebuilt| rebuilt == upload) {
             tracing::error!(event = "SplitDiffers", %digest, "does not read back, so is compiled whole");

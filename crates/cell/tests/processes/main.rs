@@ -2,6 +2,7 @@
 
 mod after;
 mod answers;
+mod archives;
 mod code;
 mod compiler;
 mod deterministic;

@@ -106,6 +106,21 @@ async fn a_guest_is_preempted_at_the_very_end_of_its_stack() {
 }
 
 #[tokio::test]
+async fn only_an_engine_that_asks_for_it_has_a_deep_stack() {
+    let (mut split, asks) = (Splitting::start().await, r#") (func (export "torpor-deep-stack")"#);
+    for (depth, asks, code, cause) in [
+        (1 << 16, "", Code::GuestTrapped, "stack"),
+        (1 << 16, asks, Code::CpuExceeded, "50ms"),
+        (1 << 20, asks, Code::GuestTrapped, "stack"),
+    ] {
+        let body = format!("(call $descend (i32.const {depth})) {asks}");
+        let mut call = call_of(&mut split, &body).await;
+        call.limits.cpu = Span(Duration::from_millis(50));
+        assert_failed(split.node.call(call).await, code, cause);
+    }
+}
+
+#[tokio::test]
 async fn a_guest_keeps_its_registers_while_others_spin_trap_and_are_cancelled() {
     let mut split = Splitting::start().await;
     let counts = "(loop

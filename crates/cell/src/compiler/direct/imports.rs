@@ -85,7 +85,8 @@ impl Namer<'_> {
             }
             other => other,
         };
-        let (bare, version) = interface.split_once('@').filter(|it| it.0.starts_with("wasi:"))?;
+        let (bare, version) = interface.split_once('@')?;
+        (bare.starts_with("wasi:") || bare.starts_with("torpor:component/")).then_some(())?;
         (self.is_engine || !bare.starts_with("wasi:sockets/")).then_some(())?;
         let series = &interface[..bare.len() + 1 + version.match_indices('.').nth(1)?.0];
         let resource = resource.map(|it| format!(".{it}")).unwrap_or_default();

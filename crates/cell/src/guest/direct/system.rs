@@ -1,4 +1,4 @@
-//! The imports that need no streams: settings, clocks, randomness, and a file system with no files.
+//! The imports that need no streams: settings, clocks, randomness, archives, and a file system with no files.
 
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use super::Wasi;
 use super::imports::{Import, imports};
 use super::p2::IoError;
 use super::table::Handle;
+use crate::guest::archives;
 use crate::guest::clocks::RESOLUTION_NS;
 use crate::guest::state::RANDOM_BYTES_MAX;
 
@@ -52,6 +53,11 @@ pub(super) const IMPORTS: &[Import] = imports! {
         fn global(wasi, index: u32) -> u32 {
             let globals = wasi.start.as_ref().map_or(&[][..], |it| it.globals());
             globals.get(index as usize).copied().context("no such global")
+        }
+    }
+    "torpor:component/archives@0.1" => {
+        async read(wasi, archive: u32, offset: u32, length: u32) -> Bytes {
+            archives::read(wasi.link.clone(), archive, offset, length)
         }
     }
     "wasi:cli/environment" => {

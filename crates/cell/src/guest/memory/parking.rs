@@ -59,6 +59,7 @@ impl Shared {
             {
                 let of_host = holding.host_bytes.load(Relaxed).clamp(0, UNBUDGETED_BYTES as i64);
                 let touched = (touched + UNBUDGETED_STREAM_BYTES) as u64 + of_host as u64;
+                let bytes = bytes + holding.deep_stack_bytes;
                 let spared = self.memory.park(holding.id, bytes, touched + OVERHEAD_BYTES);
                 holding.spared_bytes.store(spared, Relaxed);
             }

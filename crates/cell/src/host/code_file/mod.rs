@@ -5,6 +5,7 @@
 //! A small wake stays on the host's thread from start to end.
 //! Work that could not be done in one turn goes to Tokio's blocking threads.
 
+mod archives;
 mod buffers;
 mod disk;
 mod large;
@@ -23,6 +24,7 @@ use torpor_model::Digest;
 use torpor_packs::{Damaged, Piece, Pieces, Run, supplement_name};
 use wasmtime::Engine;
 
+pub(super) use self::archives::Archives;
 use self::disk::{Disk, STORED_BYTES_PER_TURN};
 use self::large::LargeSteps;
 pub(super) use self::large::PAYER;
@@ -77,6 +79,10 @@ impl Loader {
     ) -> Loader {
         let disk = Arc::new(Disk::new(code_dir, buffer_bytes as usize));
         Loader { disk, large_expansions: LargeSteps::new(), pages, engines }
+    }
+
+    pub fn archives(&self) -> Archives {
+        Archives(self.disk.clone())
     }
 
     /// The page cache keeps what may be wanted `again`.
@@ -237,7 +243,7 @@ fn whole(engines: &[Engine], stock: &CodePages, run: &Run, is_kept: bool) -> Res
     let copy_bytes = match profile {
         // Wasmtime copies each image into a file to map it.
         Profile::Mapped => Executable::data(&pages.as_mut()[HEADER_BYTES..]).len() as u64,
-        Profile::Copied | Profile::Plain | Profile::Unchecked => 0,
+        Profile::Copied | Profile::Plain | Profile::Unchecked | Profile::Deep => 0,
     };
     // SAFETY: the checksum shows that these are the bytes that a compiler with this engine sealed.
     let load = || Ok(unsafe { stock.deserialize(&engines[profile as usize], pages) }?);

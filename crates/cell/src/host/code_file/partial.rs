@@ -36,7 +36,7 @@ const SINGLE_MISSES_MAX: usize = 1024;
 const RECENT_PIECES_MAX: usize = 16;
 /// The rest of the host's buffers are for wakes.
 const READS_MAX: usize = 8;
-const REPAIR_POLL: Duration = Duration::from_millis(25);
+pub(super) const REPAIR_POLL: Duration = Duration::from_millis(25);
 const CALLS_PER_COMPLETION: usize = 256;
 /// Further misses are not reported, until the node has been sent these.
 const REPORTS_MAX: usize = 256;
@@ -48,7 +48,7 @@ pub struct Missed {
     pub component: Digest,
     /// In its artifact.
     pub offsets: Vec<usize>,
-    /// A guest waits, because one could not be read.
+    /// A guest waits, because a function or an archive could not be read.
     pub is_unreadable: bool,
 }
 
@@ -58,13 +58,17 @@ thread_local! {
     static RECENT: RefCell<VecDeque<((Digest, Piece), Spans)>> = RefCell::default();
 }
 
-static READS: Semaphore = Semaphore::const_new(READS_MAX);
+pub(super) static READS: Semaphore = Semaphore::const_new(READS_MAX);
 static COMPLETING: Semaphore = Semaphore::const_new(1);
 
 impl Missed {
     /// Since this was last asked on the thread that runs guests.
     pub(in crate::host) fn take() -> Vec<Missed> {
         UNREPORTED.take()
+    }
+
+    pub(super) fn note_unreadable(component: Digest) {
+        Missed::note(component, |it| it.is_unreadable = true);
     }
 
     fn note(component: Digest, change: impl FnOnce(&mut Missed)) {
@@ -200,7 +204,7 @@ impl Missing for Partial {
                     self.is_lost.store(true, Relaxed);
                     wasmtime::bail!("it is lost");
                 }
-                Missed::note(self.name, |it| it.is_unreadable = true);
+                Missed::note_unreadable(self.name);
                 tokio::time::sleep(REPAIR_POLL).await;
             }
             Ok(())

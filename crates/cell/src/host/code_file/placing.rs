@@ -53,7 +53,7 @@ impl Placing {
             let Range { start, end } = pieces.cold_extent();
             // A tick bars such code's pages, and could do so while a function is written to them.
             anyhow::ensure!(
-                start == end || profile != Profile::Unchecked,
+                start == end || profile.checks_epochs(),
                 "an engine's code has cold functions"
             );
             let gapped = text::pages_of(
@@ -61,7 +61,7 @@ impl Placing {
             );
             let place = match profile {
                 Profile::Mapped => Place::File(text::unsealed_file("torpor-code")?, Vec::new()),
-                Profile::Copied | Profile::Plain | Profile::Unchecked => {
+                Profile::Copied | Profile::Plain | Profile::Unchecked | Profile::Deep => {
                     Place::Pages(stock.take_gapped(pieces.plain_bytes, gapped.clone(), is_kept)?)
                 }
             };

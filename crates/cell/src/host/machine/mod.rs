@@ -4,23 +4,26 @@ mod reaper;
 mod ticker;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::time::ClockId;
-use torpor_model::Instant;
+use torpor_model::{Digest, Instant};
 use wasmtime::{Engine, Store, UpdateDeadline};
 
 use self::reaper::Reaper;
 use super::HostCallRouter;
+use super::code_file::Archives;
 use crate::clock::{self, Stopwatch, now};
-use crate::guest::{Machine, State, Wait};
+use crate::guest::{Machine, Reading, State, Wait};
 
 pub(super) struct RealMachine {
     reaper: Reaper,
     router: Arc<HostCallRouter>,
+    archives: Archives,
 }
 
 impl RealMachine {
@@ -28,9 +31,10 @@ impl RealMachine {
         engines: Vec<Engine>,
         cells: u32,
         router: Arc<HostCallRouter>,
+        archives: Archives,
     ) -> io::Result<Arc<RealMachine>> {
         ticker::start(engines)?;
-        Ok(Arc::new(RealMachine { reaper: Reaper::start(cells)?, router }))
+        Ok(Arc::new(RealMachine { reaper: Reaper::start(cells)?, router, archives }))
     }
 
     pub fn rest(&self) {
@@ -61,6 +65,10 @@ impl Machine for RealMachine {
 
     fn router(&self) -> Option<&HostCallRouter> {
         Some(&self.router)
+    }
+
+    fn read_archive(&self, component: Digest, archive: usize, wanted: Range<usize>) -> Reading<'_> {
+        Box::pin(self.archives.read(component, archive, wanted))
     }
 
     fn arm(&self, store: &mut Store<State>) {

@@ -1,13 +1,13 @@
 //! Python's template: WSGI, the HTTP clients and the warm-up.
 
 use std::fs;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use torpor_check::expect_failure;
 use torpor_snapshot::Rehearsal;
 
 use super::{Streamed, assert_first_piece_arrives};
-use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, wait_until};
+use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, run, wait_until};
 
 /// A new project in the folder `app`, which may reach the origin.
 fn project(source: &str) -> (Cluster, Origin) {
@@ -25,6 +25,7 @@ fn weather(file: &str) -> String {
 
 fn append(cluster: &Cluster, file: &str, text: &str) {
     let path = cluster.path("app").join(file);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(&path, fs::read_to_string(&path).unwrap_or_default() + text).unwrap();
 }
 
@@ -54,10 +55,10 @@ fn packages_find_what_a_forking_server_gives_them() {
     assert_eq!(
         Vec::from_iter(warnings.map(|it| it.split(['.', ',']).next().unwrap())),
         [
-            "26: top-level code takes the time",
-            "26: top-level code takes a random value",
-            "26: top-level code takes a variable",
             "27: top-level code takes the time",
+            "27: top-level code takes a random value",
+            "27: top-level code takes a variable",
+            "28: top-level code takes the time",
         ],
         "{deployed:?}"
     );
@@ -98,12 +99,92 @@ fn packages_find_what_a_forking_server_gives_them() {
     let steady = cluster.call(0, "app", &format!("/steady?{}", origin.url)).send();
     assert_eq!(steady.whole(), "200");
     assert_eq!(cluster.call(0, "app", "/idle").send().whole(), "OSError");
-    let modules = cluster.call(0, "app", "/modules").send().whole().to_owned();
-    expect_failure("a call has no folders to list", || assert_eq!(modules, "True"));
-    let deep = cluster.call(0, "app", "/deep").send();
-    expect_failure("deep recursion in Python's C code traps", || {
-        assert_eq!(deep.text(), "RecursionError");
+    assert_eq!(cluster.call(0, "app", "/modules").send().whole(), "True");
+    assert_eq!(cluster.call(0, "app", "/deep").send().whole(), "RecursionError");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn deep_recursion_gives_a_value_or_an_exception_and_any_chain_is_freed() {
+    let (cluster, _) = project("guests/probe-py/deep.py");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let call = |path: &str| cluster.call(0, "app", path).send().text().to_owned();
+    for name in call("/").split(' ') {
+        let usual = if name == "sorted" { 300 } else { 1000 };
+        let deepest = if name.starts_with("free") { "done" } else { "RecursionError" };
+        let answers = [usual, 50_000].map(|depth| call(&format!("/{name}/{depth}")));
+        assert_eq!(answers, ["done", deepest], "{name}");
+    }
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
+    let (cluster, _) = project("guests/probe-py/with_files.py");
+    let requirements = "flask==3.1.2\npydantic==2.12.5\npython-dotenv==1.2.1\n\
+        six; sys_platform == 'wasi' and platform_machine == 'wasm32'\nidna; platform_system == 'Linux'";
+    for (file, text) in [
+        ("requirements.txt", requirements),
+        ("plugins/one.py", "NAME = 'one'"),
+        ("broken.py", "def"),
+        ("templates/page.html", "<p>{{ name }}"),
+        ("static/site.css", "p {}"),
+        ("data/long.txt", &"0123456789".repeat(100_000)),
+        (".env.public", "colour=red"),
+        (".torporignore", "!.env.public\nnotes/"),
+        (".gitignore", "instance/"),
+        // These stay out.
+        (".env", "hush=1"),
+        (".git/config", "hush"),
+        ("notes/a.txt", "hush"),
+        ("instance/config.py", "KEY = 'hush'"),
+        ("data/secrets.json", "hush"),
+        ("data/account.json", r#"{"key": "-----BEGIN PRIVATE KEY-----hush"}"#),
+        ("../outside", "hush"),
+    ] {
+        append(&cluster, file, text);
+    }
+    std::os::unix::fs::symlink("../../outside", cluster.path("app/data/outside")).unwrap();
+    let long = fs::File::open(cluster.path("app/data/long.txt")).unwrap();
+    long.set_modified(UNIX_EPOCH + Duration::from_millis(1_700_000_000_500)).unwrap();
+    let deployed = cluster.cli(&["deploy", "--build", "app"]);
+    let notes = "Files of the project in the component: 8\nLeft out: .env (it is hidden), \
+        data/account.json (it holds a private key), data/outside (it cannot be read from within the project), \
+        data/secrets.json (it may be private), instance (git ignores it)\n";
+    assert!(deployed.stderr.contains(notes), "{deployed:?}");
+    deployed.ok();
+
+    let call = |path: &str| cluster.call(0, "app", path).send().whole().to_owned();
+    let listing = "['.env', '.env.public', 'app.py', 'broken.py', 'data', 'instance', 'plugins', \
+        'requirements.txt', 'static', 'templates']";
+    let expected = json!({
+        "modules": "['one']", "computed": "one", "source": "NAME = 'one'\n", "broken": "SyntaxError",
+        "library": "['abc']", "glob": "['data/long.txt', 'requirements.txt']", "listing": listing,
+        "dotenv": "red", "template": "<p>a", "metadata": "1.2.1", "entry points": "True",
+        "resource": "b'TZif'", "left open": "('012', '345', ['one.py'])", "whole": "True",
+        "end": "(999996, b'6789', 1000000)", "time": "1700000000.5", "no zip": "False",
+        "missing": "FileNotFoundError", "folder": "IsADirectoryError", "write": "OSError",
+        "hidden": "PermissionError", "ignored": "PermissionError", "private": "PermissionError",
+        "key": "PermissionError", "link": "PermissionError",
+        "markers": "('wasi', True, False)", "asyncio": "[1, 9]", "endless": "RuntimeError",
     });
+    for _ in 0..2 {
+        assert_eq!(serde_json::from_str::<Value>(&call("/checks")).unwrap(), expected);
+    }
+    // The warm-up has read this template.
+    assert_eq!([call("/"), call("/static/site.css")], ["<p>b", "p {}"]);
+    let advice = "add the line `!/.env` to .torporignore";
+    wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains(advice));
+
+    // Importing Flask reads some names, but not the whole environment.
+    let deploy_with = |name| {
+        let mut deploy = cluster.command(&["deploy", "app", "--secret", name]);
+        run(deploy.env(name, "value"))
+    };
+    deploy_with("OWN").ok();
+    deploy_with("signing_key").fails(1, "signing_key");
+    append(&cluster, "app.py", "ALL = os.environ.copy()");
+    cluster.cli(&["deploy", "--build", "app"]).fails(1, "top-level");
 }
 
 #[test]

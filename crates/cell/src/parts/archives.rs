@@ -1,0 +1,36 @@
+//! Where records keep a component's [archives](torpor_split::archives), so that a host can read them.
+//!
+//! Invariant: a service's record lists only archives that its own upload has. So a guest reads nothing
+//! else of a base that it shares.
+
+use memchr::memmem;
+use torpor_packs::{Record, SEEKABLES_MAX, Seekable};
+use torpor_split::{BaseNotes, archives};
+
+/// `rest` is the record's.
+fn with_archives<'a>(
+    record: Record,
+    rest: &[u8],
+    own: impl Iterator<Item = &'a [u8]>,
+    of_base: &[&[u8]],
+) -> Record {
+    let place = |archive: &[u8]| match of_base.iter().position(|it| *it == archive) {
+        Some(number) => Seekable::Needed(number),
+        None => (memmem::find(rest, archive))
+            .map_or(Seekable::Absent, |start| Seekable::Own(start..start + archive.len())),
+    };
+    record.with_seekables(rest, &Vec::from_iter(own.take(SEEKABLES_MAX).map(place)))
+}
+
+pub(super) fn for_whole(record: Record, upload: &[u8]) -> Record {
+    with_archives(record, upload, archives(upload), &[])
+}
+
+pub(super) fn for_base(record: Record, rest: &[u8], notes: &BaseNotes) -> Record {
+    with_archives(record, rest, notes.archives(), &[])
+}
+
+pub(super) fn for_service(record: Record, rest: &[u8], upload: &[u8], notes: &BaseNotes) -> Record {
+    let of_base = Vec::from_iter(notes.archives().take(SEEKABLES_MAX));
+    with_archives(record, rest, archives(upload), &of_base)
+}

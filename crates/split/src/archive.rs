@@ -1,0 +1,20 @@
+//! A component's *archives*: custom sections that its guest reads bit by bit, through its host.
+//!
+//! What they hold is the guest's business. Python has its files there.
+
+use crate::sections::{CUSTOM, read_section, sections};
+
+const NAME: &str = "torpor-archive";
+
+/// Their contents, in order.
+pub fn archives(component: &[u8]) -> impl Iterator<Item = &[u8]> {
+    sections(component).map_while(Result::ok).filter_map(|section| content(section.bytes))
+}
+
+/// None unless the section, with its header, is an archive.
+pub(crate) fn content(section: &[u8]) -> Option<&[u8]> {
+    let section = read_section(section, &mut wasmparser::BinaryReader::new(section, 0)).ok()?;
+    let mut reader = section.reader();
+    (section.id == CUSTOM && reader.read_string().ok()? == NAME)
+        .then(|| &section.content[reader.current_position()..])
+}
