@@ -4,6 +4,7 @@
 //! The engine gets no import but a log, so a module that keeps no time and no random number gives the same
 //! bytes in every build. `engine/` has its source, from which `engine/build.sh` makes `engine.wasm.zst`.
 
+mod names;
 mod sandbox;
 mod script;
 
@@ -38,6 +39,7 @@ pub fn componentize(
     seed: u64,
 ) -> anyhow::Result<Built> {
     let unix_ms = now.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?;
+    let source = &names::without_helper(source);
     let script = Script { source, warm_ups, top: Inputs { unix_ms, elapsed_ms: 0, seed } };
     let run = script.run(unix_ms)?;
     let mut log = run.sealed.log.clone();

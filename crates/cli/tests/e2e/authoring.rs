@@ -247,7 +247,7 @@ fn a_new_javascript_project_serves_and_takes_a_package() {
     assert_eq!(cluster.call(0, "2-fresh", "/1234.5").send().whole(), "1,234.5");
     assert_eq!(cluster.call(0, "2-fresh", "/a/name").send().whole(), "Context Context");
     let text = cluster.call(0, "2-fresh", "/a/text").send().whole().to_owned();
-    torpor_check::expect_failure("it calls esbuild's helper", || assert!(!text.contains("__name")));
+    assert!(text.contains("inner") && !text.contains("__name"), "{text}");
     assert_first_piece_arrives(&cluster, "2-fresh", "/");
     let beyond_a_whole_body = "0123456789".repeat(2_000_000);
     let echo = cluster.call(0, "2-fresh", "/").post(beyond_a_whole_body.clone()).send();
