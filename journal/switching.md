@@ -16,7 +16,7 @@ Only the last was built.
 
 Hints can be added without a new version, as each message has a kind and a length. `wire/samples.txt` pins the bytes of every variant, so that a change is never an accident.
 
-The root keeps one numbered order, which says all that a node needs: what to prepare, which program replaces which, and the confirmed format of the store. Orders spread with each status,
+The root keeps one numbered order, which says all that a node needs: what to prepare, which program replaces which, and the format of the store. Orders spread with each status,
 and signed in the inquiry that reaches nodes of any protocol.
 
 ## Deadlines in the pause
@@ -83,7 +83,7 @@ A signal between that and the next program's handler kills the process, as in an
 ## A converted store, and no order
 
 Until the operator installs the new program, the supervisor starts the old one, which reads the order from the data folder and gives way. With an old or empty folder it found no order,
-but a witness of the new format, and exited. Only a confirmed switch raises a format, so that now counts as the order.
+but a witness of the new format, and exited. Only a later program [raises a format](one-format.md), so that now counts as the order.
 
 ## Formats
 

@@ -13,7 +13,6 @@ An erasure of format 6 has since come to [end the tenant in all shards](former-o
 
 **Cost.** Such an erasure takes one step for each repeat of the order, so at most about 2.5 MB a second. The tenant's calls in that shard are refused meanwhile.
 
-**Open.** Until an upgrade from 0.4.0 is confirmed, entries must apply as they did there, so a tenant with an earlier order can come back half erased. So can a name's later owner whose erasure began before the confirmation.
-`a_tenant_is_not_revived_half_erased_before_the_format_is_confirmed` is expected to fail.
+**Since 0.6.0** [no entry is written in format 5](../one-format.md). From the migration on, a raised floor also shows the erasure of a name's later owner: `no_owner_of_a_name_is_revived_half_erased`.
 
 **Tests.** `a_tenant_is_revived_whole_or_else_once_its_erasure_has_ended` and `a_recovery_outbids_a_lost_suspension_and_a_lost_deletion`.

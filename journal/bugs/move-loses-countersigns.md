@@ -8,6 +8,8 @@
 
 **Fix.** They have a queue of their own, which is proposed first, also in a handover's pause, and the release waits for it. Every replica computes them anyway as it applies an entry, so each now keeps those that its log has yet to show. A new leader begins with these. One that is logged twice does nothing.
 
-**Left.** They are kept in memory. So they are still lost if the leader ends just after such an entry, and the next one has restarted since it applied that, or got it in a snapshot.
+They were kept in memory, so they were still lost if the leader ended just after such an entry, and the next one had restarted since.
 
-**Tests.** `a_move_loses_no_countersign` and `a_change_of_leader_loses_no_countersign`, in the simulator.
+**Since 0.6.0** [no countersign is written](../one-format.md), and the queue is gone. The migration makes up for those that were lost.
+
+**Tests.** `a_second_owners_repeats_are_replayed_after_a_move` and the one after it, in the simulator.

@@ -10,7 +10,7 @@
 
 **Test.** `a_deletion_ends_the_receipts_of_a_certificate_whose_domain_was_removed_before` and `a_deletion_before_the_format_is_confirmed_ends_the_tenants_receipts`.
 
-**A tester of the fix** found that the next owner's own repeats got that answer too, and that a test had stopped covering them. In format 5 the leader now follows each such receipt with a command that does nothing, whose own receipt names the ownership (`state/countersign.rs`). Only receipts that 0.4.0 made, or whose countersign a crash has lost, stay in doubt. `a_later_owners_repeats_are_replayed_before_the_format_is_confirmed` shows it.
+**A tester of the fix** found that the next owner's own repeats got that answer too, and that a test had stopped covering them. In format 5 the leader now follows each such receipt with a command that does nothing, whose own receipt names the ownership. Only receipts that 0.4.0 made, or whose countersign a crash has lost, stay in doubt. `a_later_owners_repeats_are_replayed_before_the_format_is_confirmed` shows it.
 Another found that a late repeat of the last owner's deploy paid from the next one's quota, as only its entry looked for the trace: `a_late_repeat_of_the_last_owners_deploy_is_charged_to_nobody`.
 
 **The operator's changes.** An erasure in format 5 drops their receipts, as 0.4.0 must apply it alike, so a late repeat acted on the next owner. The leader now follows the erasure with a countersign for each.
@@ -22,7 +22,6 @@ An entry of that format cannot look at those, so until the confirmation the node
 **Two testers of that** lost countersigns in a split and in a restore, as they lay under a tenant's hash and not with what they were about. Format 5 has no entry that does nothing under a service's hash.
 So they now all lie under one hash, whose receipts every successor gets: `a_split_keeps_what_tells_the_owners_receipts_apart`.
 
-**Left,** with an expected failure in each of those two tests:
-
-- An erasure that 0.4.0 led has left nothing of the operator's changes. Countersigns can also be lost [if the leader dies and the next one has restarted](move-loses-countersigns.md).
-- A receipt of 0.4.0 stays in doubt if its effect has been overwritten since, or if it is about a certificate.
+**Since 0.6.0** [nothing writes format 5](../one-format.md), and countersigns are only read. For 24 hours after the migration, the operator's keyed change for such a name must show that it was sent later.
+That also covers an erasure that 0.4.0 led, and lost countersigns: `what_release_0_4_did_for_an_earlier_owner_is_neither_acknowledged_nor_done_again`.
+A receipt of 0.4.0 whose effect has been overwritten, or that is about a certificate, gets `key_reused` until it ends. No row says whose it is.

@@ -11,3 +11,5 @@
 **Cost.** A receipt that really is in doubt costs a second entry.
 
 **Test.** `a_repeat_that_overtakes_its_countersign_is_replayed`, in the simulator.
+
+**Since 0.6.0** [no countersign is written](../one-format.md), so that fix is gone. The test is now `a_second_owners_repeat_that_races_its_first_attempt_is_replayed`.

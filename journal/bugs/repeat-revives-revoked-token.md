@@ -11,8 +11,9 @@
 **A tester of the fix** revived three other kinds of token in the same way: a deleted tenant's, which then read the next owner's data, one that a restore had suspended, and an expired one.
 An erasure now leaves the same trace for each token, and a request gets `conflict` if its token's row is there and void. A good token is replaced as before.
 
-**Left.** Until an upgrade is confirmed, an entry must leave the same rows as in 0.4.0, so none of this holds. A trace ends, so that their number is bounded.
+**Since 0.6.0.** The trace had ended after 90 days, so that their number was bounded, and format 5 had none. But only the operator makes tokens, which bounds them well enough. So each ended token now has a row of 41 bytes for good.
+The [migration](../one-format.md) makes one for each trace that is left, and for each revocation in the audit trail. Of a token that format 5 erased with its tenant, nothing is known.
 
-**Cost.** A secret cannot be used again on purpose either. A shard with such a trace logs its clock once a minute.
+**Cost.** A secret cannot be used again on purpose either.
 
-**Tests.** `a_repeated_request_brings_no_void_token_back`. `a_token_that_was_revoked_before_the_confirmation_stays_so` and `a_token_that_was_revoked_long_ago_stays_so` are expected failures.
+**Tests.** `a_repeated_request_brings_no_void_token_back`, `a_token_that_has_ended_long_ago_stays_void` and `so_does_one_that_ended_in_an_earlier_format`.

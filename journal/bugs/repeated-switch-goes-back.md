@@ -10,7 +10,6 @@
 
 Format 5 has no such entry, and 0.4.0 itself takes the switch away from it. So a node also refuses a step whose `Torpor-Sent` is over 2 s before it learned the last order. The command sends that date, and takes the node's time from the refusal.
 
-**Open.** A step with no date is taken again if it was first taken before the upgrade from 0.4.0 was confirmed. It has the very bytes of a new step of 0.4.0's command, which must be able to go back.
-`a_step_of_an_upgrade_leaves_a_receipt_before_the_format_is_confirmed` is expected to fail.
+**Since 0.6.0** [every step with a key leaves a receipt](../one-format.md). One that an unconfirmed 0.5.0 took has none, but no switch can lead back to a program that cannot read the stores.
 
 **Test.** `a_late_repeat_of_a_step_changes_nothing`.

@@ -35,12 +35,3 @@ pub fn reader() -> io::Result<OwnedFd> {
         }
     }
 }
-
-pub fn is_any_waiting() -> bool {
-    // SAFETY: zeros are a set, which the first call fills.
-    unsafe {
-        let mut set = std::mem::zeroed();
-        libc::sigpending(&mut set);
-        [libc::SIGTERM, libc::SIGINT].into_iter().any(|it| libc::sigismember(&set, it) == 1)
-    }
-}

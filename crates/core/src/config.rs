@@ -29,8 +29,6 @@ pub struct Config {
     /// Nodes can run each other's native code exactly if this is equal.
     pub engine: u64,
     pub program: torpor_model::upgrade::Program,
-    /// What the cluster was founded with, or had confirmed when this node last heard of it.
-    pub store_format: u32,
     /// A driver gives the one that the node began with. The node keeps here the one in force.
     pub map: Arc<ClusterMap>,
     pub bounds: Bounds,
@@ -52,7 +50,6 @@ impl Config {
             incarnation: Incarnation(node.0.into()),
             engine: 0,
             program: Default::default(),
-            store_format: torpor_state::format::FORMAT,
             map,
             bounds: Bounds::new(1, 1),
             planted: Default::default(),

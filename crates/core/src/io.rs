@@ -102,6 +102,8 @@ pub(crate) enum Signal {
     Retire(torpor_state::Retirement),
     /// This node leads the shard with this hash, which lacks those standings.
     RefreshStandings(torpor_state::map::Hash, torpor_state::MissingStandings),
+    /// This node leads the shard with this hash, which has deletions of an earlier format.
+    SealDeletions(torpor_state::map::Hash),
     /// A control request that asks every node may start, as those that are up have been heard.
     /// It must show nothing of the generations up to this one.
     Gather(RequestId, Box<ControlRequest>, torpor_model::Generation),

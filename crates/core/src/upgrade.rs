@@ -1,7 +1,7 @@
 //! Changing the program of all members at once.
 //!
 //! ```text
-//! prepare ──► each member checks ──► switch ──► each runs the other program ──► confirm ──► stores convert
+//! prepare ──► each member checks ──► switch ──► each runs the other program, which raises its store
 //! ```
 //!
 //! Each step is an [`Order`]. The node that takes the operator's request makes it from the last one, if every
@@ -17,6 +17,7 @@ use torpor_model::api::Membership;
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Slot, Step, Switch};
 use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::{Bug, Planted};
+use torpor_state::timing::SENT_ERROR_MAX;
 
 use crate::event::Effect;
 use crate::io::Io;
@@ -30,8 +31,6 @@ pub const DRAIN_MAX: Duration = Duration::from_millis(1300);
 pub const CUT_MAX: Duration = Duration::from_millis(100);
 /// How long the next program lets clients wait for a cluster that does not answer.
 pub const RESUME_MAX: Duration = Duration::from_secs(10);
-/// A request is dated in whole seconds, and by another clock.
-const SENT_ERROR_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum UpgradeEvent {
@@ -51,7 +50,7 @@ pub enum UpgradeEvent {
 
 #[derive(Debug)]
 pub enum UpgradeEffect {
-    /// Keep it durably, then convert the store to its format, and then switch or prepare as it says.
+    /// Keep it durably, and then switch or prepare as it says.
     Follow(Order),
     /// It may never come, so a driver waits only for so long.
     Proceed,
@@ -88,21 +87,13 @@ impl Upgrade {
         }
     }
 
-    /// A step follows the order that its sender knew. This catches the repeats that have no receipt, as in store format 5.
+    /// A step follows the order that its sender knew. This catches the repeats that have no receipt.
     pub fn refuse_overtaken(&self, age: Duration, now: Instant) -> Result<(), Problem> {
         match self.ordered_at.is_some_and(|at| age > now - at + SENT_ERROR_MAX) {
             true => Err(Code::Overloaded
                 .because("by this node's clock the step was sent before the last one was taken")),
             false => Ok(()),
         }
-    }
-}
-
-impl Io {
-    /// Nothing may be stored that a program of this format could not read, or would apply in another way.
-    /// It only rises, and members hear of that at different moments.
-    pub(crate) fn store_format(&self) -> u32 {
-        self.config.store_format.max(self.upgrade.status.order.store_format)
     }
 }
 
@@ -139,8 +130,7 @@ pub(crate) fn order_for(step: Step, io: &Io) -> Result<Order, Problem> {
             }
         }
     }
-    let order = next_order(step, &io.upgrade.status, &roll, io.config.planted)?;
-    Ok(Order { store_format: order.store_format.max(io.store_format()), ..order })
+    next_order(step, &io.upgrade.status, &roll, io.config.planted)
 }
 
 fn next_order(
@@ -167,18 +157,19 @@ fn next_order(
     }
     // A member that was away still needs the switch that led here. One that none could follow is dropped.
     let switch = last.switch.filter(|it| it.to == running && !planted.has(Bug::ForgetSwitch));
-    let next = Order { number: last.number + 1, prepare: None, switch, ..last };
+    let store_format = running.store_format;
+    let next = Order { number: last.number + 1, prepare: None, switch, store_format };
     Ok(match step {
         Step::Prepare { program } => Order { prepare: Some(program), ..next },
-        Step::Confirm {} => Order { store_format: running.store_format, ..next },
+        Step::Confirm {} => next,
         Step::Switch {} => {
             let to = checked_by_all(roll, planted)?;
             if to == running {
                 return Err(Code::Conflict.because(format_args!("all members run {to} already")));
             }
-            if to.store_format < last.store_format && !planted.has(Bug::BackPastConfirm) {
+            if to.store_format < store_format && !planted.has(Bug::BackPastFormat) {
                 return Err(Code::Conflict.because(format_args!(
-                    "{to} cannot read the stores, which were converted when {running} was confirmed"
+                    "{to} cannot read the stores of {running}: the way back is to restore a backup"
                 )));
             }
             Order { switch: Some(Switch { from: running, to }), ..next }

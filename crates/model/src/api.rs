@@ -211,16 +211,11 @@ pub struct NodeStatus {
     /// Components that this node should have, and is fetching from its peers.
     pub wanted_components: u64,
     /// The fingerprint of its engine. Nodes with the same one can run each other's native code.
-    #[serde(default)]
     pub engine: String,
-    #[serde(default)]
     pub stopping: bool,
     /// A recovery went on without it, so it serves nothing.
-    #[serde(default)]
     pub shut_out: bool,
-    /// None from a release before 0.4.0.
-    #[serde(default)]
-    pub program: Option<crate::upgrade::ProgramStatus>,
+    pub program: crate::upgrade::ProgramStatus,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -238,7 +233,6 @@ pub struct ReplicaStatus {
     pub votes: bool,
     pub holds_route_lease: bool,
     /// The replicas that it must hear from before it votes, as nothing else proves its disk current.
-    #[serde(default)]
     pub waits_for: Vec<Name>,
     pub term: u64,
     pub applied: u64,
@@ -269,10 +263,8 @@ pub struct MemberStatus {
     /// Differs after each start of its process. None if it has not been heard.
     pub boot: Option<String>,
     /// Why it is given no replica just now, if that is for its disk.
-    #[serde(default)]
     pub disk: Option<DiskTrouble>,
     /// None if it is not heard.
-    #[serde(default)]
     pub program: Option<crate::upgrade::ProgramStatus>,
 }
 
@@ -346,10 +338,8 @@ pub struct GroupStatus {
     pub leader: Option<Name>,
     pub replicas: Vec<Name>,
     /// The silent replicas without which the others cannot prove their disks current.
-    #[serde(default)]
     pub waits_for: Vec<Name>,
     /// While it may name such code, it is taken off no node that may have the last of that.
-    #[serde(default)]
     pub lost_code: Option<LostCode>,
 }
 

@@ -195,6 +195,9 @@ pub struct TenantStanding {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantSummary {
     pub tenant: Name,
+    /// A restore or a recovery has suspended it, as it may have been deleted. The operator's next order ends that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub in_doubt: bool,
 }
 
 /// Totals that only rise, so a bill is the difference of two readings.

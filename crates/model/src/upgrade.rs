@@ -40,7 +40,7 @@ pub struct Program {
     pub release: Version,
     /// Only nodes with the same one talk to each other.
     pub protocol: u8,
-    /// The newest that it reads.
+    /// The only one that it writes. It raises an earlier store as it opens that.
     pub store_format: u32,
 }
 
@@ -72,7 +72,7 @@ pub struct Order {
     /// Each member is to check the program there, and to compile its code for it.
     pub prepare: Option<Slot>,
     pub switch: Option<Switch>,
-    /// What the operator has confirmed. Nothing may be stored that a program with this format cannot read.
+    /// That of the program which gave the order. Releases up to 0.5.0 convert their stores by it.
     pub store_format: u32,
 }
 

@@ -141,8 +141,7 @@ fn serve(
     drop(killable);
 
     let secret_key = secret_key::load(&config.credentials)?;
-    let order = places.kept_order();
-    let core_config = core_config(&config, &credentials, order, sizing, secret_key.clone());
+    let core_config = core_config(&config, &credentials, sizing, secret_key.clone());
     let calls_queued_max = core_config.bounds.queue_calls;
     let keyring = credentials.keyring.clone();
     let metrics = Arc::new(Metrics::new());
@@ -177,7 +176,7 @@ fn serve(
             sizing.memory.to_peers,
         )
     })?;
-    links.orders.learn(order);
+    links.orders.learn(places.kept_order());
     // A process that only changes its program has been inquiring all along, and its clients wait.
     let has_taken_over = inherited.are_any();
     if !has_taken_over {
@@ -188,7 +187,6 @@ fn serve(
         places: places.clone(),
         links: links.clone(),
         inputs: inputs.clone(),
-        store: disk.store.clone(),
         files: Pool::start("upgrade-files", 1)?,
     };
     let paths = Paths::new(inputs.clone(), secret_key.clone(), control.handle().clone());
@@ -314,7 +312,6 @@ fn serve(
 fn core_config(
     config: &NodeConfig,
     credentials: &Credentials,
-    order: torpor_model::upgrade::Order,
     sizing: Sizing,
     secret_key: Option<SecretKey>,
 ) -> Config {
@@ -327,7 +324,6 @@ fn core_config(
         incarnation: Incarnation(u64::from_le_bytes(token::random())),
         engine: torpor_cell::artifact::fingerprint(),
         program: crate::upgrade::this_program(),
-        store_format: credentials.charter.store_format.max(order.store_format),
         map: credentials.charter.map.clone(),
         bounds,
         planted: Planted::default(),

@@ -123,7 +123,8 @@ impl World {
     /// Safe to ask more than once.
     pub fn keyed_change(&mut self, service: ServiceId, change: Change) -> ControlRequest {
         let (key, if_generation, author) = (Some(self.new_key()), None, None);
-        ControlRequest::Change { service, change, key, if_generation, unix_ms: 0, author }
+        let age = Some(Duration::ZERO);
+        ControlRequest::Change { service, change, key, if_generation, unix_ms: 0, author, age }
     }
 
     /// Uploads and deploys a new component, which must be acknowledged.

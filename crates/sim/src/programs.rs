@@ -6,8 +6,9 @@ use torpor_core::event::Event;
 use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEffect, UpgradeEvent};
 use torpor_core::wire::Lane;
 use torpor_model::upgrade::{Check, Order, Program, Slot, Version};
-use torpor_state::format::FORMAT;
+use torpor_state::FORMAT;
 use torpor_state::map::NodeId;
+use torpor_state::planted::Planted;
 
 use crate::dice::{ms, secs};
 use crate::trace::trace;
@@ -17,8 +18,8 @@ use crate::world::World;
 pub const FIRST: Program = Program { release: Version([0; 3]), protocol: 0, store_format: FORMAT };
 
 pub struct Programs {
-    /// The format in the cluster's charter.
-    pub founding_format: u32,
+    /// In place of the plan's, for a program that stands in for an earlier release.
+    pub planted: Option<Planted>,
     pub installed: Program,
     pub next: Option<Program>,
     pub running: Program,
@@ -41,7 +42,7 @@ enum Phase {
 impl Default for Programs {
     fn default() -> Programs {
         Programs {
-            founding_format: FORMAT,
+            planted: None,
             installed: FIRST,
             next: None,
             running: FIRST,
@@ -53,10 +54,6 @@ impl Default for Programs {
 }
 
 impl Programs {
-    pub fn known_format(&self) -> u32 {
-        self.founding_format.max(self.order.store_format)
-    }
-
     fn replacement(&self, of: Program) -> Option<Result<Program, Program>> {
         let wanted = self.order.replacement(of)?;
         Some(if self.next == Some(wanted) || self.installed == wanted {
@@ -82,6 +79,7 @@ impl World {
             programs.running = programs.next.unwrap_or(programs.running);
         }
         let Programs { running, store_format, .. } = *programs;
+        programs.store_format = store_format.max(running.store_format);
         if running.store_format < store_format {
             self.fail("StoreTooNew", format_args!("n{} cannot open it with {running}", node.0));
         }
@@ -125,8 +123,6 @@ impl World {
             return;
         }
         programs.order = order;
-        let confirmed = order.store_format.min(programs.running.store_format);
-        programs.store_format = programs.store_format.max(confirmed);
         let found = match (programs.replacement(programs.running), order.prepare) {
             (Some(Ok(_)), _) => return self.when_awake(node, NOTICE, World::pause_for_switch),
             (Some(Err(wanted)), _) => {

@@ -67,7 +67,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::RootOnOnePage => Scenario::FlipAfterSplit,
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
         Bug::ReadBeforeApply | Bug::EarlyAbsence => Scenario::ForgottenConfirm,
-        Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastConfirm => Scenario::Switch,
+        Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastFormat => Scenario::Switch,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::ReadyAfterWait | Bug::TrustCodeFolder | Bug::SilenceDenies => Scenario::SlowRebuilds,

@@ -13,8 +13,8 @@ use torpor_model::tenant::{AuditAction, AuditEntry, Author, TenantState, TokenId
 use torpor_model::{GenerationRecord, Name, ServiceId};
 
 use super::expiry::{self, GroupClock};
+use super::legacy::Rules;
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
-use super::rules::Rules;
 use super::{PruneCommand, Standing, Token};
 use crate::map::Hash;
 
@@ -146,6 +146,18 @@ pub(super) fn retained_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u6
     expiry::usage(rows, &account(service))
 }
 
+fn tenant_entry_key(tenant: &Name, (unix_ms, number): (u64, u64)) -> Key {
+    trail(tenant).number(!unix_ms).number(!number).name("").number(Hash::of_tenant(tenant).0)
+}
+
+/// All that [`record_tenant`] still has.
+pub(super) fn about_tenant(rows: &impl Rows, tenant: &Name) -> Result<Vec<AuditEntry>, DiskError> {
+    let places: Vec<(u64, u64)> =
+        Key::of_tenant(Space::AuditIndex, tenant).get(rows)?.unwrap_or_default();
+    let entry = |place| tenant_entry_key(tenant, place).get::<StoredEntry>(rows).transpose();
+    places.into_iter().filter_map(entry).map(|stored| Ok(stored?.0)).collect()
+}
+
 /// Records what the operator did to a tenant.
 pub(super) fn record_tenant(
     rows: &mut impl RowsMut,
@@ -154,9 +166,7 @@ pub(super) fn record_tenant(
     action: AuditAction,
     detail: String,
 ) -> Result<(), DiskError> {
-    let key = |(unix_ms, number): (u64, u64)| {
-        trail(tenant).number(!unix_ms).number(!number).name("").number(Hash::of_tenant(tenant).0)
-    };
+    let key = |place| tenant_entry_key(tenant, place);
     let index = Key::of_tenant(Space::AuditIndex, tenant);
     let mut kept: VecDeque<(u64, u64)> = index.get(rows)?.unwrap_or_default();
     // Two leaders' clocks need not agree on the order of two requests. But an entry from a wrong future

@@ -13,9 +13,9 @@ use torpor_model::{Code, Digest, Generation, GenerationRecord, Limits, Name, Ser
 
 use super::expiry::GroupClock;
 use super::former_callers::FormerCallers;
+use super::legacy::Rules;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use super::rules::Rules;
 use super::{MissingStandings, ShardResponse, Standing, audit};
 
 /// No generation is newer.

@@ -14,13 +14,12 @@ use torpor_model::{
 };
 
 use super::catalog::{self, Route, StoredGeneration, generation_key};
-use super::countersign::Countersign;
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
+use super::legacy::Rules;
 use super::once::{Trace, used_by_earlier_owner};
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
-use super::rules::Rules;
 use super::storage::{self, ROW_OVERHEAD_BYTES};
 use super::{
     MissingStandings, ShardResponse, Standing, audit, code, files, key_value, rollback, secrets,
@@ -40,27 +39,6 @@ pub struct ChangeCommand {
     pub history_generations: u32,
     /// None for the operator.
     pub author: Option<TokenId>,
-}
-
-/// A change as version 0.1.0 logged it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AnonymousChange(ServiceId, Change, Receipt, Option<Generation>, u64, u32);
-
-impl From<AnonymousChange> for ChangeCommand {
-    fn from(old: AnonymousChange) -> ChangeCommand {
-        let AnonymousChange(service, change, receipt, if_generation, unix_ms, history_generations) =
-            old;
-        let author = None;
-        ChangeCommand {
-            service,
-            change,
-            receipt,
-            if_generation,
-            unix_ms,
-            history_generations,
-            author,
-        }
-    }
 }
 
 /// Under which name, and for how long, a change is remembered so that repeating it does nothing.
@@ -160,15 +138,6 @@ impl ChangeCommand {
             None => Vec::new(),
         };
         Ok(Some(ShardResponse::Changed { generation: made, replayed: true, missing_secrets }))
-    }
-
-    /// Whether an erasure in format 5 has dropped it. An entry of that format must make the change all the same, so the
-    /// node that takes one asks for its `growth` first.
-    pub(super) fn lost_its_receipt(&self, rows: &impl Rows) -> Result<bool, DiskError> {
-        let key = self.receipt_key().0;
-        Ok(self.author.is_none()
-            && Countersign::dropped(&key).is_kept(rows)?
-            && rows.get(&key)?.is_none())
     }
 
     fn digest(&self) -> Digest {

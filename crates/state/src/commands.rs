@@ -14,7 +14,8 @@ use crate::certificates::{ACCOUNT_HASH, CertificateChange, Edit};
 use crate::map::Hash;
 use crate::schedules::ScheduleCommand;
 use crate::{
-    Begin, ChangeCommand, CodeCommand, Command, DomainCommand, Finish, RecoveryCommand, Retirement,
+    Begin, ChangeCommand, CodeCommand, Command, DomainCommand, Finish, MigrationCommand,
+    RecoveryCommand, Retirement,
 };
 
 #[derive(Clone, Copy)]
@@ -215,7 +216,12 @@ impl Command {
             Command::Certificates(change, _) => describe_certificate(change),
             Command::Schedules(command) => describe_schedule(command),
             Command::Recovery(command) => describe_recovery(command),
-            Command::Placement(_) => Description::of_upkeep(Home::Group, Barrier::None),
+            Command::Migration(MigrationCommand::Check(tenant, _)) => {
+                Description::of_upkeep(Home::Tenant(tenant), Barrier::None)
+            }
+            Command::Placement(_) | Command::Migration(_) => {
+                Description::of_upkeep(Home::Group, Barrier::None)
+            }
             Command::Mark | Command::Sweep => Description::of_upkeep(Home::Group, Barrier::Shard),
             // Nobody sends these any more.
             Command::Sweep0_4
@@ -340,6 +346,7 @@ fn describe_recovery(command: &RecoveryCommand) -> Description<'_> {
         | RecoveryCommand::ForgetCode(_)
         | RecoveryCommand::Reopen { .. }
         | RecoveryCommand::NoteBackup { .. }
+        | RecoveryCommand::ReopenAfter0_5 { .. }
         | RecoveryCommand::ReopenAfter { .. }
         | RecoveryCommand::StandingsRefreshed(_) => (Home::Group, Barrier::None),
     };

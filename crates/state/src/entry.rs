@@ -1,5 +1,7 @@
 //! The data of a log entry: its time and its command, and then what the leader has added.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::Quotas;
@@ -10,7 +12,7 @@ use crate::{Command, GroupTime, Limit, Token};
 /// No [`Limit`] begins with it.
 const TERMS_FOLLOW: u8 = 0x7f;
 
-/// Only entries of store format 6 have them. A command without them applies as it did in version 0.4.
+/// Entries have them since store format 6. A command without them applies as it did in version 0.4.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// Names the RPC that brought the command, at whichever leader.
@@ -27,6 +29,25 @@ pub enum Premise {
     Admitted { quotas: Quotas, may_add: bool },
     /// Earlier entries of its prune have come to this row.
     PrunedTo(Bytes),
+    /// Its client sent it this long before its node took it. The other premise holds too.
+    Sent(Duration, Box<Premise>),
+}
+
+impl Premise {
+    pub(crate) fn age(&self) -> Option<Duration> {
+        if let Premise::Sent(age, _) = self { Some(*age) } else { None }
+    }
+}
+
+impl Command {
+    /// Whether its entry has [`Terms`]. Those that calls make have no use for them.
+    pub fn takes_terms(&self) -> bool {
+        match self {
+            Command::Begin(_) | Command::Finish(_) => false,
+            Command::KeyValue(write) => write.token.is_from_a_key(),
+            _ => true,
+        }
+    }
 }
 
 pub fn encode(time: GroupTime, command: &Command) -> Bytes {

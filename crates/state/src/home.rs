@@ -8,7 +8,8 @@ use super::rows::{self, DiskError, Row, Rows, RowsMut, Space};
 use super::schedules::Due;
 use super::spaces::{Description, Home};
 use super::storage::Charged;
-use super::{Query, countersign, expiry};
+use super::{Query, expiry};
+use crate::legacy::countersign;
 use crate::map::Hash;
 
 impl Query {

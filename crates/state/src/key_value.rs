@@ -14,9 +14,9 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
 use super::expiry::GroupClock;
+use super::legacy::Rules;
 use super::once::Once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
-use super::rules::Rules;
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::tenants::erased;
 use super::{ShardResponse, Terms, Token, WriteClaim, catalog};

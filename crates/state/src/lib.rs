@@ -12,17 +12,16 @@ pub mod certificates;
 mod change;
 mod code;
 pub mod commands;
-mod countersign;
 pub mod disk;
 mod domains;
 mod entry;
 mod expiry;
 mod files;
-pub mod format;
 mod former_callers;
 mod home;
 mod key_value;
 mod ledger;
+mod legacy;
 mod limit;
 pub mod map;
 mod once;
@@ -33,7 +32,6 @@ mod recovery;
 mod rollback;
 pub mod room;
 mod rows;
-mod rules;
 pub mod schedules;
 mod secrets;
 mod segments;
@@ -68,7 +66,7 @@ pub use self::catalog::{Route, StoredGeneration};
 use self::certificates::{
     CertificateChange, CertificateOutlook, CertificateQuery, CertificateReply,
 };
-pub use self::change::{AnonymousChange, ChangeCommand, Receipt};
+pub use self::change::{ChangeCommand, Receipt};
 pub use self::code::{CodeCommand, Retention};
 pub use self::domains::retirement::Retirement;
 pub use self::domains::{BindQuery, Binding, DomainCommand, DomainResponse, NameRow};
@@ -79,15 +77,18 @@ pub use self::home::{inherit_change, inherit_row};
 pub use self::key_value::{Access, Accessed, KeyValueCommand};
 pub use self::ledger::RETENTION_EXTRA;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token, not_erased_yet};
+use self::legacy::Rules;
+pub use self::legacy::{
+    AnonymousChange, AnonymousPrune, MigrationCommand, MigrationStage, UnsealedDeletion,
+};
 use self::limit::Held;
 pub use self::limit::{Limit, UploadQuery};
 pub use self::placement::StepKey;
 use self::placement::{Learned, PlacementCommand};
-pub use self::prune::{AnonymousPrune, PruneCommand};
+pub use self::prune::PruneCommand;
 pub use self::recovery::{RecoveryCommand, restore_row};
 pub use self::rows::{DiskError, Row, Rows, RowsMut, code_named_by, encode_onto};
 use self::rows::{Key, Space};
-use self::rules::Rules;
 use self::schedules::{Due, Outlook, Place, ScheduleCommand};
 use self::segments::LogSegments;
 pub use self::segments::Point;
@@ -107,7 +108,10 @@ use crate::backup::{Cursor, Page};
 use crate::disk::LogEntry;
 use crate::map::{ClusterMap, FoundingMap};
 use crate::map::{Hash, RecoveryEpoch};
-use crate::planted::Bug;
+
+/// Covers the store's files, and the rows and log entries of this crate. A program writes no other, and raises an
+/// earlier store as it opens that. So a release that raises it must raise the peer protocol too.
+pub const FORMAT: u32 = 7;
 
 /// One run of a node's process. The driver draws it at random, so that no disk can repeat it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -125,7 +129,7 @@ impl Incarnation {
 pub enum Command {
     /// Changes nothing. That it commits is what matters.
     Mark,
-    /// Like all that end so, only in logs of build 5cd6a74 and before.
+    /// Like all that end so, written up to release 0.3.0.
     Sweep0_4,
     PublishMap(FoundingMap),
     /// Only in logs of version 0.1.
@@ -169,33 +173,7 @@ pub enum Command {
     Domain(Box<DomainCommand>),
     Certificates(Box<CertificateChange>, Token),
     Erase(Erasure),
-}
-
-impl Command {
-    /// The present form of a command that has only gained a field since it was logged.
-    fn updated(self) -> Command {
-        match self {
-            Command::Finish0_4(service, key, token, recorded) => {
-                Command::Finish(Finish { service, key, token, recorded, wrote: None })
-            }
-            Command::KeyValue0_4(access, token, quota_bytes) => {
-                Command::KeyValue(KeyValueCommand {
-                    access,
-                    token,
-                    quota_bytes,
-                    claims: Vec::new(),
-                })
-            }
-            Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
-                let role = Role::Component;
-                Command::Code(CodeCommand::Record { service, component, facts, age, role })
-            }
-            Command::Tenant(it) => {
-                Command::Tenant(TenantCommand { action: it.action.updated(), ..it })
-            }
-            other => other,
-        }
-    }
+    Migration(MigrationCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -368,6 +346,8 @@ pub enum ShardResponse {
     Order(Order),
     /// The shard has not taken the standing, which would bring a deleted tenant back.
     Deleted(LastingDeletion),
+    /// The tenant's own shard knows of the deletion with this number.
+    Sealable(Name, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -396,10 +376,8 @@ pub struct Applied {
     /// Of what tenants store here. Their accounts have yet to hear of it, unless it `is_accounted`.
     pub growth: Steps,
     pub is_accounted: bool,
-    /// The leader logs them next.
-    pub countersigns: Vec<Command>,
-    /// Its token, if the entry is one itself.
-    pub countersigned: Option<Token>,
+    /// If it may have changed, and for a leader's first entry.
+    pub migration: Option<MigrationStage>,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
 }
@@ -426,9 +404,6 @@ pub fn apply(
         Some(terms) if !terms.premise.holds(&command, rows)? => Held::Refused(Premise::outdated()),
         _ => limit.map_or(Ok(Held::Free), |limit| limit.hold(&mut command, rows))?,
     };
-    let mut countersigns =
-        Vec::from_iter(if terms.is_none() { command.countersign(rows)? } else { None });
-    let countersigned = command.as_countersign();
     let is_accounted = command.describe().cost.reporter == commands::Reporter::Sender;
     if entry.data.is_empty() {
         storage::complete(rows)?;
@@ -444,7 +419,7 @@ pub fn apply(
             command,
             Command::Recovery(
                 RecoveryCommand::CheckStanding(..) | RecoveryCommand::CheckDeletion(..)
-            )
+            ) | Command::Migration(MigrationCommand::Check(..))
         )
         || matches!(&command, Command::Tenant(it)
             if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
@@ -459,9 +434,13 @@ pub fn apply(
         );
     let concerns_standings = entry.data.is_empty() || matches!(command, Command::Recovery(_));
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
-    let is_last_owners = match (&command, terms) {
-        (Command::Change(change), Some(_)) => change.lost_its_receipt(rows)?,
-        _ => false,
+    let concerns_migration = entry.data.is_empty()
+        || matches!(command, Command::Migration(MigrationCommand::Walk | MigrationCommand::Finish));
+    let late_repeat = match (&command, terms) {
+        (Command::Change(change), Some(terms)) => {
+            change.rejection_as_repeat(rows, clock.now, terms.premise.age())?
+        }
+        _ => None,
     };
     let mut change = |command: ChangeCommand, rules| -> Result<ShardResponse, DiskError> {
         let earlier = catalog::current(rows, &command.service)?;
@@ -499,9 +478,7 @@ pub fn apply(
         Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
         Command::Change0_3(command) => change(command, Rules::V0_3)?,
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
-        Command::Change(_) if is_last_owners => {
-            ShardResponse::Rejected(once::used_by_earlier_owner())
-        }
+        Command::Change(_) if let Some(problem) = late_repeat => ShardResponse::Rejected(problem),
         Command::Change(command) => change(command, Rules::Current)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
         Command::KeyValue(command) => command.apply(rows, &mut clock, terms, planted)?,
@@ -522,14 +499,12 @@ pub fn apply(
             (copy, standing) = ordered.adopt(rows, tenant, terms.is_some())?;
             ShardResponse::Standing(copy)
         }
-        Command::EraseWithoutTraces(erasure) => {
-            erasure.apply(rows, &mut clock, false, &mut countersigns)?
-        }
+        Command::EraseWithoutTraces(erasure) => erasure.apply(rows, &mut clock, false)?,
         Command::Erase(erasure) => {
-            let leaves_traces = !planted.has(Bug::ErasureWithoutTraces);
             LastingDeletion::begin(rows, &erasure)?;
-            erasure.apply(rows, &mut clock, leaves_traces, &mut Vec::new())?
+            erasure.apply(rows, &mut clock, true)?
         }
+        Command::Migration(command) => command.apply(rows, &mut clock)?,
         Command::Domain(command) => command.apply(rows, &mut clock, terms)?,
         Command::Certificates(change, token) => {
             change.apply(rows, &mut clock, (token, terms), planted)?
@@ -561,10 +536,7 @@ pub fn apply(
     let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;
     let found = held.explain(found);
-    countersigns.retain(|_| !matches!(found, ShardResponse::Rejected(_)));
     Ok(Applied {
-        countersigns,
-        countersigned,
         found,
         standing: standing.map(Box::new),
         missing_standings: concerns_standings
@@ -575,6 +547,7 @@ pub fn apply(
             .then(|| domains::retirement::pending(rows))
             .transpose()?,
         certificates: concerns_certificates.then(|| CertificateOutlook::read(rows)).transpose()?,
+        migration: concerns_migration.then(|| MigrationStage::load(rows)).transpose()?,
         growth: charged.settle_entry()?,
         work_bytes: entry.data.len() + measured.bytes(),
         is_accounted,

@@ -12,8 +12,8 @@ use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
 
 use super::certificates::CertificateChange;
 use super::domains::{self, DOMAIN_BYTES, DomainCommand};
+use super::legacy::Rules;
 use super::rows::{DiskError, Key, Rows, Space};
-use super::rules::Rules;
 use super::{
     ChangeCommand, CodeCommand, Command, Premise, ShardResponse, Standing, audit, catalog,
     key_value, storage,
@@ -142,6 +142,9 @@ impl Premise {
     }
 
     pub(super) fn holds(&self, command: &Command, rows: &impl Rows) -> Result<bool, DiskError> {
+        if let Premise::Sent(_, other) = self {
+            return other.holds(command, rows);
+        }
         let Premise::Admitted { quotas, may_add } = self else { return Ok(true) };
         let allows = |quota, added: u64| *may_add || added == 0 || !quotas.contains_key(&quota);
         Ok(match command {

@@ -18,14 +18,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use torpor_model::{CallKey, Code, Digest, Executed, Name, Problem};
+use torpor_model::{CallKey, Code, Digest, Name, Problem};
 
 use super::Token;
 use super::expiry::{GroupClock, GroupTime};
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use super::tenants::erased;
 use crate::certificates::CertificateReply;
-use crate::countersign::Countersign;
 use crate::map::Hash;
 use crate::timing::{CHANGE_WITHIN, CONTROL_TIMEOUT, LEASE};
 use crate::{Incarnation, Standing, Terms};
@@ -111,28 +110,12 @@ impl Once<'_> {
 
     /// The number of the last deletion that has left traces, and that of the last one. None if any owner's
     /// receipt will do: no other request has a node's own token.
-    fn ownership(self, rows: &impl Rows) -> Result<Option<(u64, u64)>, DiskError> {
+    pub fn ownership(self, rows: &impl Rows) -> Result<Option<(u64, u64)>, DiskError> {
         let Some(tenant) = self.tenant.filter(|_| self.token.is_from_a_key()) else {
             return Ok(None);
         };
         let traced = erased::number(rows, tenant)?;
         Ok(Some((traced, traced.max(Standing::load(rows, tenant)?.deletion))))
-    }
-
-    /// Version 0.4 left no way to tell whose its receipts are, if it also deleted the name's last owner. Such a receipt
-    /// is replayed if the command `is_in_effect`, as that answer is then right for either owner.
-    pub fn for_any_owner_if(
-        self,
-        rows: &impl Rows,
-        is_in_effect: impl FnOnce() -> Result<bool, DiskError>,
-    ) -> Result<Self, DiskError> {
-        let (Some(tenant), Some((0, deletion @ 1..))) = (self.tenant, self.ownership(rows)?) else {
-            return Ok(self);
-        };
-        let is_anyones = rows.get(&self.key().0)?.is_some()
-            && !Countersign::ended(tenant, deletion).is_kept(rows)?
-            && is_in_effect()?;
-        Ok(Once { tenant: self.tenant.filter(|_| !is_anyones), ..self })
     }
 
     /// The answer to a repeat, if the command has a receipt.
@@ -147,19 +130,10 @@ impl Once<'_> {
             return Ok(Some(Err(Code::KeyReused.because(detail))));
         }
         let (first, then): (T, Option<u64>) = rows::decode_extended(&stored)?;
-        let is_countersigned = |now| {
-            self.tenant
-                .map_or(Ok(false), |it| Countersign::owned(it, now, self.token).is_kept(rows))
-        };
         Ok(Some(match (self.ownership(rows)?.filter(|_| was_done(&first)), then) {
-            (Some((0, now @ 1..)), None) if is_countersigned(now)? => Ok(first),
-            (Some((0, 1..)), None) => Err(Problem {
-                executed: Executed::Maybe,
-                ..Code::KeyReused.because(
-                    "this key has been used, perhaps for a tenant that has since been deleted: \
-                     see whether the change is there, and if not, use a new key",
-                )
-            }),
+            (Some((0, deletion @ 1..)), None) => {
+                self.rejection_without_owner(rows, deletion)?.map_or(Ok(first), Err)
+            }
             (Some((_, now)), then) if now != then.unwrap_or(0) => Err(used_by_earlier_owner()),
             _ => Ok(first),
         }))

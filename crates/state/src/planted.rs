@@ -30,8 +30,8 @@ bugs! {
     SwitchUnchecked,
     /// The orders after a switch no longer tell of it.
     ForgetSwitch,
-    /// A switch goes back to a program that cannot read the stores as they were confirmed.
-    BackPastConfirm,
+    /// A switch goes back to a program that cannot read the stores.
+    BackPastFormat,
     /// A node judges leases by the time of its last step.
     CachedNow,
     /// A holder counts its route lease from the grant's arrival.
@@ -246,7 +246,8 @@ bugs! {
     HastyErasure,
     /// The next owner of a tenant's name starts again at generation 1.
     NoGenerationFloor,
-    /// An erasure leaves nothing by which to tell the last owner's requests from the next one's.
+    /// An erasure leaves nothing by which to tell the last owner's requests from the next one's, and no migration
+    /// follows. The simulator also makes stores of format 5 with it.
     ErasureWithoutTraces,
     /// A recovered shard serves before it has got the tenants' standings.
     ServeWithoutStandings,

@@ -6,9 +6,9 @@ use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::{GroupClock, GroupTime};
+use super::legacy::Rules;
 use super::once::{KEYS_MAX, Once, is_one_too_many};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
-use super::rules::Rules;
 use super::{Premise, ShardResponse, Standing, Terms, Token, audit, catalog, code, key_value};
 use crate::map::Hash;
 
@@ -27,16 +27,6 @@ pub struct PruneCommand {
     /// None for the operator.
     pub author: Option<TokenId>,
     pub unix_ms: u64,
-}
-
-/// A prune as build 5cd6a74 logged it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AnonymousPrune(pub ServiceId, pub u32, pub Token);
-
-impl From<AnonymousPrune> for PruneCommand {
-    fn from(AnonymousPrune(service, keep, token): AnonymousPrune) -> PruneCommand {
-        PruneCommand { service, keep, token, author: None, unix_ms: 0 }
-    }
 }
 
 /// The result, as its receipt keeps it. Build 5cd6a74 kept the first two as a `bool`.

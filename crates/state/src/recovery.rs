@@ -15,6 +15,7 @@ use super::spaces::{Description, Restore};
 use super::{GroupTime, LogSegments, home, placement, schedules, tenants, unsettled};
 use crate::disk::LogPosition;
 use crate::domains::{self, Binding, DomainResponse, retirement};
+use crate::legacy::migration;
 use crate::map::{ClusterMap, Hash};
 use crate::planted::{Bug, Planted};
 use crate::{LastingDeletion, Lifecycle, NewStanding, ShardResponse, Standing};
@@ -40,8 +41,8 @@ pub enum RecoveryCommand {
     Reopen { operator_ms: u64, suspend_tokens: bool },
     /// Changes nothing. Only in logs of build 14d1862, which left a row "backups" that nothing reads.
     NoteBackup { backup: u64, replaces: Option<u64>, index: u64 },
-    /// As `Reopen`, for a shard that goes on from a log which ended with `last`.
-    ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
+    /// As `ReopenAfter`, but it tells the migration nothing. Written up to release 0.5.0.
+    ReopenAfter0_5 { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
     /// The shard has got all standings but these. Since store format 6.
     StandingsRefreshed(tenants::MissingStandings),
     /// To a tenant's shard: another has this copy of its standing.
@@ -54,6 +55,8 @@ pub enum RecoveryCommand {
     CheckDeletion(Name, LastingDeletion),
     /// The same, to each recovered shard.
     EnforceDeletion(Name, LastingDeletion),
+    /// As `Reopen`, for a shard that goes on from a log which ended with `last`.
+    ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
 }
 
 /// The default is that of a shard which never lost anything.
@@ -118,7 +121,13 @@ impl RecoveryCommand {
                 resumed_key()
                     .put(rows, &Resumed { generation, tick_ms: unix_ms + CLAIMED_AHEAD_MS })
             }
-            RecoveryCommand::ReopenAfter { mut last, operator_ms, suspend_tokens } => {
+            RecoveryCommand::ReopenAfter { last, operator_ms, suspend_tokens } => {
+                migration::reopen(rows, operator_ms)?;
+                RecoveryCommand::ReopenAfter0_5 { last, operator_ms, suspend_tokens }
+                    .apply(rows, standing, planted)
+                    .map(drop)
+            }
+            RecoveryCommand::ReopenAfter0_5 { mut last, operator_ms, suspend_tokens } => {
                 // A backup does not know its term, but all of it was committed.
                 if rows.get(&backed_up_key().0)?.is_some() {
                     last.term = u64::MAX;

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use torpor_model::{Cause, Code, Generation, GenerationRecord, Release, Revision, ServiceId};
 
 use super::catalog::{self, StoredGeneration};
+use super::legacy::Rules;
 use super::rows::{self, DiskError, Rows, Stop};
-use super::rules::Rules;
 use crate::planted::{Bug, Planted};
 
 /// The content of the generation `to`.

@@ -131,6 +131,8 @@ spaces! {
     Certified = 61,
     CertificateTime = 62,
     OrderPace = 63,
+    VoidToken = 64,
+    Doubt = 65,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

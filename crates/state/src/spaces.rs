@@ -37,7 +37,7 @@ pub(crate) enum Layout {
 pub(crate) enum Home {
     /// That of the hash after the space.
     FirstHash,
-    /// The same, but each gets the [countersigns](crate::countersign).
+    /// The same, but each gets the [countersigns](crate::legacy::countersign).
     FirstHashOrCountersign,
     /// That of the hash which ends the key.
     LastHash,
@@ -147,6 +147,8 @@ impl Space {
             Space::AuditIndex      => (Tenant,  FirstHash,    Nobody,                      Search,           Same),
             Space::Stored          => (Name,    Recounted,    Nobody,                      WithParts,        Same),
             Space::Standing        => (Name,    Everywhere,   Nobody,                      Stays,            Same),
+            Space::VoidToken       => (Other,   FirstHash,    Nobody,                      Stays,            Same),
+            Space::Doubt           => (Tenant,  FirstHash,    Nobody,                      Stays,            Same),
             Space::Lifecycle       => (Tenant,  FirstHash,    Nobody,                      Stays,            Same),
             Space::PendingOrder    => (Other,   LastHash,     Nobody,                      Stays,            Same),
 

@@ -11,7 +11,9 @@ use torpor_model::tenant::{AuditEntry, Holdings};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
-use super::{LastingDeletion, Lifecycle, ShardResponse, Standing, catalog, roster, storage};
+use super::{
+    LastingDeletion, Lifecycle, ShardResponse, Standing, UnsealedDeletion, catalog, roster, storage,
+};
 use crate::domains::{self, Binding};
 use crate::map::Hash;
 
@@ -42,12 +44,20 @@ pub enum Topic {
     /// As `Holdings`, for a tenant that may have become full. Each leader also asks for its quota grant, as one
     /// whose shard is idle has no other cause to.
     Recount(Name),
+    /// As each shard has them. A place is a name.
+    UnsealedDeletions,
 }
 
 impl Topic {
     /// Whether a recovered shard asks about it before it serves.
     pub fn is_of_refresh(&self) -> bool {
-        matches!(self, Topic::Standings | Topic::CopiedStandings | Topic::Domains(_))
+        matches!(
+            self,
+            Topic::Standings
+                | Topic::CopiedStandings
+                | Topic::Domains(_)
+                | Topic::UnsealedDeletions
+        )
     }
 }
 
@@ -60,6 +70,9 @@ pub enum Item {
     Domain(Box<(Host, Binding)>),
     /// In place of a copied standing.
     Deleted(Name, LastingDeletion),
+    Unsealed(Name, UnsealedDeletion),
+    /// In place of `Tenant`, from the tenant's own shard.
+    TenantInDoubt,
 }
 
 /// By their places. Where two shards give one, they give the same item, holdings that add up, or what each knows of one tenant.
@@ -73,14 +86,17 @@ impl Survey {
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
             Topic::Standings => self.standings(rows)?,
             Topic::CopiedStandings => Standing::copies(rows, &self.after, self.limit)?,
+            Topic::UnsealedDeletions => UnsealedDeletion::page(rows, &self.after, self.limit)?,
             Topic::Domains(services) => domains::survey(rows, services, &self.after, self.limit)?,
         }))
     }
 
     fn tenants(&self, rows: &impl Rows) -> Result<Items, DiskError> {
         let mut items = Items::new();
-        let mut add = |name: &[u8]| {
-            items.extend((*name > *self.after).then(|| (name.to_vec().into(), Item::Tenant)));
+        let mut add = |name: &[u8], item| {
+            if *name > *self.after {
+                items.entry(name.to_vec().into()).or_insert(item);
+            }
             if items.len() > self.limit {
                 items.pop_last();
             }
@@ -88,12 +104,16 @@ impl Survey {
         let past = |space, name: &[u8]| Key::new(space).bytes(name).bytes(&[1]);
         let (start, end) = (past(Space::Roster, &self.after), Key::new(Space::Roster).end());
         for row in rows.scan(&start.0, &end.0, self.limit)? {
-            add(first_name(&row.key[1..]));
+            let is_in_doubt = roster::is_in_doubt(&row.value);
+            add(
+                first_name(&row.key[1..]),
+                if is_in_doubt { Item::TenantInDoubt } else { Item::Tenant },
+            );
         }
         let (mut start, end) = (past(Space::Listing, &self.after), Key::new(Space::Listing).end());
         for _ in 0..self.limit {
             let Some(row) = rows.scan(&start.0, &end.0, 1)?.pop() else { break };
-            add(first_name(&row.key[1..]));
+            add(first_name(&row.key[1..]), Item::Tenant);
             start = past(Space::Listing, first_name(&row.key[1..]));
         }
         Ok(items)

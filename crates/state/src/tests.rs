@@ -1,7 +1,9 @@
 mod counters;
 mod domains;
 mod files;
+mod format_5;
 mod lifecycle;
+mod migration;
 mod quotas;
 mod recovery;
 mod schedules;
@@ -107,12 +109,13 @@ impl Group {
     fn attempt(&mut self, command: Command, number: u64, premise: Premise) -> Applied {
         self.index += 1;
         let terms = Terms { attempt: Token { incarnation: Incarnation(9), number }, premise };
-        let terms = (command.takes_terms(format::FORMAT) && !self.is_unconfirmed).then_some(terms);
+        let terms = (command.takes_terms() && !self.is_unconfirmed).then_some(terms);
         let position = LogPosition { term: 1, index: self.index };
         let entry = LogEntry { position, data: encode_with(self.time, &command, terms, None) };
+        let logs_countersigns = self.is_unconfirmed && !self.is_led_by_0_4;
+        let countersigner = logs_countersigns.then(|| format_5::Countersigner::new(self, &command));
         let applied = apply(self, &entry, Default::default()).unwrap();
-        let countersigns = if self.is_led_by_0_4 { &[][..] } else { &applied.countersigns };
-        countersigns.iter().for_each(|it| _ = self.run(it.clone()));
+        countersigner.into_iter().for_each(|it| it.follow(self, &applied.found));
         applied
     }
 

@@ -14,6 +14,9 @@ pub const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 /// No leader takes any step of a change that its client had finished sending this long ago.
 pub const CHANGE_WITHIN: Duration = Duration::from_secs(10);
 
+/// `Torpor-Sent` dates a request in whole seconds, and by another clock.
+pub const SENT_ERROR_MAX: Duration = Duration::from_secs(2);
+
 /// Two clocks differ in rate by at most one part in this many, with room to spare.
 const RATE_PARTS: u32 = 32;
 const _: () = assert!(1_000_000 / RATE_PARTS as u64 > 3 * DRIFT_PPM_MAX);

@@ -75,8 +75,8 @@ impl Label {
     /// Refuses a file that is not this node's to use.
     pub fn check(&self, part: Part, options: &Options) -> Result<(), OpenError> {
         let owner = |node: NodeId, cluster| format!("node {} of cluster {cluster:?}", node.0);
-        if self.format > options.format_max {
-            return Err(OpenError::Newer { part, format: self.format, most: options.format_max });
+        if self.format > options.format {
+            return Err(OpenError::Newer { part, format: self.format, most: options.format });
         }
         if (self.node, self.cluster) != (options.node, options.cluster.0) {
             return Err(OpenError::Foreign {

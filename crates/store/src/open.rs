@@ -10,11 +10,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use torpor_model::Digest;
-use torpor_state::DiskError;
 use torpor_state::disk::{Recovered, Trust, Wanted, Write};
-use torpor_state::format::{FORMAT, UNCONFIRMED_FORMAT};
 use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::Planted;
+use torpor_state::{DiskError, FORMAT};
 
 use crate::database::Database;
 use crate::disk::{Disk, File, Part, damaged, failed};
@@ -41,9 +40,8 @@ pub struct Options {
     pub node: NodeId,
     /// Drawn at random for each open.
     pub entropy: u64,
-    /// The least that the store has once it is open, and the most that it may have.
+    /// Opening raises an earlier store to it, and refuses a later one.
     pub format: u32,
-    pub format_max: u32,
     /// Beyond it, indexes and filters that were not used lately are read from the disk again.
     pub cache_bytes: usize,
     /// Changes that take this much memory, or journal, go into a checkpoint. While that is being
@@ -62,8 +60,7 @@ impl Options {
             cluster,
             node,
             entropy,
-            format: UNCONFIRMED_FORMAT,
-            format_max: FORMAT,
+            format: FORMAT,
             cache_bytes: CACHE_BYTES,
             memory_bytes: MEMORY_BYTES,
             verify_bytes: VERIFY_BYTES,
@@ -151,8 +148,6 @@ impl Store {
         let file = disk.open(Part::Database).map_err(failed)?;
         let label = Label::of_database(&*file)?;
         label.map_or(Ok(()), |label| label.check(Part::Database, options))?;
-        let format = label.map_or(0, |label| label.format).max(options.format);
-        let options = &Options { format, ..*options };
         let attempt = |file: Box<dyn File>, label: Option<Label>| {
             let witness = Witness::open(&*disk, options)?;
             // The release that wrote it did not raise the witness in memory.
@@ -185,11 +180,6 @@ impl Store {
             }
             opened => opened,
         }
-    }
-
-    /// Durably raises its format, after which programs that read only earlier ones refuse it.
-    pub fn convert(&self, format: u32) -> Result<(), DiskError> {
-        self.database.volume.raise_format(format)
     }
 
     fn start(

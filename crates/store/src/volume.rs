@@ -105,16 +105,6 @@ impl Volume {
         lock(&self.label).upgrade(&*self.file).inspect_err(|error| self.stop(error))
     }
 
-    pub fn raise_format(&self, format: u32) -> Result<(), DiskError> {
-        let mut label = lock(&self.label);
-        if format <= label.format {
-            return Ok(());
-        }
-        label.format = format;
-        drop(label);
-        self.relabel()
-    }
-
     /// Undoes a cut of the file. Whatever of value that took fails its checksum.
     pub fn restore_size(&self) -> Result<(), DiskError> {
         let layout = &mut *lock(&self.layout);

@@ -172,7 +172,10 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Create { tenant, quotas } => create(&named(tenant), quotas, client, settings).await,
         Verb::List => {
             let tenants: Vec<TenantSummary> = client.list("/v1/tenants".into()).await?;
-            let rows = tenants.iter().map(|it| [it.tenant.to_string()]);
+            let rows = tenants.iter().map(|it| match it.in_doubt {
+                true => [format!("{} (suspended, as it may have been deleted)", it.tenant)],
+                false => [it.tenant.to_string()],
+            });
             output::result(settings.json, &tenants, output::table(["TENANT"], rows))
         }
         Verb::Show(tenant) => {

@@ -43,6 +43,7 @@ pub enum Bearer {
 
 /// Each variant names the [`ControlReply`] that it gets when it succeeds.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a request moves only once, into the core")]
 pub enum ControlRequest {
     /// `Stored`, if the tenant's quota and the disks have room for this upload. It comes before the compile.
     Room {
@@ -81,6 +82,8 @@ pub enum ControlRequest {
         unix_ms: u64,
         /// None for the operator.
         author: Option<TokenId>,
+        /// How long ago its client sent it, if that says so.
+        age: Option<Duration>,
     },
     /// `Generation`: the current one.
     Service {

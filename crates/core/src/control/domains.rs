@@ -5,7 +5,6 @@ use std::time::Duration;
 use torpor_model::domain::Host;
 use torpor_model::tenant::Author;
 use torpor_model::{CallKey, Digest, Name, ServiceId};
-use torpor_state::format::UNCONFIRMED_FORMAT;
 use torpor_state::map::{GroupId, Hash, RecoveryEpoch};
 use torpor_state::{
     BindQuery, Binding, Command, DomainCommand, DomainResponse, Query, TenantQuery, Token,
@@ -95,9 +94,7 @@ impl DomainRequest {
             let query = Query::Bind(BindQuery { host, binding, is_proven, tokens }.into());
             return vec![(io.config.map.shard_of(hash), Op::Query(query))];
         }
-        // A cluster that can still go back to version 0.4 names the receipt as that does.
-        let is_named_as_before = !is_proven && io.store_format() <= UNCONFIRMED_FORMAT;
-        let token = tokens.map_or_else(|| io.token(), |it| it[usize::from(is_named_as_before)]);
+        let token = tokens.map_or_else(|| io.token(), |[own, _]| own);
         let author = author.token;
         to_shard(hash, DomainCommand::Bind { host, binding, is_proven, token, author }, io)
     }

@@ -19,7 +19,7 @@ use torpor_model::domain::DomainSummary;
 use torpor_model::{Code, Executed, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
 use torpor_state::{
-    Command, DomainResponse, Premise, Query, ShardResponse, TenantQuery, UploadQuery, format,
+    Command, DomainResponse, Premise, Query, ShardResponse, TenantQuery, UploadQuery,
 };
 
 pub use self::api::{Bearer, ControlReply, ControlRequest};
@@ -183,7 +183,7 @@ impl Control {
                 io.signal(Signal::Gather(id, request.into(), Generation(0)));
             }
             request => match translate::ops(&request, io).as_slice() {
-                [(_, Op::Command(Command::Change(command), _))] if needs_admission(command, io) => {
+                [(_, Op::Command(Command::Change(command), _))] if needs_admission(command) => {
                     let change = Subject::Change((request, command.clone()).into());
                     self.tasks.admit(id, command.service.tenant.clone(), change, io);
                 }
@@ -225,6 +225,10 @@ impl Control {
         self.tasks.refresh_standings(shard, missing, io);
     }
 
+    pub fn seal_deletions(&mut self, shard: Hash, io: &mut Io) {
+        self.tasks.seal_deletions(shard, io);
+    }
+
     fn task_ended(&mut self, (id, ending, expires): Ended, io: &mut Io) {
         match ending {
             Ok(Ending::Upload(request, admitted)) => {
@@ -256,7 +260,9 @@ impl Control {
         assert!(expires <= io.now + CONTROL_TIMEOUT, "leaders remember rejections no longer");
         let changes = ops.iter().any(|(_, op)| matches!(op, Op::Command(..)));
         let groups = ops.iter().map(|(group, _)| *group).collect();
-        let rpc = |(group, op)| io.ask(group, op, RpcCaller::Control(id), expires);
+        let rpc = |(group, op)| {
+            io.ask(group, translate::with_age(op, &request), RpcCaller::Control(id), expires)
+        };
         let rpcs = ops.into_iter().map(rpc).collect();
         self.asking.insert(
             id,
@@ -399,10 +405,7 @@ impl Control {
     }
 
     fn resume_prune(&mut self, id: RequestId, row: bytes::Bytes, io: &mut Io) {
-        let Asking { mut request, began, .. } = self.asking.remove(id).expect("it was answered");
-        if let ControlRequest::Prune { key, .. } = &mut request {
-            key.take_if(|_| !format::resumes_prunes(io.store_format()));
-        }
+        let Asking { request, began, .. } = self.asking.remove(id).expect("it was answered");
         let mut ops = translate::ops(&request, io);
         if let [(_, Op::Command(_, guard))] = &mut ops[..] {
             *guard = Guard::Given((Premise::PrunedTo(row), Guard::None).into());

@@ -15,7 +15,7 @@ use torpor_state::map::{ClusterMap, GroupId, Hash, Member, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    self as state, ChangeCommand, Command, DomainResponse, Incarnation, KeyValueCommand,
+    self as state, ChangeCommand, Command, DomainResponse, Incarnation, KeyValueCommand, Premise,
     PruneCommand, Query, Receipt, ShardResponse, Standing, TenantQuery, Token,
 };
 
@@ -48,7 +48,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         (Hash::of_service(service), Op::Query(query))
     };
     let (hash, op) = match request.clone() {
-        ControlRequest::Change { service, change, key, if_generation, unix_ms, author } => {
+        ControlRequest::Change { service, change, key, if_generation, unix_ms, author, .. } => {
             let (hash, receipt) = (Hash::of_service(&service), receipt(key, io));
             let history_generations = io.config.bounds.history_generations;
             let change = ChangeCommand {
@@ -149,6 +149,23 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         }
     };
     vec![(io.config.map.shard_of(hash), op)]
+}
+
+/// Tells the shard when the operator sent a change with a key, which may be a late repeat.
+pub(super) fn with_age(op: Op, request: &ControlRequest) -> Op {
+    match (request, op) {
+        (
+            &ControlRequest::Change { age: Some(age), key: Some(_), author: None, .. },
+            Op::Command(command, guard),
+        ) => {
+            let (premise, guard) = match guard {
+                Guard::Given(given) => *given,
+                guard => (Premise::None, guard),
+            };
+            Op::Command(command, Guard::Given((Premise::Sent(age, premise.into()), guard).into()))
+        }
+        (_, op) => op,
+    }
 }
 
 fn receipt(key: Option<CallKey>, io: &mut Io) -> Receipt {

@@ -82,6 +82,7 @@ impl Node {
                 Signal::RefreshStandings(shard, missing) => {
                     self.control.refresh_standings(shard, missing, io)
                 }
+                Signal::SealDeletions(shard) => self.control.seal_deletions(shard, io),
                 Signal::Retire(retirement) => self.names.retirements.carry_out(retirement, io.now),
                 Signal::Gather(id, request, floor) => match *request {
                     ControlRequest::Logs { service, after, limit, .. } => {

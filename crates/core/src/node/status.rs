@@ -108,7 +108,7 @@ impl Node {
             engine: format!("{:016x}", self.io.config.engine),
             stopping: self.io.stopping.has_begun(),
             shut_out: self.recovery.is_shut_out,
-            program: Some((*self.io.upgrade.status).clone()),
+            program: (*self.io.upgrade.status).clone(),
             replicas: self.replicas().map(replica).collect(),
         }
     }

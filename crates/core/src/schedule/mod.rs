@@ -20,7 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
-use torpor_state::format::rewinds_beside_claims;
 use torpor_state::map::GroupId;
 use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
 
@@ -243,9 +242,6 @@ impl Scheduler {
             }
         }
         if self.outlook.rewinding || self.behind_ticks >= LASTING_TICKS {
-            if self.outlook.first_claim.is_some() && !rewinds_beside_claims(io.store_format()) {
-                return None;
-            }
             let to_ms = WallTime::agreed(self.group, io).ok()?.latest_ms;
             if std::mem::take(&mut self.behind_ticks) > 0 {
                 io.note(Note::ClockSetBack, self.group);

@@ -1,6 +1,6 @@
 //! One group on this node: its replica, and its leader's work while that replica leads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_model::Instant;
@@ -8,7 +8,7 @@ use torpor_model::tenant::TenantState;
 use torpor_state::disk::{LogPosition, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, Verdict};
 use torpor_state::planted::Bug;
-use torpor_state::{Applied, Command, NewStanding, PendingOrder, Token};
+use torpor_state::{NewStanding, PendingOrder};
 
 use crate::call::Resolver;
 use crate::code::repair::Repair;
@@ -21,8 +21,6 @@ use crate::wire::{GroupMessage, LeaderMessage, SuccessorReport, TelemetryMessage
 
 /// A leader that is merely quiet has answered by then.
 const STEP_IN_AFTER: Duration = Duration::from_secs(1);
-/// Far more than a leader has under way.
-const OWED_COUNTERSIGNS_MAX: usize = 16_384;
 
 pub(crate) struct Group {
     id: GroupId,
@@ -39,8 +37,6 @@ pub(crate) struct Group {
     retirements: Vec<torpor_state::Retirement>,
     /// Since when it has led with any of those, and known no leader of some shard.
     hindered_since: Option<Instant>,
-    /// Those that applied entries call for and the log has yet to show. Their leader may end first.
-    owed_countersigns: BTreeMap<Token, Command>,
 }
 
 impl Group {
@@ -55,7 +51,6 @@ impl Group {
             pending_orders: Vec::new(),
             retirements: Vec::new(),
             hindered_since: None,
-            owed_countersigns: BTreeMap::new(),
         }
     }
 
@@ -246,13 +241,6 @@ impl Group {
         }
     }
 
-    fn follow_countersigns(&mut self, applied: &Applied) {
-        let owed = &mut self.owed_countersigns;
-        applied.countersigned.iter().for_each(|token| _ = owed.remove(token));
-        let new = applied.countersigns.iter().take(OWED_COUNTERSIGNS_MAX - owed.len());
-        owed.extend(new.filter_map(|it| Some((it.as_countersign()?, it.clone()))));
-    }
-
     /// Takes what a write applied: first into the route cache, and only then into leases.
     pub fn written(
         &mut self,
@@ -325,16 +313,11 @@ impl Group {
                 let given_up = learned.given_up.map(Verdict::GivenUp);
                 given_up.into_iter().for_each(|it| io.gossip.learn_verdict(self.id, it));
             }
-            self.follow_countersigns(&applied);
             match (&mut self.leader, self.elected) {
                 (Some(leader), _) => leader.applied(position, applied, io),
                 (None, Some((term, at))) if term == position.term => {
-                    let leader =
-                        Leader::establish(self.id, position, applied, at, self.started, io);
-                    self.leader
-                        .insert(leader)
-                        .countersigns
-                        .extend(self.owed_countersigns.values().cloned());
+                    self.leader =
+                        Some(Leader::establish(self.id, position, applied, at, self.started, io));
                 }
                 (None, _) => {}
             }

@@ -11,10 +11,8 @@ use torpor_state::map::RecoveryEpoch;
 
 /// In version 1, no rows amend the ledger. Up to version 2, a manifest has no key. Up to version 3, a
 /// folder has one backup, and a `torpor` that writes those would delete all others. Version 5 may hold the rows of
-/// store format 6.
-pub(super) const VERSION: u8 = 5;
-/// For a cluster that can still go back to 0.4.0.
-pub(super) const UNCONFIRMED_VERSION: u8 = 4;
+/// store format 6, and version 6 those of format 7.
+pub(super) const VERSION: u8 = 6;
 const ROWS_PREFIX: &str = "rows-";
 const CODE_PREFIX: &str = "code-";
 const DAMAGED: &str = "it is damaged";

@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, Name};
 use torpor_packs::{Packs, PutError, Record};
 use torpor_state::backup::{PAUSE, Page, Pass, Step, Walk};
-use torpor_state::format::UNCONFIRMED_FORMAT;
 use torpor_state::map::{Hash, RecoveryEpoch};
 
 use super::format::REQUESTS;
-use super::manifest::UNCONFIRMED_VERSION;
 use super::{Folder, Manifest, ShardFile, Tally, code, rows};
 use crate::durable::sync_folder;
 use crate::setup::token;
@@ -35,7 +33,6 @@ pub(crate) struct RowsAnswer {
     pub page: Page,
     pub recovery_epoch: RecoveryEpoch,
     pub key: Option<Digest>,
-    pub store_format: u32,
 }
 
 /// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
@@ -75,7 +72,6 @@ impl fmt::Display for Unsent {
 struct Reading {
     walk: Walk,
     recovery_epoch: RecoveryEpoch,
-    store_format: u32,
 }
 
 /// Adds a backup to those in `dir`, and then deletes all but the newest `keep`. Code that is there is not
@@ -116,9 +112,9 @@ async fn add(
     let walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
     let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
-    let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key, store_format } =
+    let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key } =
         ask_rows(&walk, &post).await?;
-    let mut reading = Reading { walk, recovery_epoch, store_format };
+    let mut reading = Reading { walk, recovery_epoch };
     let mut manifest = Manifest {
         cluster,
         domain,
@@ -180,9 +176,6 @@ async fn add(
         progress(tally);
     }
     amend(&draft.dir, &mut manifest, &mut reading, &post).await?;
-    if reading.store_format <= UNCONFIRMED_FORMAT {
-        manifest.version = UNCONFIRMED_VERSION;
-    }
     tally.rows = manifest.rows();
     packs.checkpoint()?;
     folder.commit(draft, &manifest)?;
@@ -229,9 +222,7 @@ async fn amend(
 }
 
 async fn next_step(reading: &mut Reading, post: &impl Post) -> anyhow::Result<Step> {
-    let RowsAnswer { page, recovery_epoch, store_format, .. } =
-        ask_rows(&reading.walk, post).await?;
-    reading.store_format = reading.store_format.max(store_format);
+    let RowsAnswer { page, recovery_epoch, .. } = ask_rows(&reading.walk, post).await?;
     ensure!(recovery_epoch == reading.recovery_epoch, RECOVERED);
     reading.walk.take(page).context(RECOVERED)
 }

@@ -99,12 +99,8 @@ pub(crate) fn found_store(
 
 fn options(charter: &Charter, node: NodeId) -> Options {
     let cluster = Digest::of(charter.cluster_id.as_str().as_bytes());
-    let (format, format_max) = (charter.store_format, crate::upgrade::this_program().store_format);
-    Options {
-        format,
-        format_max,
-        ..Options::new(cluster, node, u64::from_le_bytes(token::random()))
-    }
+    let format = crate::upgrade::this_program().store_format;
+    Options { format, ..Options::new(cluster, node, u64::from_le_bytes(token::random())) }
 }
 
 pub(crate) fn check_store(

@@ -24,7 +24,6 @@ use torpor_model::cluster_file::{
     AUTHORITY_FILE_NAME, AUTHORITY_NAME_PREFIX, MEMBERS_DOMAIN, MEMBERS_VALID_AT,
 };
 use torpor_model::{Digest, Name, text_file};
-use torpor_state::format::{FORMAT, UNCONFIRMED_FORMAT};
 use torpor_state::map::{ClusterMap, FoundingMap, Member, NodeId};
 
 use super::keyring::Keyring;
@@ -34,8 +33,6 @@ use crate::durable::{create_folder, write_durably};
 
 /// Version 1 lacks the origin of the operator's token. Up to version 2, a group's ID has 32 bits.
 const VERSION: u32 = 4;
-/// The last without a store's format. Earlier charters are written as this, so that the way back stays open.
-const UNCONFIRMED_VERSION: u32 = 3;
 pub(super) const CHARTER_FILE: &str = "charter.json";
 pub(super) const CERTIFICATE_FILE: &str = "node.pem";
 pub(super) const KEY_FILE: &str = "node.key";
@@ -48,16 +45,9 @@ pub(crate) struct Charter {
     pub operator_token: Digest,
     #[serde(default)]
     pub operator_token_origin: Origin,
-    /// That of the program which founded the cluster, so it needs no confirmation.
-    #[serde(default = "unconfirmed_format")]
-    pub store_format: u32,
     /// The map as of this member's start in the cluster, which one with an empty disk goes by.
     #[serde(serialize_with = "write_map", deserialize_with = "read_map")]
     pub map: Arc<ClusterMap>,
-}
-
-fn unconfirmed_format() -> u32 {
-    UNCONFIRMED_FORMAT
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,8 +78,7 @@ impl Charter {
     pub fn new(map: ClusterMap, operator_token: Digest) -> Charter {
         let cluster_id = hex::encode(token::random::<16>()).parse().expect("hex is a name");
         let (operator_token_origin, map) = (Origin::Founding, Arc::new(map));
-        let (version, store_format) = (VERSION, FORMAT);
-        Charter { version, cluster_id, operator_token, operator_token_origin, store_format, map }
+        Charter { version: VERSION, cluster_id, operator_token, operator_token_origin, map }
     }
 
     pub fn operator(&self) -> OperatorToken {
@@ -113,8 +102,7 @@ impl Charter {
             let Versioned { version } = serde_json::from_slice(bytes)?;
             let is_known = (1..=VERSION).contains(&version);
             ensure!(is_known, "it has version {version}, and this build reads 1 to {VERSION}");
-            let version = version.max(UNCONFIRMED_VERSION);
-            Ok(Charter { version, ..serde_json::from_slice(bytes)? })
+            Ok(Charter { version: VERSION, ..serde_json::from_slice(bytes)? })
         })
     }
 

@@ -1,4 +1,4 @@
-//! Carrying out the cluster's orders: keeping each, converting the store, preparing, and pausing for a switch.
+//! Carrying out the cluster's orders: keeping each, preparing, and pausing for a switch.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -8,7 +8,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 use torpor_core::event::Event;
 use torpor_core::upgrade::{CUT_MAX, DRAIN_MAX, NOTICE, RESUME_MAX, UpgradeEvent};
 use torpor_model::upgrade::{Check, Order, Program};
-use torpor_store::Store;
 
 use super::ahead;
 use super::{Found, Places, Sockets, this_program};
@@ -27,7 +26,6 @@ pub(crate) struct Follower {
     pub places: Places,
     pub links: Arc<Links>,
     pub inputs: Inputs,
-    pub store: Arc<Store>,
     pub files: Pool,
 }
 
@@ -50,7 +48,7 @@ impl Follower {
         self.tell(UpgradeEvent::Ordered(order)).await;
         let kept = self.keep(order).await;
         let mut is_kept = kept.is_ok();
-        // The node stores what the order allows in any case, so its next start needs the order.
+        // The installed program needs the order at the next start.
         let keep_later = async {
             while !is_kept {
                 tokio::time::sleep(KEEP_AGAIN_AFTER).await;
@@ -148,9 +146,7 @@ impl Follower {
         self.files.run(move || work(&places)).await
     }
 
-    /// The order comes first, since the installed program must find it where it cannot open the store.
     async fn keep(&self, order: Order) -> anyhow::Result<()> {
-        let store = self.store.clone();
         let keep = move |places: &Places| {
             places.drop_other_marks(order);
             if places.kept_order() != order {
@@ -159,7 +155,7 @@ impl Follower {
             if order.prepare.is_none() && order.replacement(this_program()).is_none() {
                 remove_folder(&ahead::folder(&places.data))?;
             }
-            Ok(store.convert(order.store_format.min(this_program().store_format))?)
+            Ok(())
         };
         self.with_places(keep).await
     }

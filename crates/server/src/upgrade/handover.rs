@@ -30,8 +30,6 @@ use crate::{log, net};
 const INSTALLED_VARIABLE: &str = "TORPOR_INSTALLED";
 /// The descriptor of the list.
 const SOCKETS_VARIABLE: &str = "TORPOR_SOCKETS";
-/// The first protocol whose programs take over the signals that wait.
-const READS_SIGNALS_FROM: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
 struct List {
@@ -123,10 +121,6 @@ impl Sockets {
     /// Returns only if it fails. A signal to stop that has come is the next program's.
     pub fn hand_over(self, places: &Places, program: &Found) -> anyhow::Result<()> {
         let list = self.leave_open().context("cannot pass the sockets on")?;
-        // That signal would kill the other program. This one answers those who wait, and then stops.
-        let same = Found("/proc/self/exe".into(), super::this_program());
-        let stops = program.1.protocol < READS_SIGNALS_FROM && stop_signals::is_any_waiting();
-        let program = if stops { &same } else { program };
         Err(exec(announce(places, program).env(SOCKETS_VARIABLE, list.to_string())))
     }
 
@@ -162,9 +156,8 @@ fn leave_open(descriptor: impl Into<OwnedFd>) -> io::Result<RawFd> {
 }
 
 /// Writes this program's last log line, and returns the command for the next.
-pub(super) fn announce(places: &Places, Found(program, what): &Found) -> Command {
-    // On the way back, the program would never see a signal that is held back.
-    stop_signals::hold_back(what.protocol >= READS_SIGNALS_FROM);
+pub(super) fn announce(places: &Places, Found(program, _): &Found) -> Command {
+    stop_signals::hold_back(true);
     tracing::info!(event = "HandingOver", program = %program.display(), "runs another program");
     log::flush();
     let mut command = Command::new(program);

@@ -98,7 +98,8 @@ impl Places {
     pub(super) fn wanted(&self, order: Order) -> Option<Program> {
         let this = this_program();
         let wanted = order.replacement(this)?;
-        let can_serve = this.protocol == wanted.protocol && this.store_format >= order.store_format;
+        let can_serve =
+            this.protocol == wanted.protocol && this.store_format >= wanted.store_format;
         (!can_serve || !self.has_installed(order)).then_some(wanted)
     }
 
@@ -132,7 +133,7 @@ impl Places {
         }
     }
 
-    /// For a start that has found a store or a witness of this later `format`. Only a confirmed switch raises that, so
+    /// For a start that has found a store or a witness of this later `format`. Only a later program raises that, so
     /// the order was lost with the data folder. Returns if the next program cannot read it either.
     pub fn give_way_for(&self, format: u32) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -148,7 +149,7 @@ impl Places {
         tracing::warn!(
             event = "InstalledProgramPassedOver",
             program = %found.0.display(),
-            "the cluster has switched to {}: install that, or run `torpor cluster upgrade --back`",
+            "the cluster has switched to {}: install that",
             found.1
         );
         handover::exec(&mut handover::announce(self, &found))

@@ -12,7 +12,7 @@ const RELEASE: &[u8] = env!("CARGO_PKG_VERSION").as_bytes();
 static STAMP: Stamp = Stamp(
     *b"torpor's stamp: ",
     torpor_core::wire::VERSION,
-    torpor_state::format::FORMAT as u8,
+    torpor_state::FORMAT as u8,
     *RELEASE.first_chunk().expect("it has that length"),
 );
 

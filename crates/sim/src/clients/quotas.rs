@@ -113,6 +113,7 @@ impl World {
             if_generation,
             unix_ms,
             author,
+            age: None,
         };
         self.control(
             entry,

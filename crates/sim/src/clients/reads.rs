@@ -69,6 +69,7 @@ impl World {
             if_generation: (!deletes).then_some(known),
             unix_ms: 0,
             author: None,
+            age: None,
         };
         let tenant = service.tenant.clone();
         let list = deletes.then_some(ControlRequest::List { tenant, after: None, limit: 100 });

@@ -281,6 +281,7 @@ impl World {
             if_generation,
             unix_ms: 0,
             author: None,
+            age: None,
         };
         if impatient {
             let (delay, twin) = (self.dice.scale(us(10), secs(1)), request.clone());

@@ -45,6 +45,7 @@ pub fn deploy_all(world: &mut World, services: &[ServiceId]) -> Script {
                 if_generation: None,
                 unix_ms: 0,
                 author: None,
+                age: None,
             };
             let entry = world.any_entry().expect("the nodes are up");
             world.control(

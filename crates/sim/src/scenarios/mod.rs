@@ -166,7 +166,6 @@ pub fn play(world: &mut World) -> Script {
     match world.plan.scenario {
         Scenario::Fleet | Scenario::Traffic => fleet::found(world),
         Scenario::Envelopes => envelopes::found(world),
-        Scenario::RecoveredOutcomes => tenants::next_owner::found(world),
         Scenario::SuddenHeat
         | Scenario::WeakMachines
         | Scenario::HotFlood

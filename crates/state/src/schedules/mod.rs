@@ -299,18 +299,6 @@ pub(super) fn erase(rows: &mut impl RowsMut, schedule: &Row) -> Result<(), DiskE
 }
 
 impl ScheduleCommand {
-    /// The nearest command that store format 5 has.
-    pub(crate) fn in_format_5(self) -> ScheduleCommand {
-        match self {
-            Self::Resume { reached_ms, latest_ms, .. } => Self::Resume5 { reached_ms, latest_ms },
-            Self::ClaimDue { id, now_ms, limit, sated } => {
-                Self::ClaimDue5 { id, now_ms, limit, sated }
-            }
-            Self::Rewind { to_ms } => Self::Rewind5 { to_ms },
-            other => other,
-        }
-    }
-
     fn rules(&self) -> Rules {
         match self {
             Self::Claim { .. } | Self::ClaimExcept { .. } | Self::Rewind0_4 { .. } => Rules::V0_4,

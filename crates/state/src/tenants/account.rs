@@ -20,10 +20,10 @@ use torpor_model::tenant::{Holdings, Quota, QuotaChanges, Quotas};
 use torpor_model::{Code, Name, Problem, Size};
 
 use super::Verdict;
+use crate::legacy::Rules;
 use crate::limit::ROOM_ADVICE;
 use crate::map::{Hash, RecoveryEpoch};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use crate::rules::Rules;
 use crate::timing::{CONTROL_TIMEOUT, max_elapsed};
 use crate::{GroupTime, Terms};
 

@@ -1,6 +1,6 @@
 //! The row that an erasure leaves for a tenant's name, by which the shard refuses all that comes late.
 //!
-//! A [`Standing`] has the same number. But only an entry of store format 6 writes this row, and no earlier entry acts on
+//! A [`Standing`] has the same number. But no entry of store format 5 writes this row, and none of those acts on
 //! the ownership without it. So each of those applies as it always did.
 
 use torpor_model::tenant::TenantState;

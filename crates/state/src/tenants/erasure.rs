@@ -10,14 +10,12 @@ use torpor_model::{Code, Generation, Name};
 
 use super::{Standing, erased, tokens};
 use crate::audit::StoredEntry;
-use crate::countersign::Countersign;
+use crate::legacy::migration;
 use crate::map::Hash;
 use crate::once::Trace;
 use crate::rows::{DiskError, FIRST_LATER_SPACE, Key, Row, RowsMut, Space};
 use crate::spaces::{self, Description, Layout};
-use crate::{
-    CallRecord, Command, GroupClock, ShardResponse, catalog, change, domains, expiry, home,
-};
+use crate::{CallRecord, GroupClock, ShardResponse, catalog, change, domains, expiry, home};
 
 /// About a millisecond of work, where each read of the store counts as `READ_BYTES` more.
 const ENTRY_BYTES: usize = 256 << 10;
@@ -49,9 +47,12 @@ impl Erasure {
         tenant: &Name,
     ) -> Result<bool, DiskError> {
         let Standing { number, state, floor, deletion: ended } = Standing::load(rows, tenant)?;
+        // Only an erasure raises a floor. Entries before the migration went by that only for a name's first owner.
+        let is_comparable =
+            ended == ordered.deletion && (ended == 0 || migration::has_begun(rows)?);
         let deletion = match erased::number(rows, tenant)? {
-            // One of format 5 has left only the floor, which nothing else raises for a name's first owner.
-            0 if ended.max(ordered.deletion) == 0 && floor > ordered.floor => number,
+            // One of format 5 has left only the floor.
+            0 if is_comparable && floor > ordered.floor => number,
             begun => begun,
         };
         let revives = state == TenantState::Deleting
@@ -63,7 +64,7 @@ impl Erasure {
         let (key, tenant) = (erased::abandoned_key(tenant), tenant.clone());
         let first = Erasure { tenant, number, deletion, floor, shard: Hash(0), from: Bytes::new() };
         let step = key.get(rows)?.filter(|it: &Erasure| it.number == number).unwrap_or(first);
-        match step.apply(rows, clock, true, &mut Vec::new())? {
+        match step.apply(rows, clock, true)? {
             ShardResponse::Erased { next: Some(next), .. } => key.put(rows, &next).map(|()| true),
             _ => rows.delete(&key.0).map(|()| false),
         }
@@ -73,13 +74,12 @@ impl Erasure {
         (copy.number, copy.state) == (self.number, TenantState::Deleting)
     }
 
-    /// An entry of store format 5 `leaves_traces` of nothing, and adds to `countersigns` instead.
+    /// An entry of store format 5 `leaves_traces` of nothing.
     pub(crate) fn apply(
         self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         leaves_traces: bool,
-        countersigns: &mut Vec<Command>,
     ) -> Result<ShardResponse, DiskError> {
         let standing = Standing::load(rows, &self.tenant)?;
         if standing.deletion >= self.deletion {
@@ -98,15 +98,10 @@ impl Erasure {
             spares_above,
             clock,
             leaves_traces,
-            dropped: Vec::new(),
             bytes: 0,
         };
         let from = walk.go_on(rows, Key(self.from.to_vec()))?;
         let floor = walk.floor;
-        if !leaves_traces {
-            let ended = from.is_none().then(|| Countersign::ended(&self.tenant, self.deletion));
-            countersigns.extend(walk.dropped.iter().chain(&ended).map(Countersign::command));
-        }
         let deletion = if from.is_none() { self.deletion } else { standing.deletion };
         Standing { floor, deletion, ..standing }.store(rows, &self.tenant)?;
         let next = from.map(|from| Box::new(Erasure { from: from.0.into(), ..self }));
@@ -126,8 +121,6 @@ struct Walk<'a> {
     spares_above: Option<Generation>,
     clock: &'a mut GroupClock,
     leaves_traces: bool,
-    /// The operator's receipts that have left no trace.
-    dropped: Vec<Countersign>,
     bytes: usize,
 }
 
@@ -261,9 +254,6 @@ impl Walk<'_> {
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
-            (Some(Space::Receipt), _) if change::may_be_operators(rows, &row.key)? => {
-                self.dropped.push(Countersign::dropped(&row.key));
-            }
             (Some(Space::Token), _) if self.leaves_traces => {
                 tokens::remember_revoked(rows, self.clock, self.tenant, tokens::id_of(row))?;
             }

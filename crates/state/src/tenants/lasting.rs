@@ -1,8 +1,8 @@
-//! The deletions that no recovery can undo: those whose erasure some shard has begun in store format 6.
+//! The deletions that no recovery can undo: those whose erasure some shard has begun.
 //!
 //! The name may have had another owner since, who can have left something in any shard. So such a shard takes no order for an
 //! earlier owner, and the tenant's own shard [takes the deletion over](super::Lifecycle) if it has lost it.
-//! A deletion of format 5 does not last, as version 0.4 may have brought its tenant back, to be in use ever since.
+//! A deletion of store format 5 lasts once it is [sealed](crate::legacy::deletions).
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Ownership, TenantState};
@@ -29,9 +29,17 @@ impl LastingDeletion {
     pub(crate) fn begin(rows: &mut impl RowsMut, erasure: &Erasure) -> Result<(), DiskError> {
         let copy = Standing::load(rows, &erasure.tenant)?;
         if copy.deletion < erasure.deletion && erasure.is_ordered_by(copy) {
-            key(&erasure.tenant).put(rows, &erasure.deletion)?;
+            LastingDeletion::keep(rows, &erasure.tenant, erasure.deletion)?;
         }
         Ok(())
+    }
+
+    pub(crate) fn keep(
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+        deletion: u64,
+    ) -> Result<(), DiskError> {
+        key(tenant).put(rows, &deletion)
     }
 
     pub(crate) fn load(rows: &impl Rows, tenant: &Name) -> Result<Option<Self>, DiskError> {

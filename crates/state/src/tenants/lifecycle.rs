@@ -15,9 +15,9 @@ use torpor_model::{Code, Generation, Name, Problem};
 
 use super::{LastingDeletion, MissingStandings, Standing, roster, tenant_key};
 use crate::audit;
+use crate::legacy::Rules;
 use crate::map::{Hash, RecoveryEpoch};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use crate::rules::Rules;
 
 /// Of one shard's tenants, so many are at each stage at once.
 const AT_ONCE_MAX: [(Stage, usize); 3] =
@@ -88,7 +88,7 @@ pub(crate) fn pending(rows: &impl Rows) -> Result<Vec<PendingOrder>, DiskError> 
 }
 
 impl Lifecycle {
-    pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Lifecycle, DiskError> {
+    pub(crate) fn load(rows: &impl Rows, tenant: &Name) -> Result<Lifecycle, DiskError> {
         Ok(Key::of_tenant(Space::Lifecycle, tenant).get(rows)?.unwrap_or_default())
     }
 
@@ -125,6 +125,7 @@ impl Lifecycle {
         state: TenantState,
         dated: (u64, Rules),
     ) -> Result<(), DiskError> {
+        roster::end_doubt(rows, tenant)?;
         let action = match state {
             _ if state == self.state() && self.stage.is_some() => return Ok(()),
             TenantState::Active => Some(AuditAction::ResumeTenant),
@@ -136,6 +137,18 @@ impl Lifecycle {
         }
         roster::create(rows, tenant)?;
         let standing = Standing { number: self.standing.number + 1, state, ..self.standing };
+        self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..self })
+    }
+
+    /// Makes up an order that suspends the tenant, and outbids the one with `number`.
+    pub(crate) fn suspend_after(
+        self,
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+        number: u64,
+    ) -> Result<(), DiskError> {
+        let (number, state) = (number.max(self.standing.number) + 1, TenantState::Suspended);
+        let standing = Standing { number, state, ..self.standing };
         self.replace(rows, tenant, Lifecycle { standing, stage: Some(Stage::Spread), ..self })
     }
 

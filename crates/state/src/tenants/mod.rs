@@ -10,7 +10,7 @@ mod missing;
 mod reservations;
 pub(super) mod roster;
 mod standing;
-mod tokens;
+pub(super) mod tokens;
 mod usage;
 
 use serde::{Deserialize, Serialize};
@@ -30,9 +30,9 @@ pub(super) use self::tokens::{
     find as find_token, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
+use super::legacy::Rules;
 use super::once::{Once, used_by_earlier_owner};
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
-use super::rules::Rules;
 use super::{ShardResponse, Terms, Token, audit};
 use crate::map::{Hash, NodeId, RecoveryEpoch};
 
@@ -155,12 +155,6 @@ impl TenantAction {
             _ => {}
         }
         asked
-    }
-
-    pub(super) fn updated(self) -> TenantAction {
-        let TenantAction::EarlyReport(node, usage, growth) = self else { return self };
-        let usage = usage.into_iter().map(|(service, usage)| (service, usage.into())).collect();
-        TenantAction::Report { node, usage, oldest: Generation(0), growth }
     }
 
     fn without_basis(&self) -> &TenantAction {

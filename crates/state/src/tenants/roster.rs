@@ -26,6 +26,22 @@ pub(crate) fn create(rows: &mut impl RowsMut, tenant: &Name) -> Result<bool, Dis
     place(tenant).put(rows, &()).map(|()| true)
 }
 
+/// Marks a tenant that [may have been deleted](crate::legacy::deletions), until the operator's next order.
+pub(crate) fn put_in_doubt(rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
+    create(rows, tenant)?;
+    place(tenant).put(rows, &true)
+}
+
+pub(super) fn end_doubt(rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
+    let is_marked = rows.get(&place(tenant).0)?.is_some_and(|it| is_in_doubt(&it));
+    if is_marked { place(tenant).put(rows, &()) } else { Ok(()) }
+}
+
+/// For the value of a roster's row.
+pub(crate) fn is_in_doubt(value: &[u8]) -> bool {
+    !value.is_empty()
+}
+
 pub(super) fn remove(rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
     rows.delete(&tenant_key(tenant).0)?;
     rows.delete(&place(tenant).0)

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Ownership, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
 use super::LastingDeletion;
-use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
 use crate::{Item, Items};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,23 +63,28 @@ impl Standing {
         Ok(former_floor_key(tenant).get(rows)?.map_or(self.floor, |it| self.floor.max(it)))
     }
 
+    /// The first tenant after this name that has a standing here.
+    pub(crate) fn next_tenant(rows: &impl Rows, after: &[u8]) -> Result<Option<Name>, DiskError> {
+        let all = Key::new(Space::Standing);
+        let start = all.clone().bytes(after).bytes(&[1]);
+        let Some(row) = rows.scan(&start.0, &all.end().0, 1)?.pop() else { return Ok(None) };
+        let name = str::from_utf8(&row.key[1..row.key.len() - 1]).ok();
+        let tenant = name.and_then(|it| it.parse().ok());
+        tenant.map(Some).ok_or_else(|| DiskError::Damaged("a standing has no tenant".into()))
+    }
+
     /// A page of a survey. A place is a tenant's name.
     pub(crate) fn copies(rows: &impl Rows, after: &[u8], limit: usize) -> Result<Items, DiskError> {
-        let (all, mut items) = (Key::new(Space::Standing), Items::new());
-        let mut start = all.clone().bytes(after).bytes(&[1]);
+        let (mut after, mut items) = (Bytes::copy_from_slice(after), Items::new());
         while items.len() < limit
-            && let Some(row) = rows.scan(&start.0, &all.end().0, 1)?.pop()
+            && let Some(tenant) = Standing::next_tenant(rows, &after)?
         {
-            let name = row.key.slice(1..row.key.len() - 1);
-            let tenant = str::from_utf8(&name).ok().and_then(|it| it.parse().ok());
-            let tenant =
-                tenant.ok_or_else(|| DiskError::Damaged("a standing has no tenant".into()))?;
-            start = key(&tenant).end();
+            after = tenant.to_string().into();
             let item = match LastingDeletion::load(rows, &tenant)? {
                 Some(lasting) => Item::Deleted(tenant, lasting),
-                None => Item::Standing(tenant, rows::decode(&row.value)?),
+                None => Item::Standing(tenant.clone(), Standing::load(rows, &tenant)?),
             };
-            items.insert(name, item);
+            items.insert(after.clone(), item);
         }
         Ok(items)
     }

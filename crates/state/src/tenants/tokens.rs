@@ -11,12 +11,9 @@ use torpor_model::{Code, Digest, Name};
 use super::{Lifecycle, Verdict};
 use crate::audit;
 use crate::expiry::GroupClock;
-use crate::once::Trace;
+use crate::legacy::{self, Rules, migration};
+use crate::map::Hash;
 use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, take_or_default};
-use crate::rules::Rules;
-
-/// For so long, a revoked token cannot be made again.
-const REVOKED_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// Its value has the other fields of its summary, as far as the version that wrote it had them.
 pub fn token_key(tenant: &Name, token: Digest) -> Key {
@@ -58,6 +55,10 @@ pub fn suspend(rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
     set_suspended(rows, row, true)
 }
 
+pub(crate) fn suspend_all(rows: &mut impl RowsMut, tenant: &Name) -> Result<(), DiskError> {
+    scan(rows, tenant, 0, usize::MAX)?.iter().try_for_each(|row| suspend(rows, row))
+}
+
 pub(super) fn add(
     rows: &mut impl RowsMut,
     tenant: &Name,
@@ -85,13 +86,33 @@ pub(super) fn add(
     Ok(Verdict::Done { created: true })
 }
 
-fn revocation(tenant: &Name, id: TokenId) -> Trace {
-    Trace::of(&Key::of_tenant(Space::Token, tenant).number(id.0).0)
+pub(crate) fn id_key(tenant: &Name, id: TokenId) -> Key {
+    Key::of_tenant(Space::Token, tenant).number(id.0)
+}
+
+/// Its row names nobody, and stays for good. Only the operator makes tokens, which bounds such rows.
+pub(crate) fn void_key(tenant: Hash, id_key: Digest) -> Key {
+    Key::new(Space::VoidToken).number(tenant.0).bytes(&id_key.0)
+}
+
+fn void_key_of(tenant: &Name, id: TokenId) -> Key {
+    void_key(Hash::of_tenant(tenant), Digest::of(&id_key(tenant, id).0))
+}
+
+pub(crate) fn make_void(
+    rows: &mut impl RowsMut,
+    tenant: &Name,
+    id: TokenId,
+) -> Result<(), DiskError> {
+    void_key_of(tenant, id).put(rows, &())
 }
 
 /// A request that names its token's secret may be repeated with no key, and must not bring such a token back.
 fn is_void(rows: &impl Rows, tenant: &Name, id: TokenId, unix_ms: u64) -> Result<bool, DiskError> {
-    let Some(row) = row(rows, tenant, id)? else { return revocation(tenant, id).is_kept(rows) };
+    let Some(row) = row(rows, tenant, id)? else {
+        return Ok(rows.get(&void_key_of(tenant, id).0)?.is_some()
+            || legacy::tokens::has_trace(rows, tenant, id)?);
+    };
     let TokenSummary { suspended, expires_unix_ms, .. } = summary(&row)?;
     Ok(suspended || expires_unix_ms.is_some_and(|end_ms| end_ms <= unix_ms))
 }
@@ -103,7 +124,10 @@ pub(super) fn remember_revoked(
     tenant: &Name,
     id: TokenId,
 ) -> Result<(), DiskError> {
-    revocation(tenant, id).keep(rows, clock, clock.now + REVOKED_FOR)
+    match migration::has_begun(rows)? {
+        true => make_void(rows, tenant, id),
+        false => legacy::tokens::keep_trace(rows, clock, tenant, id),
+    }
 }
 
 /// `action` revokes the token, or reinstates it.

@@ -113,18 +113,10 @@ fn a_leader_hears_at_once_of_the_order_that_outbids_a_copied_standing() {
 }
 
 #[test]
-fn a_step_of_an_upgrade_leaves_a_receipt_before_the_format_is_confirmed() {
+fn a_step_of_an_upgrade_leaves_a_receipt() {
     use torpor_model::upgrade::{Order, Step};
     let (mut root, order) = (Group::default(), Order { number: 1, ..Order::default() });
     let key = StepKey::new(&"key".parse().unwrap(), Step::Switch {});
-    let mut found_in = |format| {
-        let step = Command::Placement(PlacementCommand::KeyedUpgrade(order, key.into()));
-        root.run(step.lowered_to(format));
-        query(&root, &Query::Step(key)).unwrap()
-    };
-    let [unconfirmed, confirmed] = [format::UNCONFIRMED_FORMAT, format::FORMAT].map(&mut found_in);
-    assert_eq!(confirmed, ShardResponse::Order(order));
-    torpor_check::expect_failure("that format has no such entry", || {
-        assert_eq!(unconfirmed, confirmed);
-    });
+    root.run(Command::Placement(PlacementCommand::KeyedUpgrade(order, key.into())));
+    assert_eq!(query(&root, &Query::Step(key)).unwrap(), ShardResponse::Order(order));
 }

@@ -35,7 +35,7 @@ impl Group {
         reply(self.run(Command::KeyValue(command)))
     }
 
-    fn act(&mut self, action: TenantAction) -> ShardResponse {
+    pub(super) fn act(&mut self, action: TenantAction) -> ShardResponse {
         let (tenant, token) = (service("s").tenant, token(self.index));
         self.run(Command::Tenant(TenantCommand { tenant, token, action }))
     }
@@ -523,7 +523,7 @@ fn revoke(group: &mut Group, id: TokenId) {
 
 #[test]
 fn a_repeated_request_brings_no_void_token_back() {
-    let delete: fn(&mut Group, _) = |group, _| group.pass_name_on(1, format::FORMAT);
+    let delete: fn(&mut Group, _) = |group, _| group.pass_name_on(1, FORMAT);
     let recover: fn(&mut Group, _) = |group, _| {
         let reopen = RecoveryCommand::Reopen { operator_ms: 0, suspend_tokens: true };
         group.run(Command::Recovery(reopen));
@@ -535,15 +535,37 @@ fn a_repeated_request_brings_no_void_token_back() {
 }
 
 #[test]
-fn a_token_that_was_revoked_long_ago_stays_so() {
-    let code = repeat_after(Group::default(), revoke, 91);
-    torpor_check::expect_failure("its trace has ended", || assert!(code.is_some()));
+fn a_token_that_has_ended_long_ago_stays_void() {
+    let delete: fn(&mut Group, _) = |group, _| group.pass_name_on(1, FORMAT);
+    for ends in [revoke, delete] {
+        let mut group = Group::default();
+        group.migrate();
+        assert_eq!(repeat_after(group, ends, 300), Some(Code::Conflict));
+    }
 }
 
 #[test]
-fn a_token_that_was_revoked_before_the_confirmation_stays_so() {
-    let code = repeat_after(Group { is_unconfirmed: true, ..Group::default() }, revoke, 30);
-    torpor_check::expect_failure("version 0.4 must apply both alike", || assert!(code.is_some()));
+fn so_does_one_that_ended_in_an_earlier_format() {
+    let migrated_revocation: fn(&mut Group, _) = |group, id| {
+        revoke(group, id);
+        group.migrate();
+    };
+    let migrated_deletion: fn(&mut Group, _) = |group, _| {
+        let state = torpor_model::tenant::TenantState::Deleting;
+        group.act(TenantAction::Order { state, unix_ms: 0, recovery_epoch: Default::default() });
+        group.pass_name_on(1, 6);
+        let epoch = Default::default();
+        group.act(TenantAction::Advance(1, Progress::Spread(epoch)));
+        group.act(TenantAction::Advance(1, Progress::Erased(Generation(0))));
+        group.act(TenantAction::Advance(2, Progress::Spread(epoch)));
+        group.migrate();
+    };
+    for (is_unconfirmed, ends) in
+        [(true, migrated_revocation), (false, migrated_revocation), (false, migrated_deletion)]
+    {
+        let group = Group { is_unconfirmed, ..Group::default() };
+        assert_eq!(repeat_after(group, ends, 300), Some(Code::Conflict));
+    }
 }
 
 #[test]

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use serde::Deserialize;
 use torpor_model::Name;
-use torpor_model::api::{ClusterStatus, MemberStatus, Membership};
+use torpor_model::api::Membership;
 use torpor_model::upgrade::{Check, Order, Program, ProgramStatus, Slot, Step};
 
 use crate::client::Client;
@@ -21,15 +22,29 @@ const FAILURES_SHOWN_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Switch back to the installed program
+    /// Switch back to the installed program, if that has the same format of the store
     #[arg(long)]
     back: bool,
     /// Only have the nodes check the program and compile their code for it
     #[arg(long)]
     prepare: bool,
-    /// Convert the stores to the running release's format. That may end the way back
+    /// Keep the running release, and drop any switch that is only prepared
     #[arg(long, conflicts_with_all = ["back", "prepare"])]
     confirm: bool,
+}
+
+/// The part of `GET /v1/cluster` that the release before this one has too.
+#[derive(Deserialize)]
+struct ClusterStatus {
+    members: Vec<MemberStatus>,
+}
+
+#[derive(Deserialize)]
+struct MemberStatus {
+    name: Name,
+    ready: bool,
+    membership: Membership,
+    program: Option<ProgramStatus>,
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
@@ -37,7 +52,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let report = |program: Program, text: String| output::result(settings.json, &program, text);
     if arguments.confirm {
         let order = client.upgrade(Step::Confirm {}).await?;
-        exit::took_effect("Each member converts its store when it hears of this.");
+        exit::took_effect("The order is recorded, and a member follows it when it starts.");
         let (running, absent) = all_follow(&client, order, |_, it| Some(it.running)).await?;
         return report(running, format!("{running} is confirmed.{absent}"));
     }
@@ -53,6 +68,13 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     if next == running {
         return report(next, format!("The cluster runs {next} already."));
     }
+    let raises_format = next.store_format > running.store_format;
+    if raises_format {
+        output::progress(format_args!(
+            "The switch raises the stores to format {}, which {} cannot read. The only way back is to restore a backup from before it.",
+            next.store_format, running.release
+        ));
+    }
     if arguments.prepare {
         return report(next, format!("All members can switch to {next}.{absent}"));
     }
@@ -62,9 +84,10 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let serves =
         all_follow(&client, order, |member, it| (it.running == next && member.ready).then_some(()));
     let ((), absent) = serves.await?;
-    let advice = match arguments.back {
-        true => "",
-        false => "\nKeep it with `torpor cluster upgrade --confirm`, or return with `--back`.",
+    let advice = match (arguments.back, raises_format) {
+        (true, _) => "",
+        (false, true) => "\nNow install it on every machine.",
+        (false, false) => "\nNow install it on every machine, or return with `--back`.",
     };
     report(next, format!("All members run {next}.{absent}{advice}"))
 }
@@ -79,7 +102,7 @@ async fn all_follow<T: PartialEq>(
     let (awaited, mut stalls) = (RefCell::new(Vec::new()), Stalls::default());
     let watch = async {
         loop {
-            let ClusterStatus { mut members, .. } = client.get("/v1/cluster".into()).await?;
+            let ClusterStatus { mut members } = client.get("/v1/cluster".into()).await?;
             let is_absent =
                 |it: &mut MemberStatus| it.program.is_none() && it.membership != Membership::Active;
             let absent = Vec::from_iter(members.extract_if(.., is_absent).map(|it| it.name));
@@ -159,8 +182,8 @@ mod tests {
     use super::*;
 
     fn member(program: Option<ProgramStatus>) -> [MemberStatus; 1] {
-        let member = json!({"name": "n2", "zone": "", "peer": "", "alive": true, "ready": false,
-            "membership": "active", "groups": 1, "finishing": false, "program": program});
+        let member =
+            json!({"name": "n2", "ready": false, "membership": "active", "program": program});
         [serde_json::from_value(member).unwrap()]
     }
 

@@ -56,7 +56,7 @@ fn assert_tenants(cluster: &Cluster, node: usize) {
     assert_eq!((repeat.text(), repeat.replayed()), ("1", true));
 }
 
-fn assert_additions(cluster: &Cluster) {
+pub(super) fn assert_additions(cluster: &Cluster) {
     std::thread::scope(|scope| {
         for node in cluster.nodes() {
             scope.spawn(move || assert_hosting(cluster, node));
@@ -65,12 +65,12 @@ fn assert_additions(cluster: &Cluster) {
     });
 }
 
-fn assert_whole(cluster: &Cluster) {
+pub(super) fn assert_whole(cluster: &Cluster) {
     assert_all_of_store_4(cluster);
     assert_additions(cluster);
 }
 
-fn assert_tenants_go_on(cluster: &Cluster) {
+pub(super) fn assert_tenants_go_on(cluster: &Cluster) {
     cluster.cli(&["tenant", "resume", "paused"]).ok();
     for (tenant, expected) in [("paused", ("1", true)), ("reused", ("2", false))] {
         let answer = count(cluster, 1, tenant, "first");
@@ -85,7 +85,7 @@ fn its_cluster_opens_whole_and_takes_changes() {
     assert_tenants_go_on(&cluster);
     cluster.cli(&["cluster", "backup", "saved"]).ok();
     let newest = fs::read_to_string(cluster.path("saved/backup.json")).unwrap();
-    assert!(newest.contains(r#""version": 4"#), "0.4.0 could not read it: {newest}");
+    assert!(newest.contains(r#""version": 6"#), "0.4.0 would misread it: {newest}");
     for number in ["1", "2", "3"] {
         cluster.cli(&["cluster", "restore", "saved", "--check", "--number", number]).ok();
     }
@@ -101,9 +101,8 @@ fn its_join_token_works_its_log_rebuilds_a_node_and_confirming_loses_nothing() {
     assert_tenants_go_on(&cluster);
 }
 
-#[test]
-fn its_backup_is_restored() {
-    let cluster = restores(RELEASE, &[]);
+pub(super) fn restores_whole(release: &str) -> Cluster {
+    let cluster = restores(release, &[]);
     for node in cluster.nodes() {
         assert_late_data(&cluster, node);
         assert_data_of_store_3(&cluster, node);
@@ -111,11 +110,16 @@ fn its_backup_is_restored() {
     }
     assert_additions(&cluster);
     assert_tenants_go_on(&cluster);
+    cluster
 }
 
 #[test]
-fn its_recovered_cluster_opens_whole_and_takes_a_member() {
-    let mut cluster = unpack(ALONE);
+fn its_backup_is_restored() {
+    restores_whole(RELEASE);
+}
+
+pub(super) fn opens_alone_and_takes_a_member(release: &str) {
+    let mut cluster = unpack(release);
     start_first(&mut cluster, 1);
     // It has invited a member, and this copy of its disk may be from before that one took over.
     wait_until("it to wait for that member", || {
@@ -127,6 +131,11 @@ fn its_recovered_cluster_opens_whole_and_takes_a_member() {
     join_recorded(&mut cluster);
     cluster.power_cut();
     assert_recovered_data(&cluster);
+}
+
+#[test]
+fn its_recovered_cluster_opens_whole_and_takes_a_member() {
+    opens_alone_and_takes_a_member(ALONE);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! `torpor cluster upgrade`, to a copy of this program whose stamp has another release, protocol and store format.
+//! `torpor cluster upgrade`, to a copy of this program whose stamp has another release and protocol, or store format too.
 
 mod members;
 mod rounds;
@@ -29,14 +29,25 @@ fn install_next(cluster: &Cluster) -> [Value; 2] {
     [json!(torpor_server::this_program()), install(cluster, "torpor.next", 9, 1)]
 }
 
-/// Puts a release in place whose protocol and store format are so much `later`.
+/// The same, with a next program from which there is no way back.
+fn install_next_format(cluster: &Cluster) -> Value {
+    install_next(cluster);
+    install_with_format(cluster, "torpor.next", 9, [1, 1])
+}
+
+/// Puts a release in place whose protocol is so much `later`.
 fn install(cluster: &Cluster, name: &str, major: u8, later: u8) -> Value {
+    install_with_format(cluster, name, major, [later, 0])
+}
+
+/// The same for its protocol and its store format.
+fn install_with_format(cluster: &Cluster, name: &str, major: u8, later: [u8; 2]) -> Value {
     let (old, copy) = (torpor_server::this_program(), cluster.path("copy"));
     let mut grep = Command::new("grep");
     grep.args(["-aobF", "torpor's stamp: ", env!("CARGO_BIN_EXE_torpor")]).env("LC_ALL", "C");
     let found = run(&mut grep).ok();
     let (offset, mark) = found.trim_end_matches('\n').split_once(':').unwrap();
-    let stamp = [old.protocol + later, old.store_format as u8 + later, b'0' + major];
+    let stamp = [old.protocol + later[0], old.store_format as u8 + later[1], b'0' + major];
     fs::copy(env!("CARGO_BIN_EXE_torpor"), &copy).unwrap();
     let offset = offset.parse::<u64>().unwrap() + mark.len() as u64;
     fs::File::options().write(true).open(&copy).unwrap().write_all_at(&stamp, offset).unwrap();
@@ -198,11 +209,13 @@ fn the_protocol_changes_and_changes_back_under_load_with_no_failed_call() {
 }
 
 #[test]
-fn nodes_that_miss_a_switch_follow_it_and_confirming_ends_the_way_back() {
+fn nodes_that_miss_a_switch_follow_it_and_a_later_format_ends_the_way_back() {
     let mut cluster = Cluster::start(3);
     let generation = cluster.deploy_hello("kept");
-    let [_, next] = install_next(&cluster);
+    let next = install_next_format(&cluster);
     wait_linked(&cluster);
+    let prepared = cluster.cli(&["cluster", "upgrade", "--prepare"]);
+    assert!(prepared.stderr.contains("The only way back is to restore a backup"), "{prepared:?}");
     order_switch(&cluster);
     process::signal(cluster.pid(1), Signal::STOP);
     cluster.kill(2);
@@ -216,9 +229,8 @@ fn nodes_that_miss_a_switch_follow_it_and_confirming_ends_the_way_back() {
     wait_running(&cluster, &[1], &next);
 
     wait_linked(&cluster);
-    cluster.cli(&["cluster", "upgrade", "--back", "--prepare"]).ok();
-    assert_eq!(cluster.cli(&["cluster", "upgrade", "--confirm", "--json"]).json(), next);
     cluster.cli(BACK).fails(3, &format!("the database has format {}", next["store_format"]));
+    assert_eq!(cluster.cli(&["cluster", "upgrade", "--confirm", "--json"]).json(), next);
     cluster.power_cut();
     cluster.nodes().for_each(|node| wait_running(&cluster, &[node], &next));
 
@@ -468,7 +480,7 @@ fn a_late_repeat_of_a_step_changes_nothing() {
     assert_eq!(switch.send().json(200), first);
     assert_eq!(confirm.send().json(200), confirmed);
     step("k", "confirm").send().problem(422, "key_reused");
-    // A release that took this one may have left no receipt.
+    // Its receipt may have gone.
     let earlier = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 600;
     step("held", "switch")
         .header("torpor-sent", &earlier.to_string())

@@ -21,7 +21,7 @@ use torpor_model::{Code, Name, Problem};
 use torpor_state::map::{Hash, RecoveryEpoch};
 use torpor_state::{
     Census, CensusBasis, ChangeCommand, Charge, Limit, Premise, Query, QuotaAccount, Reservation,
-    ShardResponse, TenantAction, TenantQuery, Token, UploadQuery, format,
+    ShardResponse, TenantAction, TenantQuery, Token, UploadQuery,
 };
 
 use super::gathering::{count, recount};
@@ -49,7 +49,6 @@ pub(super) struct Admission {
     limits_holdings: bool,
     quotas: Quotas,
     pauses: u32,
-    looks_for_repeat: bool,
 }
 
 pub(in crate::control) enum Subject {
@@ -70,18 +69,9 @@ enum Stage {
 }
 
 /// No quota ever stops a tenant from finishing a rollout, or from giving things up.
-fn is_free(command: &ChangeCommand) -> bool {
+pub(in crate::control) fn needs_admission(command: &ChangeCommand) -> bool {
     use Change::{Delete, Purge, Rollout, Secret};
-    matches!(command.change, Rollout { .. } | Secret { .. } | Delete | Purge)
-}
-
-/// Whether only the question about its growth can find that it repeats a change for the name's last owner.
-fn looks_for_repeat(command: &ChangeCommand, io: &Io) -> bool {
-    command.author.is_none() && !format::rejects_late_changes(io.store_format())
-}
-
-pub(in crate::control) fn needs_admission(command: &ChangeCommand, io: &Io) -> bool {
-    !is_free(command) || looks_for_repeat(command, io)
+    !matches!(command.change, Rollout { .. } | Secret { .. } | Delete | Purge)
 }
 
 fn ask_growth(command: &ChangeCommand) -> Step {
@@ -92,10 +82,7 @@ impl Admission {
     pub fn begin(tenant: Name, subject: Option<Subject>, io: &mut Io) -> (Self, Step) {
         let (charge, census, basis, limits_holdings, quotas, pauses) = Default::default();
         let (stage, id, shards) = (Stage::Opening, io.token(), io.config.map.shards.len() as u64);
-        let looks_for_repeat =
-            matches!(&subject, Some(Subject::Change(it)) if looks_for_repeat(&it.1, io));
         let mut admission = Admission {
-            looks_for_repeat,
             tenant,
             subject,
             stage,
@@ -109,7 +96,6 @@ impl Admission {
             pauses,
         };
         let step = match &admission.subject {
-            Some(Subject::Change(change)) if is_free(&change.1) => ask_growth(&change.1),
             Some(_) if io.recovery_epoch != RecoveryEpoch::default() => {
                 Step::of_tenant(&admission.tenant, TenantQuery::Lifecycle)
             }
@@ -166,11 +152,6 @@ impl Admission {
                 }
             }
             Heard::ShardResponse(ShardResponse::QuotaAccount(account)) => self.open(&account),
-            Heard::ShardResponse(ShardResponse::Growth { .. })
-                if self.looks_for_repeat && !self.is_charged() =>
-            {
-                self.end()
-            }
             Heard::ShardResponse(ShardResponse::Growth { growth, is_deploy }) => {
                 self.charge = Charge { is_deploy, growth, census: None };
                 if is_deploy || growth != Holdings::default() { self.pay() } else { self.end() }
@@ -201,9 +182,7 @@ impl Admission {
                     Query::GrowthWithin(Box::new(change.1.clone()), account.quotas.clone());
                 Step::Query(Hash::of_service(&change.1.service), growth)
             }
-            Some(Subject::Change(change)) if self.is_charged() || self.looks_for_repeat => {
-                ask_growth(&change.1)
-            }
+            Some(Subject::Change(change)) if self.is_charged() => ask_growth(&change.1),
             Some(Subject::Upload(_, upload) | Subject::Room(upload))
                 if account.quota(Quota::StorageBytes).is_some() =>
             {

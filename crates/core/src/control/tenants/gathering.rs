@@ -29,7 +29,8 @@ impl Gathering {
             match (&mut item, self.items.get(&place)) {
                 (Item::Holdings(more), Some(Item::Holdings(sum))) => *more = more.plus(*sum),
                 (Item::Deleted(_, one), Some(Item::Deleted(_, other))) => *one = *other.max(one),
-                (_, Some(Item::Deleted(..))) => continue,
+                (Item::Unsealed(_, one), Some(Item::Unsealed(_, other))) => *one = *other.max(one),
+                (_, Some(Item::Deleted(..) | Item::TenantInDoubt)) => continue,
                 _ => {}
             }
             self.items.insert(place, item);

@@ -5,6 +5,7 @@ mod gathering;
 mod order;
 mod refresh;
 mod requests;
+mod sealing;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use self::order::Order;
 use self::refresh::Refresh;
 use self::requests::Serving;
 pub use self::requests::{TenantReply, TenantRequest};
+use self::sealing::Sealing;
 use super::{ControlReply, ControlRequest, unanswered};
 use crate::config::{CONTROL_TIMEOUT, LEASE, max_elapsed};
 use crate::event::RequestId;
@@ -67,6 +69,7 @@ enum Work {
     Admission(Admission),
     Order(Order),
     Refresh(Refresh),
+    Sealing(Sealing),
     /// With the rejection that a client gets afterwards.
     Releasing(Option<Problem>),
     /// Quotas have changed, and nodes may still refuse by the old ones.
@@ -187,6 +190,14 @@ impl Tasks {
         }
     }
 
+    /// The same.
+    pub fn seal_deletions(&mut self, shard: Hash, io: &mut Io) {
+        if !self.open.any(|task| matches!(&task.work, Work::Sealing(it) if it.shard == shard)) {
+            let (sealing, step) = Sealing::begin(shard);
+            self.begin(RequestId(OWN_BIT | io.number()), Work::Sealing(sealing), step, io);
+        }
+    }
+
     pub fn release(&mut self, admitted: Admitted, was_made: bool, io: &mut Io) {
         let action = match admitted {
             Admitted { has_paid: true, id, .. } if !was_made => TenantAction::Refund(id),
@@ -211,7 +222,7 @@ impl Tasks {
     }
 
     fn take(&mut self, id: RequestId, mut task: Task, step: Step, io: &mut Io) -> Option<Ended> {
-        if let Work::Order(_) | Work::Refresh(_) = task.work {
+        if let Work::Order(_) | Work::Refresh(_) | Work::Sealing(_) = task.work {
             task.expires = io.now + CONTROL_TIMEOUT;
         }
         let map = &io.config.map;
@@ -286,7 +297,10 @@ impl Tasks {
                 return None;
             }
             (_, Work::Outlasting { .. }) => unreachable!("it has no ask open"),
-            (Heard::Gathered(_), Work::Order(_)) => unreachable!("it makes no survey"),
+            (Heard::Gathered(_), Work::Order(_) | Work::Sealing(_)) => {
+                unreachable!("it surveys no other shard")
+            }
+            (Heard::ShardResponse(found), Work::Sealing(sealing)) => sealing.hear(found),
             (Heard::ShardResponse(found), Work::Order(order)) => order.hear(found, io),
             (heard, Work::Refresh(refresh)) => refresh.hear(heard, &io.config.map),
             (heard, Work::Serving(serving)) => serving.hear(heard, io.recovery_epoch),
@@ -326,7 +340,7 @@ impl Tasks {
                 Work::Releasing(rejection) => {
                     Step::End(rejection.take().map_or(Ok(Ending::Own), Err))
                 }
-                Work::Order(_) => Step::End(Ok(Ending::Own)),
+                Work::Order(_) | Work::Sealing(_) => Step::End(Ok(Ending::Own)),
             };
             if let Some(ended) = self.take(id, task, step, io) {
                 return Some(ended);

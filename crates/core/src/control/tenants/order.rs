@@ -41,6 +41,13 @@ pub(super) struct Order {
     lasting: Option<LastingDeletion>,
 }
 
+fn erase(erasure: Erasure, planted: Planted) -> Command {
+    match planted.has(Bug::ErasureWithoutTraces) {
+        false => Command::Erase(erasure),
+        true => Command::EraseWithoutTraces(erasure),
+    }
+}
+
 impl Order {
     pub fn begin(tenant: Name) -> (Order, Step) {
         let step = Step::of_tenant(&tenant, TenantQuery::Lifecycle);
@@ -95,7 +102,7 @@ impl Order {
             }
             ShardResponse::Standing(_) => self.record(Progress::Spread(self.began_in)),
             ShardResponse::Erased { next: Some(next), .. } => {
-                Step::Send(vec![(next.shard, Command::Erase(*next))])
+                Step::Send(vec![(next.shard, erase(*next, io.config.planted))])
             }
             ShardResponse::Erased { floor, next: None } => {
                 let up_to = floor.max(ordered.floor);
@@ -137,7 +144,8 @@ impl Order {
         let Standing { number, deletion, floor, .. } = self.lifecycle.standing;
         let deletion = if self.is_undone { deletion } else { number };
         self.round(io, |tenant, shard| {
-            Command::Erase(Erasure { tenant, number, deletion, floor, shard, from: Bytes::new() })
+            let first = Erasure { tenant, number, deletion, floor, shard, from: Bytes::new() };
+            erase(first, io.config.planted)
         })
     }
 

@@ -1,7 +1,7 @@
 //! Making a recovered or restored shard agree with all others, at the node that leads it.
 //!
 //! Some facts are *owned* by one shard and copied in others: a tenant's standing, and that a domain's service exists.
-//! Either side may have gone back, and the owner is right, unless it has lost a deletion that lasts. Each [`Pass`] brings one kind of copy to its owners:
+//! Either side may have gone back, and the owner is right, unless it has lost a deletion. Each [`Pass`] brings one kind of copy to its owners:
 //!
 //! ```text
 //! survey a page ─► send each item to its shard ─► after the last pass, record which shards were silent
@@ -20,7 +20,7 @@ use torpor_state::{
 };
 
 use super::gathering::Gathering;
-use super::{Ending, Heard, Step};
+use super::{Ending, Heard, Step, sealing};
 
 const PAGE_ITEMS: usize = 256;
 /// A shard that is down holds up the tenants of all others for this long.
@@ -28,6 +28,8 @@ pub(super) const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
+    /// It comes first, so that the next pass finds a tenant in doubt suspended.
+    UnsealedDeletions,
     StandingsCopiedHere,
     StandingsOwnedHere,
     DomainsCopiedHere,
@@ -55,7 +57,7 @@ fn to_its_shard(command: RecoveryCommand) -> (Hash, Command) {
 
 impl Refresh {
     pub fn begin(shard: Hash, wanted: MissingStandings, map: &ClusterMap) -> (Refresh, Step) {
-        let (range, pass) = (map.range(map.shard_of(shard)), Pass::StandingsCopiedHere);
+        let (range, pass) = (map.range(map.shard_of(shard)), Pass::UnsealedDeletions);
         let refresh =
             Refresh { range, wanted, silent: Vec::new(), pass, awaited: 0, more_after: None };
         let step = refresh.step(Bytes::new());
@@ -119,6 +121,7 @@ impl Refresh {
         self.pass = match self.pass {
             _ if !map.shards.iter().any(|shard| self.reaches(shard.start)) => Pass::Recording,
             pass if after.is_some() => pass,
+            Pass::UnsealedDeletions => Pass::StandingsCopiedHere,
             Pass::StandingsCopiedHere => Pass::StandingsOwnedHere,
             Pass::StandingsOwnedHere => Pass::DomainsCopiedHere,
             Pass::DomainsCopiedHere => Pass::DomainsOwnedHere,
@@ -129,6 +132,7 @@ impl Refresh {
 
     fn step(&self, after: Bytes) -> Step {
         let topic = match self.pass {
+            Pass::UnsealedDeletions => Topic::UnsealedDeletions,
             Pass::StandingsCopiedHere => Topic::Standings,
             Pass::StandingsOwnedHere => Topic::CopiedStandings,
             Pass::DomainsCopiedHere => Topic::Domains(Hash(0)..=Hash(u64::MAX)),
@@ -157,6 +161,10 @@ impl Refresh {
                 Some(Command::Recovery(RecoveryCommand::EnforceDeletion(tenant.clone(), lasting))),
                 if_own(RecoveryCommand::CheckDeletion(tenant, lasting)),
             ),
+            Item::Unsealed(..) => {
+                let is_due = |(owner, _): &_| self.range.contains(owner) || self.reaches(*owner);
+                (None, Some(sealing::check(item)).filter(is_due))
+            }
             Item::Domain(domain) => {
                 let check = to_its_shard(RecoveryCommand::CheckDomain(domain));
                 let is_due = self.pass == Pass::DomainsOwnedHere || self.reaches(check.0);

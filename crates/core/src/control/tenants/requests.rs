@@ -205,10 +205,11 @@ impl Serving {
 }
 
 fn tenants(gathered: Gathering, limit: usize) -> TenantReply {
-    let summary = |place: Bytes| TenantSummary {
+    let summary = |(place, item): (Bytes, Item)| TenantSummary {
         tenant: String::from_utf8_lossy(&place).parse().expect("only names are stored"),
+        in_doubt: item == Item::TenantInDoubt,
     };
-    let tenants = gathered.items.into_keys().take(limit + 1).map(summary).collect();
+    let tenants = gathered.items.into_iter().take(limit + 1).map(summary).collect();
     TenantReply::Tenants(page(tenants, limit, |last| last.tenant.to_string()))
 }
 

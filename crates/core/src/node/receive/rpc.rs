@@ -26,11 +26,6 @@ impl Node {
             {
                 io.send_rpc(rpc);
             }
-            RpcMessage::Answer { rpc, term, ref found, .. }
-                if io.rpcs.overtook_countersign(rpc, term, found) =>
-            {
-                io.send_rpc(rpc);
-            }
             RpcMessage::Answer { rpc, term, found, at } => {
                 io.rpcs.left_link(rpc, term, io.now);
                 io.send_large_rpcs();

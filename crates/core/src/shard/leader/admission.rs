@@ -70,6 +70,7 @@ impl Leader {
         let is_late = io.now >= rpc.expires.min(write_fence(&rpc));
         if repeat
             || self.standings.hold_back(&rpc.op)
+            || self.awaits_walk(&rpc.op)
             || is_stranded
             || is_late
             || rpc.term != self.term
@@ -159,10 +160,6 @@ impl Leader {
                 io.note(Note::ReadBehindWrite, self.group);
                 self.read_behind_log(requester, query, io);
             }
-            // It looks at a receipt.
-            Op::Query(query @ Query::Bind(_)) if self.has_countersigns_under_way() => {
-                self.read_behind_log(requester, query, io);
-            }
             Op::Query(query) => self.reads.push(requester, query),
             Op::Command(mut command, guard) => match self.check(&mut command, guard, io) {
                 Ok(()) => {
@@ -173,12 +170,9 @@ impl Leader {
                         io.rpcs.log_window.note(tenant, io.now);
                     }
                     let limit = self.storage.admit(&command, io);
-                    let command = command.lowered_to(io.store_format());
                     let attempt =
                         Token { incarnation: requester.incarnation, number: requester.rpc.0 };
-                    let terms = command
-                        .takes_terms(io.store_format())
-                        .then_some(Terms { attempt, premise });
+                    let terms = command.takes_terms().then_some(Terms { attempt, premise });
                     self.propose_within(&command, (terms, limit), Purpose::Request(requester), io);
                 }
                 Err(problem) => self.answer(requester, ShardResponse::Rejected(problem), io),

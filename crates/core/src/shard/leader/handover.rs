@@ -201,8 +201,7 @@ impl Leader {
         let level = |node| handover.has(node, replica.last().index, code_max, now);
         let all_level = planned.nodes().all(|node| level(node) || !close(node));
         let done = has_quorums(planned, |node| level(node) && loses_nothing(node))
-            && self.proposed.is_empty()
-            && self.countersigns.is_empty();
+            && self.proposed.is_empty();
         handover.phase = match handover.phase {
             Phase::Copying { until } if now >= until && caught_up => Phase::Paused { since: now },
             Phase::Paused { since }

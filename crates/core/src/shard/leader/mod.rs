@@ -13,6 +13,7 @@ mod guards;
 mod handover;
 mod lines;
 mod log_window;
+mod migration;
 mod outcomes;
 mod patient;
 mod reads;
@@ -35,7 +36,8 @@ use torpor_state::map::{GroupId, NodeId};
 use torpor_state::placement::PlacementCommand;
 use torpor_state::planted::Bug;
 use torpor_state::{
-    self as state, Applied, Command, Incarnation, Limit, Point, Query, TenantAction, TenantCommand,
+    self as state, Applied, Command, Incarnation, Limit, MigrationStage, Point, Query,
+    TenantAction, TenantCommand,
 };
 
 use self::barrier::Barrier;
@@ -90,6 +92,7 @@ pub(crate) struct Leader {
     patient: PatientRpcs,
     storage: Storage,
     pub standings: Standings,
+    migration: MigrationStage,
     pub scheduler: Scheduler,
     /// Only the root's leader has one.
     planner: Option<Planner>,
@@ -104,8 +107,6 @@ pub(crate) struct Leader {
     proposed: BTreeMap<u64, (Instant, Purpose)>,
     /// Chores in `unproposed` or `proposed`, so that each is done once at a time.
     chores: BTreeSet<Chore>,
-    /// Nobody would ask for these again. So they go ahead of all else, also in a handover's pause.
-    pub countersigns: Vec<Command>,
 
     /// What waits for a quorum to confirm this leader, by round. The next round has key `NEXT`.
     unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
@@ -129,12 +130,12 @@ enum Purpose {
         is_overtaken: bool,
     },
     Chore(Chore),
-    Countersign,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Sweep,
+    Migrate,
     Publish,
     GiveUp,
     Vouch(NodeId, Incarnation),
@@ -187,6 +188,7 @@ impl Leader {
             patient: PatientRpcs::default(),
             storage: Storage::new(group),
             standings: Standings::new(first.missing_standings.filter(|_| !group.is_root()), io),
+            migration: migration::stage_of(first.migration.filter(|_| !group.is_root()), io),
             scheduler: Scheduler::new(group),
             planner: group.is_root().then(Planner::default),
             handover: None,
@@ -195,7 +197,6 @@ impl Leader {
             concerns_followers: false,
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
-            countersigns: Vec::new(),
             unconfirmed: BTreeMap::new(),
             renewals: BTreeMap::new(),
             claim_renewals: Vec::new(),
@@ -322,6 +323,7 @@ impl Leader {
         self.storage.tick(io.now);
         self.outcomes.tick(&self.claims, io.now);
         self.standings.tick(self.group, io);
+        self.seal_old_deletions(io);
         self.scheduler.tick(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
@@ -355,7 +357,7 @@ impl Leader {
                 && let Some(command) =
                     self.scheduler.command(step, |now| self.claims.live_ticks(now), io)
             {
-                let command = Command::Schedules(command).lowered_to(io.store_format());
+                let command = Command::Schedules(command);
                 self.start_chore(Chore::Schedules(step), &command, io);
             }
         }
@@ -404,8 +406,8 @@ impl Leader {
             self.take(requester, rpc, io);
         }
         self.run_schedules(io);
+        self.walk_old_rows(io);
         self.parent_leases.ask(self.group, replica.parent_voters.as_deref(), io);
-        self.propose_countersigns(replica, io.now);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
             let first = match std::mem::take(&mut self.concerns_followers) {
@@ -443,24 +445,6 @@ impl Leader {
         self.acknowledge(io);
     }
 
-    fn has_countersigns_under_way(&self) -> bool {
-        !self.countersigns.is_empty()
-            || self.proposed.values().any(|(_, it)| matches!(it, Purpose::Countersign))
-    }
-
-    fn propose_countersigns(&mut self, replica: &mut Replica, now: Instant) {
-        if self.countersigns.is_empty() {
-            return;
-        }
-        let encode = |command| state::encode(self.clock.stamp(now), command);
-        match replica.propose(self.countersigns.iter().map(encode).collect()) {
-            Some(first) => self.proposed.extend(
-                (first..).zip(self.countersigns.drain(..).map(|_| (now, Purpose::Countersign))),
-            ),
-            None => self.countersigns.iter().for_each(|_| self.clock.withdraw(now)),
-        }
-    }
-
     /// Whether writes and steps of calls with keys should wait for more. Each proposal costs every follower a
     /// message each way and a turn, while its disk takes many proposals at once anyway.
     ///
@@ -478,7 +462,6 @@ impl Leader {
     fn drop_proposal(&mut self, purpose: Purpose, now: Instant) {
         self.clock.withdraw(now);
         match purpose {
-            Purpose::Countersign => {}
             Purpose::Request(requester) | Purpose::Query { requester, .. } => {
                 self.turns.end(requester, 0, now);
                 self.requests.forget(requester);
@@ -558,6 +541,7 @@ impl Leader {
         assert_eq!(position.term, self.term, "an established leader applies only its own entries");
         self.at.position = position;
         applied.missing_standings.iter().for_each(|missing| self.standings.refreshed(missing));
+        self.migration = applied.migration.unwrap_or(self.migration);
         self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, self.proposed[&position.index].0, io);
         if applied.changes_routes() {
@@ -577,9 +561,7 @@ impl Leader {
             };
             self.scheduler.applied(step, *outlook, io);
         }
-        self.countersigns.extend(applied.countersigns);
         match purpose {
-            Purpose::Countersign => {}
             Purpose::Request(requester) => {
                 if let Some(turn) = self.requests.turns.remove(&requester)
                     && let Some(rest) = io.rpcs.log_window.rest(io.now - proposed_at, io.now)

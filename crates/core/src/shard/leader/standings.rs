@@ -3,22 +3,20 @@
 
 use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
-use torpor_state::{Command, MissingStandings, Query, format};
+use torpor_state::{Command, MissingStandings, Query};
 
 use crate::io::{Io, Signal};
 use crate::wire::Op;
 
 pub(crate) struct Standings {
     missing: MissingStandings,
-    /// Not in a store format that cannot record a refresh, or every later leader would wait too.
     are_awaited: bool,
 }
 
 impl Standings {
     pub(super) fn new(missing: Option<Box<MissingStandings>>, io: &Io) -> Standings {
         let missing = *missing.unwrap_or_default();
-        let may_wait =
-            format::records_refreshes(io.store_format()) && !io.planted(Bug::ServeWithoutStandings);
+        let may_wait = !io.planted(Bug::ServeWithoutStandings);
         Standings { are_awaited: may_wait && missing.are_all(), missing }
     }
 
@@ -34,13 +32,18 @@ impl Standings {
     /// Its sender will ask again.
     pub(super) fn hold_back(&self, op: &Op) -> bool {
         self.are_awaited()
-            && !matches!(op, Op::Command(Command::Standing(..) | Command::Recovery(_), _))
+            && !matches!(
+                op,
+                Op::Command(
+                    Command::Standing(..) | Command::Recovery(_) | Command::Migration(_),
+                    _
+                )
+            )
             && !matches!(op, Op::Query(Query::Survey(it)) if it.topic.is_of_refresh())
     }
 
     pub(super) fn tick(&self, group: GroupId, io: &mut Io) {
         if !self.missing.ranges.is_empty()
-            && format::records_refreshes(io.store_format())
             && let Some(shard) = io.config.map.group(group)
         {
             io.signal(Signal::RefreshStandings(shard.start, self.missing.clone()));

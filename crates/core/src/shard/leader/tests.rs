@@ -28,8 +28,7 @@ struct Lone {
 
 fn applied(work_bytes: usize) -> Applied {
     Applied {
-        countersigns: Vec::new(),
-        countersigned: None,
+        migration: None,
         segment: 0,
         earlier_timeout: None,
         found: ShardResponse::Nothing,

@@ -16,10 +16,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use torpor_model::host_call::HostCallId;
-use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
+use torpor_model::{CallKey, Instant, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::schedules::ScheduleCommand;
-use torpor_state::{Begin, CodeCommand, Command, Finish, Query, ShardResponse, Token};
+use torpor_state::{Begin, CodeCommand, Command, Finish, Query, Token};
 
 use self::express::Express;
 pub(crate) use self::large::SMALL_BYTES_MAX;
@@ -116,8 +116,6 @@ struct Pending {
     ready_at: Option<Instant>,
     /// Of a large record, its caller needs only the size.
     forgoes_outcome: bool,
-    /// It has found a receipt whose owner is in doubt.
-    was_doubted: bool,
 }
 
 /// Those in the latest term.
@@ -152,7 +150,6 @@ impl Rpcs {
                 sendings: 0,
                 ready_at: None,
                 forgoes_outcome,
-                was_doubted: false,
             },
         );
     }
@@ -285,20 +282,6 @@ impl Rpcs {
         let attempts = self.pending.get_mut(&id).and_then(|pending| pending.attempts.as_mut());
         let latest = attempts.filter(|it| (it.term, it.count) == (term, number));
         latest.map(|attempts| attempts.inquire_at = None).is_some()
-    }
-
-    /// A repeat can find the receipt of its first attempt before that has its countersign, which the next attempt
-    /// comes behind. Returns whether that one is now due.
-    pub fn overtook_countersign(&mut self, id: RpcId, term: u64, found: &ShardResponse) -> bool {
-        if let ShardResponse::Rejected(problem) = found
-            && (problem.code, problem.executed) == (Code::KeyReused, Executed::Maybe)
-            && let Some(pending) = self.pending.get_mut(&id).filter(|it| !it.was_doubted)
-            && let Some(attempts) = pending.attempts.as_mut().filter(|it| it.term == term)
-        {
-            (attempts.inquire_at, pending.was_doubted) = (None, true);
-            return true;
-        }
-        false
     }
 
     /// The fence of a command that is still being sent. One that was recorded can have become a query.

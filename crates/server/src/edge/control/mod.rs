@@ -407,6 +407,7 @@ fn change(
         if_generation: parse::if_match(head)?,
         unix_ms: unix_ms(),
         author: author(seat),
+        age: expiry::age(head)?,
     })
 }
 

@@ -69,8 +69,6 @@ impl ControlEdge {
                 let engine = torpor_cell::artifact::fingerprint();
                 let recovery_epoch = self.watched.links.map().recovery_epoch();
                 let key = self.secret_key.as_ref().map(secret_key::check_value);
-                let links = &self.watched.links;
-                let confirmed = links.orders.latest().map_or(0, |it| it.store_format);
                 let answer = REQUESTS.encode(&RowsAnswer {
                     cluster,
                     domain,
@@ -78,7 +76,6 @@ impl ControlEdge {
                     page,
                     recovery_epoch,
                     key,
-                    store_format: confirmed.max(links.credentials.charter.store_format),
                 });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
             }

@@ -1,14 +1,15 @@
 //! One of two pools goes back, so that facts and their copies come from different moments.
 
+mod old_deletions;
+
 use torpor_check::history::Answer;
 use torpor_core::control::{DomainRequest, TenantReply, TenantRequest};
 use torpor_model::domain::Host;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Name, OutcomeKind};
-use torpor_state::format::{FORMAT, UNCONFIRMED_FORMAT};
 use torpor_state::map::Hash;
 
-use super::tests::{run, run_in_format};
+use super::tests::run;
 use super::*;
 use crate::audit::RECOVERY;
 use crate::scenarios::load::{add_tenant, sent_in};
@@ -80,17 +81,6 @@ impl Cast {
         order(world, &self.services[0].tenant, TenantState::Deleting)?;
         await_free_name(world, &self.services[0].tenant)
     }
-}
-
-/// As an upgrade would, but with a node down.
-fn confirm_format(world: &mut World) {
-    for node in world.nodes() {
-        world.machines[node].programs.founding_format = FORMAT;
-        if world.machines[node].process.is_some() {
-            world.stop(node, ms(100));
-        }
-    }
-    world.run_for(secs(5));
 }
 
 fn bind(
@@ -192,23 +182,6 @@ fn a_first_suspension_that_its_own_shard_has_lost_holds_in_no_other() {
 }
 
 #[test]
-fn a_tenant_that_a_recovery_revives_can_use_keys_and_gets_no_generation_twice() {
-    run_in_format(UNCONFIRMED_FORMAT, 0, 10, |world| {
-        let cast = Cast::deploy(world)?;
-        let [revived, erased] = &cast.services;
-        let last = world.clients.acknowledged[erased];
-        cast.mark(world);
-        cast.delete(world)?;
-        confirm_format(world);
-        cast.go_back(world)?;
-        expect_keys_to_run(world, revived)?;
-        world.deploy(erased, None)?;
-        assert!(world.clients.acknowledged[erased] > last);
-        cast.delete(world)
-    });
-}
-
-#[test]
 fn a_tenant_that_comes_back_before_any_erasure_is_served_at_once() {
     run(0, 10, |world| {
         let cast = Cast::deploy(world)?;
@@ -261,19 +234,6 @@ fn nor_does_one_that_was_suspended_when_its_shard_was_last_whole() {
         world.deploy(&cast.services[1], None)?;
         cast.go_back_amid(world, &cast.services[..1])?;
         expect_no_rows(world, &cast.services[..1])?;
-        expect_keys_to_run(world, &cast.services[1])
-    });
-}
-
-#[test]
-fn nor_does_one_whose_deletion_was_in_the_format_of_version_0_4() {
-    run_in_format(UNCONFIRMED_FORMAT, 0, 10, |world| {
-        let cast = lose_next_owner(world)?;
-        confirm_format(world);
-        cast.go_back(world)?;
-        world.run_for(secs(15));
-        let erased = expect_no_rows(world, &cast.services[..1]);
-        torpor_check::expect_failure("that version may have revived it", || erased.unwrap());
         expect_keys_to_run(world, &cast.services[1])
     });
 }

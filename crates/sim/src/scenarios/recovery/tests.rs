@@ -2,7 +2,6 @@
 
 use torpor_core::code::repair::CodeEvent;
 use torpor_core::event::Event;
-use torpor_state::format::FORMAT;
 use torpor_state::map::Member;
 
 use torpor_model::api::MemberChange;
@@ -15,19 +14,8 @@ use crate::{Plan, Scenario};
 
 /// Plays a script on a calm cluster, in which the observer must find nothing.
 pub(super) fn run<T>(seed: u64, nodes: u16, script: fn(&mut World) -> Script<T>) -> T {
-    run_in_format(FORMAT, seed, nodes, script)
-}
-
-/// The same, on one that was founded with this store format.
-pub(super) fn run_in_format<T>(
-    format: u32,
-    seed: u64,
-    nodes: u16,
-    script: fn(&mut World) -> Script<T>,
-) -> T {
     let plan = Plan { seed, scenario: Scenario::Recover, nodes: Some(nodes), ..Plan::default() };
     let mut world = World::new(plan, Setup::calm(nodes), Dice::new(seed), None);
-    world.all_machines().for_each(|node| world.machines[node].programs.founding_format = format);
     world.nodes().for_each(|node| world.start(node));
     let result = script(&mut world).unwrap();
     assert_eq!(world.report.failures, []);

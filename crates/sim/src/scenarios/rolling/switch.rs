@@ -8,10 +8,13 @@ use torpor_state::map::NodeId;
 use crate::audit::RECOVERY;
 use crate::clients::CallDraft;
 use crate::dice::{ms, secs};
+use crate::programs::FIRST;
 use crate::scenarios::{forbid, measure, prepare, succeeded};
 use crate::world::{Script, World, failure};
 
-const NEXT: Program = Program { release: Version([9, 0, 0]), protocol: 9, store_format: 9 };
+const NEXT: Program = Program { release: Version([9, 0, 0]), protocol: 9, ..FIRST };
+/// There is no way back from it.
+const LATER: Program = Program { release: Version([10, 0, 0]), protocol: 10, store_format: 10 };
 const PAUSE_FIGURE: &str = "ms that a call waited for a switch";
 /// The node that the operator asks, and the one that is last to get the program.
 const ENTRY: NodeId = NodeId(1);
@@ -29,7 +32,7 @@ pub fn script(world: &mut World) -> Script {
     installed.for_each(|node| world.machines[node].programs.next = Some(NEXT));
     is_refused(world, Slot::Next, "n2 failed its check")?;
     world.machines[LAST].programs.next = Some(NEXT);
-    for (slot, program) in [(Slot::Next, NEXT), (Slot::Installed, crate::programs::FIRST)] {
+    for (slot, program) in [(Slot::Next, NEXT), (Slot::Installed, FIRST)] {
         switch(world, slot)?.map_err(|problem| failure("Scenario", problem))?;
         all_run(world, program)?;
     }
@@ -47,6 +50,7 @@ pub fn script(world: &mut World) -> Script {
             world.call(entry, call, Box::new(|_, _| {}));
         }
     });
+    world.nodes().for_each(|node| world.machines[node].programs.next = Some(LATER));
     switch(world, Slot::Next)?.map_err(|problem| failure("Scenario", problem))?;
     let (delay, absence) = (world.dice.scale(ms(1), secs(2)), world.dice.scale(ms(10), secs(10)));
     world.run_for(delay);
@@ -55,20 +59,20 @@ pub fn script(world: &mut World) -> Script {
         true => world.stop(victim, absence),
         false => world.freeze(victim, absence, true),
     }
-    all_run(world, NEXT)?;
+    all_run(world, LATER)?;
     step(world, Step::Confirm {})?.map_err(|problem| failure("Scenario", problem))?;
     world.run_for(secs(1));
 
-    // Its store is converted, and only that tells of the switch.
+    // Its store has the later format, and only that tells of the switch.
     world.stop(victim, ms(100));
     world.machines[victim].programs.order = Default::default();
-    all_run(world, NEXT)?;
+    all_run(world, LATER)?;
 
     // As with a new disk: it starts the installed program, and only later orders can tell it of the switch.
     world.stop(victim, ms(100));
     let programs = &mut world.machines[victim].programs;
     (programs.order, programs.store_format) = Default::default();
-    all_run(world, NEXT)?;
+    all_run(world, LATER)?;
     is_refused(world, Slot::Installed, "cannot read the stores")
 }
 

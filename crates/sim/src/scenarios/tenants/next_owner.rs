@@ -8,7 +8,6 @@ use torpor_model::api::Change;
 use torpor_model::domain::Host;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Generation, Instant, OutcomeKind, ServiceId};
-use torpor_state::format::UNCONFIRMED_FORMAT;
 use torpor_state::map::{Hash, NodeId};
 
 use super::recovered::recover_from_first;
@@ -98,13 +97,6 @@ fn delete(world: &mut World, entry: NodeId, service: &ServiceId) -> Script<Contr
     await_free_name_at(world, Some(entry), &service.tenant).map(|()| request)
 }
 
-/// In every other seed the cluster has yet to confirm the format in which a recovered shard waits for the standings.
-pub fn found(world: &mut World) {
-    for node in world.all_machines().filter(|_| world.plan.seed.is_multiple_of(2)) {
-        world.machines[node].programs.founding_format = UNCONFIRMED_FORMAT;
-    }
-}
-
 /// The pool with the ledgers of some keys goes on from a node that was down during the deletion.
 pub fn recovered_outcomes(world: &mut World) -> Script {
     world.wait_until_ready()?;
@@ -186,10 +178,9 @@ mod tests {
     use crate::setup::Setup;
     use crate::{Plan, churn};
 
-    /// A service of a name's second owner, before the format is confirmed.
+    /// A service of a name's second owner.
     fn second_owner() -> (World, ServiceId) {
         let mut world = World::new(Plan::default(), Setup::calm(4), Dice::new(0), None);
-        found(&mut world);
         world.nodes().for_each(|node| world.start(node));
         world.wait_until_ready().unwrap();
         let service = add_tenant(&mut world, TENANT, 1).unwrap().remove(0);
@@ -199,7 +190,7 @@ mod tests {
     }
 
     #[test]
-    fn a_repeat_that_overtakes_its_countersign_is_replayed() {
+    fn a_second_owners_repeat_that_races_its_first_attempt_is_replayed() {
         let (mut world, service) = second_owner();
         let lag = Lag { by: ms(20), until: Instant::NEVER };
         world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
@@ -243,26 +234,14 @@ mod tests {
     }
 
     #[test]
-    fn a_move_loses_no_countersign() {
+    fn a_second_owners_repeats_are_replayed_after_a_move() {
         repeats_are_replayed_after(|world, _, follower| {
             world.control(follower, churn::drain(follower), Box::new(|_, _| {}))
         });
     }
 
     #[test]
-    fn a_change_of_leader_loses_no_countersign() {
+    fn a_second_owners_repeats_are_replayed_after_a_change_of_leader() {
         repeats_are_replayed_after(|world, leader, _| world.strike(Fault::Crash, leader, secs(2)));
-    }
-
-    #[test]
-    fn no_late_request_meets_the_next_owner_before_the_format_is_confirmed() {
-        for seed in [0, 2, 4] {
-            let plan = Plan { seed, ..Plan::default() };
-            let mut world = World::new(plan, Setup::calm(3), Dice::new(seed), None);
-            found(&mut world);
-            world.nodes().for_each(|node| world.start(node));
-            play(&mut world).unwrap();
-            assert_eq!(world.report.failures, []);
-        }
     }
 }

@@ -146,21 +146,21 @@ fn entries_of_format_5_apply_as_they_did() {
     group.run(Command::Recovery(reopen));
     let (mut seen, mut open) = (Vec::new(), Vec::new());
     let mut step = |group: &mut Group, command: ScheduleCommand| {
-        let claimed = group.step(command.in_format_5()).claimed;
+        let claimed = group.step(command).claimed;
         let spaces = vec![Space::Schedule as u8]..vec![Space::Timeline as u8 + 1];
         group.rows.range(spaces).for_each(|(key, value)| seen.extend([key, &value[..]].concat()));
         claimed
     };
     let latest_ms = ADDED_MS + 5000;
-    step(&mut group, ScheduleCommand::Resume { reached_ms: latest_ms, latest_ms, is_alone: false });
+    step(&mut group, ScheduleCommand::Resume5 { reached_ms: latest_ms, latest_ms });
     for number in 0..200 {
         let now_ms = ADDED_MS - 20 * MINUTE_MS + number % 45 / 3 * 271_000 + number;
         let id = ClaimId { claimer: Token { incarnation: Incarnation(1), number: 0 }, number };
         let sated = (number % 7 == 0).then(|| service("s").tenant).into_iter().collect();
         if number % 45 < 2 {
-            step(&mut group, ScheduleCommand::Rewind { to_ms: now_ms });
+            step(&mut group, ScheduleCommand::Rewind5 { to_ms: now_ms });
         }
-        open.extend(step(&mut group, ScheduleCommand::ClaimDue { id, now_ms, limit: 3, sated }));
+        open.extend(step(&mut group, ScheduleCommand::ClaimDue5 { id, now_ms, limit: 3, sated }));
         if number % 2 == 0 {
             group.record(&std::mem::take(&mut open));
         }

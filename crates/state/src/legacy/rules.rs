@@ -2,7 +2,7 @@
 //! others did.
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Rules {
+pub(crate) enum Rules {
     /// As 0.3, with no audit trail and no data.
     V0_1,
     /// A way back revives the old secrets, a delete erases the data, and a receipt has no author.

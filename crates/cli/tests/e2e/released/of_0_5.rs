@@ -1,0 +1,159 @@
+//! What 0.5.0 stored: in its own format, and in that of 0.4.0 while nobody had confirmed the upgrade.
+
+use super::of_0_4::{
+    assert_tenants_go_on, assert_whole, opens_alone_and_takes_a_member, restores_whole,
+};
+use super::*;
+
+const RELEASE: &str = "0.5.0";
+/// It went on from n1 alone, and the others are shut out.
+const ALONE: &str = "0.5.0-recovered";
+/// The cluster of 0.4.0, by `scripts/record-unconfirmed`. Its backup 3 was under way while [`NAMES`] changed hands.
+const UNCONFIRMED: &str = "0.5.0-unconfirmed";
+const NAMES: [&str; 6] = ["t0", "t1", "t2", "t3", "t4", "t5"];
+const SERVICES: [&str; 3] = ["a", "b", "c"];
+
+/// The token that was made for the tenant from a `secret`.
+fn token_of(cluster: &Cluster, tenant: &str) -> String {
+    let made: Value = recorded(cluster, &format!("{tenant}-made.json")).parse().unwrap();
+    made["token"].as_str().unwrap().into()
+}
+
+fn assert_stays_void(cluster: &Cluster, tenant: &str) {
+    let path = format!("/v1/tenants/{tenant}");
+    let request = recorded(cluster, &format!("{tenant}-token.json"));
+    cluster.control(0, &format!("{path}/tokens")).post(request).send().problem(409, "conflict");
+    let read = cluster.anonymous(1, &path).token(&token_of(cluster, tenant));
+    read.send().problem(401, "unauthorized");
+}
+
+fn owner_path(tenant: &str, service: &str) -> String {
+    format!("/v1/tenants/{tenant}/services/{service}/stores/default/keys/owner")
+}
+
+fn in_doubt(cluster: &Cluster) -> Vec<String> {
+    let tenants = cluster.cli(&["tenant", "list", "--json"]).json();
+    let doubted = tenants.as_array().unwrap().iter().filter(|it| it["in_doubt"] == true);
+    doubted.map(|it| it["tenant"].as_str().unwrap().into()).collect()
+}
+
+fn assert_confirmed(cluster: &Cluster) {
+    assert_whole(cluster);
+    ["keyed", "ended"].into_iter().for_each(|tenant| assert_stays_void(cluster, tenant));
+}
+
+fn assert_second_owners(cluster: &Cluster) {
+    assert_stays_void(cluster, "keyed");
+    assert_eq!(in_doubt(cluster), [""; 0]);
+    for (tenant, service) in NAMES.into_iter().flat_map(|it| SERVICES.map(|service| (it, service)))
+    {
+        let deploy =
+            cluster.control(2, &format!("/v1/tenants/{tenant}/services/{service}/generations"));
+        let deploy = deploy.post(recorded(cluster, "deploy.json"));
+        deploy.clone().key("first").send().problem(422, "key_reused");
+        assert_eq!(deploy.key("second").send().json(201)["generation"], 2);
+        let owner = || cluster.control(0, &owner_path(tenant, service));
+        let write = |key: &'static str| owner().key(key).post(key).method("PUT").send();
+        write("first").problem(422, "key_reused");
+        assert!(write("second").status < 300);
+        assert_eq!(owner().send().body, "second");
+        let former = cluster.anonymous(1, &owner_path(tenant, service));
+        former.token(&token_of(cluster, tenant)).send().problem(401, "unauthorized");
+    }
+}
+
+fn assert_unconfirmed(cluster: &Cluster) {
+    assert_second_owners(cluster);
+    assert_whole(cluster);
+}
+
+#[test]
+fn its_cluster_opens_whole_and_takes_changes() {
+    let cluster = opens_whole_and_takes_changes(RELEASE, assert_confirmed);
+    assert_only_the_purge_erased(&cluster);
+    assert_tenants_go_on(&cluster);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    for number in ["1", "2", "3"] {
+        cluster.cli(&["cluster", "restore", "saved", "--check", "--number", number]).ok();
+    }
+}
+
+#[test]
+fn its_join_token_works_and_its_log_rebuilds_a_node() {
+    assert_confirmed(&joined_and_rebuilt(RELEASE));
+}
+
+#[test]
+fn its_backup_is_restored() {
+    let cluster = restores_whole(RELEASE);
+    ["keyed", "ended"].into_iter().for_each(|tenant| assert_stays_void(&cluster, tenant));
+}
+
+#[test]
+fn its_recovered_cluster_opens_whole_and_takes_a_member() {
+    opens_alone_and_takes_a_member(ALONE);
+}
+
+#[test]
+fn the_backup_of_its_recovered_cluster_is_restored() {
+    assert_recovered_data(&restored(ALONE, &[]));
+}
+
+#[test]
+fn its_unconfirmed_cluster_opens_whole_and_takes_changes() {
+    let cluster = opens_whole_and_takes_changes(UNCONFIRMED, assert_unconfirmed);
+    assert_only_the_purge_erased(&cluster);
+    assert_tenants_go_on(&cluster);
+}
+
+#[test]
+fn the_log_of_its_unconfirmed_cluster_rebuilds_a_node() {
+    assert_unconfirmed(&joined_and_rebuilt(UNCONFIRMED));
+}
+
+#[test]
+fn the_backup_of_its_unconfirmed_cluster_is_restored() {
+    assert_second_owners(&restores_whole(UNCONFIRMED));
+}
+
+#[test]
+fn the_operators_new_key_for_a_name_that_has_changed_hands_needs_a_date() {
+    let mut cluster = unpack(UNCONFIRMED);
+    cluster.up(&[]);
+    let deploy = cluster.control(0, "/v1/tenants/t0/services/a/generations").key("new");
+    let deploy = deploy.post(recorded(&cluster, "deploy.json"));
+    let sent = |ago: u64| (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - ago).to_string();
+    assert!(deploy.send().problem(422, "key_reused").contains("Torpor-Sent"));
+    deploy.clone().header("torpor-sent", &sent(3600)).send().problem(422, "key_reused");
+    assert_eq!(deploy.header("torpor-sent", &sent(0)).send().json(201)["generation"], 3);
+    assert_eq!(cluster.change(&["rollback", "a", "--tenant", "t0"]), 4);
+}
+
+#[test]
+fn a_backup_during_which_names_changed_hands_gives_no_former_owner_the_next_ones_data() {
+    let cluster = restored(UNCONFIRMED, &["--number", "3"]);
+    let read = |tenant: &str, service| {
+        let read = cluster.anonymous(0, &owner_path(tenant, service));
+        read.token(&token_of(&cluster, tenant)).send()
+    };
+    for (tenant, service) in NAMES.into_iter().flat_map(|it| SERVICES.map(|service| (it, service)))
+    {
+        read(tenant, service).problem(401, "unauthorized");
+    }
+    let doubted = in_doubt(&cluster);
+    assert!(cluster.cli(&["tenant", "list"]).ok().contains("may have been deleted"));
+    for tenant in &doubted {
+        assert_eq!(cluster.cli(&["tenant", "show", tenant, "--json"]).json()["state"], "suspended");
+    }
+
+    // Nothing was erased, and the operator's word ends the doubt.
+    let [resumed, deleted, others @ ..] = &doubted[..] else { panic!("{doubted:?}") };
+    cluster.cli(&["tenant", "resume", resumed]).ok();
+    for service in SERVICES {
+        let owner = cluster.control(0, &owner_path(resumed, service)).send();
+        assert!(owner.body == "first" || owner.body == "second", "{owner:?}");
+        read(resumed, service).problem(401, "unauthorized");
+    }
+    cluster.cli(&["tenant", "delete", deleted]).ok();
+    assert_eq!(in_doubt(&cluster), others);
+}

@@ -1,0 +1,72 @@
+//! The commands that only old logs hold, as their present forms.
+
+use serde::{Deserialize, Serialize};
+use torpor_model::api::Change;
+use torpor_model::files::Role;
+use torpor_model::{Generation, ServiceId};
+
+use crate::{
+    ChangeCommand, CodeCommand, Command, Finish, KeyValueCommand, PruneCommand, Receipt,
+    TenantAction, TenantCommand, Token,
+};
+
+/// A change as release 0.1.0 logged it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousChange(ServiceId, Change, Receipt, Option<Generation>, u64, u32);
+
+impl From<AnonymousChange> for ChangeCommand {
+    fn from(old: AnonymousChange) -> ChangeCommand {
+        let AnonymousChange(service, change, receipt, if_generation, unix_ms, history_generations) =
+            old;
+        let author = None;
+        ChangeCommand {
+            service,
+            change,
+            receipt,
+            if_generation,
+            unix_ms,
+            history_generations,
+            author,
+        }
+    }
+}
+
+/// A prune as releases up to 0.3.0 logged it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnonymousPrune(pub ServiceId, pub u32, pub Token);
+
+impl From<AnonymousPrune> for PruneCommand {
+    fn from(AnonymousPrune(service, keep, token): AnonymousPrune) -> PruneCommand {
+        PruneCommand { service, keep, token, author: None, unix_ms: 0 }
+    }
+}
+
+impl Command {
+    /// The present form of a command that has only gained a field since it was logged.
+    pub(crate) fn updated(self) -> Command {
+        match self {
+            Command::Finish0_4(service, key, token, recorded) => {
+                Command::Finish(Finish { service, key, token, recorded, wrote: None })
+            }
+            Command::KeyValue0_4(access, token, quota_bytes) => {
+                let claims = Vec::new();
+                Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims })
+            }
+            Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
+                let role = Role::Component;
+                Command::Code(CodeCommand::Record { service, component, facts, age, role })
+            }
+            Command::Tenant(
+                ref it @ TenantCommand {
+                    action: TenantAction::EarlyReport(node, ref usage, growth),
+                    ..
+                },
+            ) => {
+                let usage = usage.iter().map(|(name, it)| (name.clone(), (*it).into())).collect();
+                let action = TenantAction::Report { node, usage, oldest: Generation(0), growth };
+                Command::Tenant(TenantCommand { action, ..it.clone() })
+            }
+            other => other,
+        }
+    }
+}

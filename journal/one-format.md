@@ -1,0 +1,57 @@
+# No program writes an older format
+
+## The problem
+
+Release 0.5.0 kept a way back to 0.4.0. Until the operator confirmed the upgrade, it lowered each command to store format 5, which keeps no trace of a deletion or a revocation.
+Six of the README's 47 known issues came from that, and one of them gave a name's former owner the next one's data. `cluster status` did not show that a cluster was unconfirmed, so it could stay so for good.
+
+Each fix had to fit the old format too. That led to *countersigns*: entries that did nothing, and whose receipts stood for the missing traces. They needed a queue in every replica, a place in the handover,
+a second attempt for RPCs, and an extra read for each of the operator's changes. Three bug files are about countersigns alone.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the unconfirmed time, and warn in `cluster status` | The bugs stay for as long as somebody ignores the warning, and every new command needs an old form. |
+| Confirm by itself after some minutes | The same code, and a deletion in those minutes is still unsafe. |
+| Never give a name out again | It breaks a promise, and does nothing for names that have changed hands. |
+| **Raise the format as the program takes over** | Chosen. The way back across a format is a restore. `--back` stays between releases of one format. |
+
+The old nodes carry a switch out, so the new program had to pass what 0.5.0 checks. It does unchanged: 0.5.0 refuses only a program that reads less than the confirmed format. An installed 0.5.0 that finds
+a store of format 7 and no order already gives way to the next program. For that it must read the charter and the order, so both keep their layouts.
+
+## The migration
+
+Old entries must apply as they did, so no rule could simply change. One row in each shard marks where format 7 begins in its log, and has the migration's progress (`state/legacy/migration.rs`).
+
+| Step | Who | What |
+|---|---|---|
+| Walk | The leader, about 2,000 rows an entry | Revoked tokens become void for good. Each name with an unsealed deletion gets a row that asks for dates, for 24 hours. |
+| Seal | The leader, with each tenant's own shard | A deletion that the tenant's shard knows of gets the row that makes it last |
+
+The first plan had the tenant's shard send its standing to all. But a shard that has lost the whole deletion has nothing to send, and nothing could record that a shard is done. So each shard asks for its own copies.
+A new shard has none, and costs one entry and no RPC.
+
+The walk could have waited for the owners too. But then one silent shard would hold up the operator's changes everywhere, or leave a window for late repeats. So the rows for dates are written first, for every unsealed name, and the leader holds back
+new tokens and the operator's changes only during its own walk.
+
+**Dates are compared as ages.** The edge turns `Torpor-Sent` into an age, and the entry compares that with the group's time since the walk. That clock never gains, so no wall clock is stored, and a leader with a wrong one cannot bar a name for a day.
+Only the operator's changes need a date, as a former owner's tokens are void.
+
+## Who is in doubt
+
+A shard shows a deletion that the tenant's own shard lacks. Either the name has a next owner, or a recovery under 0.4.0 has revived the tenant, which is in use. An [earlier fix](bugs/former-owner-gets-next-ones-data.md) guessed, and erased a living tenant.
+
+| Rule | Why not |
+|---|---|
+| Suspend whenever a shard finds that | A cluster that 0.4.0 had recovered compares its shards for the first time at the upgrade. That would stop tenants that are in use. |
+| Suspend unless the other shard has finished its migration | In a restore both run at once. The other shard can finish first, and the doubt is lost. |
+| **Suspend if this release took the tenant's own shard back to a state from before the migration** | Chosen. Only that shard's own rows decide, so there is no race. It needed a new form of the entry that reopens a shard. |
+
+A recovered shard reports unsealed deletions before it copies any standing. So it has the suspension before it serves, whichever shard finishes first.
+
+## What is left
+
+- A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
+- A tenant that 0.4.0 revived is suspended if its shard later goes back to before the upgrade. The two histories look the same.
+- The simulator's stand-in for format 5 is a planted bug, which no released program has. So its scenarios are tests (`sim/scenarios/recovery/copies/old_deletions.rs`), and no sweep reaches them.
