@@ -1065,7 +1065,7 @@ components:
           properties:
             from: {$ref: "#/components/schemas/Program"}
             to: {$ref: "#/components/schemas/Program"}
-        store_format: {type: integer, minimum: 0, description: "The last that was confirmed, or 0"}
+        store_format: {type: integer, minimum: 0, description: "That of the program which gave the order"}
     ProgramStatus:
       type: object
       required: [running, order, check, quiet]
@@ -1238,7 +1238,14 @@ components:
       type: object
       required: [items, next]
       properties:
-        items: {type: array, items: {$ref: "#/components/schemas/TenantName"}}
+        items:
+          type: array
+          items:
+            type: object
+            required: [tenant]
+            properties:
+              tenant: {$ref: "#/components/schemas/Name"}
+              in_doubt: {type: boolean, description: "Only if a restore or a recovery has suspended it, as it may have been deleted"}
         next: {type: [string, "null"]}
     TenantState:
       enum: [active, suspended, deleting]

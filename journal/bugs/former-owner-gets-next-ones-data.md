@@ -23,10 +23,10 @@
 
 **Cost.** A recovery no longer brings back a tenant that another shard has begun to erase. If all shards that know of that are silent, the tenant runs until one answers, and is erased then, with what its services have written meanwhile.
 
-**Open.** A deletion that was carried out in format 5 looks the same whether the name has a next owner, or 0.4.0 has revived the tenant. It is outbid as before. A backup from after that deletion has it, so only older ones and stale survivors are affected.
-`nor_does_one_whose_deletion_was_in_the_format_of_version_0_4` is expected to fail.
+**Deletions of format 5** look the same whether the name has a next owner, or 0.4.0 has revived the tenant, so they were outbid as before. Since 0.6.0 a [migration](../one-format.md) seals those that the tenant's own shard knows of.
+If a restore or a recovery finds one that is not sealed, the tenant is suspended until the operator decides. The tests are in `sim/scenarios/recovery/copies/old_deletions.rs`, and one restores such a backup of the real 0.5.0.
 
-**Also open,** as a tester of this fix found. While all shards that know are silent, the deleted tenant can deploy a new service, if its token was reinstated or kept. That generation is above the floor, so the erasure takes it for the next owner's and spares it.
+**Open,** as a tester of this fix found. While all shards that know are silent, the deleted tenant can deploy a new service, if its token was reinstated or kept. That generation is above the floor, so the erasure takes it for the next owner's and spares it.
 Two fixes were weighed, and neither was built. Sparing nothing would also erase what the operator has deployed for the next owner meanwhile. Refusing deploys until all shards have answered would stop every tenant of a recovered shard for as long as another is down.
 `what_a_deleted_tenant_deploys_while_no_shard_tells_of_that_is_erased` is expected to fail.
 
