@@ -12,10 +12,11 @@ const NOT_CHECKERS: [&str; 4] = ["Panic", "NoProgress", "Leak", "Scenario"];
 
 /// The first bug of each pair brings the second with it, whose guard would hide it. It is caught only by a
 /// rule that the second alone does not break in that seed.
-const HIDDEN: [(Bug, Bug); 3] = [
+const HIDDEN: [(Bug, Bug); 4] = [
     (Bug::ActWithoutClaim, Bug::OutliveClaim),
     (Bug::ConfirmWithoutLease, Bug::ClaimOnStaleRoute),
     (Bug::RefuseWhatMayCount, Bug::ClaimOnStaleRoute),
+    (Bug::ReplayByName, Bug::ServeWithoutStandings),
 ];
 
 /// The scenario that catches it soonest, with its number of nodes.

@@ -16,7 +16,7 @@ pub(crate) struct Standings {
 impl Standings {
     pub(super) fn new(missing: Option<Box<MissingStandings>>, io: &Io) -> Standings {
         let missing = *missing.unwrap_or_default();
-        let may_wait = !io.planted(Bug::ServeWithoutStandings);
+        let may_wait = !io.planted(Bug::ServeWithoutStandings) && !io.planted(Bug::ReplayByName);
         Standings { are_awaited: may_wait && missing.are_all(), missing }
     }
 
