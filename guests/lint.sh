@@ -45,7 +45,8 @@ lint_python() (
 
 prepare_python
 "$tools/python/bin/pip" install --quiet --disable-pip-version-check -r "$root/examples/weather/requirements.txt" \
-  -r "$root/examples/guestbook/python/requirements.txt"
+  -r "$root/examples/guestbook/python/requirements.txt" xxhash
+check_python "$root/scripts/fleet"
 for folder in examples/guestbook/python examples/weather guests/apps/helpdesk guests/apps/receipts; do
   (cd "$root/$folder" && check_python app.py)
 done
