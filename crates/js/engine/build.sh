@@ -31,7 +31,10 @@ export WEB_BUNDLE=$tools/engine/web.js RQUICKJS_SYS_NO_WASI_SDK=1
 # The first definition makes QuickJS leave every block to src/heap.rs. The others lead to src/system.rs.
 CFLAGS_wasm32_wasip2+=" -D__SANITIZE_ADDRESS__ \
   -Dclock_gettime=engine_clock -Dgetentropy=engine_seed -Dgettimeofday=engine_time_of_day"
-npm run --silent bundle -- --outfile="$WEB_BUNDLE"
+streams=$tools/engine/streams.js
+node_modules/.bin/esbuild node_modules/web-streams-polyfill/dist/ponyfill.mjs --log-level=warning --outfile="$streams"
+patch --quiet --fuzz=0 "$streams" patches/streams.diff
+npm run --silent bundle -- --alias:web-streams-polyfill="$streams" --outfile="$WEB_BUNDLE"
 engine_cargo build
 
 if [[ ${1:-} == check ]]; then

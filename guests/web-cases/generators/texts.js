@@ -57,3 +57,13 @@ export function json() {
   const visitor = () => either(() => "null", () => `(key, it) => (seen.push(key), ${word('it it key==="a"?undefined:it it===0?[]:it')})`, () => '["a", 1, "0"]');
   return `const seen = [], it = JSON.parse(${mistyped(document(3), ',"0.e+-\\\t\v\u00a0/')}, ${visitor()}); return [show(it), JSON.stringify(it, ${visitor()}, ${word('0 2 12 "ab"')}), seen]`;
 }
+
+/** At, just above or just below the middle between two numbers. */
+export function decimals() {
+  const [odd, power] = [2n ** 53n + 2n * BigInt(below(2 ** 30)) + 1n, below(4) ? below(200) - 100 : below(2040) - 1075];
+  const zeros = below(4) ? below(60) : 800;
+  const digits = `${odd * BigInt(power < 0 ? 5 : 2) ** BigInt(Math.abs(power)) * 10n ** BigInt(zeros) + BigInt(below(3) - 1)}`;
+  const point = below(digits.length);
+  const text = `0${digits.slice(0, point)}.${digits.slice(point)}e${Math.min(power, 0) - zeros + digits.length - point}`;
+  return `${word("Number parseFloat")}("${maybe("-")}${text}")`;
+}

@@ -76,6 +76,7 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
         rsa_keys::export,
         system::export,
         text::export,
+        urls::export,
     ] {
         export(&native)?;
     }

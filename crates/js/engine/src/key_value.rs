@@ -1,5 +1,7 @@
 //! `wasi:keyvalue`. Each function takes the store's name.
 
+use std::cell::RefCell;
+
 use rquickjs::convert::List;
 use wasi::keyvalue::store::{Bucket, Error};
 use wasi::keyvalue::{atomics, batch, store};
@@ -25,8 +27,21 @@ fn explain(name: &str, error: Error) -> Failure {
     }
 }
 
+thread_local! {
+    /// Each call starts with none.
+    static OPENED: RefCell<Vec<(String, Bucket)>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A call opens each store once, as that is a host call too.
 fn with<T>(name: &str, act: impl FnOnce(&Bucket) -> std::result::Result<T, Error>) -> Result<T> {
-    store::open(name).and_then(|bucket| act(&bucket)).map_err(|error| explain(name, error))
+    let done = OPENED.with_borrow_mut(|opened| {
+        let at = opened.iter().position(|it| it.0 == name).unwrap_or(opened.len());
+        if at == opened.len() {
+            opened.push((name.into(), store::open(name)?));
+        }
+        act(&opened[at].1)
+    });
+    done.map_err(|error| explain(name, error))
 }
 
 type Entry = List<(String, Option<Bytes>)>;

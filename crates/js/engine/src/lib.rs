@@ -15,6 +15,7 @@ mod locales;
 mod rsa_keys;
 mod system;
 mod text;
+mod urls;
 mod values;
 
 use std::cell::OnceCell;

@@ -48,6 +48,10 @@ fn numbers_of(key: PrivateKey) -> Result<Key> {
 }
 
 fn rsa_generate(bits: usize, exponent: Bytes) -> Result<Key> {
+    // The search for primes would never end.
+    if exponent.last().is_none_or(|it| it % 2 == 0) {
+        Err("the public exponent must be odd")?;
+    }
     numbers_of(PrivateKey::new_with_exp(&mut HostRandom, bits, number(&exponent))?)
 }
 

@@ -3,12 +3,10 @@
 import { ReadableStream } from "web-streams-polyfill";
 
 import { native } from "./native.js";
-import { bytesOf, INNER, isBinary, joined, textOf, utf8 } from "./values.js";
-
-type Options = { type?: unknown; lastModified?: unknown } | null;
+import { bytesOf, dictionaryOf, INNER, isBinary, joined, oneOf, textOf, utf8 } from "./values.js";
 
 /** `next` gives chunks that are not empty and that the stream may keep, and then nothing. */
-export function byteStream(next: () => Promise<Uint8Array | undefined>, cancel?: () => void): ReadableStream<Uint8Array> {
+export function byteStream(next: () => Promise<Uint8Array | undefined>, cancel?: (reason: unknown) => void): ReadableStream<Uint8Array> {
   return new ReadableStream({
     type: "bytes",
     async pull(to) {
@@ -32,16 +30,27 @@ export function streamOf(content: string | Uint8Array): ReadableStream<Uint8Arra
   });
 }
 
+/** A half goes to the even neighbour. */
+function nearestInteger(value: number | undefined): number | undefined {
+  return value === undefined ? value : Math.abs(value % 1) === 0.5 ? 2 * Math.round(value / 2) : Math.round(value);
+}
+
 export class Blob {
   [INNER]: Uint8Array;
   #type: string;
 
-  constructor(parts: Iterable<unknown> = [], options?: Options) {
-    if (typeof parts !== "object") {
+  constructor(given: Iterable<unknown> = [], options?: unknown) {
+    if (Object(given) !== given) {
       throw new TypeError("a blob is made from a list of parts");
     }
-    this[INNER] = joined([...parts].map((part) => (part instanceof Blob ? part[INNER] : isBinary(part) ? bytesOf(part) : utf8(part))));
-    const type = options?.type === undefined ? "" : `${options.type}`;
+    const parts = [];
+    for (const part of given) {
+      parts.push(part instanceof Blob ? part[INNER] : isBinary(part) ? bytesOf(part) : textOf(part));
+    }
+    const { endings = "transparent", type: asked = "" } = dictionaryOf(options);
+    const isNative = oneOf(endings, ["transparent", "native"]) === "native";
+    this[INNER] = joined(parts.map((part) => (typeof part === "string" ? utf8(isNative ? part.replace(/\r\n?/g, "\n") : part) : part)));
+    const type = `${asked}`;
     this.#type = /^[ -~]*$/.test(type) ? type.toLowerCase() : "";
   }
 
@@ -54,7 +63,7 @@ export class Blob {
   }
 
   slice(start?: number, end?: number, type?: string): Blob {
-    return new Blob([this[INNER].subarray(start && Math.round(start), end && Math.round(end))], { type });
+    return new Blob([this[INNER].subarray(nearestInteger(start), nearestInteger(end))], { type });
   }
 
   stream(): ReadableStream<Uint8Array> {
@@ -78,10 +87,14 @@ export class File extends Blob {
   #name: string;
   #lastModified: number;
 
-  constructor(parts: Iterable<unknown>, name: unknown, options?: Options) {
+  constructor(parts: Iterable<unknown>, name: unknown, options?: unknown) {
+    if (arguments.length < 2) {
+      throw new TypeError("a file needs its parts and a name");
+    }
     super(parts, options);
     this.#name = textOf(name);
-    this.#lastModified = Math.trunc(Number(options?.lastModified ?? Date.now())) || 0;
+    const { lastModified = Date.now() } = dictionaryOf(options);
+    this.#lastModified = Number.isFinite(+lastModified) ? Math.trunc(lastModified) || 0 : 0;
   }
 
   get name(): string {

@@ -1,8 +1,9 @@
 // The content of a request or a response. It becomes a stream only if a service uses it as one.
 
-import { ReadableStream } from "web-streams-polyfill";
+import { ReadableByteStreamController, ReadableStream } from "web-streams-polyfill";
 
 import { Blob, byteStream, streamOf } from "./blobs.js";
+import { structuredClone } from "./clone.js";
 import type { AbortSignal } from "./events.js";
 import { FormData, writeForm } from "./forms.js";
 import { close, fairly, whenReady } from "./loop.js";
@@ -60,6 +61,7 @@ export function isFixed(source: unknown): source is Fixed {
 
 /** The library's own note that a stream was read or cancelled. */
 const DISTURBED = "_disturbed";
+const CONTROLLER = "_readableStreamController";
 /** What each stream of a body stands for. If it is passed on untouched, it need not run. */
 const origins = new WeakMap<ReadableStream, Fixed | Incoming>();
 
@@ -170,10 +172,27 @@ export class Body {
     if (isFixed(origin)) {
       return new Body(origin);
     }
-    const [kept, given] = this.stream.tee();
+    const [kept, given] = forked(this.stream);
     this.#source = kept;
     return new Body(given);
   }
+}
+
+/** Like `tee`, but the two share no chunk. `tee` itself copies only for a stream of bytes. */
+function forked(stream: ReadableStream): ReadableStream[] {
+  if (Reflect.get(stream, CONTROLLER) instanceof ReadableByteStreamController) {
+    return stream.tee();
+  }
+  const pairs = mapped(stream, (chunk) => [chunk, chunk instanceof Uint8Array ? new Uint8Array(chunk) : structuredClone(chunk)]);
+  return pairs.tee().map((branch, at) => mapped(branch, (pair) => pair[at]));
+}
+
+function mapped(stream: ReadableStream, change: (chunk: any) => unknown): ReadableStream {
+  const reader = stream.getReader();
+  return new ReadableStream(
+    { pull: (to) => reader.read().then(({ done, value }) => (done ? to.close() : to.enqueue(change(value)))), cancel: (reason) => reader.cancel(reason) },
+    { highWaterMark: 0 },
+  );
 }
 
 /** It copies, as a generator may fill its buffer again. */

@@ -7,7 +7,10 @@ const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, U
 const KINDS = [Map, Set, Date, RegExp, ArrayBuffer, Boolean, Number, String, WeakMap, WeakSet, Promise];
 
 export function structuredClone(value: unknown, options?: { transfer?: Iterable<unknown> }): unknown {
-  const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer ? it : refuse(it)));
+  const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer && !it.detached ? it : refuse(it)));
+  if (new Set(moved).size < moved.length) {
+    refuse(moved[0]);
+  }
   const copy = deepCopyOf(value);
   moved.forEach((buffer) => buffer.transfer(0));
   return copy;
@@ -77,21 +80,20 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     return Object.assign([], { length: value.length });
   }
   if (ArrayBuffer.isView(value)) {
-    const View = Reflect.get(globalThis, Reflect.get(Uint8Array.prototype, Symbol.toStringTag, value) ?? "DataView");
-    return new View(inner(value.buffer), value.byteOffset, Reflect.get(value, "length") ?? value.byteLength);
+    return copyOfView(value, inner(value.buffer));
   }
   if (value instanceof DOMException) {
     return new DOMException(value.message, value.name);
   }
   if (Error.isError(value)) {
-    return new (ERRORS.find((it) => it.name === value.name) ?? Error)(value.message);
+    return new (ERRORS.find((it) => it.name === value.name) ?? Error)(Object.getOwnPropertyDescriptor(value, "message")?.value);
   }
   if (value instanceof Blob) {
     return value instanceof File ? new File([value], value.name, value) : new Blob([value], value);
   }
   // A class of the service's own may have any tag.
   const tag = KINDS.find((it) => value instanceof it)?.name ?? Object.prototype.toString.call(value).slice(8, -1);
-  const isBuiltIn = /^(Async)?Generator$|^[\w ]+ Iterator$|^Iterator Helper$/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
+  const isBuiltIn = /^Arguments$|^(Async)?Generator$|^[\w ]+ Iterator$|^Iterator Helper$/.test(tag) || Reflect.get(globalThis, tag)?.prototype?.isPrototypeOf(value);
   switch (isBuiltIn ? tag : "Object") {
     case "Object":
       return {};
@@ -104,7 +106,7 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     case "RegExp":
       return new RegExp(value);
     case "ArrayBuffer":
-      return copyOfBuffer(value);
+      return value.detached ? refuse(value) : copyOfBuffer(value);
     case "BigInt":
     case "Boolean":
     case "Number":
@@ -113,6 +115,31 @@ function shellOf(value: any, inner: (it: unknown) => any): object {
     default:
       return value instanceof CryptoKey ? value : refuse(value);
   }
+}
+
+function copyOfView(view: any, buffer: ArrayBuffer): ArrayBufferView {
+  const kind = Reflect.get(Uint8Array.prototype, Symbol.toStringTag, view);
+  const View = Reflect.get(globalThis, kind ?? "DataView");
+  try {
+    // Both throw for a view that its buffer has shrunk under.
+    void (kind ? Uint8Array.prototype.at.call(view, 0) : view.byteLength);
+  } catch {
+    refuse(view);
+  }
+  return new View(buffer, view.byteOffset, followsBuffer(view) ? undefined : kind ? view.length : view.byteLength);
+}
+
+/** Only growth tells whether a view has a length of its own. */
+function followsBuffer(view: ArrayBufferView<ArrayBuffer>): boolean {
+  const { buffer, byteLength } = view;
+  if (!buffer.resizable) {
+    return false;
+  }
+  const size = buffer.byteLength;
+  buffer.resize(Math.min(buffer.maxByteLength, size + Float64Array.BYTES_PER_ELEMENT));
+  const hasGrown = view.byteLength > byteLength;
+  buffer.resize(size);
+  return hasGrown;
 }
 
 function copyOfBuffer(buffer: ArrayBuffer): ArrayBuffer {

@@ -2,6 +2,7 @@
 
 import { ReadableStream, TransformStream, type WritableStream } from "web-streams-polyfill";
 
+import { byteStream } from "./blobs.js";
 import { native } from "./native.js";
 import { bytesOf, ignore, textOf } from "./values.js";
 
@@ -57,10 +58,11 @@ export function coded(source: ReadableStream, format: string, options: { packs?:
     reader.cancel(error).catch(ignore);
     throw error;
   };
-  return new ReadableStream({
-    pull: (to) => next().then((chunk) => (chunk ? to.enqueue(chunk) : to.close()), fail),
-    cancel: (reason) => reader.cancel(reason),
-  });
+  const cancel = (reason: unknown) => reader.cancel(reason);
+  if (options.isHttp) {
+    return byteStream(() => next().catch(fail), cancel);
+  }
+  return new ReadableStream({ pull: (to) => next().then((chunk) => (chunk ? to.enqueue(chunk) : to.close()), fail), cancel });
 }
 
 class CodingStream {

@@ -8,6 +8,7 @@ import { close, finishUpload, whenReady } from "./loop.js";
 import { BODILESS, REDIRECTS, type RequestOptions, requestParts, Response, type ResponseParts, targetOf } from "./messages.js";
 import { native, type Pair } from "./native.js";
 import { withOnly } from "./pairs.js";
+import { afterRedirect, type Settings, withSettings } from "./settings.js";
 import type { URL } from "./urls.js";
 import { INNER, utf8 } from "./values.js";
 
@@ -21,13 +22,14 @@ interface Hop {
   method: string;
   url: URL;
   headers: Pair[];
+  settings: Settings;
   content: Uint8Array | Chunks | undefined;
 }
 
 export async function fetch(input: unknown, options?: RequestOptions): Promise<Response> {
   const { method, url, headers, body, settings, signal } = requestParts(input, options);
   const content = body?.take();
-  let hop: Hop = { method, url: targetOf(url), headers: askingForKnownCodings(headers[INNER]), content: typeof content === "string" ? utf8(content) : content };
+  let hop: Hop = { method, url: targetOf(url), settings, headers: askingForKnownCodings(headers[INNER]), content: typeof content === "string" ? utf8(content) : content };
   for (let redirects = 0; ; redirects++) {
     const parts = hop.url.protocol === "data:" && !redirects ? dataOf(url) : await exchange(hop, signal);
     const location = REDIRECTS.includes(parts.status) && settings.redirect !== "manual" ? parts.headers.get("location") : null;
@@ -39,7 +41,7 @@ export async function fetch(input: unknown, options?: RequestOptions): Promise<R
     if (settings.redirect === "error" || redirects === REDIRECTS_MAX) {
       throw new TypeError(redirects ? "fetch failed: too many redirects" : "fetch failed: the request forbids a redirect");
     }
-    hop = redirected(hop, parts.status, location);
+    hop = { ...redirected(hop, parts.status, location), settings: afterRedirect(hop.settings, parts.headers.get("referrer-policy")) };
   }
 }
 
@@ -48,11 +50,12 @@ function dataOf(url: string): ResponseParts {
   return { status: 200, statusText: "OK", headers: Headers[INNER]([["content-type", type]], true), body: new Body(content) };
 }
 
-async function exchange({ method, url, headers, content = new Uint8Array() }: Hop, signal?: AbortSignal): Promise<ResponseParts> {
+async function exchange({ method, url, headers: own, settings, content = new Uint8Array() }: Hop, signal?: AbortSignal): Promise<ResponseParts> {
   signal?.throwIfAborted();
   if (url.protocol !== "http:" && url.protocol !== "https:") {
     throw new TypeError(`fetch failed: it knows no scheme ${url.protocol}`);
   }
+  const headers = withSettings(own, url, settings);
   // The host knows the length of what is there at once, and a copied header may speak of another body.
   const sent = content instanceof Uint8Array ? withLength(headers, content.length) : headers;
   let upload: number, awaited: number;
@@ -97,8 +100,8 @@ function withLength(headers: Pair[], length: number): Pair[] {
 function redirected(hop: Hop, status: number, location: string): Hop {
   const url = targetOf(location.replace(/[\x80-\xff]/g, escape), hop.url);
   const headers = url.origin === hop.url.origin ? hop.headers : without(hop.headers, ...CREDENTIALS);
-  if (status === 303 ? hop.method !== "HEAD" : status < 303 && hop.method === "POST") {
-    return { method: "GET", url, headers: without(headers, ...OF_THE_BODY), content: undefined };
+  if (status === 303 ? hop.method !== "HEAD" && hop.method !== "GET" : status < 303 && hop.method === "POST") {
+    return { ...hop, method: "GET", url, headers: without(headers, ...OF_THE_BODY), content: undefined };
   }
   if (hop.content && !(hop.content instanceof Uint8Array)) {
     throw new TypeError("fetch failed: a redirect needs the body again, which was a stream");

@@ -14,11 +14,18 @@ function valueOf(value: unknown, fileName: unknown): Value {
   if (!(value instanceof Blob)) {
     return textOf(value);
   }
-  return value instanceof File && fileName === undefined ? value : new File([value], fileName ?? "blob", value);
+  return value instanceof File && fileName === undefined ? value : new File([value], fileName === undefined ? "blob" : fileName, value);
 }
 
 export class FormData extends Pairs<Value> {
   #list: [string, Value][] = [];
+
+  constructor(element?: unknown) {
+    super();
+    if (element !== undefined) {
+      throw new TypeError("a FormData starts empty: add to it with append");
+    }
+  }
 
   entries(): IteratorObject<[string, Value]> {
     return entriesOf(() => this.#list);
@@ -71,7 +78,7 @@ export function readForm(bytes: Uint8Array, type: string): FormData {
   if (boundary) {
     partsOf(bytes, boundary[1] ?? boundary[2]).forEach((part) => form.append(...readPart(part)));
   } else if (type.split(";")[0] === "application/x-www-form-urlencoded") {
-    native.parse_query(native.decode(bytes)).forEach((pair) => form.append(...pair));
+    native.parse_query(exactText(bytes)).forEach((pair) => form.append(...pair));
   } else {
     throw new TypeError("the content-type is not that of a form");
   }

@@ -41,7 +41,7 @@ export class Headers extends Pairs<string> {
 
   constructor(given?: unknown) {
     super();
-    if (given instanceof Headers) {
+    if (given instanceof Headers && given[Symbol.iterator] === Pairs.prototype[Symbol.iterator]) {
       this[INNER] = given[INNER];
     } else if (given !== undefined) {
       this[INNER] = pairsOf(given).map((pair) => [nameOf(pair[0]), valueOf(pair[1])]);

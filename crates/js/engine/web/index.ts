@@ -1,6 +1,5 @@
 // The global names that a service finds, and the functions that ../src calls.
 
-import { URLPattern } from "urlpattern-polyfill/urlpattern";
 import * as streams from "web-streams-polyfill";
 
 import "./arrays.js";
@@ -12,7 +11,7 @@ import { console } from "./console.js";
 import { CryptoKey } from "./crypto/key.js";
 import { Crypto, SubtleCrypto } from "./crypto/subtle.js";
 import "./dates.js";
-import * as events from "./events.js";
+import { AbortController, AbortSignal, CustomEvent, Event, EventTarget } from "./events.js";
 import { fetch } from "./fetch.js";
 import { FormData } from "./forms.js";
 import { Headers } from "./headers.js";
@@ -24,7 +23,8 @@ import { performance } from "./performance.js";
 import { process } from "./process.js";
 import { FetchEvent, listening } from "./service.js";
 import * as text from "./text.js";
-import * as urls from "./urls.js";
+import { URLPattern } from "./url-pattern/index.js";
+import { URL, URLSearchParams } from "./urls.js";
 import { define } from "./values.js";
 
 export { seal, tracePlace } from "./building.js";
@@ -34,15 +34,18 @@ export { printMissed } from "./process.js";
 export { load, serve, warmUp } from "./service.js";
 
 const classes = {
-  ...events,
   ...streams,
   ...text,
-  ...urls,
+  AbortController,
+  AbortSignal,
   Blob,
   CompressionStream,
   Crypto,
   CryptoKey,
+  CustomEvent,
   DecompressionStream,
+  Event,
+  EventTarget,
   FetchEvent,
   File,
   FormData,
@@ -50,7 +53,9 @@ const classes = {
   Request,
   Response,
   SubtleCrypto,
+  URL,
   URLPattern,
+  URLSearchParams,
 };
 
 // The bundler renames some.

@@ -4,7 +4,7 @@ import { isBuilding, refuse } from "./building.js";
 import { console, inspect } from "./console.js";
 import { type Handle, native } from "./native.js";
 
-const DELAY_MS_MAX = 2 ** 31 - 1;
+export const DELAY_MS_MAX = 2 ** 31 - 1;
 const UNPOLLED_MS_MAX = 2;
 
 interface Timer {

@@ -4,28 +4,16 @@ import type { ReadableStream } from "web-streams-polyfill";
 
 import { Blob } from "./blobs.js";
 import { Body, collect, isFixed } from "./bodies.js";
-import { AbortSignal } from "./events.js";
+import { AbortSignal, requireSignal } from "./events.js";
 import { type FormData, readForm } from "./forms.js";
 import { find, Headers, TOKEN } from "./headers.js";
 import { native } from "./native.js";
+import { SETTINGS, type Settings, settingsOf } from "./settings.js";
 import { URL } from "./urls.js";
-import { INNER, oneOf, utf8 } from "./values.js";
+import { dictionaryOf, INNER, utf8 } from "./values.js";
 
 export const BODILESS = [204, 205, 304];
 export const REDIRECTS = [301, 302, 303, 307, 308];
-/** A request keeps these, with these defaults. But for `redirect` and `integrity`, only browsers act on them. */
-const SETTINGS = {
-  cache: "default",
-  credentials: "same-origin",
-  destination: "",
-  duplex: "half",
-  integrity: "",
-  keepalive: false,
-  mode: "cors",
-  redirect: "follow",
-  referrer: "about:client",
-  referrerPolicy: "",
-};
 
 interface MessageParts {
   headers: Headers;
@@ -35,7 +23,7 @@ interface MessageParts {
 export interface RequestParts extends MessageParts {
   method: string;
   url: string;
-  settings: Partial<typeof SETTINGS>;
+  settings: Settings;
   signal?: AbortSignal;
 }
 
@@ -134,21 +122,16 @@ export function targetOf(given: unknown, base?: URL): URL {
 
 export function requestParts(input: unknown, options: RequestOptions | undefined): RequestParts {
   const base = input instanceof Request ? input[INNER] : undefined;
-  const { method: named, headers = base?.headers, body: content = null, signal = base?.signal } = options ?? {};
+  const { method: named, headers = base?.headers, body: content = null, signal = base?.signal } = dictionaryOf(options);
   const [url, method] = [base?.url ?? targetOf(input).href, named === undefined ? (base?.method ?? "GET") : methodOf(named)];
-  const settings = { ...base?.settings };
-  for (const name of options ? Object.keys(SETTINGS) : []) {
-    Reflect.set(settings, name, Reflect.get(options!, name) ?? Reflect.get(settings, name));
-  }
-  oneOf(settings.redirect ?? "follow", ["follow", "manual", "error"]);
-  if (signal && !(signal instanceof AbortSignal)) {
-    throw new TypeError("signal must be an AbortSignal");
-  }
+  const settings = options ? settingsOf(base?.settings, options) : (base?.settings ?? {});
+  const followed = signal === undefined || signal === null ? undefined : requireSignal(signal);
   if ((content !== null || base?.body) && (method === "GET" || method === "HEAD")) {
     throw new TypeError(`a ${method} request cannot have a body`);
   }
-  const body = content === null ? (base?.body?.move() ?? null) : Body.of(content);
-  return { method, url, settings, signal: (signal ?? undefined) as AbortSignal | undefined, headers: headersFor(body, headers), body };
+  const own = content === null ? null : Body.of(content);
+  // The body of `input` is used up last, so that an error leaves it whole.
+  return { method, url, settings, signal: followed, headers: headersFor(own, headers), body: own ?? base?.body?.move() ?? null };
 }
 
 export class Request extends Message<RequestParts> {

@@ -77,9 +77,10 @@ interface Native {
   encode(text: string): Bytes;
   find_all(haystack: Bytes, needle: Bytes): number[];
   media_type(text: string): string | undefined;
+
   parse_query(query: string): Pair[];
   parse_url(text: string, base: string | undefined): string[] | undefined;
-  set_url_part(url: string, part: string, value: string): string[];
+  set_url_part(url: string, part: string, value: string): string[] | undefined;
   write_query(pairs: Pair[]): string;
 }
 

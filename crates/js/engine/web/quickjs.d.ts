@@ -12,3 +12,5 @@ interface Uint8Array {
 interface Uint8ArrayConstructor {
   fromBase64(text: string, options?: { alphabet: "base64url" }): Uint8Array;
 }
+
+declare function queueMicrotask(job: () => void): void;

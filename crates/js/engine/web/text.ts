@@ -17,6 +17,9 @@ export class TextEncoder {
   }
 
   encodeInto(text: string, into: Uint8Array): { read: number; written: number } {
+    if (!(into instanceof Uint8Array)) {
+      throw new TypeError("expected a Uint8Array");
+    }
     const bytes = utf8(`${text}`.slice(0, into.length + 1));
     let written = Math.min(bytes.length, into.length);
     while ((bytes[written] & 0xc0) === 0x80) {

@@ -5,7 +5,7 @@ import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
 import { INNER, pairsOf, textOf } from "./values.js";
 
 /** The origin follows them. */
-const PARTS = ["href", "protocol", "username", "password", "host", "hostname", "port", "pathname", "search", "hash"];
+export const PARTS = ["href", "protocol", "username", "password", "host", "hostname", "port", "pathname", "search", "hash"];
 
 function parse(url: unknown, base: unknown): string[] | undefined {
   return native.parse_url(textOf(url), base === undefined ? base : textOf(base));
@@ -15,14 +15,23 @@ function parseQuery(query: string): Pair[] {
   return native.parse_query(query.startsWith("?") ? query.slice(1) : query);
 }
 
+/** Two names of a record may be one once they are well formed. */
+function listOf(given: object): Pair[] {
+  const list = pairsOf(given).map((pair) => pair.map(textOf) as Pair);
+  return Symbol.iterator in given ? list : [...new Map(list)];
+}
+
 export class URL {
   declare href: string;
   declare protocol: string;
   declare username: string;
   declare password: string;
   declare host: string;
+  declare hostname: string;
+  declare port: string;
   declare pathname: string;
   declare search: string;
+  declare hash: string;
   #parts: string[];
   #query?: URLSearchParams;
 
@@ -35,7 +44,7 @@ export class URL {
           return this.#parts[at];
         },
         set(this: URL, value: unknown) {
-          this.#parts = native.set_url_part(this.href, part, textOf(value));
+          this.#parts = native.set_url_part(this.href, part, textOf(value)) ?? this.#parts;
           if (this.#query) {
             this.#query[INNER].list = parseQuery(this.search);
           }
@@ -84,8 +93,7 @@ export class URLSearchParams extends Pairs<string> {
 
   constructor(given?: unknown) {
     super();
-    const isList = typeof given === "object" && given !== null;
-    this[INNER] = { list: isList ? pairsOf(given).map((pair) => pair.map(textOf) as Pair) : parseQuery(textOf(given ?? "")) };
+    this[INNER] = { list: Object(given) === given ? listOf(given as object) : parseQuery(textOf(given ?? "")) };
   }
 
   get size(): number {

@@ -31,16 +31,33 @@ export function exactText(bytes: Uint8Array): string {
   return decodeExactly(bytes, true);
 }
 
-export function isBinary(value: unknown): value is ArrayBuffer | ArrayBufferView {
-  return ArrayBuffer.isView(value) || value instanceof ArrayBuffer;
+export function isBinary(value: unknown): value is ArrayBufferLike | ArrayBufferView {
+  return ArrayBuffer.isView(value) || value instanceof ArrayBuffer || value instanceof SharedArrayBuffer;
 }
 
-/** A plain view of the same memory. */
+/** A plain view of the same memory. A buffer that was transferred is empty. */
 export function bytesOf(value: unknown): Uint8Array {
   if (!isBinary(value)) {
     throw new TypeError("expected an ArrayBuffer or a view of one");
   }
-  return value instanceof ArrayBuffer ? new Uint8Array(value) : new Uint8Array(value.buffer, value.byteOffset, value.byteLength);
+  const buffer = ArrayBuffer.isView(value) ? value.buffer : value;
+  return buffer.byteLength ? new Uint8Array(buffer, (value as ArrayBufferView).byteOffset, value.byteLength) : new Uint8Array();
+}
+
+/** As Web IDL converts a number with `EnforceRange`. */
+export function integerOf(value: unknown, name: string, max = 2 ** 32 - 1): number {
+  const integer = Math.trunc(+(value as number));
+  if (!(integer >= 0 && integer <= max)) {
+    throw new TypeError(`${name} must be a number from 0 to ${max}, and is ${value}`);
+  }
+  return Math.abs(integer);
+}
+
+export function dictionaryOf(value: unknown): Record<string, any> {
+  if (value !== undefined && typeof value !== "object" && typeof value !== "function") {
+    throw new TypeError("expected an object with options");
+  }
+  return value ?? {};
 }
 
 export function joined(parts: Uint8Array[]): Uint8Array {
@@ -54,11 +71,11 @@ export function joined(parts: Uint8Array[]): Uint8Array {
 }
 
 /** The entries of a record, or of a sequence of pairs. */
-export function pairsOf(value: unknown): unknown[][] {
-  if (typeof value !== "object" || value === null) {
+export function pairsOf(value: any): unknown[][] {
+  if ((typeof value !== "object" && typeof value !== "function") || value === null) {
     throw new TypeError("expected an object or a list of pairs");
   }
-  if (!(Symbol.iterator in value)) {
+  if (value[Symbol.iterator] === undefined) {
     return Object.entries(value);
   }
   return Array.from(value as Iterable<Iterable<unknown>>, (entry) => {

@@ -28,8 +28,10 @@ fn javascript_answers_as_node_does_or_throws() {
     stores_what_it_is_given_or_throws(&cluster);
 }
 
+const NO_OPTION: &str = "TypeError: the store has no such option";
+
 /// Each runs after `key` was set to `old`, and is followed by what `key` then holds.
-const STORING: [(&str, &str, &str); 27] = [
+const STORING: [(&str, &str, &str); 32] = [
     ("await store.set('key', 'né')", "", "né"),
     ("await store.set('key', bytes('a view').subarray(2))", "", "view"),
     ("await store.set('key', [104, 105])", "TypeError: expected bytes or a string", "old"),
@@ -40,6 +42,11 @@ const STORING: [(&str, &str, &str); 27] = [
     ("await store.set('key', 5)", "TypeError: expected bytes or a string", "old"),
     ("await store.set('key', new Blob(['a']))", "TypeError: expected bytes or a string", "old"),
     ("await store.set(undefined, 'new')", "TypeError: a key must be", "old"),
+    ("await store.set('key', 'new', { expirationTtl: 60 })", NO_OPTION, "old"),
+    ("await store.set('key', 'new', { expirationTtl: undefined })", "", "new"),
+    ("await store.get('key', { type: 'json' })", NO_OPTION, "old"),
+    ("await Array.fromAsync(store.keys({ prefix: 'a' }))", NO_OPTION, "old"),
+    ("await Promise.all(['default'].map(open).map((it) => it.set('key', 'new')))", "", "new"),
     ("await store.setMany([['key', 'new']])", "", "new"),
     ("await store.setMany(new Map([['key', 'new']]))", "", "new"),
     ("await store.setMany(['key', 'new'])", "TypeError: expected a list", "old"),
@@ -91,6 +98,23 @@ fn stores_what_it_is_given_or_throws(cluster: &Cluster) {
         assert_eq!(String::from_utf8_lossy(&held), stored, "{code}");
     }
     assert_ne!(evaluate("return Math.random()"), evaluate("return Math.random()"));
+}
+
+#[test]
+fn a_read_of_the_store_is_one_host_call() {
+    let cluster = Cluster::start(1);
+    let script = "import { open } from 'torpor:key-value';
+        export default { async fetch() {
+            let reads = 0;
+            try { for (;; reads++) await open().get('key') } catch { return Response.json(reads) }
+        } }";
+    fs::write(cluster.path("app.js"), script).unwrap();
+    let manifest = "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'
+        limits = { timeout = '2m', cpu = '1m' }\ncapabilities.key_value_stores = ['default']";
+    fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    cluster.cli(&["deploy", "--build"]).ok();
+    // One more has opened the store.
+    assert_eq!(cluster.call(0, "js", "/").send().text(), "9999");
 }
 
 #[test]

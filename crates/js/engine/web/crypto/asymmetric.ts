@@ -96,7 +96,10 @@ function agreement(kty: "EC" | "OKP"): Algorithm {
     ...onCurve({ private: DERIVING, public: [] }, kty),
     derive(parameters, key, bits) {
       const [other, curve] = [required(parameters, "public"), curveOf(key.algorithm)];
-      if (!(other instanceof CryptoKey) || other.type !== "public" || other.algorithm.name !== parameters.name || curveOf(other.algorithm) !== curve) {
+      if (!(other instanceof CryptoKey)) {
+        throw new TypeError("public must be a CryptoKey");
+      }
+      if (other.type !== "public" || other[INNER].algorithm.name !== parameters.name || curveOf(other[INNER].algorithm) !== curve) {
         fail("InvalidAccess", "public must be a public key of the same algorithm and curve");
       }
       const whole = failingAs("Operation", native.curve_agree, curve, key.numbers[1], other[INNER].numbers[0]);

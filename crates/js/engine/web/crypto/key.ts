@@ -35,6 +35,8 @@ export class CryptoKey {
   #material: Material;
   #extractable: boolean;
   #usages: string[];
+  /** A service gets copies, so that it cannot change what the key may do. */
+  #shown: { algorithm?: Parameters; usages?: string[] } = {};
 
   constructor(token: symbol, material: Material, extractable: boolean, usages: string[]) {
     if (token !== INNER) {
@@ -54,7 +56,9 @@ export class CryptoKey {
   }
 
   get algorithm(): Parameters {
-    return this.#material.algorithm;
+    const { hash, publicExponent } = this.#material.algorithm;
+    const inner = { ...(publicExponent && { publicExponent: publicExponent.slice() }), ...(hash && { hash: { ...hash } }) };
+    return (this.#shown.algorithm ??= { ...this.#material.algorithm, ...inner });
   }
 
   get extractable(): boolean {
@@ -62,7 +66,12 @@ export class CryptoKey {
   }
 
   get usages(): string[] {
-    return [...this.#usages];
+    return (this.#shown.usages ??= [...this.#usages]);
+  }
+
+  /** The usages that count. */
+  static [INNER](key: CryptoKey): string[] {
+    return [...key.#usages];
   }
 }
 
@@ -86,8 +95,20 @@ export function required(parameters: Parameters, member: string): any {
   return parameters[member];
 }
 
-export function hashOf(given: any): string {
-  const name = `${given?.name ?? given}`.toUpperCase();
+/** An algorithm is its name, or an object with one. */
+export function nameOf(given: any): string {
+  if (Object(given) !== given) {
+    return `${given}`;
+  }
+  const { name } = given;
+  if (name === undefined) {
+    throw new TypeError("an algorithm needs a name");
+  }
+  return `${name}`;
+}
+
+export function hashOf(given: unknown): string {
+  const name = nameOf(given).toUpperCase();
   return ["SHA-1", "SHA-256", "SHA-384", "SHA-512"].includes(name) ? name : fail("NotSupported", `${name} is not a supported hash`);
 }
 

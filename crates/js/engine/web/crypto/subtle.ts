@@ -1,23 +1,35 @@
 // `crypto`. It checks that a key may do what is asked, and leaves the work to the key's algorithm.
 
 import { native } from "../native.js";
-import { bytesOf, INNER, oneOf, utf8 } from "../values.js";
+import { bytesOf, INNER, integerOf, oneOf, utf8 } from "../values.js";
 import { ASYMMETRIC } from "./asymmetric.js";
-import { type Algorithm, CryptoKey, fail, hashOf, type Jwk, type Material, type Parameters } from "./key.js";
+import { type Algorithm, CryptoKey, fail, hashOf, type Jwk, type Material, nameOf, type Parameters } from "./key.js";
 import { SYMMETRIC } from "./symmetric.js";
 
 const RANDOM_BYTES_MAX = 65536;
 const ALGORITHMS = { ...SYMMETRIC, ...ASYMMETRIC };
 const NAMES = new Map(Object.keys(ALGORITHMS).map((name) => [name.toUpperCase(), name]));
 const FORMATS = ["raw", "spki", "pkcs8", "jwk"] as const;
+const NUMBERS = ["iterations", "length", "modulusLength", "saltLength", "tagLength"];
+const MEMBERS = [...NUMBERS, "additionalData", "counter", "hash", "info", "iv", "label", "namedCurve", "public", "publicExponent", "salt"];
 const EXPORTED = { raw: ["secret", "public"], spki: ["public"], pkcs8: ["private"] };
 
 type Named = string | Parameters;
 
 function parametersOf(given: Named): Parameters {
-  const asked = typeof given === "object" ? given : { name: given };
-  const name = NAMES.get(asked.name.toUpperCase()) ?? fail("NotSupported", `${asked.name} is not a supported algorithm`);
-  return name === asked.name ? asked : { ...asked, name };
+  const asked = nameOf(given);
+  const name = NAMES.get(asked.toUpperCase()) ?? fail("NotSupported", `${asked} is not a supported algorithm`);
+  const parameters: Parameters = { name };
+  for (const member of typeof given === "object" ? MEMBERS : []) {
+    const value = Reflect.get(given as Parameters, member);
+    if (value !== undefined) {
+      parameters[member] = NUMBERS.includes(member) ? integerOf(value, member) : value;
+    }
+  }
+  if (parameters.hash !== undefined && /^(HMAC|RSA)/.test(name)) {
+    parameters.hash = hashOf(parameters.hash);
+  }
+  return parameters;
 }
 
 function operation<Name extends keyof Algorithm>({ name }: Parameters, wanted: Name): NonNullable<Algorithm[Name]> {
@@ -28,7 +40,7 @@ function materialFor(usage: string, parameters: Parameters, key: unknown): Mater
   if (!(key instanceof CryptoKey)) {
     throw new TypeError("expected a CryptoKey");
   }
-  const isAllowed = key.algorithm.name === parameters.name && key.usages.includes(usage);
+  const isAllowed = key[INNER].algorithm.name === parameters.name && CryptoKey[INNER](key).includes(usage);
   return isAllowed ? key[INNER] : fail("InvalidAccess", `the key is not one to ${usage} with ${parameters.name}`);
 }
 
@@ -42,7 +54,7 @@ function keysOf(materials: Material[], extractable: boolean, given: Iterable<str
     }
     return new CryptoKey(INNER, material, Boolean(extractable) || material !== materials[0], own);
   });
-  const stray = usages.find((usage) => !keys.some((key) => key.usages.includes(usage)));
+  const stray = usages.find((usage) => !keys.some((key) => CryptoKey[INNER](key).includes(usage)));
   return stray === undefined ? keys : fail("Syntax", `the key cannot ${stray}`);
 }
 
@@ -74,12 +86,12 @@ function exportKey(asked: string, key: CryptoKey): Uint8Array | Jwk {
     fail("InvalidAccess", "the key is not extractable");
   }
   if (format === "jwk") {
-    return { key_ops: key.usages, ext: true, ...operation(key.algorithm, "exportJwk")(key[INNER]) };
+    return { key_ops: CryptoKey[INNER](key), ext: true, ...operation(key[INNER].algorithm, "exportJwk")(key[INNER]) };
   }
   if (!EXPORTED[format].includes(key.type)) {
     fail("InvalidAccess", `a ${key.type} key has no format ${format}`);
   }
-  return operation(key.algorithm, "export")(key[INNER], format);
+  return operation(key[INNER].algorithm, "export")(key[INNER], format);
 }
 
 function crypt(usage: string, algorithm: Named, key: CryptoKey, data: unknown): Uint8Array {
@@ -116,7 +128,7 @@ export class SubtleCrypto {
   }
 
   async deriveBits(algorithm: Named, key: CryptoKey, bits: number | null = null): Promise<ArrayBufferLike> {
-    return derive("deriveBits", algorithm, key, bits).buffer;
+    return derive("deriveBits", algorithm, key, bits === null ? bits : integerOf(bits, "the length")).buffer;
   }
 
   async deriveKey(algorithm: Named, key: CryptoKey, purpose: Named, extractable: boolean, usages: string[]): Promise<CryptoKey> {
@@ -127,7 +139,10 @@ export class SubtleCrypto {
 
   async generateKey(algorithm: Named, extractable: boolean, usages: string[]): Promise<CryptoKey | Record<string, CryptoKey>> {
     const parameters = parametersOf(algorithm);
-    const [key, publicKey] = keysOf(operation(parameters, "generate")(parameters), extractable, usages);
+    const [generate, wanted] = [operation(parameters, "generate"), [...usages]];
+    // A key can take seconds to make.
+    const stray = wanted.find((usage) => !Object.values(ALGORITHMS[parameters.name].usages).flat().includes(usage));
+    const [key, publicKey] = stray === undefined ? keysOf(generate(parameters), extractable, wanted) : fail("Syntax", `the key cannot ${stray}`);
     return publicKey ? { publicKey, privateKey: key } : key;
   }
 

@@ -4,6 +4,8 @@ import { native } from "../native.js";
 import { bytesOf } from "../values.js";
 import { type Algorithm, DERIVING, fail, failingAs, hashOf, type Material, memberOf, type Parameters, required, toBase64Url } from "./key.js";
 
+const HMAC_BITS_MAX = 8 * 65536;
+
 /** `describe` gives a key's `algorithm` from its length. */
 function secret(usages: string[], describe: (parameters: Parameters, bits: number) => Parameters): Algorithm {
   return {
@@ -39,7 +41,8 @@ const hmacKeys = secret(["sign", "verify"], (parameters, length) => {
 });
 
 function hmacBits(parameters: Parameters): number {
-  return 8 * wholeBytes(parameters.length ?? (["SHA-1", "SHA-256"].includes(hashOf(required(parameters, "hash"))) ? 512 : 1024));
+  const bits = parameters.length ?? (["SHA-1", "SHA-256"].includes(hashOf(required(parameters, "hash"))) ? 512 : 1024);
+  return bits && bits <= HMAC_BITS_MAX ? 8 * wholeBytes(bits) : fail("Operation", `an HMAC key has 8 to ${HMAC_BITS_MAX} bits`);
 }
 
 function aesBits(bits: number, failure: "Data" | "Operation"): number {
@@ -70,12 +73,14 @@ export const SYMMETRIC: Record<string, Algorithm> = {
       : fail("NotSupported", "AES-GCM takes only a tagLength of 128 here"),
   ),
   "AES-CBC": aes(CRYPTING, (encrypts, { iv }, key, data) => failingAs("Operation", native.aes_cbc, encrypts, key.numbers[0], bytesOf(iv), data)),
-  "AES-CTR": aes(CRYPTING, (_, { counter, length }, key, data) => failingAs("Operation", native.aes_ctr, key.numbers[0], bytesOf(counter), length, data)),
+  "AES-CTR": aes(CRYPTING, (_, parameters, key, data) =>
+    failingAs("Operation", native.aes_ctr, key.numbers[0], bytesOf(parameters.counter), required(parameters, "length"), data),
+  ),
   "AES-KW": aes([], (encrypts, _, key, data) => failingAs("Operation", native.aes_kw, encrypts, key.numbers[0], data)),
   HKDF: stretching(({ hash, salt, info }, key, bits) =>
     failingAs("Operation", native.hkdf, hashOf(hash), key.numbers[0], bytesOf(salt), bytesOf(info), wholeBytes(bits)),
   ),
-  PBKDF2: stretching(({ hash, salt, iterations }, key, bits) =>
-    failingAs("Operation", native.pbkdf2, hashOf(hash), key.numbers[0], bytesOf(salt), iterations, wholeBytes(bits)),
+  PBKDF2: stretching((parameters, key, bits) =>
+    failingAs("Operation", native.pbkdf2, hashOf(parameters.hash), key.numbers[0], bytesOf(parameters.salt), required(parameters, "iterations"), wholeBytes(bits)),
   ),
 };
