@@ -26,8 +26,7 @@
 
 **Tried, and wrong guesses.** Two differences were Node's: it matches `\B` inside an emoji, and closes a plain iterator whose `next` throws under `for await`. The generators avoid both.
 The standard's tests still differ from Node in corners that were left: `caller` and functions in blocks in sloppy code, which no module is; early syntax errors, which the bundler reports;
-buffers that shrink in mid-call; and the order of traps in some built-in functions. Around a direct `eval`, a parameter is still copied, and one that `var` declares again starts as its argument.
-A decimal of over 38 digits that lies all but halfway between two numbers may round the other way.
+buffers that shrink in mid-call; and the order of traps in some built-in functions. guests/web-cases/gaps.txt has a case of each.
 
 **Cost.** A successful match stores two references. A parameter of a function with default values is checked as a `let` is. The rare languages now throw.
 
@@ -41,3 +40,9 @@ as with a number (three cases), and leaves the `length` of an empty array writab
 
 A tester of the clients then ran the standard's tests through `eval`. An `eval` inside a strict one got copies of its `var`s, as QuickJS shares only a function's variables (patch 27).
 `continue` knew only the last of a loop's labels (patch 28). Both cases in `cases/patches.txt` failed first. A class field named `get` before a generator method still needs its semicolon, which the bundler adds.
+
+**Parameters around `eval`, and long decimals.** Patch 21 first sent each use of a parameter's copy to the parameter, and gave up near a direct `eval`, whose code finds variables by name at run time.
+Now the copy loses its name, and an `eval` gets the parameters after the body's variables. So `eval("var a")` hides a parameter, as the standard says. A decimal of over 38 digits goes to the C library's `strtod` (patch 29).
+
+The new generators `parameters` and `decimals` gave 182 and 171 differences in 500 cases each before. After the first fix, 10 of 1,500 were left, with an older cause: a second `eval("var a")` made `a` undefined (patch 35).
+A native build with all patches fails 127 of the standard's 81,653 runs, where it failed 129, and none of them is new.
