@@ -12,8 +12,10 @@
 
 **First try.** It read one page of the history, and masked before it decoded. A new tester found a secret beyond that page, one that a secret `0` unmasked by breaking `%20`, and a forged row by `%0A`.
 
-**Left.** A former secret is no longer hidden once all its generations are pruned, or are over 1,000 back.
+**After a prune** the mask knew only the generations that were left, so an old record showed its secret. A record is now `[unknown]` if its generation is older than all that the mask has read. One with no generation goes by its time.
+
+**Left.** If a client sends a former secret to a later generation, that is no longer hidden once all generations with the secret are pruned, or are over 1,000 back. Nothing of it is left to compare with.
 
 **Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
 
-**Test.** `no_record_or_span_shows_a_secret_in_its_path`.
+**Tests.** `no_record_or_span_shows_a_secret_in_its_path` and `no_record_or_span_shows_a_secret_whose_generations_are_pruned`.

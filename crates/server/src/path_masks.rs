@@ -25,6 +25,8 @@ pub(crate) struct PathMask {
     mask: Mask,
     /// It knows nothing of later generations' secrets.
     pub newest: Generation,
+    /// Nor of those before this one, which was made at that time. None if no generation came before.
+    oldest: Option<(Generation, u64)>,
     pub bytes: usize,
 }
 
@@ -36,7 +38,7 @@ impl PathMask {
         key: Option<&SecretKey>,
     ) -> Option<PathMask> {
         let read = tokio::time::timeout(READ_TIME_MAX, history(service, inputs));
-        let records = read.await.ok()??;
+        let History { records, oldest } = read.await.ok()??;
         let mut all = Secrets::default();
         for revision in records.iter().flat_map(|it| &it.release).flat_map(|it| it.revisions()) {
             let values = revision.secrets.open(key, service).ok()?.0.into_values();
@@ -45,7 +47,15 @@ impl PathMask {
         Some(PathMask {
             mask: Mask::new(&all),
             newest: records.first().map_or(Generation(0), |it| it.generation),
+            oldest: oldest.filter(|(generation, _)| *generation > Generation(1)),
             bytes: 2 * all.0.values().map(String::len).sum::<usize>(),
+        })
+    }
+
+    /// Whether it has read the secrets that the service had for a call. One with no generation goes by its time.
+    pub fn covers(&self, generation: Option<Generation>, unix_ms: u64) -> bool {
+        self.oldest.is_none_or(|(oldest, made_unix_ms)| {
+            generation.map_or(unix_ms >= made_unix_ms, |it| it >= oldest)
         })
     }
 
@@ -65,11 +75,19 @@ fn decode(text: &str) -> String {
     percent_decode_str(text).decode_utf8_lossy().into()
 }
 
-/// Newest first. It leaves out those whose secrets are the same as in the one that follows.
-async fn history(service: &ServiceId, inputs: &Inputs) -> Option<Vec<GenerationRecord>> {
-    let (mut records, mut after) = (Vec::<GenerationRecord>::new(), None);
+#[derive(Default)]
+struct History {
+    /// Newest first, without generations that have the same secrets as the next.
+    records: Vec<GenerationRecord>,
+    /// The oldest generation that was read, and when it was made.
+    oldest: Option<(Generation, u64)>,
+}
+
+async fn history(service: &ServiceId, inputs: &Inputs) -> Option<History> {
+    let History { mut records, mut oldest } = History::default();
     let mut left = GENERATIONS_MAX;
     while left > 0 {
+        let after = oldest.map(|(generation, _)| generation);
         let request = ControlRequest::History { service: service.clone(), after, limit: left };
         let seat = inputs.control_seat(Some(service.tenant.clone())).ok()?;
         let page = match seat.ask(request, None).await {
@@ -77,7 +95,7 @@ async fn history(service: &ServiceId, inputs: &Inputs) -> Option<Vec<GenerationR
             Err(problem) if problem.code == Code::ServiceNotFound => break,
             _ => return None,
         };
-        after = page.items.last().map(|it| it.generation);
+        oldest = page.items.last().map(|it| (it.generation, it.created_unix_ms)).or(oldest);
         left = if page.next.is_some() { left - page.items.len() } else { 0 };
         records.extend(page.items);
         records.dedup_by_key(|it| {
@@ -86,5 +104,5 @@ async fn history(service: &ServiceId, inputs: &Inputs) -> Option<Vec<GenerationR
             )
         });
     }
-    Some(records)
+    Some(History { records, oldest })
 }

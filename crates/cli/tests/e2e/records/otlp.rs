@@ -243,6 +243,37 @@ fn no_record_or_span_shows_a_secret_in_its_path() {
 }
 
 #[test]
+fn no_record_or_span_shows_a_secret_whose_generations_are_pruned() {
+    let (mut cluster, receiver) = (Cluster::start(1), Origin::start("http"));
+    cluster.deploy_hello("hi");
+    crate::secrets::set_secret(&cluster, &["hello", "HOOK"], "hush-first").ok();
+    let send_keyed = |cluster: &Cluster| {
+        cluster.call(0, "hello", "/ran/hush-first").header("idempotency-key", "k").send()
+    };
+    let prune = |cluster: &Cluster| {
+        for value in ["hush-second", "hush-third"] {
+            crate::secrets::set_secret(cluster, &["hello", "HOOK"], value).ok();
+        }
+        cluster.cli(&["prune", "hello"]).ok();
+    };
+    send_keyed(&cluster).text();
+    cluster.call(0, "hello", "/unrun/hush-first").header("torpor-timeout-ms", "no").send();
+    prune(&cluster);
+    cluster.call(0, "hello", "/present/hush-third").send().text();
+    let shown = cluster.control(0, "S/hello/requests").send().json(200).to_string();
+    assert!(shown.contains("/present/[secret]") && !shown.contains("hush"), "{shown}");
+    assert_eq!(shown.matches("[unknown]").count(), 2, "{shown}");
+
+    // A replay has the generation of the call that ran.
+    export_to(&mut cluster, &format!("endpoint = '{}'", receiver.url));
+    let replay = send_keyed(&cluster);
+    let exported = wait_for("the span", || {
+        Some(receiver.requests().concat()).filter(|it| it.contains(id(&replay)))
+    });
+    assert!(!exported.contains("hush"), "{exported}");
+}
+
+#[test]
 fn invented_tenants_have_one_share_of_the_room_for_spans() {
     let (mut cluster, silent) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
     cluster.configure(0, "memory", "512MiB");

@@ -52,7 +52,9 @@ impl ControlEdge {
         {
             let mask = PathMask::read(&service, &self.inputs, self.secret_key.as_ref()).await;
             for record in &mut found.items {
-                record.path = mask.as_ref().map_or(UNKNOWN.into(), |it| it.hide(&record.path));
+                let mask =
+                    mask.as_ref().filter(|it| it.covers(record.generation, record.unix_us / 1000));
+                record.path = mask.map_or(UNKNOWN.into(), |it| it.hide(&record.path));
             }
         }
         Ok(render::reply(reply, Some(&service), &head.method))
