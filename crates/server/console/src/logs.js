@@ -41,6 +41,40 @@ function endOf(gap) {
 /** @param {HTMLElement} line @param {string} wanted */
 const matches = (line, wanted) => line.textContent.toLowerCase().includes(wanted);
 
+/** When a row is shown among those of other nodes. @param {Element} row */
+const timeOf = (row) => Number(row.getAttribute("data-us"));
+
+/** Equal for a line that was read twice, and for equal lines that a call printed at once. @param {Element} row */
+const identity = (row) => row.textContent;
+
+/** The `rows` that are left once each of `others` has cancelled an equal one, last first. @param {HTMLElement[]} rows @param {Iterable<Element>} others */
+function without(rows, others) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  const add = (/** @type {string} */ key, /** @type {number} */ count) =>
+    counts.set(key, (counts.get(key) ?? 0) + count).get(key) ?? 0;
+  for (const other of others) add(identity(other), 1);
+  return rows
+    .toReversed()
+    .filter((it) => add(identity(it), -1) < 0)
+    .reverse();
+}
+
+/**
+ * Puts `rows` among those of `list` by time, as the lines of a node that was silent come late.
+ * @param {HTMLElement} list @param {HTMLElement[]} rows
+ * @param {"before" | "after"} side Of the rows in `list` that have the same time.
+ */
+function merge(list, rows, side) {
+  let previous = list.lastElementChild;
+  for (const row of rows.toSorted((a, b) => timeOf(a) - timeOf(b)).reverse()) {
+    const latest = timeOf(row) - (side === "before" ? 1 : 0);
+    while (previous && timeOf(previous) > latest) previous = previous.previousElementSibling;
+    if (previous) previous.after(row);
+    else list.prepend(row);
+  }
+}
+
 /** @param {LogLine} line */
 function row({ unix_us, node, generation, call_id, stream, text }) {
   const ms = Math.floor(unix_us / 1000);
@@ -85,6 +119,8 @@ export function logs(tenant, path, signal) {
   let wanted = "";
   /** The earlier lines that a search has found. @type {HTMLElement[]} */
   let found = [];
+  /** The time of each node's last line. @type {Map<string, number>} */
+  const latestUs = new Map();
   let searching = new AbortController();
   const searchNews = h("div", { role: "status" });
   /** @param {string | null} after @returns {Promise<LogPage>} */
@@ -139,13 +175,14 @@ export function logs(tenant, path, signal) {
     if (!searchNews.firstChild) return;
     await new Promise((resolve) => setTimeout(resolve, TYPING_MS));
     try {
-      const earlier = await readEarlier(until);
+      const { earlier, silent } = await readEarlier(until);
       if (until.aborted) return;
       keepingEnd(() => {
-        lines.prepend(...(found = earlier));
+        found = without(earlier, lines.children);
+        merge(lines, found, "before");
         sift();
       });
-      fill(searchNews);
+      fill(searchNews, silence(silent, "Earlier lines"));
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
       if (!until.aborted)
@@ -153,24 +190,23 @@ export function logs(tenant, path, signal) {
     }
   }
 
-  /** Those that match, up to the first one that is here. @param {AbortSignal} until */
+  /** The lines that match, up to the newest one that is here. @param {AbortSignal} until */
   async function readEarlier(until) {
-    const firstUs = Number(lines.querySelector("div")?.dataset.us ?? Infinity);
+    const newestUs = Math.max(...latestUs.values());
     /** @type {HTMLElement[]} */
     let earlier = [];
+    /** @type {string[]} */
+    let silent = [];
     for (let after = OLDEST, goesOn = true; goesOn; ) {
       const page = await read(after, until);
-      const items = page.items.filter((it) => it.unix_us <= firstUs);
+      const items = page.items.filter((it) => it.unix_us <= newestUs);
+      // As many are shown as there are latest lines, which may all be among them.
       earlier = [...earlier, ...items.map(row).filter((it) => matches(it, wanted))].slice(
-        -LINES_MAX,
+        -2 * LINES_MAX,
       );
-      [after, goesOn] = [page.next, items.length === PAGE_LINES];
+      [after, silent, goesOn] = [page.next, page.silent, items.length === PAGE_LINES];
     }
-    // All lines of one call have the same time, and its last ones may be here.
-    const here = lines.querySelectorAll(`[data-us="${firstUs}"]:not([hidden])`).length;
-    return earlier.filter(
-      (it, at) => Number(it.dataset.us) < firstUs || at < earlier.length - here,
-    );
+    return { earlier, silent };
   }
 
   /** The latest lines at first, and then all that follow, as far as they fit. */
@@ -190,6 +226,22 @@ export function logs(tenant, path, signal) {
     return (last = { entries, silent: page.silent, ownership: standing?.ownership });
   }
 
+  /** Each node's rows keep their order, also if its clock was set back. @param {Batch["entries"]} entries */
+  function rowsOf(entries) {
+    const rows = entries.map((it) => ("cause" in it ? gapRow(it) : row(it)));
+    entries.forEach((it, at) => {
+      if ("cause" in it) return;
+      latestUs.set(it.node, Math.max(it.unix_us, latestUs.get(it.node) ?? 0));
+      rows[at].dataset.us = String(latestUs.get(it.node));
+    });
+    entries.forEach((it, at) => {
+      if (!("cause" in it)) return;
+      const next = rows.slice(at).find(({ dataset }) => dataset.node === it.node && dataset.us);
+      rows[at].dataset.us = next?.dataset.us ?? String(Math.max(0, ...latestUs.values()));
+    });
+    return rows;
+  }
+
   /** @param {Batch} batch */
   function draw(batch) {
     // A batch is drawn again after a failure has cleared the card.
@@ -201,7 +253,11 @@ export function logs(tenant, path, signal) {
     if (!drawn && filter.value) queueMicrotask(search);
     drawn = batch;
     keepingEnd(() => {
-      lines.append(...entries.map((it) => ("cause" in it ? gapRow(it) : row(it))));
+      const rows = rowsOf(entries);
+      const rest = new Set(without(found, found.length ? rows : []));
+      found.filter((it) => !rest.has(it)).forEach((it) => it.remove());
+      found = [...rest];
+      merge(lines, rows, "after");
       sift();
     });
     fill(

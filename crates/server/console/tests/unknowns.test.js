@@ -160,3 +160,58 @@ visit(
     await shows(page, "Lines", "needle");
   },
 );
+
+/** Opens the page while the third node is stopped. @param {import("playwright-core").Page} page */
+async function openBesideSilentNode(page) {
+  process.kill(cluster.nodes[2].pid, "SIGSTOP");
+  try {
+    await signIn(page);
+    await shows(page, "Logs", "No answer from n3");
+  } finally {
+    process.kill(cluster.nodes[2].pid, "SIGCONT");
+  }
+  await page
+    .getByLabel("Logs", { exact: true })
+    .getByText("No answer from n3")
+    .waitFor({ state: "detached" });
+}
+
+visit("a search beside late lines shows each once", "#/tenants/a/services/late", async (page) => {
+  await deploy("a", "late");
+  await print(2, "late.a", "hay early");
+  for (let turn = 0; turn < 6; turn++) await print(turn % 2, "late.a", `hay ${turn}`);
+  await openBesideSilentNode(page);
+  await shows(page, "Lines", "hay early 0.");
+  await page.getByLabel("Filter the lines").fill("hay");
+  await shows(page, "Lines", "hay 0 0.");
+  const texts = await page.locator(".log:visible .text").allTextContents();
+  assert.deepEqual([texts.length, new Set(texts).size], [1400, 1400]);
+  assert.match(texts[0], /^hay early 0\./);
+});
+
+visit("late lines push out no newer one", "#/tenants/a/services/full", async (page) => {
+  await deploy("a", "full");
+  const old = Array.from({ length: 200 }, (_, at) => `old ${at}.\n`).join("");
+  for (let turn = 0; turn < 21; turn++) await call(2, "full.a", `print\n${old}`);
+  await print(2, "full.a", "last", 1);
+  await print(0, "full.a", "needle", 1);
+  await openBesideSilentNode(page);
+  await shows(page, "Lines", "last 0.");
+  assert.match(String(await page.locator(".log .text").last().textContent()), /^needle 0\./);
+  await page.getByLabel("Filter the lines").fill("needle");
+  await page.getByText("Searching the earlier lines").waitFor({ state: "detached" });
+  assert.equal(await page.locator(".log:visible").count(), 1);
+});
+
+visit("the tenant with the most refusals leads the lists of failures", "", async (page) => {
+  for (let number = 0; number < 5; number++) {
+    await deploy(`few${number}`, "s");
+    await call(0, `s.few${number}`, "trap");
+  }
+  await deploy("many", "s");
+  await api("POST", "tenants/many/suspend");
+  for (let number = 0; number < 300; number++) await call(number % 3, "s.many", "echo");
+  await signIn(page);
+  await shows(page, "Failing tenants", /Callsmany/);
+  await shows(page, "Failing services", /Callsmany\/s/);
+});

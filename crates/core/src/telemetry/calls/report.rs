@@ -78,6 +78,7 @@ pub struct Report {
     /// Calls, problems and successes.
     pub(super) busiest: Vec<(Name, [u64; 3])>,
     /// Calls that failed, and others that did not succeed.
+    /// Each with its calls that did not succeed, and the failures among those.
     pub(super) failing_tenants: Vec<(Name, [u64; 2])>,
     pub(super) failing_services: Vec<(ServiceId, [u64; 2])>,
 
@@ -162,9 +163,9 @@ impl Report {
             problems,
             succeeded,
         };
-        let calls = |[failed, unserved]: [u64; 2]| Unsuccessful {
+        let calls = |[all, failed]: [u64; 2]| Unsuccessful {
             failed,
-            unserved: unserved.try_into().ok(),
+            unserved: all.saturating_sub(failed).try_into().ok(),
         };
         let tenant = |(tenant, counts)| FailingTenant { tenant, calls: calls(counts) };
         let service = |(service, counts)| FailingService { service, calls: calls(counts) };

@@ -114,7 +114,7 @@ impl History {
         let from = (settled - settled % window.step_seconds).saturating_sub(window.failing_seconds);
         let is_coarse = settled - from > FINE_SECONDS;
         let lately = from - if is_coarse { from % MINUTE } else { 0 }..u64::MAX;
-        let figures = [Tally::failed, |it: &Tally| it.calls - it.succeeded() - it.failed()];
+        let figures = [|it: &Tally| it.calls - it.succeeded(), Tally::failed];
         let failed = |it: &Tenant| figures.map(|of| it.counts.count(lately.clone(), of));
         let failing: Vec<_> = match tenant {
             Some(name) => self.tenants.get_key_value(name).into_iter().collect(),

@@ -234,7 +234,7 @@ fn services_are_ranked_over_the_time_that_a_reader_asks_for() {
         let window = Window { failing_seconds, ..Window::new(15, 3) };
         node.history.failing(None, window, settled_seconds(node.clock.unix)).failing_services
     });
-    assert_eq!(ranked, [vec![], vec![(id("s.t"), [1, 1]), (id("a.t"), [0, 9])]]);
+    assert_eq!(ranked, [vec![], vec![(id("a.t"), [9, 0]), (id("s.t"), [2, 1])]]);
 }
 
 #[test]
