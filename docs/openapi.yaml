@@ -1496,6 +1496,7 @@ components:
         timeout: {$ref: "#/components/schemas/Duration"}
         cpu: {$ref: "#/components/schemas/Duration"}
         key_retention: {$ref: "#/components/schemas/Duration"}
+        outcome: {$ref: "#/components/schemas/Size"}
     Capabilities:
       type: object
       additionalProperties: false

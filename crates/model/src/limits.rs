@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Invalid, quote, serde_as_text};
 
@@ -32,6 +32,7 @@ pub const MEMBERS_MAX: usize = 1000;
 pub const PAGE_BYTES_MAX: usize = 512 * KIB;
 
 pub const MEMORY_MAX: Size = Size(1024 * MIB as u64);
+pub const OUTCOME_MAX: Size = Size(KEYED_BODY_BYTES_MAX as u64);
 pub const TIMEOUT_MAX: Span = Span(Duration::from_secs(15 * 60));
 /// For a schedule's jitter, and for its grace.
 pub const SCHEDULE_DELAY_MAX: Span = Span(Duration::from_secs(3600));
@@ -41,13 +42,49 @@ pub const KEY_RETENTION_MAX: Span = Span(Duration::from_secs(30 * 24 * 3600));
 pub const KEY_MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(remote = "Self", default, deny_unknown_fields)]
 pub struct Limits {
     /// All linear memories of one call, and what its host and node hold for it.
     pub memory: Size,
     pub timeout: Span,
     pub cpu: Span,
     pub key_retention: Span,
+    /// The body of a response to a call with a key. Clients of earlier releases refuse JSON that has it.
+    #[serde(skip_serializing_if = "is_outcome_max")]
+    pub outcome: Size,
+}
+
+fn is_outcome_max(size: &Size) -> bool {
+    *size == OUTCOME_MAX
+}
+
+/// All that the positional encoding has. A revision stores the other limits as tagged fields (`revision_format.rs`).
+#[derive(Serialize, Deserialize)]
+struct Positional {
+    memory: Size,
+    timeout: Span,
+    cpu: Span,
+    key_retention: Span,
+}
+
+impl Serialize for Limits {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Limits { memory, timeout, cpu, key_retention, .. } = *self;
+        match to.is_human_readable() {
+            true => Limits::serialize(self, to),
+            false => Positional { memory, timeout, cpu, key_retention }.serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Limits {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Limits, D::Error> {
+        if from.is_human_readable() {
+            return Limits::deserialize(from);
+        }
+        let Positional { memory, timeout, cpu, key_retention } = Positional::deserialize(from)?;
+        Ok(Limits { memory, timeout, cpu, key_retention, ..Limits::default() })
+    }
 }
 
 impl Default for Limits {
@@ -57,6 +94,7 @@ impl Default for Limits {
             timeout: Span(Duration::from_secs(30)),
             cpu: Span(Duration::from_secs(5)),
             key_retention: Span(Duration::from_secs(3600)),
+            outcome: OUTCOME_MAX,
         }
     }
 }
@@ -78,6 +116,7 @@ impl Limits {
         within("memory", self.memory, Size(64 * KIB as u64), MEMORY_MAX)?;
         within("timeout", self.timeout, millisecond, TIMEOUT_MAX)?;
         within("cpu", self.cpu, millisecond, TIMEOUT_MAX)?;
+        within("outcome", self.outcome, Size(KIB as u64), OUTCOME_MAX)?;
         within("key_retention", self.key_retention, Span(Duration::from_secs(1)), KEY_RETENTION_MAX)
     }
 }

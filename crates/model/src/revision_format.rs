@@ -1,20 +1,42 @@
-//! The positional encoding of a revision, which has five layouts.
+//! The positional encoding of a revision, which has six layouts.
 //!
 //! The first is the five fields that every revision has. It starts with the routes, of which there
 //! is at least one. So an empty list can announce the second, which adds the secrets and the sticky
 //! header, and two the third, which adds the credential headers. Three announce a revision that streams,
 //! in which those are optional, and four one with files. A revision takes the first layout that holds it, and so
 //! keeps the bytes, and the digest, that it always had.
+//!
+//! Five announce the last layout: the fifth, and then a list of [`Tagged`] fields. A new field needs only a new tag.
 
 use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Revision, Route};
+use crate::{Limits, Revision, Route, Size};
 
 /// Of the longest layout, its announcements included.
-const FIELDS_MAX: usize = 14;
+const FIELDS_MAX: usize = 16;
+
+/// A field that differs from its default. Stored by position: add new ones at the end.
+#[derive(Serialize, Deserialize)]
+enum Tagged {
+    Outcome(Size),
+}
+
+impl Tagged {
+    fn all_of(revision: &Revision) -> Vec<Tagged> {
+        let Limits { memory: _, timeout: _, cpu: _, key_retention: _, outcome } = revision.limits;
+        let all = [(outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome))];
+        all.into_iter().flatten().collect()
+    }
+
+    fn set_in(self, revision: &mut Revision) {
+        match self {
+            Tagged::Outcome(size) => revision.limits.outcome = size,
+        }
+    }
+}
 
 impl Serialize for Revision {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -35,11 +57,14 @@ impl Serialize for Revision {
         let first = (routes, limits, variables, capabilities, schedules);
         let announcement: &[Route] = &[];
         let second = (announcement, first, secrets, sticky_header);
+        let fifth = || {
+            let files = Vec::from_iter(routes.iter().map(|route| &route.files));
+            ([announcement; 3], second, credential_headers, streaming, files)
+        };
+        let tagged = Tagged::all_of(self);
         match credential_headers {
-            any if routes.iter().any(|route| route.files.is_some()) => {
-                let files = Vec::from_iter(routes.iter().map(|route| &route.files));
-                ([announcement; 3], second, any, streaming, files).serialize(to)
-            }
+            _ if !tagged.is_empty() => (announcement, fifth(), tagged).serialize(to),
+            _ if routes.iter().any(|route| route.files.is_some()) => fifth().serialize(to),
             any if *streaming => (announcement, announcement, second, any).serialize(to),
             Some(headers) => (announcement, second, headers).serialize(to),
             None if secrets.0.is_empty() && sticky_header.is_none() => first.serialize(to),
@@ -68,7 +93,7 @@ impl<'de> Visitor<'de> for Layouts {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Revision, A::Error> {
         let (mut layout, mut routes): (_, Vec<Route>) = (1, next(&mut fields)?);
-        while routes.is_empty() && layout < 5 {
+        while routes.is_empty() && layout < 6 {
             (layout, routes) = (layout + 1, next(&mut fields)?);
         }
         if routes.is_empty() {
@@ -79,13 +104,14 @@ impl<'de> Visitor<'de> for Layouts {
             if layout >= 2 { next(&mut fields)? } else { Default::default() };
         let credential_headers = match layout {
             3 => Some(next(&mut fields)?),
-            4 | 5 => next(&mut fields)?,
+            4.. => next(&mut fields)?,
             _ => None,
         };
         let (streaming, files) =
-            if layout == 5 { next(&mut fields)? } else { (layout == 4, vec![]) };
+            if layout >= 5 { next(&mut fields)? } else { (layout == 4, vec![]) };
         routes.iter_mut().zip(files).for_each(|(route, files)| route.files = files);
-        Ok(Revision {
+        let tagged: Vec<Tagged> = if layout == 6 { next(&mut fields)? } else { Vec::new() };
+        let mut revision = Revision {
             routes,
             limits,
             variables,
@@ -95,7 +121,9 @@ impl<'de> Visitor<'de> for Layouts {
             sticky_header,
             credential_headers,
             streaming,
-        })
+        };
+        tagged.into_iter().for_each(|field| field.set_in(&mut revision));
+        Ok(revision)
     }
 }
 
@@ -129,7 +157,9 @@ mod tests {
         let sticky = Revision { sticky_header: Some("x-user".into()), ..plain.clone() };
         let named = Revision { credential_headers: Some(Vec::new()), ..sticky.clone() };
         let streaming = [&named, &plain].map(|it| Revision { streaming: true, ..it.clone() });
-        let all = (streaming, named, sticky, plain, 7_u8);
+        let limits = Limits { outcome: Size(4096), ..plain.limits };
+        let tagged = [&streaming[0], &plain].map(|it| Revision { limits, ..it.clone() });
+        let all = (tagged, streaming, named, sticky, plain, 7_u8);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
     }
 }

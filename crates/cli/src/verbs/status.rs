@@ -58,9 +58,9 @@ fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result
             }
         }
     }
-    let Limits { memory, timeout, cpu, key_retention } = revision.limits;
+    let Limits { memory, timeout, cpu, key_retention, outcome } = revision.limits;
     write!(f, "  limits    memory {memory}, timeout {timeout}, ")?;
-    writeln!(f, "cpu {cpu}, key_retention {key_retention}")?;
+    writeln!(f, "cpu {cpu}, key_retention {key_retention}, outcome {outcome}")?;
     for (key, value) in &revision.variables {
         writeln!(f, "  variable  {} = {value:?}", key.escape_debug())?;
     }
