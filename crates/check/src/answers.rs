@@ -1,6 +1,6 @@
 //! Each answer, taken alone: it is well formed, and belongs to this service and this request.
 
-use torpor_model::OutcomeKind;
+use torpor_model::{Code, OutcomeKind};
 
 use crate::history::Ending;
 use crate::service::{Seen, Service};
@@ -31,6 +31,9 @@ fn flaw(Seen { key, answer, .. }: &Seen) -> Option<&'static str> {
     if key.is_none() && (undecided || answer.replayed) {
         return Some("has no key, so its answer can be neither undecided nor replayed");
     }
+    if key.is_some() && !undecided && answer.code == Some(Code::TenantSuspended) {
+        return Some("got a final refusal that no repeat of its key can get");
+    }
     match (answer.outcome, answer.code) {
         (OutcomeKind::Success, None) if answer.guest.is_none() => {
             Some("got a success that is not its guest's")
@@ -52,8 +55,6 @@ fn flaw(Seen { key, answer, .. }: &Seen) -> Option<&'static str> {
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::Code;
-
     use super::*;
     use crate::fixtures::*;
     use crate::history::Answer;
@@ -84,6 +85,13 @@ mod tests {
         }
         let garbled = call(1, 0, 1).ending(Ending::Garbled("no outcome".into()));
         assert_eq!(broken![garbled], [Rule::MalformedAnswer]);
+    }
+
+    #[test]
+    fn a_suspension_decides_no_key() {
+        let refused = || call(1, 0, 1).key("k").problem(Code::TenantSuspended);
+        assert_eq!(broken![refused()], [Rule::MalformedAnswer]);
+        assert_eq!(broken![refused().edit(|it| it.outcome = OutcomeKind::Undecided)], []);
     }
 
     #[test]

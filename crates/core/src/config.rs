@@ -95,8 +95,6 @@ pub struct Bounds {
     pub chunk_bytes: usize,
     /// Generations kept per service. Older ones are forgotten.
     pub history_generations: u32,
-    /// Recorded outcomes of one service in one shard. Beyond it, new keys get `quota_exceeded`.
-    pub ledger_bytes: u64,
     /// How long a key's record outlasts its call's deadline at least. Only the simulator goes without,
     /// so that keys expire within its short runs.
     pub key_margin: Option<Duration>,
@@ -149,7 +147,6 @@ impl Bounds {
             log_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
             history_generations: 100,
-            ledger_bytes: 1 << 30,
             key_margin: Some(KEY_MARGIN),
             collection: Collection::default(),
             replace_after: Duration::from_secs(300),

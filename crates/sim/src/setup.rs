@@ -259,7 +259,6 @@ fn draw_bounds(dice: &mut Dice) -> Bounds {
         log_bytes: [200, 2000],
         chunk_bytes: [1, 300, 2000],
         history_generations: [1, 3],
-        ledger_bytes: [300, 3000],
         hot_services: [1, 2],
         hot_calls: [1, 2],
     }

@@ -119,6 +119,7 @@ pub struct Begin {
     pub generation: Generation,
     pub timeout: Duration,
     pub retention: Duration,
+    /// Zero if its tenant has no room, so that it can only replay. Otherwise the most, except in logs up to 0.5.0.
     pub quota_bytes: u64,
     /// Closes the claim at once, so that a call with no effect costs one commit.
     #[serde(serialize_with = "Closing::write", deserialize_with = "Closing::read")]
@@ -239,7 +240,7 @@ impl Begin {
             return Ok(ShardResponse::Rejected(problem));
         }
         let account = account(&self.service);
-        if expiry::usage(rows, &account)? >= self.quota_bytes {
+        if self.quota_bytes < u64::MAX && expiry::usage(rows, &account)? >= self.quota_bytes {
             return Ok(ShardResponse::Rejected(Code::QuotaExceeded.because(format_args!(
                 "the recorded outcomes of {} fill their quota; new keys fit as old ones expire",
                 self.service

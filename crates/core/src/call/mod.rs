@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Call, Reply, never_started};
-use torpor_model::limits::{BODY_BYTES_MAX, KEYED_BODY_BYTES_MAX, TIMEOUT_MAX};
+use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
 use torpor_model::{Digest, Instant, Name, Outcome, Problem, Revision};
 use torpor_state::map::{Hash, NodeId};
@@ -71,6 +71,8 @@ pub(crate) struct Deadline {
     timeout: Duration,
     /// The most that `timeout` can become. Only a guest's call is ever given more time.
     longest: Duration,
+    /// Refusals come this much earlier than usual. With a key, they must be recorded before the deadline.
+    refusal_lead: Duration,
 }
 
 impl Deadline {
@@ -78,7 +80,7 @@ impl Deadline {
     fn new(call: &Call, arrived: Instant) -> Deadline {
         let timeout = call.timeout.map_or(TIMEOUT_MAX.0, |asked| asked.min(TIMEOUT_MAX.0));
         let longest = if call.request.depth() > 0 { TIMEOUT_MAX.0 } else { timeout };
-        Deadline { arrived, timeout, longest }
+        Deadline { arrived, timeout, longest, refusal_lead: Duration::ZERO }
     }
 
     fn capped(self, timeout: Duration) -> Deadline {
@@ -103,8 +105,13 @@ impl Deadline {
         Deadline { timeout: less(self.timeout), longest: less(self.longest), ..self }
     }
 
+    /// For the guest of a call with a key, which stops `margin` early.
+    fn before_record(self, margin: Duration) -> Deadline {
+        Deadline { refusal_lead: keyed::RECORD_MARGIN_MAX - margin, ..self.less(margin) }
+    }
+
     fn refuse_by(self) -> Instant {
-        self.less(REFUSAL_MARGIN).at()
+        self.less(self.refusal_lead).less(REFUSAL_MARGIN).at()
     }
 }
 
@@ -116,7 +123,7 @@ pub fn refuse_by(call: &Call, arrived: Instant) -> Instant {
 /// The same for a call whose service is not known yet.
 pub fn refuse_unaddressed_by(timeout: Option<Duration>, arrived: Instant) -> Instant {
     let timeout = timeout.unwrap_or(TIMEOUT_MAX.0);
-    Deadline { arrived, timeout, longest: timeout }.refuse_by()
+    Deadline { arrived, timeout, longest: timeout, refusal_lead: Duration::ZERO }.refuse_by()
 }
 
 /// A call that its holder has taken.
@@ -191,7 +198,7 @@ impl PinnedCall {
     }
 
     fn response_bytes_max(&self) -> usize {
-        if self.is_keyed() { KEYED_BODY_BYTES_MAX } else { BODY_BYTES_MAX }
+        if self.is_keyed() { self.revision().limits.outcome.0 as usize } else { BODY_BYTES_MAX }
     }
 
     /// When a wait that began at `entered` is over. A claim that came first uses up to half of it.
@@ -206,7 +213,8 @@ impl PinnedCall {
     fn extend(&mut self, timeout: Duration) {
         let AcceptedCall { call, deadline, earliest_arrival, lease, .. } = &mut self.accepted;
         if let EffectLease::Claim { until, .. } = lease {
-            deadline.extend(timeout.saturating_sub(keyed::RECORD_MARGIN));
+            let margin = keyed::RECORD_MARGIN_MAX - deadline.refusal_lead;
+            deadline.extend(timeout.saturating_sub(margin));
             *until = (*until).max(*earliest_arrival + deadline.timeout);
         } else {
             // A stream can come to use more of it than its service allows so far.

@@ -20,9 +20,6 @@ const RETENTION_SECONDS: u64 = 20;
 
 pub fn setup(mut setup: Setup) -> Setup {
     setup.workload.key_retention = secs(RETENTION_SECONDS);
-    for bounds in &mut setup.bounds {
-        bounds.ledger_bytes = u64::MAX;
-    }
     setup
 }
 

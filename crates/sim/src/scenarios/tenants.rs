@@ -202,6 +202,31 @@ mod tests {
     }
 
     #[test]
+    fn a_deletion_refuses_no_key_for_good() {
+        let mut refused = 0;
+        for seed in 0..6 {
+            let mut setup = Setup::calm(5);
+            setup.bounds.iter_mut().for_each(|it| it.queue_wait = secs(3));
+            let mut world = World::new(Default::default(), setup, Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let services = add_tenant(&mut world, TENANT, 4).unwrap();
+            let stream = world.stream(&services, "/sleep/500", 2000);
+            world.start_stream(Stream { keyed: true, ..stream }, secs(1));
+            world.run_for(ms(500));
+            order(&mut world, &services, TenantState::Deleting).unwrap();
+            let answers = super::super::calls(&world).filter(|it| it.key.is_some());
+            for answer in answers.filter_map(Call::answer) {
+                if answer.code == Some(Code::TenantSuspended) {
+                    assert_eq!(answer.outcome, torpor_model::OutcomeKind::Undecided);
+                    refused += 1;
+                }
+            }
+        }
+        assert!(refused > 0);
+    }
+
+    #[test]
     fn an_order_beside_a_shard_that_is_down_is_carried_out_later() {
         let mut world = World::new(Default::default(), Setup::calm(12), Dice::new(1), None);
         world.nodes().for_each(|node| world.start(node));

@@ -22,6 +22,7 @@ use torpor_state::map::{Hash, NodeId, home};
 
 use crate::call::holder::lease::FIRST_CALL_LEASE;
 use crate::call::host_calls::is_nested;
+use crate::call::keyed::RECORD_GRACE;
 use crate::call::stream::{Sequence, last_frame};
 use crate::call::timeouts::LastTimeouts;
 use crate::call::{BodyId, Deadline, never_started, rejection};
@@ -34,6 +35,8 @@ use crate::wire::CallMessage;
 
 /// The holder ends a call at its deadline. The entry waits this much longer to hear how.
 pub(in crate::call) const DEADLINE_GRACE: Duration = Duration::from_millis(20);
+/// And this much for a call with a key, whose holder has yet to record that.
+const KEYED_GRACE: Duration = RECORD_GRACE.saturating_add(Duration::from_millis(5));
 /// Three questions fit into the 50 ms by which any timeout may be overrun. An earlier one would be
 /// asked of most calls on a busy network, and make it busier.
 const ASK_FIRST_AFTER: Duration = Duration::from_millis(18);
@@ -292,7 +295,7 @@ impl Dispatched {
 
 impl Client {
     fn gives_up_at(self) -> Instant {
-        self.deadline.at() + DEADLINE_GRACE
+        self.deadline.at() + if self.keyed { KEYED_GRACE } else { DEADLINE_GRACE }
     }
 
     pub fn refuse_by(self) -> Instant {

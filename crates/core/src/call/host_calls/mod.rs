@@ -299,12 +299,14 @@ impl HostCalls {
 
     /// Answers a call that stays in doubt. A refusal would hide that it may have written in an earlier run.
     fn give_up_callee(&mut self, id: HostCallId, pending: &Pending, io: &mut Io) {
-        let Work::Service { request, doubt: Some(doubt), .. } = &pending.work else { return };
+        let Work::Service { request, keyed, doubt: Some(doubt), .. } = &pending.work else {
+            return;
+        };
         doubt.cancel(io);
         self.nested.remove(request);
         let problem = Code::LeaseLost
             .because("no shard said in time whether the callee ran before a recovery");
-        let (reply, valid_until) = (Reply::unrecorded(problem, false), MachineTime::NEVER);
+        let (reply, valid_until) = (Reply::unrecorded(problem, *keyed), MachineTime::NEVER);
         io.signal(Signal::Answer(id, Ok(HostReply::Service { reply, valid_until })));
     }
 

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Executed, Instant, Limits, Outcome, OutcomeKind, Problem};
+use torpor_model::{Code, Instant, Limits, Outcome, OutcomeKind, Problem};
 use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 
 use super::habits::{Habit, bulk_of};
-use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN, Stage, recorded_of, unavailable};
+use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN_MAX, Stage, recorded_of, unavailable};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
 use crate::config::{Bounds, CHECK_LASTS, LEASE};
 use crate::io::{Io, Signal};
@@ -68,7 +68,7 @@ impl Keyed {
             // The open claim, and its room on the disks, must last until its outcome can have come.
             timeout: call.deadline.longest + OFFER_FOR,
             retention: pinned.revision().limits.keeps_keys_for(io.config.bounds.key_margin),
-            quota_bytes: io.config.bounds.ledger_bytes,
+            quota_bytes: u64::MAX,
             recorded: None,
         };
         call.retention = begin.retention;
@@ -80,7 +80,8 @@ impl Keyed {
         let (key, begun, recovery_epoch) = (begin.key.clone(), Point::default(), io.recovery_epoch);
         pinned.write_claim = Some(Box::new(WriteClaim { key, begun, recovery_epoch, retention }));
         let until = pinned.accepted.earliest_arrival + pinned.accepted.deadline.timeout;
-        pinned.accepted.deadline = pinned.accepted.deadline.less(RECORD_MARGIN);
+        let margin = self.margin.of(io.peers.skew_over(call.deadline.timeout));
+        pinned.accepted.deadline = pinned.accepted.deadline.before_record(margin);
         pinned.accepted.lease =
             EffectLease::Claim { claim: call.claim(), until, is_durable: false };
         pinned.stops_at = pinned.accepted.deadline.at();
@@ -156,10 +157,9 @@ impl Keyed {
         let mut begin = claimant.begin.clone();
         let mut fence = call.lease_ends(leases, io.now);
         if let (Run::Ended(ended), Some(_)) = (&claimant.run, fence)
-            && bulk_of(&ended.reply).is_none()
+            && bulk_of(&ended.reply.outcome).is_none()
             && !(ended.is_over_quota() && claimant.is_repeat)
-            && !(call.doubts_callees(io)
-                && matches!(&ended.reply.outcome, Outcome::Problem(it) if it.executed == Executed::No))
+            && !matches!(&ended.reply.outcome, Outcome::Problem(it) if call.cannot_be_final(it, io))
         {
             // If that is too short, the repeat goes without the refusal, and brings word of any pause.
             if ended.is_over_quota() {
@@ -169,7 +169,7 @@ impl Keyed {
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
         let growth = match &claimant.run {
-            Run::Ended(ended) => bulk_of(&ended.reply).map(Growth::Outcome),
+            Run::Ended(ended) => bulk_of(&ended.reply.outcome).map(Growth::Outcome),
             // A guess can make the claim wait, for which a slow guest has no time.
             _ => (self.habits.bulk(Hash::of_service(&call.request.service)))
                 .filter(|(_, run)| 2 * *run < call.deadline.at() - io.now)
@@ -236,7 +236,8 @@ impl Keyed {
         io: &mut Io,
     ) {
         let Some(call) = self.calls.get_mut(id) else { return };
-        let ran_out = call.is_pressed && io.now >= call.deadline.less(RECORD_MARGIN).refuse_by();
+        let ran_out =
+            call.is_pressed && io.now >= call.deadline.less(RECORD_MARGIN_MAX).refuse_by();
         if ran_out
             && matches!(&fenced.reply.outcome, Outcome::Problem(it) if it.code == Code::Overloaded)
         {

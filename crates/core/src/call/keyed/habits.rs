@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_model::Outcome;
 use torpor_model::call::Reply;
 use torpor_state::map::Hash;
 
@@ -24,15 +25,15 @@ pub(super) enum Habit {
 impl Habit {
     pub fn of_run(reply: &Reply, has_written: bool) -> Option<Habit> {
         let needs_claim = has_written || reply.timing.run > BRIEF_RUN_MAX;
-        bulk_of(reply)
+        bulk_of(&reply.outcome)
             .map(|bytes| Habit::Bulky { bytes, run: reply.timing.run })
             .or(needs_claim.then_some(Habit::NeedsClaim))
     }
 }
 
 /// The size of an outcome that is too large to be carried.
-pub(super) fn bulk_of(reply: &Reply) -> Option<u64> {
-    let bytes = torpor_state::size_of(&reply.outcome);
+pub(super) fn bulk_of(outcome: &Outcome) -> Option<u64> {
+    let bytes = torpor_state::size_of(outcome);
     (bytes > CARRIED_BYTES_MAX).then_some(bytes as u64)
 }
 

@@ -10,6 +10,7 @@
 
 mod claiming;
 mod habits;
+mod margin;
 mod parked;
 mod replay;
 mod watching;
@@ -29,7 +30,9 @@ use torpor_state::{
 };
 
 use self::claiming::Claimant;
-use self::habits::Habits;
+use self::habits::{Habits, bulk_of};
+use self::margin::Margin;
+pub(super) use self::margin::{RECORD_GRACE, RECORD_MARGIN_MAX};
 use self::parked::{PARKED_FOR, Parked};
 use super::host_calls::InheritedClaim;
 use super::{AcceptedCall, Arrival, CallId, Deadline, FencedResult, never_started, rejection};
@@ -40,8 +43,6 @@ use crate::shard::rpc::{RpcCaller, may_be_repeat};
 use crate::shares::{OfTenant, Shared};
 use crate::wire::{Guard, LeaderMessage, Op, RpcId};
 
-/// The guest stops this long before the deadline, so that even a timeout is recorded in time.
-pub(super) const RECORD_MARGIN: Duration = Duration::from_millis(50);
 /// How long a client waits for its outcome to be recorded.
 const RECORD_FOR: Duration = LEASE.saturating_mul(2);
 /// How long an outcome can take behind others or through a move, before its key's retention begins. It is offered
@@ -65,6 +66,7 @@ pub(crate) struct Keyed {
     /// The calls that wait for word of a claim's end, by that claim and the number of their own.
     watchers: BTreeMap<(Token, u64), CallId>,
     habits: Habits,
+    margin: Margin,
 }
 
 struct KeyedCall {
@@ -204,8 +206,8 @@ impl Keyed {
         }
         call.may_yet_count &= !io.planted(Bug::RefuseWhatMayCount);
         if let Outcome::Problem(problem) = &recorded.outcome
-            && (call.may_yet_count || call.doubts_callees(io))
-            && problem.executed == Executed::No
+            && (call.cannot_be_final(problem, io)
+                || call.may_yet_count && problem.executed == Executed::No)
         {
             call.give_up(problem.clone(), io);
             recorded = unavailable().into();
@@ -233,7 +235,7 @@ impl Keyed {
         let due = match (&call.stage, call.awaited) {
             (Stage::Running, _) => Instant::NEVER,
             (Stage::Recording { .. }, false) => io.now + TICK,
-            _ => call.deadline.at().min(io.now + TICK),
+            _ => call.answer_by().min(io.now + TICK),
         };
         self.calls.insert(call.id, due, call);
     }
@@ -269,6 +271,12 @@ impl Keyed {
         }
         let call = self.calls.remove(id).expect("an RPC is cancelled with its call");
         let was_tentative = call.is_tentative();
+        if let (Some(since), ShardResponse::Call(record) | ShardResponse::CallThatWrote(record, _)) =
+            (call.offered_at(), &found)
+            && record.recorded.as_ref().is_some_and(|it| bulk_of(&it.outcome).is_none())
+        {
+            self.margin.observe(io.now - since);
+        }
         self.take_answer(call, found, asked, leases, io);
         self.discard_if_over(id, was_tentative, io);
     }
@@ -421,7 +429,7 @@ impl Keyed {
         while let Some((id, mut call)) = self.calls.pop_due(io.now) {
             self.unwatch(&mut call);
             let was_tentative = call.is_tentative();
-            let (has_time, is_stranded) = (io.now < call.deadline.at(), call.is_stranded(io));
+            let (has_time, is_stranded) = (io.now < call.answer_by(), call.is_stranded(io));
             match &call.stage {
                 Stage::Looking(..) | Stage::Tentative(_) if !has_time => {
                     call.give_up(unavailable(), io)
@@ -492,11 +500,32 @@ impl KeyedCall {
             && !io.planted(Bug::ReplayByName)
     }
 
-    /// Callees may have written for an earlier run, whose record a recovery lost. Only a run finds out,
-    /// so no refusal is final.
-    fn doubts_callees(&self, io: &Io) -> bool {
-        io.recovery_epoch != RecoveryEpoch::default()
-            && io.now < io.recovery_epoch_since + self.callees_keep_for
+    /// Whether a refusal must leave the key new. Nothing is replayed for a tenant that is not active. And callees
+    /// may have written for an earlier run, whose record a recovery lost, which only a run finds out.
+    fn cannot_be_final(&self, problem: &Problem, io: &Io) -> bool {
+        let doubts_callees = io.recovery_epoch != RecoveryEpoch::default()
+            && io.now < io.recovery_epoch_since + self.callees_keep_for;
+        problem.executed == Executed::No
+            && (doubts_callees || problem.code == Code::TenantSuspended)
+    }
+
+    /// When it offered its run's outcome to the ledger, if it waits for that.
+    fn offered_at(&self) -> Option<Instant> {
+        match &self.stage {
+            Stage::Recording { since, .. } => Some(*since),
+            Stage::Claiming(claimant) if self.carried.is_some() => Some(claimant.since),
+            _ => None,
+        }
+    }
+
+    /// When it stops waiting for its ledger. Only an outcome that came just before the deadline is worth a late answer.
+    fn answer_by(&self) -> Instant {
+        let (deadline, latest) = (self.deadline.at(), self.deadline.at() + RECORD_GRACE);
+        match (&self.stage, self.offered_at()) {
+            (_, Some(since)) => (since + RECORD_MARGIN_MAX + RECORD_GRACE).clamp(deadline, latest),
+            (Stage::Watching, _) => latest,
+            _ => deadline,
+        }
     }
 
     /// Counts the ticks, and not the time, for which its RPC has waited: a frozen node hears nobody.
@@ -548,7 +577,7 @@ impl KeyedCall {
     fn look(&mut self, io: &mut Io) {
         let query =
             Query::Call { service: self.request.service.clone(), key: self.request.key.clone() };
-        self.ask(Op::Query(query), self.deadline.latest(), io);
+        self.ask(Op::Query(query), self.deadline.latest() + RECORD_GRACE, io);
     }
 
     fn cancel_rpc(&mut self, io: &mut Io) {

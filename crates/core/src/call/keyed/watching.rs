@@ -18,9 +18,8 @@ impl Keyed {
             call.watches = Some(claim);
             self.watchers.insert((claim, call.token.number), call.id);
             // The last look leaves time for its answer.
-            let last = call.deadline.less(super::RECORD_MARGIN).at();
-            let due =
-                if io.now < last { last.min(io.now + LOOK_AFTER) } else { call.deadline.at() };
+            let last = call.deadline.less(super::RECORD_MARGIN_MAX).at();
+            let due = if io.now < last { last.min(io.now + LOOK_AFTER) } else { call.answer_by() };
             self.calls.insert(call.id, due, call);
         }
     }

@@ -90,6 +90,8 @@ pub(crate) struct Peers {
     ticks: u64,
     /// The peers outside the pool that it has lately given work, as of the last tick.
     strangers: usize,
+    /// The most by which the clock of a peer that is in touch runs faster than this node's, as of the last tick.
+    gain_ppm: u64,
     /// When any peer was last heard, and when this node last began to miss that.
     heard_at: Instant,
     lonely_at: Instant,
@@ -143,6 +145,7 @@ impl Peers {
             unsent: Vec::new(),
             ticks: 0,
             strangers: 0,
+            gain_ppm: 0,
             heard_at: Instant(0),
             lonely_at: Instant(0),
             reports: Reports::default(),
@@ -406,12 +409,13 @@ impl Peers {
             self.tell_status(now);
         }
         let gap = self.repeat_gap();
-        self.strangers = 0;
+        (self.strangers, self.gain_ppm) = (0, 0);
         for &node in &self.in_touch {
             let peer = self.peers.get_mut(&node).expect("it is in touch");
             let session = peer.session.as_ref();
             self.strangers +=
                 usize::from(!peer.shares_group && peer.contact.was_asked(IN_TOUCH_FOR, now));
+            self.gain_ppm = self.gain_ppm.max(session.map_or(0, Session::gain_ppm));
             // Neighbours take turns, so that their beats do not all fall on one tick.
             let has_turn = (self.ticks + u64::from(node.0)).is_multiple_of(NEIGHBOUR_TICKS);
             if peer.shares_group {
@@ -424,6 +428,11 @@ impl Peers {
                 peer.announce(node, &mut self.unsent);
             }
         }
+    }
+
+    /// How much sooner than here `span` is likely to end on the fastest peer. It is an estimate, and bounds no lease.
+    pub fn skew_over(&self, span: Duration) -> Duration {
+        span * self.gain_ppm as u32 / 1_000_000
     }
 
     /// Sends all that is queued, in as few envelopes as each lane allows.

@@ -9,7 +9,7 @@ use torpor_state::Incarnation;
 use super::backlog::Backlog;
 use super::clock::Watch;
 use super::window::Window;
-use crate::config::{LEASE, min_elapsed};
+use crate::config::{DRIFT_PPM_MAX, LEASE, min_elapsed};
 use crate::wire::{
     CallMessage, ClockBound, Envelope, Lane, Load, MembershipMessage, Message, PeerStatus, Stamp,
 };
@@ -33,6 +33,8 @@ pub(super) struct Session {
     /// The peer's clock had reached `their_clock` by `their_clock_at`.
     their_clock: Instant,
     their_clock_at: Instant,
+    /// Its first stamp, which came at `adopted_at`.
+    first_stamp: Instant,
     pub watch: Watch,
     pub window: Window,
     pub backlog: Backlog,
@@ -91,6 +93,7 @@ impl Session {
             is_reported: false,
             their_clock: sent.at,
             their_clock_at: now,
+            first_stamp: sent.at,
             watch: Watch::new(now),
             window: Window::default(),
             backlog: Backlog::default(),
@@ -115,6 +118,13 @@ impl Session {
 
     pub fn bound(&self, at: Instant) -> ClockBound {
         ClockBound { stamp: self.their_clock, age: min_elapsed(at - self.their_clock_at) }
+    }
+
+    /// By how many millionths its clock has run faster than ours. A slow first envelope makes that seem more.
+    pub fn gain_ppm(&self) -> u64 {
+        let ours = (self.their_clock_at - self.adopted_at).max(LEASE);
+        let gain = (self.their_clock - self.first_stamp).saturating_sub(ours);
+        (gain.as_micros() * 1_000_000 / ours.as_micros()).min(2 * u128::from(DRIFT_PPM_MAX)) as u64
     }
 
     /// Our clock has leapt, which tells nothing of theirs: we may have heard it after our pause.

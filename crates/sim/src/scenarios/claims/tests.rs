@@ -389,20 +389,50 @@ fn an_outcome_is_still_offered_while_its_entry_is_down() {
 }
 
 #[test]
-fn a_key_takes_50_ms_from_its_guest() {
-    run(1, |world| {
-        (world.setup.workload.services, world.setup.workload.timeout) = (1, secs(3));
-        world.setup.evicted_percent = 0;
-        let service = prepare(world)?.remove(0);
-        world.call_until_success(NodeId(1), &service)?;
-        let plain = CallDraft { target: "/sleep/2965".into(), ..CallDraft::plain(&service) };
-        assert_eq!(answer(world, NodeId(1), &plain)?.code, None);
-        let draft = CallDraft { key: Some(world.new_key()), ..plain };
-        assert_eq!(answer(world, NodeId(1), &draft)?.code, Some(Code::DeadlineExceeded));
-        let (key, target) = (Some(world.new_key()), "/sleep/2915".into());
-        assert_eq!(answer(world, NodeId(1), &CallDraft { key, target, ..draft })?.code, None);
-        Ok(())
-    });
+fn a_guest_with_a_key_has_all_of_its_time() {
+    for (nodes, timeout_ms) in [(1, 200), (1, 3000), (7, 200), (7, 3000)] {
+        run_with(&Setup { drifts: false, evicted_percent: 0, ..Setup::calm(nodes) }, |world| {
+            (world.setup.workload.services, world.setup.workload.timeout) = (1, ms(timeout_ms));
+            let service = prepare(world)?.remove(0);
+            for entry in world.nodes() {
+                world.call_until_success(entry, &service)?;
+                for (sleep_ms, code) in
+                    [(timeout_ms - 10, None), (timeout_ms + 10, Some(Code::DeadlineExceeded))]
+                {
+                    let (key, target) = (Some(world.new_key()), format!("/sleep/{sleep_ms}"));
+                    let draft = CallDraft { key, target, ..CallDraft::plain(&service) };
+                    assert_eq!(answer(world, entry, &draft)?.code, code);
+                }
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_timeout_is_recorded_in_time_on_slow_disks_and_drifting_clocks() {
+    for (lag_ms, timeout_ms) in [(20, 500), (0, 2500)] {
+        run_with(&Setup { evicted_percent: 0, ..Setup::calm(7) }, |world| {
+            (world.setup.workload.services, world.setup.workload.timeout) = (1, ms(timeout_ms));
+            let service = prepare(world)?.remove(0);
+            let lag = Lag { by: ms(lag_ms), until: world.now + secs(40) };
+            world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+            world.start_stream(
+                Stream {
+                    keyed: true,
+                    ..world.stream(std::slice::from_ref(&service), "/echo", 100)
+                },
+                secs(3),
+            );
+            world.run_for(secs(4));
+            for entry in world.nodes() {
+                let (key, target) = (Some(world.new_key()), "/sleep/9000".into());
+                let draft = CallDraft { key, target, ..CallDraft::plain(&service) };
+                assert_eq!(answer(world, entry, &draft)?.code, Some(Code::DeadlineExceeded));
+            }
+            Ok(())
+        });
+    }
 }
 
 #[test]
