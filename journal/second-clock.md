@@ -42,7 +42,7 @@ Later features each added a lease, and several got no second clock. So there are
 | Opened certificates | A handshake | That of the name lease, by asking the core. The operator's [spares](bugs/election-shows-former-certificate.md) have none. |
 | Token lease, and a change's expiry | A change | The leader's, by the RPC's expiry. A check if the node leads. |
 | None | A [read with a token](bugs/paused-node-reads-for-revoked-token.md) | The token's shard is asked again after the read |
-| None | A leader's read | A round of heartbeats that began after it came |
+| The fences of the writes in its log | A [leader's read](bugs/read-passes-a-write-among-strangers.md) | A round of heartbeats that began after it came, and a check up to that round |
 | Quota grant | A 429 for a call | A check. With a key, the ledger's leader's, by a fence of 100 ms. |
 | An arrival time | A deadline | [The leaps](bugs/leap-misdates-calls.md) since then |
 | The claim of an ACME order | A step of that order | The shard's, when it applies the step |

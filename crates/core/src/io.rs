@@ -145,6 +145,8 @@ pub(crate) enum Waiter {
     Replay(CallId),
     Stream(CallId),
     Name(RequestId),
+    /// The queries of this group's leader.
+    Reads(GroupId),
 }
 
 pub(crate) struct Io {

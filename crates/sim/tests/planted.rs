@@ -32,6 +32,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::NoLeap | Bug::LeapToBound | Bug::LeapEndsWaits | Bug::ReadPastLeap => {
             Scenario::HiddenPause
         }
+        Bug::UncheckedRead => Scenario::HiddenPause,
         Bug::UncheckedResult | Bug::UncheckedRequest | Bug::UncheckedCommand => {
             Scenario::HiddenPause
         }

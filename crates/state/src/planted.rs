@@ -160,6 +160,8 @@ bugs! {
     LeapEndsWaits,
     /// A read that waits through a leap passes a write whose call had failed.
     ReadPastLeap,
+    /// A leader answers a read although only peers that cannot show a pause have heard it since.
+    UncheckedRead,
     /// A result leaves before any peer has checked its holder's clock.
     UncheckedResult,
     /// So does an outbound request, or a call with a key.

@@ -27,8 +27,6 @@ impl Node {
         io.note(Note::ClockLeapt, None);
         io.wall_clocks.postpone(by);
         self.stirred = true;
-        let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
-        leaders.for_each(|leader| leader.put_reads_behind_writes(io));
         if !io.planted(Bug::LeapEndsWaits) {
             self.groups.values_mut().for_each(|group| group.postpone(by));
             self.leases.sublessor.outwait_all(io.now);
@@ -40,9 +38,12 @@ impl Node {
         }
     }
 
-    /// A name lease outlasts the silence after which any peer may check the clock, and a driver has copies of it.
-    pub(super) fn drop_doubted_names(&mut self) {
+    /// The clock may have been behind, if it has leapt, or if a stranger has checked it after a long silence.
+    pub(super) fn act_on_doubt(&mut self) {
         let Some(since) = self.io.peers.clock.take_doubt() else { return };
+        let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
+        leaders.for_each(|leader| leader.put_reads_behind_writes(&mut self.io));
+        // A name lease outlasts that silence, and a driver has copies of it.
         let now = self.io.on_machine(self.io.now);
         if !self.io.planted(Bug::NamePastLeap) {
             self.names.leases.end_all(now);
@@ -63,6 +64,10 @@ impl Node {
                 Waiter::Rpc(id) if io.rpcs.is_pending(id) => io.send_rpc(id),
                 Waiter::Rpc(_) => {}
                 Waiter::Name(id) => self.names.retry(id, io),
+                Waiter::Reads(group) => {
+                    let leader = self.groups.get_mut(&group).and_then(|it| it.leader.as_mut());
+                    leader.into_iter().for_each(|leader| leader.start_reads(io));
+                }
                 Waiter::Stream(id) => self.cells.give_fence(id, &self.leases, io),
             }
         }

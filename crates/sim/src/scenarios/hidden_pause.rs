@@ -54,6 +54,7 @@ pub fn play(world: &mut World) -> Script {
         past_deadline,
         whole_leap,
         late_writes,
+        late_writes_of_former_peers,
         early_acknowledgment,
         after_quiet,
         spared_calls,
@@ -233,6 +234,34 @@ fn late_writes(world: &mut World, service: &ServiceId) -> Script {
         call(world, leader, to(service, "/sleep/300/data"));
         call(world, leader, to(service, "/sleep/300/all/data"));
     }
+    Ok(())
+}
+
+/// The same, but all peers restart early in the pause. They then confirm reads, and cannot show the rest of it.
+fn late_writes_of_former_peers(world: &mut World, service: &ServiceId) -> Script {
+    let leader = leader(world, service)?;
+    let others: Vec<_> = world.nodes().filter(|it| *it != leader).collect();
+    let writer = others[0];
+    world.call_until_success(writer, service)?;
+    for _ in 0..GUESTS {
+        call(world, writer, CallDraft { timeout: Some(ms(250)), ..to(service, WRITER) });
+        call(world, leader, to(service, "/sleep/600/all/data"));
+    }
+    let lead_in = world.dice.between(ms(3), ms(20));
+    world.run_for(lead_in);
+    pause(world, leader, SHORT_PAUSE_MAX);
+    world.run_for(ms(60));
+    // A round of heartbeats needs no sync, so it overtakes the writes.
+    let usual = std::mem::replace(&mut world.setup.sync_time, ms(80));
+    others.into_iter().for_each(|other| world.stop(other, ms(10)));
+    world.run_for(SHORT_PAUSE_MAX - ms(55));
+    for _ in 0..GUESTS {
+        call(world, leader, to(service, "/sleep/300/all/data"));
+    }
+    world.run_for(ms(500));
+    world.setup.sync_time = usual;
+    world.run_for(2 * LEASE);
+    call(world, leader, to(service, "/sleep/300/all/data"));
     Ok(())
 }
 

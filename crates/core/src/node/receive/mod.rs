@@ -24,7 +24,7 @@ impl Node {
         }
         let may_have_status = envelope.lane == Lane::Control;
         let received = self.io.peers.receive(from, envelope, self.io.now);
-        self.drop_doubted_names();
+        self.act_on_doubt();
         self.stirred |= received.restarted;
         if received.restarted {
             self.io.note(Note::PeerRestarted, None);

@@ -57,7 +57,7 @@ use self::standings::Standings;
 use self::storage::Storage;
 use self::turns::Turns;
 use crate::config::{LEASE, max_elapsed};
-use crate::io::{Io, Reader};
+use crate::io::{Io, Reader, Waiter};
 use crate::placement::Planner;
 use crate::raft::Replica;
 use crate::schedule::{Scheduler, Step};
@@ -274,7 +274,7 @@ impl Leader {
         self.requests.rejected.postpone(by);
     }
 
-    /// After a leap, a write in the log may be of a call that had failed before a waiting read came.
+    /// If the clock may have been behind, a write in the log may be of a call that had failed before a waiting read came.
     pub fn put_reads_behind_writes(&mut self, io: &mut Io) {
         if !self.requests.fences.is_empty() && !io.planted(Bug::ReadPastLeap) {
             // A pause is made up for in several leaps, and such a write can be taken between two of them.
@@ -435,7 +435,7 @@ impl Leader {
             let (round, is_for_leases) = (io.number(), waiting.is_some());
             self.unconfirmed.extend(waiting.map(|waiting| (round, waiting)));
             let committed = if io.planted(Bug::ReadBeforeApply) { 0 } else { replica.committed() };
-            self.reads.begin_round(round, committed);
+            self.reads.begin_round(round, committed, io.now);
             match io.planted(Bug::NoLeadershipCheck) {
                 false if is_for_leases => replica.confirm_leadership(round),
                 false => replica.confirm_leadership_quietly(round, io.now),
@@ -517,10 +517,12 @@ impl Leader {
         self.at.segment
     }
 
-    fn start_reads(&mut self, io: &mut Io) {
+    pub fn start_reads(&mut self, io: &mut Io) {
         let (group, term) = (self.group, self.term);
         while !self.has_released()
-            && let Some(queries) = self.reads.pop_ready()
+            && let Some(queries) = self.reads.pop_ready(|began| {
+                io.planted(Bug::UncheckedRead) || io.is_checked(began, Waiter::Reads(group))
+            })
         {
             for (requester, query) in queries {
                 let read = match query {

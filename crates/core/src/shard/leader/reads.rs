@@ -5,9 +5,14 @@
 //! when the query came, or the answer could be older than what its caller has seen.
 //!
 //! A query counts only a round that began after it came. Those that come while one is open share the next.
+//!
+//! The leader's clock says whether a write in the log may be of a call that has failed, and so must come before
+//! the query. Followers that have restarted confirm a round although they cannot show a pause of that clock.
+//! So the clock must be checked as well, which the answers to the round usually do.
 
 use std::collections::VecDeque;
 
+use torpor_model::Instant;
 use torpor_state::Query;
 
 use super::{Leader, Requester};
@@ -27,6 +32,7 @@ pub(super) struct Reads {
 
 struct Waiting {
     round: u64,
+    began: Instant,
     committed: u64,
     queries: Queries,
 }
@@ -55,10 +61,10 @@ impl Reads {
         !self.next.is_empty() && self.waiting.back().is_none_or(|it| it.round <= self.confirmed)
     }
 
-    pub fn begin_round(&mut self, round: u64, committed: u64) {
+    pub fn begin_round(&mut self, round: u64, committed: u64, began: Instant) {
         if !self.next.is_empty() {
             let queries = std::mem::take(&mut self.next);
-            self.waiting.push_back(Waiting { round, committed, queries });
+            self.waiting.push_back(Waiting { round, began, committed, queries });
         }
     }
 
@@ -70,10 +76,11 @@ impl Reads {
         self.applied = index;
     }
 
-    /// The next queries that may be read.
-    pub fn pop_ready(&mut self) -> Option<Queries> {
-        let is_ready =
-            |it: &mut Waiting| it.round <= self.confirmed && it.committed <= self.applied;
+    /// The next queries that may be read, if the clock `is_checked` up to the start of their round.
+    pub fn pop_ready(&mut self, is_checked: impl FnOnce(Instant) -> bool) -> Option<Queries> {
+        let is_ready = |it: &mut Waiting| {
+            it.round <= self.confirmed && it.committed <= self.applied && is_checked(it.began)
+        };
         self.waiting.pop_front_if(is_ready).map(|it| it.queries)
     }
 }
