@@ -13,3 +13,6 @@ A refusal surprises nobody. It cannot be a rule of the replicated state, as stor
 
 **Tests.** `exactly_what_a_crontab_reads_otherwise_is_ambiguous_and_the_advice_is_right` compares 90 expressions over 28 years. `only_an_ambiguous_schedule_that_no_live_revision_has_is_refused`, and
 `schedules::a_new_schedule_that_a_crontab_reads_otherwise_is_refused_with_both_spellings`.
+
+**A sibling.** The weekday `1/2` was taken, and had no ticks on Sundays. Our parser ends such a step at 6, and some others at 7, which the manual gives as a Sunday too. Taking Sunday in would give one text two meanings in one cluster, as stored
+schedules must fire as they did. So it is refused in the same way, but only where the two readings differ: `2/2` and `0/2` are still taken. The test is `an_open_step_of_weekdays_is_ambiguous_exactly_if_it_would_reach_sunday`.

@@ -116,11 +116,36 @@ impl Cron {
         (count, last)
     }
 
-    /// Why a crontab would give it other ticks, and how to write either meaning.
-    ///
-    /// There a day or a weekday that begins with `*` makes both count together, also with a step. Here
-    /// only a bare `*` does, and stored expressions keep that meaning.
+    /// Why other programs would give it other ticks, and how to write either meaning.
     pub fn ambiguity(&self) -> Option<String> {
+        self.open_step_to_sunday().or_else(|| self.star_beside_days())
+    }
+
+    /// A step of weekdays with no end, such as `1/2`, ends at 6 here, and at 7 in some programs.
+    fn open_step_to_sunday(&self) -> Option<String> {
+        let (others, weekdays) = self.0.text.rsplit_once(' ')?;
+        let ended_at = |last: u8| {
+            let end = |part: &str| match part.split_once('/') {
+                Some((first, step)) if !first.is_empty() && !first.contains(['*', '?', '-']) => {
+                    format!("{first}-{last}/{step}")
+                }
+                _ => part.into(),
+            };
+            format!("{others} {}", Vec::from_iter(weekdays.split(',').map(end)).join(","))
+        };
+        let (with, without) = (ended_at(7), ended_at(6));
+        let has_sunday = |cron: &Cron| cron.0.weekdays.has(0);
+        (has_sunday(&with.parse().ok()?) && !has_sunday(self)).then(|| {
+            format!(
+                "cron programs differ on whether a step of weekdays with no end reaches Sunday. With \
+                 Sunday, write \"{with}\". Without it, write \"{without}\""
+            )
+        })
+    }
+
+    /// In a crontab, a day or a weekday that begins with `*` makes both count together, also with a step. Here
+    /// only a bare `*` does, and stored expressions keep that meaning.
+    fn star_beside_days(&self) -> Option<String> {
         let Fields { text, days, weekdays, .. } = &self.0;
         let fields: Vec<_> = text.split(' ').collect();
         let [time @ .., day, month, weekday] = &fields[..] else { return None };
@@ -312,6 +337,33 @@ mod tests {
                 assert_eq!(advised.parse::<Cron>().unwrap().ambiguity(), None, "{advised}");
             }
         }
+    }
+
+    #[test]
+    fn an_open_step_of_weekdays_is_ambiguous_exactly_if_it_would_reach_sunday() {
+        let names = ["SUN", "mon", "TUE", "WED", "THU", "FRI", "SAT", "7"];
+        for (first, step) in (0..8).flat_map(|first| (1..8).map(move |step| (first, step))) {
+            let days = |last| Vec::from_iter((first..=last).step_by(step).map(|it| it.to_string()));
+            let listed = |last| ticks(&format!("0 9 * * {}", days(last).join(",")));
+            for start in [&first.to_string(), names[first]] {
+                let text = format!("0 9 * * {start}/{step}");
+                let Ok(cron) = text.parse::<Cron>() else { continue };
+                assert_eq!(cron.ambiguity().is_some(), ticks(&text) != listed(7), "{text}");
+                let Some(advice) = cron.ambiguity() else { continue };
+                let quoted: Vec<_> = advice.split('"').skip(1).step_by(2).collect();
+                let advised = Vec::from_iter(quoted.iter().map(|it| ticks(it)));
+                assert_eq!(advised, [listed(7), ticks(&text)], "{text}: {advice}");
+                assert!(quoted.iter().all(|it| it.parse::<Cron>().unwrap().ambiguity().is_none()));
+            }
+        }
+        let advice = |text: &str| text.parse::<Cron>().unwrap().ambiguity();
+        assert!(advice("5/10 0 9 * * 2,1/2").unwrap().contains("\"5/10 0 9 * * 2,1-7/2\""));
+        assert_eq!([advice("0 9 * * 0,1/2"), advice("0 9 * * 1-5/2")], [None, None]);
+    }
+
+    #[test]
+    fn a_stored_open_step_of_weekdays_ends_on_saturday() {
+        assert_eq!(ticks("0 9 * * 1/2"), ticks("0 9 * * 1,3,5"));
     }
 
     #[test]
