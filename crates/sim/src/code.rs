@@ -155,7 +155,8 @@ impl World {
     ) {
         let delay = self.setup.code_time + self.link_delay() + self.disk_delay(receiver, true) * 2;
         let source = if receiver == node { peer } else { node };
-        let delay = delay + self.compile(&components, source, receiver);
+        let compiled = self.compile(&components, source, receiver);
+        let delay = delay + COMPILE_TIME * compiled.len() as u32;
         self.after_in(node, delay, move |world| {
             // An upload comes from its client, and anything else from a disk that must last as long.
             if receiver == node && peer != node {
@@ -182,12 +183,21 @@ impl World {
             });
             let synced = !components.is_empty() && world.can_transfer(node, peer);
             let delay = if synced { world.link_delay() } else { world.dice.scale(ms(1), secs(1)) };
-            world.tell_after(node, delay, report(if synced { components } else { Vec::new() }));
+            let event = report(if synced { components } else { Vec::new() });
+            // Subleases fetch their code singly. A node may also get the same bytes as another shard's replica.
+            if let Event::CodeFetched { component, synced: true } = event
+                && compiled.contains(&component)
+                && world.observer.sublet.contains(&(node, component))
+            {
+                let engine = world.machines[node].disk.contents().code.engine;
+                world.observer.sublet_compiles.push((node, component, engine));
+            }
+            world.tell_after(node, delay, event);
         });
     }
 
-    /// How long the receiver takes to make native code for its engine.
-    fn compile(&mut self, components: &[Digest], source: NodeId, receiver: NodeId) -> Duration {
+    /// The components of which the receiver must make native code for its engine.
+    fn compile(&mut self, components: &[Digest], source: NodeId, receiver: NodeId) -> Vec<Digest> {
         let engine = self.machines[source].disk.contents().code.engine;
         let contents = self.machines[receiver].disk.contents();
         let (code, is_own) = (&contents.code, source == receiver);
@@ -198,10 +208,11 @@ impl World {
         let compiled = Vec::from_iter(components.iter().filter(is_compiled).copied());
         drop(contents);
         for &component in &compiled {
+            trace!(self, "n{} compiles {component:?} from n{}", receiver.0, source.0);
             let is_rebuilt = is_own && !self.is_ahead_of_replicas(receiver, component);
             self.reach(if is_rebuilt { Rare::OwnCopyCompiled } else { Rare::ForeignCopyCompiled });
         }
-        COMPILE_TIME * compiled.len() as u32
+        compiled
     }
 
     /// Whether the node has the component for a sublease, and no replica has made code of it for its engine.

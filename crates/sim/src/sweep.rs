@@ -14,8 +14,8 @@ use crate::report::{Failure, Report};
 use crate::{Plan, Scenario, rare, run};
 
 /// A sweep of the random scenario with this many seeds must reach every rare state.
-/// The rarest takes a few thousand on average.
-pub const SEEDS_FOR_COVERAGE: u64 = 50_000;
+/// The rarest takes about 250 on average.
+pub const SEEDS_FOR_COVERAGE: u64 = 2_000;
 
 /// Further failing seeds are only counted.
 const FAILED_REPORTS_MAX: usize = 20;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use torpor_check::Rule;
 use torpor_check::history::{Access, Effect, Record};
+use torpor_core::wire::Lane;
 use torpor_model::activation::Activation;
 use torpor_model::host_call::{HostCall, HostCallId, HostFailure, HostReply, HostResult};
 use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
@@ -16,7 +17,9 @@ use torpor_state::map::NodeId;
 
 use super::CallDraft;
 use crate::dice::{ms, secs, us};
+use crate::faults::Fault;
 use crate::guests::{goes_on, sleep_of};
+use crate::network::Barrier;
 use crate::observer::{Actor, Purpose, node_index};
 use crate::rare::Rare;
 use crate::world::{Script, World};
@@ -93,13 +96,23 @@ impl World {
     }
 
     /// A node waits 5 s for a shard before it calls a write's outcome unknown. Only a guest that
-    /// lives longer is told so.
+    /// lives longer is told so, and only if its leases last meanwhile, as when just the lane of logs is cut.
     fn call_for_long_data_use(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
         let life = self.dice.between(secs(6), secs(8)).as_millis();
         let target = format!("/sleep/{life}{PATH_END}");
         let draft = CallDraft { target, ..CallDraft::plain(&self.any_service()) };
         self.call(entry, draft, Box::new(|_, _| {}));
+        if self.setup.faults.contains(&Fault::CutLane) && self.dice.percent(5) {
+            let delay = self.dice.between(ms(100), ms(500));
+            self.after(delay, move |world| {
+                let (from, to) = world.nodes().partition(|node| *node == entry);
+                let (lane, holds) = (Some(Lane::Log), world.dice.percent(50));
+                if !world.winding_down {
+                    world.raise(Barrier { from, to, both_ways: false, lane, holds }, secs(7));
+                }
+            });
+        }
     }
 
     pub fn call_for_data(&mut self) {

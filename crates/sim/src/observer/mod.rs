@@ -70,6 +70,8 @@ pub struct Observer {
     pub sublease_holder_fetches: u64,
     /// The code that each node was granted to run for a shard of which it is no replica.
     pub sublet: BTreeSet<(NodeId, Digest)>,
+    /// Each time that a node has compiled such code for a sublease, with its engine.
+    pub sublet_compiles: Vec<(NodeId, Digest, u64)>,
     /// The envelopes and the bytes that each node has sent.
     pub sent: BTreeMap<NodeId, [u64; 2]>,
     pub sent_kinds: BTreeMap<EnvelopeKind, u64>,

@@ -63,6 +63,8 @@ use crate::{Plan, Scenario};
 
 /// One random run in this many has a backup and a restore.
 const BACKUP_SEEDS: u64 = 10;
+/// One in this many ends with a recovery that leaves a node out.
+const ABSENTEE_SEEDS: u64 = 100;
 
 pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
     let mut calm = |sizes: &[u16]| Setup::calm(plan.nodes.unwrap_or_else(|| dice.pick(sizes)));
@@ -294,7 +296,10 @@ pub fn play(world: &mut World) -> Script {
     world.audit()?;
     backup.iter().try_for_each(|backup| backup::restore(world, backup))?;
     let random = world.plan.scenario == Scenario::Random;
-    if world.plan.scenario == Scenario::QuorumLost || (random && world.dice.percent(1)) {
+    if random && world.plan.seed % ABSENTEE_SEEDS == ABSENTEE_SEEDS / 2 {
+        outages::lose_quorum(world)?;
+        recovery::after_wipe_with_absentee(world)?;
+    } else if world.plan.scenario == Scenario::QuorumLost || (random && world.dice.percent(1)) {
         outages::lose_quorum(world)?;
         recovery::after_wipe(world)?;
     }

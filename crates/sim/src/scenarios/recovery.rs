@@ -134,6 +134,19 @@ pub fn after_wipe(world: &mut World) -> Script {
     Ok(())
 }
 
+/// The same, but one of the wiped nodes stays away until the others have recovered without it.
+pub fn after_wipe_with_absentee(world: &mut World) -> Script {
+    let replicas = world.map.replicas(world.shard_of(&world.clients.services[0]));
+    let wiped = replicas.iter().copied().find(|node| world.faults.has_harmed(*node));
+    let Some(absentee) = wiped.filter(|_| replicas.len() > 1) else { return after_wipe(world) };
+    world.stop(absentee, FOR_GOOD);
+    world.shunned.insert(absentee);
+    world.run_for(secs(1));
+    after_wipe(world)?;
+    world.start(absentee);
+    expect_shut_out(world, &[absentee].into())
+}
+
 /// Judges the history so far, and returns the generations that it has acknowledged.
 pub(super) fn begin(world: &mut World) -> BTreeMap<ServiceId, Generation> {
     let down: Vec<_> = world.nodes().filter(|it| world.machines[*it].process.is_none()).collect();

@@ -4,6 +4,7 @@ pub mod switch;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use torpor_check::history::{ChangeResult, Record};
@@ -48,6 +49,10 @@ pub fn upgrade(world: &mut World) -> Script {
     for way in ["forward", "back"] {
         let before = reached(world, Rare::OwnCopyCompiled);
         roll(world, true)?;
+        // A holder of a sublease compiles what no replica has for its engine yet, and that only once.
+        let sublet = std::mem::take(&mut world.observer.sublet_compiles);
+        let repeats = sublet.len() - BTreeSet::from_iter(&sublet).len();
+        measure(world, &format!("repeated compiles for subleases {way}"), repeats as u64, 0)?;
         let compiles = reached(world, Rare::OwnCopyCompiled) - before;
         let shards: Vec<_> = world.map.shards.iter().map(|shard| shard.group).collect();
         let components: usize = shards.iter().map(|it| world.recorded_code(*it).len()).sum();

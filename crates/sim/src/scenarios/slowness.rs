@@ -224,9 +224,10 @@ pub fn late_peers(world: &mut World) -> Script {
     measure_ms(world, "for a sleeper's timeout", slowest.expect("they have ended"), ms(650))?;
 
     // But for one whose wake has taken so long that its holder cannot be sure that it is still awaited.
+    // That is 3% of the timeout for the drift of clocks, and a little for the network's jitter.
     forbid(world, "a call was refused", |call| {
         let is_last_moment =
-            |it: &Answer| it.generation.is_some() && call.end - call.start > ms(400);
+            |it: &Answer| it.generation.is_some() && call.end - call.start > ms(570);
         call.answer().is_some_and(|it| it.outcome == OutcomeKind::Refusal && !is_last_moment(it))
     })
 }
