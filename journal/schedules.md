@@ -18,6 +18,8 @@ A schedule has one entry in the index, so its firings do not overlap and its bac
 newest due tick was rejected: with a jitter as long as the period, two ticks can be due a millisecond apart, and one would
 be missed with no fault at all. A tick is missed only when its `grace` is over.
 
+A leader with a backlog [reserves ticks before it claims them](large-ticks.md).
+
 ## Expressions
 
 `croner` parses them and has no clock. Its parser fills a table of 5,000 years for each expression, and its search finds

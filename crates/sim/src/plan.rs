@@ -108,6 +108,7 @@ scenarios! {
     ImpatientKey    "impatient-key"     1 "A call's deadline passes while its key is claimed, and the key says that nothing ran",
     WrongClock      "wrong-clock"       3 "One clock is wrong after a pause, and beside a dead node, while schedules are added",
     TroubledTicks   "troubled-ticks"    3 "Around a tick, a leader dies, a disk stalls, a cell host dies and a timeout is raised",
+    LargeTick       "large-tick"        1 "A thousand ticks are due at once: none is dropped within its grace, and few are lost with a leader",
     CrowdedSchedules "crowded-schedules" 1 "One tenant has more slow firings than a shard holds, and another misses no tick",
     Churn           "churn"             1 "Random faults, while nodes join, drain, leave and are replaced",
     Resize          "resize"            3 "The cluster grows and all its founders leave, with no failed call",

@@ -11,7 +11,7 @@ use torpor_model::activation::Activation;
 use torpor_model::api::Change;
 use torpor_model::call::header;
 use torpor_model::schedule::{Firing, ScheduleEvent, ScheduleStatus};
-use torpor_model::{Executed, Instant, Revision, Schedule, ServiceId, Span};
+use torpor_model::{Code, Executed, Instant, Problem, Revision, Schedule, ServiceId, Span};
 use torpor_state::map::NodeId;
 
 use crate::audit::RECOVERY;
@@ -32,6 +32,9 @@ const SCHEDULES: [(&str, &str); 6] = [
     ("*/3 * * * * *", "/sleep/2800/data"),
     ("*/2 * * * * *", "/sleep/900/after/data"),
 ];
+
+/// The least grace that a deploy can give, less the most by which a leap of the leader's clock goes too far.
+const SURE_GRACE_MS: u64 = 1000 - 350;
 
 const READ_GAP: Duration = ms(400);
 
@@ -84,6 +87,9 @@ impl World {
         for event in all.iter().filter_map(|status| status.recent.first()) {
             match event {
                 ScheduleEvent::Fired(it) if it.timing.is_none() => self.reach(Rare::FiringLost),
+                ScheduleEvent::Fired(it) if self.is_given_up_early(it) => {
+                    self.fail("TickDropped", format_args!("{service} already has {it:?}"));
+                }
                 ScheduleEvent::Missed(_) => self.reach(Rare::TickMissed),
                 _ => {}
             }
@@ -91,6 +97,15 @@ impl World {
         all.iter().for_each(|it| self.observer.effects.schedule_read(&service, it, self.now));
         let schedules = all.to_vec();
         self.history.push(torpor_check::history::ScheduleRead { service, start, schedules }.into());
+    }
+
+    /// Whether a refusal is on record although its tick would still be within any grace.
+    fn is_given_up_early(&self, firing: &Firing) -> bool {
+        let is_refusal =
+            |it: &Problem| it.executed == Executed::No && it.code != Code::TenantSuspended;
+        firing.problem.as_ref().is_some_and(is_refusal)
+            && true_unix_ms(self.now) < firing.due_unix_ms + SURE_GRACE_MS
+            && !self.machines.0.iter().any(|machine| machine.clock.has_jumped())
     }
 
     /// The record of a guest that starts now, if a schedule called it.

@@ -76,6 +76,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
+        Bug::FireReserved | Bug::ClaimAhead | Bug::DropRefusedTick => Scenario::LargeTick,
         Bug::StaleShare | Bug::HastyRaise => Scenario::Quotas,
         Bug::NoSubleaseHolderWait => Scenario::HotFaults,
         Bug::KeysOfOneMoment => Scenario::Backup,

@@ -327,6 +327,8 @@ fn describe_schedule(command: &ScheduleCommand) -> Description<'_> {
         | ScheduleCommand::Rewind5 { .. }
         | ScheduleCommand::Resume { .. }
         | ScheduleCommand::ClaimDue { .. }
+        | ScheduleCommand::ReserveDue { .. }
+        | ScheduleCommand::ClaimReserved { .. }
         | ScheduleCommand::Rewind { .. }
         | ScheduleCommand::Leap { .. } => None,
     };

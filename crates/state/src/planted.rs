@@ -58,6 +58,12 @@ bugs! {
     ActWithoutCallLease,
     /// A firing acts whether or not another leader has recorded it as lost.
     FireWithoutClaim,
+    /// A leader fires ticks that it has only reserved.
+    FireReserved,
+    /// A leader claims all ticks that are due, however long they will wait.
+    ClaimAhead,
+    /// A tick ends after a few refusals, however much grace it has left.
+    DropRefusedTick,
     /// An entry says `lease_lost` as soon as a link breaks.
     Impatient,
     /// A holder reports a failure while a write or a callee may still take effect.

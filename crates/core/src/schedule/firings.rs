@@ -1,22 +1,28 @@
-//! Claimed ticks, from their claim until their outcome is recorded.
+//! The ticks that a leader has taken from the index, until their outcome is recorded.
 //!
-//! A firing is an ordinary call through this node's entry. It is made again only after a reply
-//! which proves that the guest did not run. It acts under its claim, which a leader holds for as long
-//! as it is known to lead.
+//! ```text
+//! backlog (reserved) ──► ready (claimed) ──► calling ──► ended
+//!    ▲                                          │
+//!    └───────────────── refused ────────────────┘
+//! ```
+//!
+//! A firing is an ordinary call through this node's entry. It is made again only after a reply which proves
+//! that the guest did not run, and then until its grace ends. It acts under its claim, which a leader holds for as
+//! long as it is known to lead. Claims are lost with the node, so no more ticks are ready than the window holds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
-use bytes::Bytes;
-use torpor_fair::{FairQueue, Tally};
-use torpor_model::call::{Call, CallIds, Reply, Request, Scheme, header};
-use torpor_model::schedule::{Firing, FiringTiming, format_tick};
-use torpor_model::{Code, Executed, Instant, Name, Outcome, OutcomeKind, ServiceId};
+use torpor_fair::Tally;
+use torpor_model::call::{CallIds, Reply};
+use torpor_model::{Code, Executed, Instant, Name, Outcome, ServiceId};
 use torpor_state::map::{Hash, home};
 use torpor_state::planted::Bug;
-use torpor_state::schedules::{Due, Ended, Place};
+use torpor_state::schedules::{Due, Ended, Place, ScheduleCommand};
 
 use super::WallTime;
+use super::backlog::Backlog;
+use super::tick::Tick;
+use super::window::Window;
 use crate::call::Client;
 use crate::config::{LEASE, TICK};
 use crate::event::{FencedReply, RequestId};
@@ -29,15 +35,8 @@ use crate::timed::Timed;
 const FIRING_BIT: u64 = 1 << 63;
 /// One shard's firings may take one part in this many of the calls that a node's entry holds.
 const ENTRY_PARTS: usize = 4;
-/// A burst waits here. In the holders' queues it would be refused, and in the core's turns it would hold up other calls.
-const WINDOW_CALLS: usize = 32;
-/// A call leaves the window after this long, so that slow guests do not hold up other services.
-const WINDOW_STAY: Duration = Duration::from_millis(25);
-/// Doubles with each refusal, up to the next.
-const RETRY_AFTER: Duration = Duration::from_millis(10);
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(1);
-const REFUSALS_MAX: u8 = 15;
-const DETAIL_BYTES_MAX: usize = 160;
+/// The next leader takes reserved ticks over after a lease. Those with less grace left than this many are given back.
+const URGENT_LEASES: u32 = 3;
 
 pub(crate) fn is_firing(id: RequestId) -> bool {
     id.0 & FIRING_BIT != 0
@@ -45,31 +44,19 @@ pub(crate) fn is_firing(id: RequestId) -> bool {
 
 #[derive(Default)]
 pub(crate) struct Firings {
-    waiting: Timed<RequestId, Box<Claimed>>,
-    /// Those that are due, in a line for each tenant. The tenants take turns at the window.
-    lines: FairQueue<Name, (RequestId, Box<Claimed>)>,
+    pub(super) backlog: Backlog,
+    ready: Timed<RequestId, Box<Tick>>,
     /// The entry ends each of these by its deadline.
-    calling: BTreeMap<RequestId, Box<Claimed>>,
-    window: Timed<RequestId, ()>,
+    calling: BTreeMap<RequestId, Box<Tick>>,
     pub(super) ended: VecDeque<Ended>,
     /// All of the above.
     tally: Tally,
-    /// Ticks of a former term whose claims ran out before any guest had run.
+    pub(super) window: Window,
+    /// Ticks of a former term that this node has not run and never will.
     pub(super) unrun: Vec<Due>,
     /// Until when no later leader takes these claims for lost. None once their term has ended: each is
     /// then renewed by itself.
     leads_until: Option<Instant>,
-}
-
-struct Claimed {
-    due: Due,
-    claimed_at: WallTime,
-    expires_at: Instant,
-    called_at: Instant,
-    /// The record of the latest attempt.
-    firing: Option<Firing>,
-    /// Once its guest has responded, this is its outcome, however the work after that ends.
-    success: Option<Box<Reply>>,
 }
 
 impl Firings {
@@ -86,8 +73,18 @@ impl Firings {
         self.tally.total()
     }
 
+    /// Whether a tick or its outcome would be lost with this node.
+    pub fn has_claims(&self) -> bool {
+        self.len() > self.backlog.waiting() || self.backlog.is_ahead_of_log()
+    }
+
     pub(super) fn room(&self, io: &Io) -> usize {
         io.config.bounds.calls.div_ceil(ENTRY_PARTS).saturating_sub(self.len())
+    }
+
+    /// How many more ticks could start at once, if they were claimed.
+    pub(super) fn room_for_claims(&self) -> usize {
+        self.window.size().saturating_sub(self.ready.len() + self.backlog.claiming())
     }
 
     /// The tenants that have their share of the room.
@@ -96,72 +93,78 @@ impl Firings {
     }
 
     pub(super) fn next_due(&self) -> Instant {
-        let full = self.window.len() >= WINDOW_CALLS;
-        let ready = if self.lines.is_empty() { self.waiting.next_due() } else { Instant(0) };
-        ready.max(if full { self.window.next_due() } else { Instant(0) })
+        self.ready.next_due().max(self.window.opens_at()).min(self.backlog.next_due())
     }
 
-    pub(super) fn add(&mut self, due: Due, time: WallTime, io: &mut Io) {
-        let (due_at, expires_at) = (time.instant(due.due_ms), time.instant(due.expires_ms));
+    /// Takes a tick that an entry of that `time` has reserved or claimed.
+    pub(super) fn add(&mut self, due: Due, time: WallTime, is_reserved: bool, io: &mut Io) {
         self.tally.add(&due.service.tenant);
-        let (firing, success) = (None, None);
-        let claimed =
-            Claimed { due, claimed_at: time, expires_at, called_at: io.now, firing, success };
-        self.wait(Box::new(claimed), due_at, io);
+        let tick = Tick::new(due, time);
+        match is_reserved && !io.planted(Bug::FireReserved) {
+            true => self.backlog.add(tick, io.now),
+            false => self.make_ready(tick, io.now, io),
+        }
     }
 
-    fn wait(&mut self, claimed: Box<Claimed>, until: Instant, io: &mut Io) {
-        self.waiting.insert(RequestId(io.number() | FIRING_BIT), until, claimed);
+    fn make_ready(&mut self, tick: Box<Tick>, at: Instant, io: &mut Io) {
+        self.ready.insert(RequestId(io.number() | FIRING_BIT), at.max(tick.due_at()), tick);
+    }
+
+    /// The command that claims up to `room` ticks of the backlog, and ends the claims of refused ones.
+    pub(super) fn claim(&mut self, room: usize, now: Instant) -> Option<ScheduleCommand> {
+        self.backlog.claim(room, now, |expired| self.ended.push_back(expired.end()))
+    }
+
+    /// That command has been applied.
+    pub(super) fn claimed(&mut self, io: &mut Io) {
+        self.backlog.claimed().for_each(|tick| self.make_ready(tick, io.now, io));
     }
 
     pub(super) fn poll(&mut self, io: &mut Io) {
         if io.now < self.next_due() {
             return;
         }
-        while self.window.pop_due(io.now).is_some() {}
-        while let Some((id, claimed)) = self.waiting.pop_due(io.now) {
-            self.lines.push(&claimed.due.service.tenant.clone(), (id, claimed), 1, io.now);
-        }
-        while self.window.len() < WINDOW_CALLS
-            && let Some((_, (id, mut claimed))) = self.lines.pop()
+        self.backlog.poll(io.now);
+        while self.window.has_room(io.now)
+            && let Some((id, tick)) = self.ready.pop_due(io.now)
         {
-            let claimed_until = self.claim_ends(claimed.due.place, io);
-            // The claim of a former term has ended for good.
+            let claimed_until = self.claim_ends(tick.due.place, io);
             if io.now >= claimed_until && self.leads_until.is_none() {
-                self.tally.remove(&claimed.due.service.tenant);
-                self.unrun.push(claimed.due);
-                continue;
-            }
-            if io.now > claimed.expires_at {
-                self.end(*claimed);
-                continue;
-            }
-            // A leader may yet hear from its quorum.
-            if io.now >= claimed_until {
-                self.wait(claimed, io.now + TICK, io);
-                continue;
-            }
-            claimed.called_at = io.now;
-            let mut holders = io.holders(io.shard_of(&claimed.due.service));
-            // A stopping node offers nothing, but may be the only one.
-            holders
-                .extend((holders.is_empty() && io.stopping.has_begun()).then_some(io.config.node));
-            // Whichever node leads, it runs at its home, and after each refusal at the next replica.
-            match home(Hash::of_service(&claimed.due.service), claimed.refusals().into(), &holders)
-            {
-                Some(holder) => {
-                    let call = claimed.call(CallIds::new(io.draw_for(id)), &io.config.domain);
-                    let client = Client::new(id, &call, io.now, claimed_until);
-                    io.signal(Signal::Fire { client, call, holder });
-                    self.window.insert(id, io.now + WINDOW_STAY, ());
-                    self.calling.insert(id, claimed);
-                }
-                None => {
-                    let problem = Code::RouteUnavailable.because("no replica took calls just then");
-                    self.conclude(claimed, Reply::unrecorded(problem, false), io);
-                }
+                // The claim of a former term has ended for good.
+                self.give_back(*tick);
+            } else if io.now > tick.expires_at {
+                self.ended.push_back(tick.end());
+            } else if io.now >= claimed_until {
+                // A leader may yet hear from its quorum.
+                self.make_ready(tick, io.now + TICK, io);
+            } else {
+                self.fire(id, tick, claimed_until, io);
             }
         }
+    }
+
+    fn fire(&mut self, id: RequestId, mut tick: Box<Tick>, claimed_until: Instant, io: &mut Io) {
+        tick.called_at = io.now;
+        self.window.enter(id, io.now);
+        let mut holders = io.holders(io.shard_of(&tick.due.service));
+        // A stopping node offers nothing, but may be the only one.
+        holders.extend((holders.is_empty() && io.stopping.has_begun()).then_some(io.config.node));
+        // Whichever node leads, it runs at its home, and after each refusal at the next replica.
+        let Some(holder) =
+            home(Hash::of_service(&tick.due.service), tick.attempts as usize, &holders)
+        else {
+            let problem = Code::RouteUnavailable.because("no replica took calls just then");
+            return self.conclude(id, tick, Reply::unrecorded(problem, false), io);
+        };
+        let call = tick.call(CallIds::new(io.draw_for(id)), &io.config.domain);
+        let client = Client::new(id, &call, io.now, claimed_until);
+        io.signal(Signal::Fire { client, call, holder });
+        self.calling.insert(id, tick);
+    }
+
+    fn give_back(&mut self, tick: Tick) {
+        self.tally.remove(&tick.due.service.tenant);
+        self.unrun.push(tick.due);
     }
 
     /// The outcomes of the first `count` that ended are in the log. Tenants take turns for the rest,
@@ -180,25 +183,22 @@ impl Firings {
         std::mem::take(&mut self.ended)
     }
 
-    /// Gives every firing to `successor`, each with a claim of its own.
+    /// Gives every claimed tick to `successor`, each with a claim of its own. The backlog is the next leader's.
     pub(super) fn hand_to(&mut self, successor: &mut Firings, io: &mut Io) {
         let ends = self.leads_until.expect("only a leader's firings are handed on");
-        let Firings { mut waiting, mut lines, calling, ended, .. } =
+        let Firings { backlog, mut ready, calling, ended, .. } =
             std::mem::replace(self, Firings { leads_until: Some(ends), ..Firings::default() });
+        let urgent = backlog.into_urgent(io.now + URGENT_LEASES * LEASE);
+        successor.unrun.extend(urgent.map(|tick| tick.due));
         let mut hold = |service: &ServiceId, place| {
             successor.tally.add(&service.tenant);
             io.claims.hold(Claim::Tick(place), Hash::of_service(service), ends);
         };
-        while let (due, Some((id, claimed))) = (waiting.next_due(), waiting.pop_due(Instant::NEVER))
-        {
-            hold(&claimed.due.service, claimed.due.place);
-            successor.waiting.insert(id, due, claimed);
+        while let (at, Some((id, tick))) = (ready.next_due(), ready.pop_due(Instant::NEVER)) {
+            hold(&tick.due.service, tick.due.place);
+            successor.ready.insert(id, at, tick);
         }
-        while let Some((_, (id, claimed))) = lines.pop() {
-            hold(&claimed.due.service, claimed.due.place);
-            successor.waiting.insert(id, Instant(0), claimed);
-        }
-        calling.values().for_each(|claimed| hold(&claimed.due.service, claimed.due.place));
+        calling.values().for_each(|tick| hold(&tick.due.service, tick.due.place));
         ended.iter().for_each(|ended| hold(&ended.service, ended.place));
         successor.calling.extend(calling);
         successor.ended.extend(ended);
@@ -214,7 +214,7 @@ impl Firings {
 
     /// Until when the guest of a firing may act, unless its claim is renewed.
     pub fn claimed_until(&self, id: RequestId, io: &Io) -> Instant {
-        self.calling.get(&id).map_or(Instant(0), |claimed| self.claim_ends(claimed.due.place, io))
+        self.calling.get(&id).map_or(Instant(0), |tick| self.claim_ends(tick.due.place, io))
     }
 
     /// The calls of those whose claims have ended.
@@ -224,26 +224,17 @@ impl Firings {
 
     /// Its schedule is gone, so every further attempt would be refused.
     pub(super) fn withdraw(&mut self, place: Place) {
-        for id in self.waiting.keys_where(|_, claimed| claimed.due.place == place) {
-            let claimed = self.waiting.remove(id).expect("just found");
-            self.tally.remove(&claimed.due.service.tenant);
-        }
-        self.past_waiting(place).for_each(|it| it.expires_at = Instant(0));
+        self.ticks_at(place).for_each(|tick| tick.expires_at = Instant(0));
     }
 
     /// A change has kept its schedule, perhaps with another grace.
     pub(super) fn revise(&mut self, due: &Due) {
-        let revise = |it: &mut Claimed| it.expires_at = it.claimed_at.instant(due.expires_ms);
-        for id in self.waiting.keys_where(|_, claimed| claimed.due.place == due.place) {
-            revise(self.waiting.get_mut(id).expect("just found"));
-        }
-        self.past_waiting(due.place).for_each(revise);
+        self.ticks_at(due.place).for_each(|tick| tick.set_grace_end(due.expires_ms));
     }
 
-    fn past_waiting(&mut self, place: Place) -> impl Iterator<Item = &mut Claimed> {
-        let lined = self.lines.items_mut().map(|(_, claimed)| claimed);
-        let all = lined.chain(self.calling.values_mut()).map(|claimed| &mut **claimed);
-        all.filter(move |claimed| claimed.due.place == place)
+    fn ticks_at(&mut self, place: Place) -> impl Iterator<Item = &mut Box<Tick>> {
+        let claimed = self.ready.values_mut().chain(self.calling.values_mut());
+        self.backlog.ticks_mut().chain(claimed).filter(move |tick| tick.due.place == place)
     }
 
     pub fn is_calling(&self, id: RequestId) -> bool {
@@ -251,88 +242,35 @@ impl Firings {
     }
 
     pub fn responded(&mut self, id: RequestId, reply: Reply, valid_until: Instant, io: &Io) {
-        if let Some(claimed) = self.calling.get_mut(&id).filter(|_| io.now < valid_until) {
-            claimed.success = Some(Box::new(reply));
+        if let Some(tick) = self.calling.get_mut(&id).filter(|_| io.now < valid_until) {
+            tick.success = Some(Box::new(reply));
         }
     }
 
     pub fn replied(&mut self, id: RequestId, reply: FencedReply, io: &mut Io) {
-        self.window.remove(id);
-        let mut claimed = self.calling.remove(&id).expect("it is calling");
+        let mut tick = self.calling.remove(&id).expect("it is calling");
         let reply =
-            claimed.success.take().map_or_else(|| reply.release(io.on_machine(io.now)), |it| *it);
-        self.conclude(claimed, reply, io);
+            tick.success.take().map_or_else(|| reply.release(io.on_machine(io.now)), |it| *it);
+        self.conclude(id, tick, reply, io);
     }
 
-    fn conclude(&mut self, mut claimed: Box<Claimed>, reply: Reply, io: &mut Io) {
-        let refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No && it.code != Code::TenantSuspended);
-        let refusals = claimed.refusals();
-        claimed.firing = Some(claimed.record(reply, io.now));
-        let again_at = io.now + RETRY_AFTER_MAX.min(RETRY_AFTER * (1 << refusals));
-        if refused && refusals < REFUSALS_MAX && again_at <= claimed.expires_at {
-            io.note(Note::FiringRetried, None);
-            return self.wait(claimed, again_at, io);
-        }
-        self.end(*claimed);
-    }
-
-    fn end(&mut self, Claimed { due, firing, .. }: Claimed) {
-        self.ended.push_back(Ended { service: due.service, place: due.place, firing });
-    }
-}
-
-impl Claimed {
-    fn refusals(&self) -> u8 {
-        self.firing.as_ref().map_or(0, |firing| firing.refusals + 1)
-    }
-
-    fn call(&self, ids: CallIds, domain: &str) -> Call {
-        let Due { service, cron, path, tick_ms, .. } = &self.due;
-        let request = Request {
-            method: "POST".into(),
-            scheme: Scheme::Http,
-            authority: service.host(domain).into(),
-            target: path.into(),
-            headers: [(header::SCHEDULE, &**cron), (header::TICK, &format_tick(*tick_ms))].into(),
-            body: Bytes::new(),
-            streams: Default::default(),
-        };
-        Call {
-            ids,
-            service: service.clone(),
-            key: None,
-            // The holder knows that of the generation which runs.
-            timeout: None,
-            uncertainty: Duration::ZERO,
-            request,
-        }
-    }
-
-    fn record(&self, reply: Reply, now: Instant) -> Firing {
-        let us = |span: Duration| span.as_micros() as u64;
-        let since_due = |at| self.claimed_at.since(self.due.due_ms, at);
-        let timing = FiringTiming {
-            late_us: us(since_due(self.called_at) + reply.timing.queue),
-            wake_us: reply.timing.wake.map(us),
-            run_us: us(reply.timing.run),
-            overhead_us: us(since_due(now).saturating_sub(reply.timing.run)),
-        };
-        let (outcome, status, problem) = match reply.outcome {
-            Outcome::Success(response) => (OutcomeKind::Success, response.status, None),
-            Outcome::Problem(mut problem) => {
-                problem.detail.truncate(problem.detail.floor_char_boundary(DETAIL_BYTES_MAX));
-                (problem.code.kind(), problem.code.status(), Some(problem))
+    fn conclude(&mut self, id: RequestId, mut tick: Box<Tick>, reply: Reply, io: &mut Io) {
+        let is_refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No && it.code != Code::TenantSuspended);
+        match is_refused {
+            true => self.window.refused(),
+            false => {
+                self.window.ran(id, (io.now - tick.called_at).saturating_sub(reply.timing.run))
             }
-        };
-        Firing {
-            tick_unix_ms: self.due.tick_ms,
-            due_unix_ms: self.due.due_ms,
-            outcome,
-            status,
-            problem,
-            generation: reply.generation,
-            refusals: self.refusals(),
-            timing: Some(timing),
+        }
+        tick.attempted(reply, io.now);
+        let is_dropped = io.planted(Bug::DropRefusedTick) && tick.attempts > 2;
+        if !is_refused || io.now > tick.expires_at || is_dropped {
+            return self.ended.push_back(tick.end());
+        }
+        io.note(Note::FiringRetried, None);
+        match self.leads_until {
+            Some(_) => self.backlog.add_refused(tick, io.now),
+            None => self.give_back(*tick),
         }
     }
 }

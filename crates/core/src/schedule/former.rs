@@ -2,7 +2,7 @@
 //!
 //! The node that claimed them goes on. It renews each claim with the shard's present leader, and gives
 //! that leader the outcome. Where it cannot, the claim runs out, and the leader records `lease_lost`,
-//! unless the node gives the tick back as unrun before that.
+//! unless the node gives the tick back as unrun before that. It also gives back a tick that is refused.
 //!
 //! A node learns which ticks it has claimed by applying its entry, which a slow disk can delay until long
 //! after the others have. So it gives a claim back whole if its term ends first. That takes no disk.
@@ -23,7 +23,7 @@ use crate::telemetry::note::Note;
 use crate::timed::Timed;
 use crate::wire::{Guard, Op, RpcId};
 
-/// Each term leaves a bounded number, and each ends by its grace and its deadline.
+/// Each term leaves a bounded number, and each ends by its deadline.
 #[derive(Default)]
 pub(crate) struct FormerFirings {
     firings: Firings,

@@ -4,23 +4,28 @@
 //! read ahead ──► claim (one entry per batch) ──► fire (ordinary calls) ──► record (one entry per batch)
 //! ```
 //!
-//! A tick is claimed only once it is due, because a claim is lost with the node that holds it.
+//! A claim is lost with the node that holds it, so a tick is claimed only when it is about to start. If more are due than
+//! can start, they are reserved first, so that tenants can take turns without a risk to any tick.
 //!
-//! It holds only the ticks that it has claimed, and has one timer for all the rest. The claims of earlier
+//! It holds only the ticks that it has reserved or claimed, and has one timer for all the rest. The claims of earlier
 //! leaders may have run, so it never fires them. It records them as lost once nobody renews them.
 
+mod backlog;
 mod dating;
 mod firings;
 mod former;
 mod leaps;
 mod read_ahead;
+mod tick;
 mod wall;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
 use torpor_state::map::GroupId;
+use torpor_state::planted::Bug;
 use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
 
 pub(crate) use self::dating::Undated;
@@ -29,6 +34,7 @@ pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_
 pub(crate) use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
+use crate::config::TICK;
 use crate::io::Io;
 use crate::shard::leader::Requester;
 use crate::telemetry::note::Note;
@@ -49,8 +55,10 @@ const RECORD_AFTER: Duration = Duration::from_millis(50);
 /// The scheduler has at most one command of each of these on its way through the log.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Step {
-    /// Ends inherited claims, makes new ones, or rewinds.
+    /// Ends inherited claims, claims or reserves ticks that have come due, or rewinds.
     Advance,
+    /// Claims reserved ticks.
+    Claim,
     Record,
 }
 
@@ -71,10 +79,17 @@ pub(crate) struct Scheduler {
     undated: BTreeMap<Requester, u32>,
     /// When to look at the outlook again.
     advance_at: Instant,
-    /// The last claim, and the time by which it was made, which also times its firings.
-    last_claim: Option<(ClaimId, WallTime)>,
+    /// The time by which ticks were last claimed or reserved, which also times their firings.
+    taken_at: Option<WallTime>,
+    /// They were only reserved.
+    has_reserved: bool,
+    last_claim: Option<ClaimId>,
     /// That claim has not been applied.
     is_claiming: bool,
+    /// How many ticks the command of `Step::Advance` that is on its way may claim.
+    claims_coming: usize,
+    /// A command of `Step::Claim` that was dropped is not made again before this.
+    claim_at: Instant,
     record_at: Instant,
     /// How many of the ended firings are in the record that was last proposed.
     recording: usize,
@@ -118,8 +133,12 @@ impl Scheduler {
             advance_at: Instant(0),
             disputed_ticks: 0,
             undated: BTreeMap::new(),
+            taken_at: None,
+            has_reserved: false,
             last_claim: None,
             is_claiming: false,
+            claims_coming: 0,
+            claim_at: Instant(0),
             record_at: Instant::NEVER,
             recording: 0,
             paused: false,
@@ -130,13 +149,32 @@ impl Scheduler {
 
     /// `busy` says which steps are on their way. Their end is an event, and needs no timer.
     pub fn next_due(&self, busy: impl Fn(Step) -> bool) -> Instant {
-        let steps = [(Step::Advance, self.advance_at), (Step::Record, self.record_at)];
-        let idle = steps.into_iter().filter(|(step, _)| !busy(*step)).map(|(_, at)| at);
+        let steps = [Step::Advance, Step::Claim, Step::Record];
+        let idle = steps.into_iter().filter(|step| !busy(*step)).map(|step| self.due_at(step));
         idle.fold(self.firings.next_due().min(self.read_ahead.next_due()), Instant::min)
+    }
+
+    fn due_at(&self, step: Step) -> Instant {
+        let backlog = &self.firings.backlog;
+        match step {
+            Step::Advance => self.advance_at,
+            Step::Claim if backlog.is_ahead_of_log() => self.claim_at,
+            Step::Claim if backlog.has_lines() && self.room_for_claims() > 0 => self.claim_at,
+            Step::Claim => Instant::NEVER,
+            Step::Record => self.record_at,
+        }
+    }
+
+    fn room_for_claims(&self) -> usize {
+        match self.paused {
+            true => 0,
+            false => self.firings.room_for_claims().saturating_sub(self.claims_coming),
+        }
     }
 
     pub fn tick(&mut self, io: &mut Io) {
         (self.advance_at, self.ticks) = (io.now, self.ticks.saturating_add(1));
+        self.firings.window.tick();
         let time = WallTime::agreed(self.group, io);
         let behind = time.is_ok_and(|it| {
             it.latest_ms + SET_BACK_MIN_MS < self.outlook.reached_ms
@@ -176,6 +214,10 @@ impl Scheduler {
     pub fn poll(&mut self, term: u64, io: &mut Io) {
         self.firings.poll(io);
         self.read_ahead.poll(self.group, term, &self.outlook, io);
+        self.plan_record(io);
+    }
+
+    fn plan_record(&mut self, io: &Io) {
         if !self.firings.ended.is_empty() {
             let urgent = self.firings.ended.len() >= RECORD_FIRINGS_MAX.min(self.firings.room(io));
             let wait = if urgent { Duration::ZERO } else { RECORD_AFTER };
@@ -191,21 +233,27 @@ impl Scheduler {
         live: impl FnOnce(Instant) -> Option<BTreeSet<Place>>,
         io: &mut Io,
     ) -> Option<ScheduleCommand> {
-        let at = if step == Step::Advance { &mut self.advance_at } else { &mut self.record_at };
-        if io.now < *at {
+        if io.now < self.due_at(step) {
             return None;
         }
-        *at = Instant::NEVER;
         match step {
             // Either can have work for as long as firings last, so the two take turns.
             Step::Advance => {
+                (self.advance_at, self.claims_coming) = (Instant::NEVER, 0);
                 let first = self.has_just_expired.then(|| self.advance(io)).flatten();
                 let next = first.or_else(|| self.expire(|| live(io.now)));
                 let command = next.or_else(|| self.advance(io))?;
                 self.has_just_expired = matches!(command, ScheduleCommand::Expire { .. });
                 Some(command)
             }
+            Step::Claim => {
+                let command = self.firings.claim(self.room_for_claims(), io.now);
+                // It may have found only ticks whose grace is over.
+                self.plan_record(io);
+                command.inspect(|_| self.claim_at = io.now + TICK)
+            }
             Step::Record => {
+                self.record_at = Instant::NEVER;
                 let ended = &self.firings.ended;
                 self.recording = ended.len().min(RECORD_FIRINGS_MAX);
                 Some(ScheduleCommand::Record(ended.range(..self.recording).cloned().collect()))
@@ -258,19 +306,37 @@ impl Scheduler {
         if limit == 0 {
             return None;
         }
-        let claimer = self.last_claim.map_or_else(|| io.token(), |(id, _)| id.claimer);
+        // A claim saves the ticks a commit, but suits them only if no others wait, here or in the index.
+        let is_behind = self.taken_at.replace(time).is_some_and(|last| due_ms <= last.unix_ms())
+            || self.firings.backlog.has_lines();
+        let room = if is_behind { 0 } else { self.room_for_claims() };
+        let room = if io.planted(Bug::ClaimAhead) { limit } else { room };
+        let sated = self.firings.sated(io);
+        self.has_reserved = room == 0;
+        if self.has_reserved {
+            io.note(Note::TicksReserved, self.group);
+            return Some(ScheduleCommand::ReserveDue { now_ms, limit, sated });
+        }
+        let claimer = self.last_claim.map_or_else(|| io.token(), |id| id.claimer);
         let id = ClaimId { claimer, number: io.number() };
-        (self.last_claim, self.is_claiming) = (Some((id, time)), true);
-        Some(ScheduleCommand::ClaimDue { id, now_ms, limit, sated: self.firings.sated(io) })
+        (self.last_claim, self.is_claiming, self.claims_coming) = (Some(id), true, limit.min(room));
+        Some(ScheduleCommand::ClaimDue { id, now_ms, limit: self.claims_coming, sated })
     }
 
     /// Takes the result of a step, or without one, of a change to some service's schedules.
     pub fn applied(&mut self, step: Option<Step>, mut outlook: Outlook, io: &mut Io) {
-        if step == Some(Step::Record) {
-            self.firings.recorded(self.recording);
-            self.record_at = Instant::NEVER;
+        match step {
+            Some(Step::Advance) => (self.is_claiming, self.claims_coming) = (false, 0),
+            Some(Step::Claim) => {
+                self.firings.claimed(io);
+                self.claim_at = io.now;
+            }
+            Some(Step::Record) => {
+                self.firings.recorded(self.recording);
+                self.record_at = Instant::NEVER;
+            }
+            None => {}
         }
-        self.is_claiming &= step != Some(Step::Advance);
         let (place, spared) = match std::mem::replace(&mut self.inherited, Inherited::None) {
             Inherited::Unknown => (Some(outlook.cursor), None),
             Inherited::UpTo { place, spared } => (Some(place), outlook.spared.take().or(spared)),
@@ -284,7 +350,7 @@ impl Scheduler {
         outlook.withdrawn.iter().for_each(|place| self.firings.withdraw(*place));
         outlook.revised.iter().for_each(|due| self.firings.revise(due));
         for due in std::mem::take(&mut outlook.claimed) {
-            self.firings.add(due, self.last_claim.expect("it made the claim").1, io);
+            self.firings.add(due, self.taken_at.expect("it took them"), self.has_reserved, io);
         }
         (self.outlook, self.advance_at) = (outlook, io.now);
     }
@@ -297,7 +363,7 @@ impl Scheduler {
     /// It is consumed, so no tick of a claim that is applied after this ever fires here.
     pub fn end_term(mut self, io: &mut Io) {
         former::keep(&mut self.firings, io);
-        if let Some((id, _)) = self.last_claim.filter(|_| self.is_claiming) {
+        if let Some(id) = self.last_claim.filter(|_| self.is_claiming) {
             former::give_back(self.group, id, io);
         }
     }

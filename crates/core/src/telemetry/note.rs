@@ -72,6 +72,7 @@ notes! {
     ShareAwaited "a call waits for a larger share of its tenant's quota",
     QueueFull "refused a call because its tenant's queue is full or stands",
     QueueExpired "refused a call that waited too long for a cell",
+    TicksReserved "reserves ticks, as more are due than can start",
     FiringRetried "will try a refused firing again",
     ClockSetBack "takes its schedules back, because the wall clocks were set back",
     ClocksDisagree "cannot tell the time, as wall clocks disagree and none is outvoted, so schedules may wait",
@@ -108,6 +109,7 @@ impl Note {
                 | ShareAwaited
                 | QueueFull
                 | QueueExpired
+                | TicksReserved
                 | FiringRetried
                 | CodeAwaited
                 | CodeRepaired

@@ -26,6 +26,7 @@ mod given_up;
 mod hidden_pause;
 mod hindered;
 mod hot;
+mod large_tick;
 mod leaving;
 mod load;
 mod losses;
@@ -115,6 +116,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Quotas => calm(&[3, 5]),
         Scenario::Schedules | Scenario::WrongClock | Scenario::TroubledTicks => calm(&[3]),
+        Scenario::LargeTick => hot::without(calm(&[3])),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
@@ -244,6 +246,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Schedules => schedules::play(world)?,
         Scenario::WrongClock => clocks::wrong_clock(world)?,
         Scenario::TroubledTicks => clocks::troubled_ticks(world)?,
+        Scenario::LargeTick => large_tick::play(world)?,
         Scenario::CrowdedSchedules => schedules::crowded(world)?,
         Scenario::WakeStorm => catalog::wake_storm(world)?,
         Scenario::CatalogGrowth => catalog::growth(world)?,

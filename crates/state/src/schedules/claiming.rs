@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use torpor_model::Name;
 use torpor_model::schedule::MissCause;
+use torpor_model::{Name, ServiceId};
 
 use super::progress::Progress;
 use super::resumption::Resumption;
 use super::timeline::Timeline;
-use super::{BATCH_MAX, Due, Rules, index};
+use super::{BATCH_MAX, Due, Place, Rules, index};
 use crate::recovery::Resumed;
 use crate::rows::{DiskError, RowsMut};
 
@@ -101,4 +101,23 @@ pub(super) fn claim(
         progress.advance(rows, timeline)?;
     }
     Ok(claimed)
+}
+
+/// Marks ticks behind the cursor as reserved, or as claimed. Returns those whose schedules are gone.
+pub(super) fn set_reserved(
+    rows: &mut impl RowsMut,
+    ticks: impl IntoIterator<Item = (ServiceId, Place)>,
+    is_reserved: bool,
+) -> Result<Vec<Place>, DiskError> {
+    let mut gone = Vec::new();
+    for (service, place) in ticks {
+        match Progress::at(rows, &service, place)? {
+            Some(mut progress) => {
+                progress.is_reserved = is_reserved;
+                progress.store_own_row(rows)?;
+            }
+            None => gone.push(place),
+        }
+    }
+    Ok(gone)
 }

@@ -4,6 +4,9 @@
 //! them may fire them, and no other will unless it gives them back unrun. An entry leaves the index only
 //! with its outcome or as missed, and its successor is put after the cursor. So each tick runs at most
 //! once, and is accounted for exactly once.
+//!
+//! A claim is lost with its leader. So a tick behind the cursor that is not about to start is only *reserved*:
+//! its leader must claim it before it fires it, and any later leader may take it over.
 
 mod claiming;
 mod last_claims;
@@ -19,7 +22,7 @@ use torpor_model::schedule::{Firing, MissCause, ScheduleStatus};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Digest, GenerationRecord, Name, Problem, Schedule, ServiceId};
 
-use self::claiming::{choose, claim};
+use self::claiming::{choose, claim, set_reserved};
 pub use self::last_claims::ClaimId;
 use self::last_claims::LastClaim;
 use self::progress::Progress;
@@ -57,7 +60,8 @@ pub enum ScheduleCommand {
         limit: usize,
         sated: BTreeSet<Name>,
     },
-    /// Records a batch of the claims up to a place as lost, `except` those that are still renewed.
+    /// Records a batch of the claims up to a place as lost, `except` those that are still renewed. It gives
+    /// reserved ticks back.
     Expire {
         up_to: Place,
         except: BTreeSet<Place>,
@@ -108,6 +112,17 @@ pub enum ScheduleCommand {
     Leap {
         from_ms: u64,
         to_ms: u64,
+    },
+    /// As `ClaimDue`, but the ticks are only reserved.
+    ReserveDue {
+        now_ms: u64,
+        limit: usize,
+        sated: BTreeSet<Name>,
+    },
+    /// Turns the claims of `refused` ticks into reservations, and then the reservations of others into claims.
+    ClaimReserved {
+        refused: Vec<(ServiceId, Place)>,
+        claimed: Vec<(ServiceId, Place)>,
     },
 }
 
@@ -161,9 +176,9 @@ pub struct Ended {
 /// What the leader must know after an entry that touched schedules.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Outlook {
-    /// By this very entry.
+    /// Claimed or reserved by this very entry, from among the ticks after the cursor.
     pub claimed: Vec<Due>,
-    /// Claimed ticks whose schedules this entry removed.
+    /// Claimed or reserved ticks whose schedules this entry removed, or found gone.
     pub withdrawn: Vec<Place>,
     /// Claimed ticks whose schedules this entry kept, as they are now.
     pub revised: Vec<Due>,
@@ -313,7 +328,7 @@ impl ScheduleCommand {
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
         let (mut timeline, mut claimed, mut spared) = (Timeline::load(rows)?, Vec::new(), None);
-        let rules = self.rules();
+        let (rules, mut withdrawn) = (self.rules(), Vec::new());
         match self {
             ScheduleCommand::Expire { .. } if planted.has(Bug::FireInheritedClaims) => {
                 timeline.cursor = Place::default();
@@ -352,6 +367,18 @@ impl ScheduleCommand {
                 }
                 LastClaim { id, after, up_to: timeline.cursor }.store(rows)?;
             }
+            ScheduleCommand::ReserveDue { now_ms, limit, sated } if timeline.rewind.is_none() => {
+                timeline.begin_claim(now_ms);
+                let batch = choose(rows, (now_ms, now_ms), limit, &sated, &timeline, rules)?;
+                claimed = claim(rows, batch, now_ms, &mut timeline, rules)?;
+                timeline.spend(&claimed, now_ms);
+                let ticks = claimed.iter().map(|due| (due.service.clone(), due.place));
+                set_reserved(rows, ticks, true)?;
+            }
+            ScheduleCommand::ClaimReserved { refused, claimed } => {
+                withdrawn = set_reserved(rows, refused, true)?;
+                withdrawn.extend(set_reserved(rows, claimed, false)?);
+            }
             ScheduleCommand::GiveBack { service, place, tick_ms } => {
                 let progress = Progress::find(rows, &service, place.id)?;
                 let is_claimed = |it: &Progress| {
@@ -383,9 +410,10 @@ impl ScheduleCommand {
             ScheduleCommand::Claim { .. }
             | ScheduleCommand::ClaimExcept { .. }
             | ScheduleCommand::ClaimDue5 { .. }
-            | ScheduleCommand::ClaimDue { .. } => {}
+            | ScheduleCommand::ClaimDue { .. }
+            | ScheduleCommand::ReserveDue { .. } => {}
         }
-        Ok(Outlook { claimed, spared, ..timeline.store(rows)? })
+        Ok(Outlook { claimed, withdrawn, spared, ..timeline.store(rows)? })
     }
 }
 
@@ -401,9 +429,14 @@ fn expire(
     claims.retain(|due| due.place <= up_to);
     let is_all = claims.len() < limit;
     for due in claims.into_iter().filter(|due| !except.contains(&due.place)) {
+        let Some(mut progress) = Progress::at(rows, &due.service, due.place)? else { continue };
+        if progress.is_reserved {
+            progress.give_back(rows, timeline)?;
+            continue;
+        }
         let lost = Code::LeaseLost.because("the node that had claimed the tick fell silent");
-        let firing = Some(due.failed(lost));
-        record(rows, Ended { service: due.service, place: due.place, firing }, timeline)?;
+        progress.fire(due.failed(lost));
+        progress.advance(rows, timeline)?;
     }
     Ok(is_all)
 }
@@ -422,9 +455,9 @@ fn give_back_all(
 }
 
 fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<(), DiskError> {
-    // Its schedule may have been removed since the claim, and even added again.
-    let progress = Progress::find(rows, &ended.service, ended.place.id)?;
-    let Some(mut progress) = progress.filter(|it| it.place() == ended.place) else { return Ok(()) };
+    let Some(mut progress) = Progress::at(rows, &ended.service, ended.place)? else {
+        return Ok(());
+    };
     match ended.firing {
         Some(firing) => progress.fire(firing),
         None => _ = progress.miss(0, MissCause::TooLate),

@@ -17,13 +17,18 @@ use crate::rows::{self, DiskError, Row, Rows, RowsMut, Space};
 use crate::unsettled::lost_in_backup;
 
 const RECENT_EVENTS_MAX: usize = 16;
+/// Comes first among a row's optional fields, where other rows have a time or `u64::MAX`.
+const RESERVED: u64 = u64::MAX - 1;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Progress {
     status: ScheduleStatus,
     /// A copy of its entry in the index.
     due: Due,
-    /// The earliest tick that a claim has passed over. It follows the rest of the row, once there is one.
+    /// Its tick lies behind the cursor, and its guest has not been called. If so, that follows the rest of the row.
+    #[serde(skip)]
+    pub is_reserved: bool,
+    /// The earliest tick that a claim has passed over. It comes next, once there is one.
     #[serde(skip)]
     first_passed_ms: Option<u64>,
     /// This follows that, once there is one.
@@ -92,6 +97,7 @@ impl Progress {
         let mut progress = Progress {
             status,
             due,
+            is_reserved: false,
             first_passed_ms: None,
             set_back: None,
             exceptions: Exceptions::default(),
@@ -101,7 +107,11 @@ impl Progress {
     }
 
     pub fn decode(mut value: &[u8]) -> Result<Self, DiskError> {
-        let progress: Progress = rows::take(&mut value)?;
+        let mut progress: Progress = rows::take(&mut value)?;
+        let mut rest = value;
+        if rows::take_or_default::<u64>(&mut rest)? == RESERVED {
+            (progress.is_reserved, value) = (true, rest);
+        }
         if value.is_empty() {
             return Ok(progress);
         }
@@ -112,13 +122,18 @@ impl Progress {
     }
 
     fn encode(&self) -> Vec<u8> {
+        let mut row = rows::encode(self);
+        if self.is_reserved {
+            row.extend(rows::encode(&RESERVED));
+        }
         match (self.first_passed_ms, self.set_back) {
-            (None, None) => rows::encode(self),
-            (Some(first_ms), None) => rows::encode(&(self, first_ms)),
+            (None, None) => {}
+            (Some(first_ms), None) => row.extend(rows::encode(&first_ms)),
             (first_ms, Some(it)) => {
-                rows::encode(&(self, first_ms.unwrap_or(u64::MAX), it, &self.exceptions))
+                row.extend(rows::encode(&(first_ms.unwrap_or(u64::MAX), it, &self.exceptions)));
             }
         }
+        row
     }
 
     pub fn find(
@@ -129,6 +144,15 @@ impl Progress {
         rows.get(&id.key(service).0)?.map(|value| Progress::decode(&value)).transpose()
     }
 
+    /// None if the schedule has moved on from the tick at `place`, or was removed, and perhaps added again.
+    pub fn at(
+        rows: &impl Rows,
+        service: &ServiceId,
+        place: Place,
+    ) -> Result<Option<Self>, DiskError> {
+        Ok(Progress::find(rows, service, place.id)?.filter(|it| it.place() == place))
+    }
+
     pub fn load(rows: &impl Rows, service: &ServiceId, id: ScheduleId) -> Result<Self, DiskError> {
         let missing = || DiskError::Damaged(format!("a schedule of {service} has no row"));
         Progress::find(rows, service, id)?.ok_or_else(missing)
@@ -136,6 +160,11 @@ impl Progress {
 
     pub fn store(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
         self.place().key().put(rows, &self.due)?;
+        self.store_own_row(rows)
+    }
+
+    /// For a change that leaves its entry in the index as it is.
+    pub fn store_own_row(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
         rows.put(&self.place().id.key(&self.due.service).0, &self.encode())
     }
 
@@ -189,6 +218,7 @@ impl Progress {
         timeline: &Timeline,
     ) -> Result<(), DiskError> {
         rows.delete(&self.place().key().0)?;
+        self.is_reserved = false;
         self.follow_set_back(timeline);
         self.aim(timeline);
         self.store(rows)
@@ -197,7 +227,7 @@ impl Progress {
     /// Moves its entry in the index to a later time, for the same tick.
     pub fn put_off(mut self, unix_ms: u64, rows: &mut impl RowsMut) -> Result<(), DiskError> {
         rows.delete(&self.place().key().0)?;
-        self.due.place.unix_ms = unix_ms;
+        (self.due.place.unix_ms, self.is_reserved) = (unix_ms, false);
         self.store(rows)
     }
 

@@ -347,12 +347,13 @@ impl Leader {
     }
 
     pub fn has_firings(&self) -> bool {
-        self.scheduler.firings.len() > 0 || self.chores.contains(&Chore::Schedules(Step::Advance))
+        self.scheduler.firings.has_claims()
+            || self.chores.contains(&Chore::Schedules(Step::Advance))
     }
 
     fn run_schedules(&mut self, io: &mut Io) {
         self.scheduler.poll(self.term, io);
-        for step in [Step::Advance, Step::Record] {
+        for step in [Step::Claim, Step::Advance, Step::Record] {
             if !self.chores.contains(&Chore::Schedules(step))
                 && let Some(command) =
                     self.scheduler.command(step, |now| self.claims.live_ticks(now), io)

@@ -63,3 +63,45 @@ fn late_ticks_of_one_claim_bar_no_time_between_them() {
     let fired = [1, 2, 3, 49, 50].map(|minute| group.fire(minute * MINUTE_MS + 1).len());
     assert_eq!(fired, [1, 0, 1, 1, 0]);
 }
+
+#[test]
+fn a_new_leader_fires_the_ticks_that_were_only_reserved() {
+    let paths = ["/reserved", "/claimed", "/refused", "/retried"];
+    let mut group = Group::default();
+    group.schedule("s", &paths.map(every_minute), 100);
+    // A missed tick gives each row more fields, and so does a deploy rewrite it.
+    let now_ms = 3 * MINUTE_MS - 1;
+    group.claim(now_ms);
+    let reserve = ScheduleCommand::ReserveDue { now_ms, limit: 4, sated: [].into() };
+    let Outlook { claimed: reserved, cursor, .. } = group.step(reserve);
+    assert_eq!((reserved.len(), group.claim(now_ms)), (4, vec![]));
+    group.schedule("s", &paths.map(every_minute), 100);
+
+    let ticks = |paths: &[&str]| {
+        let named = reserved.iter().filter(|due| paths.contains(&&*due.path));
+        named.map(|due| (due.service.clone(), due.place)).collect()
+    };
+    for (refused, claimed) in [(&[][..], &paths[1..]), (&paths[2..], &paths[3..])] {
+        let (refused, claimed) = (ticks(refused), ticks(claimed));
+        assert_eq!(group.step(ScheduleCommand::ClaimReserved { refused, claimed }).withdrawn, []);
+    }
+    group.step(ScheduleCommand::Expire { up_to: cursor, except: [].into() });
+    let lost = Vec::from_iter(group.statuses().iter().map(|it| it.fired));
+    assert_eq!(lost, [0, 1, 0, 1]);
+    let again = group.claim(3 * MINUTE_MS).into_iter().filter(|due| due.tick_ms == 2 * MINUTE_MS);
+    let mut again = Vec::from_iter(again.map(|due| due.path));
+    again.sort();
+    assert_eq!(again, ["/refused", "/reserved"]);
+}
+
+#[test]
+fn a_reserved_tick_whose_schedule_is_gone_cannot_be_claimed() {
+    let mut group = Group::with_schedule();
+    let reserve = ScheduleCommand::ReserveDue { now_ms: MINUTE_MS, limit: 1, sated: [].into() };
+    let place = group.step(reserve).claimed[0].place;
+    group.schedule("s", &[], 100);
+    group.schedule("s", &[every_minute("/")], 100);
+    let claimed = vec![(service("s"), place)];
+    let outlook = group.step(ScheduleCommand::ClaimReserved { refused: Vec::new(), claimed });
+    assert_eq!(outlook.withdrawn, [place]);
+}

@@ -1,0 +1,52 @@
+# Large ticks: reserve first, and claim only what is about to start
+
+## The problem
+
+Five real nodes with one core each had 30,000 services with one tick at the same second.
+
+| Case | What happened | Cause |
+|---|---|---|
+| 8 ms of work each, ten minutes of grace, no fault | 10,099 and 11,162 ended as `overloaded` | A shard started 1,280 a second whatever came of them, and a tick ended at its 15th refusal |
+| One node is killed after 1 s | 5,462 and 5,843 ended as `lease_lost`, and had not run | A leader claimed up to 16,384 ticks and started 32 at a time. A claimed tick may have run, so nobody fires it again. |
+
+The manual allowed both.
+
+## Options for the loss
+
+| Option | Verdict |
+|---|---|
+| Claim 32 at a time, and change nothing else | Not built. The index is in order of time, and tenants take turns only among the ticks that the leader holds. One tenant's 30,000 would block all others. Putting its ticks off instead moves 1,024 for each 32 that start, and leaves the shard idle for as long as they are late. |
+| Read the index ahead, and claim single ticks out of order | Not built. A claim is a place behind the cursor. Renewals, expiry, giving back and rewinds all rest on that. |
+| Mark each tick just before it starts, and take unmarked ones for unrun | Not built. The claims in stored logs have no mark, and every lone tick would pay a second commit. |
+| Mark the ticks that will *not* start soon | Chosen |
+
+A leader with no backlog claims as before, but only as many as can start. Otherwise `ReserveDue` moves the cursor in the same way, and marks each schedule's row as reserved. `ClaimReserved` clears the mark
+of the next few, in the tenants' turns. Only that term's leader can log it, so a later leader knows that a marked tick has not run, and gives it back. No stored entry ever meets a mark, so all apply as they did.
+
+After a restore or a recovery, a tick that is marked may have run in entries that were lost. So may one that was never reserved, and the same bar stops both.
+
+A refused tick is marked again. Otherwise thousands of them would wait under claims. They could instead count toward the few that are claimed ahead, but then one tenant over its quota would stop its shard.
+Each further attempt thus also finds out whether its schedule is still there, which matters now that attempts can go on for an hour, past the erasure of their tenant.
+
+## Pace
+
+Attempts go on until the grace ends. The window of 32 calls shrinks by four with each refusal, down to two, and grows by one with each call that ran. It thus follows the share of refusals, which settles at a fifth.
+We did not halve it at each refusal, as one tenant whose firings are always refused would then slow all others.
+
+**A wrong guess.** We expected a death to lose about 90 ticks: 32 that are ready, 32 in the window, and a fifth of the other four leaders' windows. It lost 435 and 552. In the second run 269 went with the leader,
+and 283 were other leaders' calls on the dead node. A call left the window after 25 ms, to make room beside slow guests. But on busy nodes every call took longer than that, so hundreds were under way before the first refusal.
+
+A longer stay for all would slow guests that merely sleep. So the stay follows the calls' overhead, which leaves the guest's time out: four times the recent mean, from 25 to 250 ms.
+
+RESULTS
+
+## Costs
+
+- A tick in a backlog takes one more commit, and two more writes of its schedule's row. A shard starts at most 32 for each commit.
+- A refusal costs a commit before the next attempt.
+- After a leader's death, its backlog waits for 2 s, as its claims do.
+- A tick that is refused for a lasting reason shows in `torpor schedules` only when its grace has ended. `torpor requests` shows each attempt at once.
+
+## Tests
+
+The scenario `large-tick`, and the rule `TickDropped` in every seed. The planted bugs are `DropRefusedTick`, `ClaimAhead` and `FireReserved`.
