@@ -12,6 +12,7 @@
 
 **Cost.** The bound is early by the transit of the holder's last stamp, and by 3% of the timeout. So a guest whose wake ends that near its deadline is refused, where a quick one could have succeeded.
 A seed of `late-peers` showed one at 592 ms of 600. A holder cannot know the time better, so it either refuses some of those or starts some too late.
+That scenario first excused any refusal after 400 ms. With 150 ms each way, a guest that starts after 450 ms cannot answer in time anyway, so the cost is only the 3%. It now excuses those after 570 ms.
 
 **A sibling,** from the random seed 43003084. A holder cannot date a call before its machine's boot, so one that had waited 9 s at a frozen entry seemed 2 s old, and its guest started after its timeout of 3 s.
 The time by which it must start now leaves out the part before the boot: `a_holder_that_has_booted_since_a_call_came_starts_it_only_within_its_timeout`.
