@@ -15,6 +15,7 @@
 | Blobs and files | 388 | 45 | 10 | `textStream`; `MessageChannel`; a getter that is read twice |
 | `structuredClone`, `atob` | 517 | 12 | 4 | Transfers of ports and streams |
 | Events and signals | 76 | 11 | 0 | |
+| Web Crypto | 25,884 | 1,209, of which 5 are whole files that ended the call | 843 | All throw: AES-GCM's short tags and long `iv`, and the class `QuotaExceededError` |
 
 Tests that need the suite's own server were not run. Our cases cover `cache`, `referrer` and redirects against Node.
 
