@@ -3,17 +3,17 @@
 ## The problem
 
 A review of 583 bug files found that features applied each promise by hand. A kind of row had to be added to three lists, and only the one for splits failed to compile without it.
-A command was named in seven matches, of which six had a silent default. A new command that came with `Guard::Fence` compiled, and no leader looked at its fence.
+Commands were sorted in about ten matches, and only the one for their homes was exhaustive. A new command that came with `Guard::Fence` compiled, and no leader looked at its fence.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| Keep the lists, and forbid wildcard arms in each | Forgetting no longer compiles, but a new command needs seven edits in two crates, and nobody sees one command whole. |
+| Keep the lists, and forbid wildcard arms in each | Forgetting no longer compiles, but a new command needs ten edits in two crates, and nobody sees one command whole. |
 | A trait for each command | The same questions, spread over a dozen files. Nothing shows two commands side by side. |
 | **One exhaustive match for rows, and one for commands** | Chosen. `spaces.rs` has a line for each of 39 spaces. A constant's evaluation refuses lines that contradict themselves, such as a charge with no tenant in the key. |
 
-A description of a command only borrows. Hashes and sizes are computed by whoever asks, because a leader describes each write about eight times.
+A description of a command only borrows. Hashes and sizes are computed by whoever asks, because a leader describes each write several times.
 
 ## Fences
 

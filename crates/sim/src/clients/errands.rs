@@ -50,8 +50,8 @@ struct Caller {
     time_left: Duration,
     /// It or one of its own callers responds early, which gives it its whole `timeout`.
     outlives_deadline: bool,
-    /// The call of it or of one of its own callers, if that streams.
-    stream: Option<u64>,
+    /// The call of it or of one of its own callers, if that streams, and the most time that a piece of that gives it.
+    stream: Option<(u64, Duration)>,
 }
 
 impl World {
@@ -160,11 +160,13 @@ impl World {
             false => lease.deadline.0 - self.clock(node),
         };
         // Each piece of a stream moves its deadline, and so those of all calls below it, up to its client's.
-        let stream = (request.streams >= Streams::Response).then(|| guests::call_of(request));
-        let stream = stream.or(above.and_then(|it| it.stream));
-        if let Some(stream) = stream {
-            let clients_left = self.time_left_of_client(stream);
-            time_left = time_left.max(clients_left.min(self.setup.workload.timeout));
+        let timeout = activation.limits.timeout.0;
+        let stream = match request.streams >= Streams::Response {
+            true => Some((guests::call_of(request), timeout)),
+            false => above.and_then(|it| it.stream).map(|(call, most)| (call, most.min(timeout))),
+        };
+        if let Some((stream, most)) = stream {
+            time_left = time_left.max(self.time_left_of_client(stream).min(most));
         }
         let name: Name = callee.parse().expect("it is a service's name");
         let id = ServiceId { tenant: service.tenant.clone(), service: name.clone() };

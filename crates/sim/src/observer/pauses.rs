@@ -34,6 +34,11 @@ impl World {
         self.pauses_within(node, longest(LEASE), self.now).next().is_some()
     }
 
+    /// How far the node's clock may still be behind because of those pauses.
+    pub fn time_unaware_of(&self, node: NodeId) -> Duration {
+        self.pauses_within(node, longest(LEASE), self.now).map(|it| it.end - it.start).sum()
+    }
+
     /// The latest that a node can have known the time, for what was `asked` of it, was `ready` later, and
     /// has no second clock in it. It must have heard from another machine since `asked`, and lately.
     pub fn last_check(&self, node: NodeId, asked: Instant, ready: Instant) -> Instant {

@@ -79,7 +79,7 @@ impl World {
         let lately = self.now - longest(CHECK_LASTS);
         let is_covered = came <= check.start && lately <= check.end && self.may_be_unaware(node);
         let ready = if is_covered { check.start.min(lately) } else { lately };
-        self.judge_piece(upload, node, piece, ready);
+        self.judge_piece(upload, node, piece, came, ready);
         let call = self.watched(upload).uploader.expect("it is an upload");
         let checked = self.last_check(node, came, ready);
         if self.watched(call).is_broken && checked == self.now {
@@ -132,11 +132,18 @@ impl World {
 
     /// A reader on `node` passes this on, to a client or a guest.
     pub fn observe_piece(&mut self, call: u64, node: NodeId, piece: &Piece) {
-        self.judge_piece(call, node, piece, self.now - longest(CHECK_LASTS));
+        self.judge_piece(call, node, piece, Instant(0), self.now - longest(CHECK_LASTS));
     }
 
-    /// Its holder's clock must have been checked at about the time when it was `ready`.
-    fn judge_piece(&mut self, call: u64, node: NodeId, piece: &Piece, ready: Instant) {
+    /// Its holder's clock must have been checked after it was `made`, and at about the time when it was `ready`.
+    fn judge_piece(
+        &mut self,
+        call: u64,
+        node: NodeId,
+        piece: &Piece,
+        made: Instant,
+        ready: Instant,
+    ) {
         let stream = self.watched(call);
         let (is_intact, looks_complete) = match piece {
             // Nothing is left to write, and its last byte has been judged.
@@ -149,10 +156,10 @@ impl World {
             }
         };
         let WatchedStream { holder, good_until, read_bytes, complete_bytes, .. } = *stream;
-        // A pause of the reader's own clock can come after its fence was given.
+        // A pause of the reader's own clock can come after its fence was given, and puts that off by its length.
         let is_in_time = match node == holder {
-            true => self.last_check(node, Instant(0), ready) <= good_until,
-            false => self.now <= good_until || self.may_be_unaware(node),
+            true => self.last_check(node, made, ready) <= good_until,
+            false => self.now <= good_until + self.time_unaware_of(node),
         };
         for (holds, rule) in [
             (is_intact, "StreamGarbled"),
@@ -170,5 +177,57 @@ impl World {
 
     fn watched(&mut self, call: u64) -> &mut WatchedStream {
         self.observer.streams.get_mut(&call).expect("its guest has started")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::{Dice, ms, secs};
+    use crate::setup::Setup;
+
+    const HOLDER: NodeId = NodeId(1);
+    const LEASE_END: Instant = Instant(10_000_000_000);
+
+    /// Whether `write` is in time, 10 ms after a pause of `node`.
+    fn is_excused(node: NodeId, pause: Range<Instant>, write: impl Fn(&mut World, &Piece)) -> bool {
+        let mut world = World::new(Default::default(), Setup::calm(3), Dice::new(0), None);
+        world.start(HOLDER);
+        let service = world.name_services(1).remove(0);
+        let watched = WatchedStream {
+            holder: HOLDER,
+            boot: Incarnation(0),
+            service,
+            good_until: LEASE_END,
+            read_bytes: 0,
+            declared_bytes: None,
+            complete_bytes: None,
+            uploader: Some(1),
+            is_broken: false,
+        };
+        world.observer.streams.insert(1, watched);
+        world.now = pause.end + ms(10);
+        world.machines[node].pauses = vec![pause];
+        write(&mut world, &Piece::Data(content(0, 1)));
+        world.report.failures.is_empty()
+    }
+
+    #[test]
+    fn a_readers_pause_excuses_no_piece_whose_fence_had_passed_before() {
+        let (reader, end) = (NodeId(2), LEASE_END + secs(3));
+        let write = |world: &mut World, piece: &Piece| world.observe_piece(1, reader, piece);
+        assert!(is_excused(reader, LEASE_END - secs(1)..end, write));
+        assert!(!is_excused(reader, LEASE_END + secs(1)..end, write));
+    }
+
+    #[test]
+    fn a_pause_excuses_no_upload_that_the_guest_made_after_it() {
+        let pause = LEASE_END - secs(1)..LEASE_END + secs(3);
+        for (came, is_right) in [(pause.start, true), (pause.end + ms(1), false)] {
+            let write = |world: &mut World, piece: &Piece| {
+                world.observe_uploaded_piece(1, HOLDER, piece, came, &(came..world.now));
+            };
+            assert_eq!(is_excused(HOLDER, pause.clone(), write), is_right);
+        }
     }
 }
