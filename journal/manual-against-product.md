@@ -13,7 +13,7 @@ It comes from reading the pages, the tests and [the bugs' files](bugs/). Subject
 |---|---|
 | Ready without its code, and the steps for replacing a disk | [Fixed](bugs/old-disk-is-ready-without-code.md) |
 | An old disk of a lone replica | [Fixed](bugs/old-lone-disk.md). A limit if it knew no other member. |
-| Revived tenants after a recovery; what a name's next owner inherits | [Fixed](ownership.md). [Open](bugs/former-owner-gets-next-ones-data.md) for deletions in 0.4.0's format, and for deploys while all shards that know are silent. |
+| Revived tenants after a recovery; what a name's next owner inherits | [Fixed](ownership.md), and [later](bugs/former-owner-gets-next-ones-data.md) for deletions in 0.4.0's format and for deploys while all shards that know are silent. |
 | A callee that writes twice, or hides behind `executed: no`, after a recovery | [Fixed](bugs/short-keyed-callee-writes-again.md), [both](bugs/refusal-hides-callees-write.md) |
 | Invented tenants' shares of seats, bodies and spans | [Fixed](bugs/invented-names-at-the-edge.md). Open for connections and the pace of bodies. |
 | Silent and trickling uploads against other tenants | [Fixed](bugs/silent-upload-blocks-deploys.md), [both](bugs/flood-cuts-steady-downloads.md) |

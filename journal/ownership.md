@@ -21,6 +21,7 @@ Testers found fourteen bugs of two kinds, most beside an earlier fix of the same
 | Outcomes | Their generation | By the ledger, and by the holder against its route |
 | Generations that a recovery brought back | | By each read of a service or its history |
 | Routes, subleases and running calls | The ownership (`Route`) | By word of a deletion, which names the next owner |
+| Calls to services | The last order and the last deletion | By the callee's holder (`call/caller_owner.rs`) |
 | Log lines, records and counts | Their generation | By the same word, and by each read |
 | Unreported usage | The ownership | By the meter, whose tab is one owner's, and by the tenant's shard |
 | Entries of `tenant_networks`, and idle outbound connections | The number (`Owner`) | At each dial |

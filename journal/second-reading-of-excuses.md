@@ -17,7 +17,7 @@ A model that had written none of them read each against docs/promises.md and the
 | `WrongCaller` | The same, for all calls below | The same fault, and a shorter timeout of a service in between was ignored. The least on the way now counts. |
 | `RanAbandoned` | A run that was discarded for a replay may start | Sound. It needs the node's own order to stop in its outbox, so a node that forgets that order is still caught. If the run acts, that is `RanTwice`. |
 
-No node's bug was hidden: the tighter checks hold for SEEDS.
+No node's bug was hidden: the tighter checks hold for 2,600 random seeds, 700 of `connections`, 400 of `streams`, 260 of `hidden-pause` and 30 of `late-callees`.
 
 ## Tests
 

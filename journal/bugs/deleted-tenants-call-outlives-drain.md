@@ -16,7 +16,12 @@ It also confirms no deletion until the lingering leases that it renewed before h
 **Not chosen.** Reading each tenant's standing for each renewal, which is ten reads a second for each tenant and replica.
 
 **Left.** A replica that restarts forgets those 10 s. A holder would miss a deletion only if every replica that it hears restarted between that and its next renewal, a tenth of a second later.
-A callee does not compare its caller's ownership.
+Such a call runs on, but reaches nothing of the next owner's.
+
+**Its calls to services** did, until 0.6.0. Each now names its owner, and the callee's holder compares that with its own route (`call/caller_owner.rs`).
+Comparing `Ownership` was the plan, and would have refused good calls: a tenant that 0.4.0 revived has the deletion's number in the shards that had erased it, and zero in the others. The floors differ as well.
+The number of the last *order* is the same in all shards, so a route now has that. Two routes are of two owners if one's last deletion is later than the other's last order.
+No random seed makes a node miss a deletion. `a_call_that_has_missed_its_tenants_deletion_cannot_call_the_next_owners_service` uses the planted bug `DeletionSparesCalls` for that.
 
 **Cost.** While calls linger on a node that has left a shard, a deletion takes 2 s longer, and so do that shard's changes behind it.
 

@@ -1,4 +1,4 @@
-# After a restore or a seed, a name's former owner had the next owner's data (partly open)
+# After a restore or a seed, a name's former owner had the next owner's data
 
 **Found by** a tester of the operator's tools. A name changed hands after the last backup, and its tenant's shard was seeded from that backup. The first owner's token then read the second one's data in 5 of 12 services. A backup during which the name changed hands did the same.
 
@@ -26,12 +26,18 @@
 **Deletions of format 5** look the same whether the name has a next owner, or 0.4.0 has revived the tenant, so they were outbid as before. Since 0.6.0 a [migration](../one-format.md) seals those that the tenant's own shard knows of.
 If a restore or a recovery finds one that is not sealed, the tenant is suspended until the operator decides. The tests are in `sim/scenarios/recovery/copies/old_deletions.rs`, and one restores such a backup of the real 0.5.0.
 
-**Open,** as a tester of this fix found. While all shards that know are silent, the deleted tenant can deploy a new service, if its token was reinstated or kept. That generation is above the floor, so the erasure takes it for the next owner's and spares it.
-Two fixes were weighed, and neither was built. Sparing nothing would also erase what the operator has deployed for the next owner meanwhile. Refusing deploys until all shards have answered would stop every tenant of a recovered shard for as long as another is down.
-`what_a_deleted_tenant_deploys_while_no_shard_tells_of_that_is_erased` is expected to fail.
+**Beside silent shards,** as a tester of this fix found. While all shards that knew were silent, the deleted tenant could deploy a new service. That generation was above the floor, so the erasure took it for the next owner's and spared it.
+And what the operator gave a name that seemed free was erased with the former owner: a tenant, which was mended first, but also uploads, deploys, and the tokens and quotas of a tenant that `resume` had created.
 
-**A regression,** from the same tester. A tenant came and went during a backup, and the only pool that knew of it started late after the restore. A new tenant of that name, created meanwhile, was erased in its place.
-A shard now creates no tenant until all have answered it (`no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent`). A deploy by the operator creates no tenant, so that is still taken, and is lost if the backup caught the erasure midway.
-The last tester found that `resume` creates such a tenant too, once it has had a call. Its token and quotas are then taken, and erased. That is open: `Order` needs the same guard, for a tenant that has no row.
+| Option | Verdict |
+|---|---|
+| Sparing nothing | It erases what the operator has deployed for the next owner. |
+| Refusing only uploads, deploys and domains | The first plan. But a rollback or a new secret also makes a generation, whose number is the recovery's time. The erasure spares its audit entry, and raises the shard's floor to it, so that shard's ledger would refuse the keys of the next owner's services. This comes from reading the erasure. |
+| Refusing at the leader, from its memory | No new entry, but the repeat of a change that was made would be refused, and not replayed. |
+| **A shard that has not heard all others makes no generation** | Chosen. It also takes no upload, no domain, and no order for a name without a row. So every generation above the floor is the next owner's, as the erasure assumes. |
+
+The price is that no tenant of a recovered shard can deploy or roll back while another shard stays down after that recovery. Calls go on.
+A stored entry must apply as it did, so the rule holds only behind a new form of `StandingsRefreshed`, which marks its row.
 
 **Tests.** `a_former_owner_does_not_come_back_beside_the_next_ones_services` and those around it in `sim/scenarios/recovery/copies.rs`. `an_erasure_that_has_begun_in_format_6_is_held_against_every_order_that_would_revive` and `a_shard_that_takes_a_deletion_over_acknowledges_nothing_that_it_will_erase` in the state.
+For silent shards: `a_deleted_tenant_adds_nothing_while_a_shard_that_could_tell_of_that_is_silent` and `no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent`.

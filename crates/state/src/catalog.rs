@@ -33,6 +33,8 @@ pub struct StoredGeneration {
 pub struct Route {
     pub record: GenerationRecord,
     pub ownership: Ownership,
+    /// The number of its tenant's last order, which is the same in every shard.
+    pub order: u64,
     pub(crate) former_callers: Option<Box<Limits>>,
 }
 
@@ -49,6 +51,7 @@ impl Route {
         Arc::new(Route {
             record: Arc::unwrap_or_clone(record),
             ownership: standing.ownership(),
+            order: standing.number,
             former_callers: None,
         })
     }

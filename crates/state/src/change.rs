@@ -216,6 +216,7 @@ impl ChangeCommand {
     ) -> Result<GenerationRecord, Stop> {
         let service = &self.service;
         MissingStandings::refusal(rows, &service.tenant, Code::ShardUnavailable)?
+            .or(MissingStandings::refusal_of_change(rows)?)
             .map_or(Ok(()), Err)?;
         let standing = Standing::load(rows, &service.tenant)?;
         let gives_up = matches!(self.change, Change::Delete | Change::Purge);

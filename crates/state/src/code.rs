@@ -116,7 +116,7 @@ impl CodeCommand {
             CodeCommand::Record0_4(..) => unreachable!("it was updated"),
             CodeCommand::Record { service, component, facts, age, role } => {
                 let tenant = &service.tenant;
-                if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+                if let Some(refusal) = Standing::refusal_of_addition(rows, tenant)? {
                     return Ok(ShardResponse::Rejected(refusal));
                 }
                 // One more on each side, for what group time rounds off.

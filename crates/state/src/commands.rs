@@ -350,6 +350,7 @@ fn describe_recovery(command: &RecoveryCommand) -> Description<'_> {
         | RecoveryCommand::NoteBackup { .. }
         | RecoveryCommand::ReopenAfter0_5 { .. }
         | RecoveryCommand::ReopenAfter { .. }
+        | RecoveryCommand::StandingsRefreshed0_5(_)
         | RecoveryCommand::StandingsRefreshed(_) => (Home::Group, Barrier::None),
     };
     Description::of_upkeep(home, barrier)

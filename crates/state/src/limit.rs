@@ -224,7 +224,7 @@ impl UploadQuery {
     pub(super) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
         let found = upload_growth(rows, &self.service, self.component, self.size_bytes)?;
         let tenant = &self.service.tenant;
-        if let Some(refusal) = Standing::load(rows, tenant)?.refusal(tenant) {
+        if let Some(refusal) = Standing::refusal_of_addition(rows, tenant)? {
             return Ok(ShardResponse::Rejected(refusal));
         }
         Ok(match (self.limit, &found) {

@@ -43,8 +43,8 @@ pub enum RecoveryCommand {
     NoteBackup { backup: u64, replaces: Option<u64>, index: u64 },
     /// As `ReopenAfter`, but it tells the migration nothing. Written up to release 0.5.0.
     ReopenAfter0_5 { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
-    /// The shard has got all standings but these. Since store format 6.
-    StandingsRefreshed(tenants::MissingStandings),
+    /// As `StandingsRefreshed`, but other tenants may go on changing. Written by release 0.5.0.
+    StandingsRefreshed0_5(tenants::MissingStandings),
     /// To a tenant's shard: another has this copy of its standing.
     CheckStanding(Name, Standing),
     /// To a service's shard: another has this domain of it. May get `Disowned`.
@@ -57,6 +57,8 @@ pub enum RecoveryCommand {
     EnforceDeletion(Name, LastingDeletion),
     /// As `Reopen`, for a shard that goes on from a log which ended with `last`.
     ReopenAfter { last: LogPosition, operator_ms: u64, suspend_tokens: bool },
+    /// The shard has got all standings but these.
+    StandingsRefreshed(tenants::MissingStandings),
 }
 
 /// The default is that of a shard which never lost anything.
@@ -138,7 +140,8 @@ impl RecoveryCommand {
                     .map(drop)
             }
             RecoveryCommand::NoteBackup { .. } => Ok(()),
-            RecoveryCommand::StandingsRefreshed(missing) => missing.store(rows),
+            RecoveryCommand::StandingsRefreshed0_5(missing) => missing.store(rows, false),
+            RecoveryCommand::StandingsRefreshed(missing) => missing.store(rows, true),
             RecoveryCommand::Map(map) => placement::map_key().put(rows, &map),
             RecoveryCommand::ForgetCode(lost) => for_each_row(rows, Space::Code, |rows, row| {
                 crate::files::forget_lost(rows, row, |name| lost.contains(name))

@@ -8,6 +8,7 @@
 //! They are often the same node, and then the same messages pass between them without a wire.
 
 mod bodies;
+mod caller_owner;
 mod entry;
 mod holder;
 mod host_calls;

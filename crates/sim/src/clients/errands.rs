@@ -123,6 +123,13 @@ impl World {
             ["", "sleep", _, "call", callee, rest] => {
                 self.call_service(node, (activation, actor), callee, rest)
             }
+            ["", "sleep", _, "call-midway", callee, rest] => {
+                let (activation, callee, rest) =
+                    (activation.clone(), callee.to_owned(), rest.to_owned());
+                self.after_in(node, guests::sleep_of(request) / 2, move |world| {
+                    world.call_service(node, (&activation, actor), &callee, &rest)
+                });
+            }
             ["", "sleep", _, "fetch", host] => self.fetch(node, (activation, actor), host),
             ["", "sleep", _, "connect", host] => self.dial_for(node, (activation, actor), host),
             _ => {}

@@ -347,7 +347,7 @@ fn admit(
     tenant: &Name,
     is_proven: bool,
 ) -> Result<Option<Binding>, Stop> {
-    Standing::load(rows, tenant)?.refusal(tenant).map_or(Ok(()), Err)?;
+    Standing::refusal_of_addition(rows, tenant)?.map_or(Ok(()), Err)?;
     let own = binding(rows, host)?.filter(|it| it.service.tenant == *tenant);
     if own.is_none() && !is_proven {
         let detail = format_args!("{tenant} has not proved that it owns {host}");

@@ -2,6 +2,9 @@
 //!
 //! At first that is all of them, and its leader serves nobody. The row that it then writes has the ranges of the shards
 //! that did not answer, whose tenants stay refused.
+//!
+//! Such a shard may know that any tenant was deleted. The erasure that follows tells that tenant's rows from the next
+//! owner's by their generations. So until all have answered, nobody makes a generation here, or adds what has none.
 
 use std::ops::RangeInclusive;
 
@@ -37,12 +40,28 @@ impl MissingStandings {
         })
     }
 
-    pub(crate) fn store(&self, rows: &mut impl RowsMut) -> Result<(), DiskError> {
-        if self.segment == LogSegments::load(rows)?.current {
-            key().put(rows, self)
-        } else {
-            Ok(())
+    /// An entry of release 0.5.0 `bars_changes` of nobody, and so leaves no second value in the row.
+    pub(crate) fn store(
+        &self,
+        rows: &mut impl RowsMut,
+        bars_changes: bool,
+    ) -> Result<(), DiskError> {
+        match bars_changes {
+            _ if self.segment != LogSegments::load(rows)?.current => Ok(()),
+            true => key().put(rows, &(self, true)),
+            false => key().put(rows, self),
         }
+    }
+
+    /// For a change of a service, an upload, a new domain, or an order that would create its tenant.
+    pub(crate) fn refusal_of_change(rows: &impl Rows) -> Result<Option<Problem>, DiskError> {
+        let stored: Option<(MissingStandings, Option<bool>)> = key().get_extended(rows)?;
+        let is_barred = stored.is_some_and(|(it, bars)| bars.is_some() && !it.ranges.is_empty());
+        Ok(is_barred.then(|| {
+            Code::ShardUnavailable.because(
+                "since a recovery, not every shard has said which tenants were deleted: see `torpor cluster status`",
+            )
+        }))
     }
 
     pub fn are_all(&self) -> bool {

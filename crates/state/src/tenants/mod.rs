@@ -301,6 +301,12 @@ impl TenantCommand {
                 let detail = "since the last recovery, not every shard has confirmed that no earlier tenant of this name is left";
                 Ok(Verdict::Rejected(Code::ShardUnavailable.because(detail)))
             }
+            TenantAction::Order { .. }
+                if rows.get(&tenant_key(tenant).0)?.is_none()
+                    && let Some(refusal) = MissingStandings::refusal_of_change(rows)? =>
+            {
+                Ok(Verdict::Rejected(refusal))
+            }
             TenantAction::Order { state, unix_ms, recovery_epoch } => {
                 let lifecycle = Lifecycle { recovery_epoch: *recovery_epoch, ..lifecycle };
                 lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{Ownership, TenantState};
 use torpor_model::{Code, Generation, Name, Problem};
 
-use super::LastingDeletion;
+use super::{LastingDeletion, MissingStandings};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
 use crate::{Item, Items};
 
@@ -96,6 +96,15 @@ impl Standing {
     pub fn refusal(self, tenant: &Name) -> Option<Problem> {
         let detail = format_args!("the tenant {tenant} is {}", self.state.describe());
         (self.state != TenantState::Active).then(|| Code::TenantSuspended.because(detail))
+    }
+
+    /// For an upload or a domain, which no generation marks as one owner's.
+    pub(crate) fn refusal_of_addition(
+        rows: &impl Rows,
+        tenant: &Name,
+    ) -> Result<Option<Problem>, DiskError> {
+        let refusal = Standing::load(rows, tenant)?.refusal(tenant);
+        Ok(refusal.or(MissingStandings::refusal_of_change(rows)?))
     }
 
     /// Makes it the shard's copy, unless that is as new. Returns the copy.

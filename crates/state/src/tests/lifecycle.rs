@@ -482,9 +482,8 @@ fn no_tenant_is_created_while_a_shard_that_may_know_of_its_deletion_is_silent() 
     let (tenant, (unix_ms, recovery_epoch)) = ("resumed".parse().unwrap(), Default::default());
     let action = TenantAction::Order { state: TenantState::Active, unix_ms, recovery_epoch };
     let token = Token { incarnation: Incarnation(1), number: group.index };
-    group.run(Command::Tenant(TenantCommand { tenant, token, action }));
-    let code = put(&mut group, "resumed");
-    torpor_check::expect_failure("an order creates it", || assert!(code.is_some()));
+    let order = group.run(Command::Tenant(TenantCommand { tenant, token, action }));
+    assert_eq!([rejection(order), put(&mut group, "resumed")], [Some(Code::ShardUnavailable); 2]);
     refresh(&mut group, Vec::new());
     assert_eq!(put(&mut group, "new"), None);
 }
@@ -506,16 +505,66 @@ fn a_split_keeps_what_tells_the_owners_receipts_apart() {
 }
 
 #[test]
-fn what_a_deleted_tenant_deploys_while_no_shard_tells_of_that_is_erased() {
+fn a_deleted_tenant_adds_nothing_while_a_shard_that_could_tell_of_that_is_silent() {
     let (mut group, tenant) = (Group::default(), service("s").tenant);
+    group.upload("s", "a", 0);
+    group.upload("new", "a", 0);
+    group.change(deploy("a", 100)).unwrap();
     let reopen = RecoveryCommand::Reopen { operator_ms: DAY_MS, suspend_tokens: false };
     group.run(Command::Recovery(reopen));
-    group.upload("s", "a", 0);
-    group.change(deploy("a", 100)).unwrap();
+    let refresh = |group: &mut Group, ranges| {
+        let missing = crate::MissingStandings { segment: 0, ranges };
+        group.run(Command::Recovery(RecoveryCommand::StandingsRefreshed(missing)));
+    };
+    refresh(&mut group, vec![Hash(0)..=Hash(1)]);
+
+    let refusal = Some(Code::ShardUnavailable);
+    assert_eq!(group.try_change("new", deploy("a", 100), 1, None).err(), refusal);
+    // Its generation would raise the floor above the next owner's.
+    assert_eq!(group.change(Change::Rollback { to: Generation(1) }).err(), refusal);
+    assert_eq!(add_code_and_domain(&mut group), [refusal; 3]);
+    let route = query(&group, &Query::Route { service: service("s") }).unwrap();
+    assert!(matches!(route, ShardResponse::Route(Some(_))), "calls go on");
+    let token = Token { incarnation: Incarnation(1), number: group.index };
+    assert_eq!(rejection(group.run(put("s", Generation(1), token))), None);
+
     let late = Standing { number: 3, floor: Generation(6), deletion: 1, ..Standing::default() };
     group.run(Command::Standing(tenant.clone(), late));
+    refresh(&mut group, Vec::new());
     group.erase_for(tenant.as_str(), 3, 1).unwrap();
-    torpor_check::expect_failure("its generation is taken for the next owner's", || {
-        assert_eq!(group.history().len(), 0);
-    });
+    assert!(group.rows.keys().all(|key| key[0] != Space::Generation as u8));
+    assert_eq!(Standing::load(&group, &tenant).unwrap().floor, Generation(6));
+
+    group.run(Command::Standing(tenant, Standing { number: 4, ..late }));
+    assert_eq!(add_code_and_domain(&mut group), [None; 3]);
+}
+
+#[test]
+fn a_refresh_of_release_0_5_bars_no_change() {
+    let mut group = Group::default();
+    let missing = crate::MissingStandings { segment: 0, ranges: vec![Hash(0)..=Hash(1)] };
+    group.run(Command::Recovery(RecoveryCommand::StandingsRefreshed0_5(missing)));
+    assert_eq!(add_code_and_domain(&mut group), [None; 3]);
+    assert_eq!(group.change(deploy("b", 100)), Ok(1));
+}
+
+/// The codes of asking for an upload, of recording it, and of binding a domain.
+fn add_code_and_domain(group: &mut Group) -> [Option<Code>; 3] {
+    let (service, component) = (service("s"), Digest::of(b"b"));
+    let upload = UploadQuery { service: service.clone(), component, size_bytes: 1, limit: None };
+    let asked = query(group, &Query::Upload(upload)).unwrap();
+    let (facts, role) = (ComponentFacts { size_bytes: 1, memory_bytes_min: 0 }, Role::Component);
+    let record = CodeCommand::Record {
+        service: service.clone(),
+        component,
+        facts,
+        age: Duration::ZERO,
+        role,
+    };
+    let recorded = group.run(Command::Code(record));
+    let binding = Binding { service, since: Generation(1), created_unix_ms: 0 };
+    let (host, token) =
+        ("a.example".parse().unwrap(), Token { incarnation: Incarnation(1), number: group.index });
+    let bind = DomainCommand::Bind { host, binding, is_proven: true, token, author: None };
+    [asked, recorded, group.run(Command::Domain(bind.into()))].map(rejection)
 }

@@ -18,6 +18,7 @@ use torpor_state::{self as state, Route, ShardResponse};
 use super::lookups::Lookups;
 use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
+use crate::call::caller_owner;
 use crate::call::entry::DEADLINE_GRACE;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
@@ -280,6 +281,11 @@ fn pin(
     io: &mut Io,
 ) {
     accepted.arrival.route_ends = leases.ends(lease, io.now);
+    if let Some(Err(problem)) =
+        route.as_ref().map(|it| caller_owner::check(&accepted.call.request, it))
+    {
+        return accepted.reject(problem, io);
+    }
     let service = &accepted.call.service;
     let Some((record, release)) = route.as_ref().and_then(|it| Some((it, it.release.as_ref()?)))
     else {
@@ -348,6 +354,7 @@ fn pin(
         start_by = start_by.min(accepted.given_up_at());
     }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
+    caller_owner::remove(&mut accepted.call.request);
     let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
     let pinned = Box::new(PinnedCall {
         accepted,
@@ -377,11 +384,12 @@ impl AcceptedCall {
 }
 
 fn unrouted(
-    accepted: AcceptedCall,
+    mut accepted: AcceptedCall,
     problem: Problem,
     chosen: Option<(Generation, Side)>,
     io: &mut Io,
 ) {
+    caller_owner::remove(&mut accepted.call.request);
     let (generation, side) = chosen.unzip();
     let refusal = Reply { generation, side, ..accepted.rejection(problem, io) };
     match accepted.call.key {

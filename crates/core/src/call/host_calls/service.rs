@@ -1,6 +1,6 @@
 //! A guest's call to another service of its tenant: an ordinary call through this node's entry.
 //!
-//! Its caller and its depth travel in `Torpor-*` headers, which neither clients nor guests can set.
+//! Its caller, that one's owner and its depth travel in `Torpor-*` headers, which neither clients nor guests can set.
 //! Its deadline falls just before its caller's, so that the caller can still answer a timeout.
 //! It moves with the caller's, as when that responds and goes on under its service's `timeout`.
 
@@ -11,7 +11,7 @@ use torpor_model::host_call::ServiceCall;
 use torpor_model::limits::CALL_DEPTH_MAX;
 use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
-use crate::call::PinnedCall;
+use crate::call::{PinnedCall, caller_owner};
 use crate::event::RequestId;
 use crate::io::Io;
 
@@ -43,6 +43,7 @@ pub(super) fn prepare(
     pass_trace(&parent.request, &mut request);
     request.headers.push(header::CALLER, parent.service.service.as_str());
     request.headers.push(header::DEPTH, depth.to_string());
+    caller_owner::pass(&pinned.record, &mut request);
 
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
     let id = RequestId(NESTED_BIT | io.number());

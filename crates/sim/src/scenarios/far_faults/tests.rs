@@ -5,10 +5,14 @@ use torpor_core::control::{ControlRequest, TenantRequest};
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Instant};
 
+use torpor_state::planted::{Bug, Planted};
+
 use super::*;
+use crate::Plan;
 use crate::dice::Dice;
 use crate::scenarios::calls;
 use crate::scenarios::load::add_tenant;
+use crate::scenarios::tenants::await_free_name;
 use crate::setup::Setup;
 
 fn holds(nodes: u16, script: impl Fn(&mut World, &[ServiceId]) -> Script) {
@@ -131,6 +135,38 @@ fn a_deletion_ends_the_calls_that_linger_on_a_drained_node() {
             delete_beside_calls(world, carrier, &services[0], since)
         });
     }
+}
+
+#[test]
+fn a_call_that_has_missed_its_tenants_deletion_cannot_call_the_next_owners_service() {
+    // With it, each node is one that has missed word of the deletion.
+    let plan = Plan { planted: Planted::with(Bug::DeletionSparesCalls), ..Plan::default() };
+    let mut world = World::new(plan, Setup::calm(3), Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    (world.setup.workload.timeout, world.clients.errands.granted_percent) = (secs(300), 100);
+    world.setup.workload.keyed_percent = 0;
+    world.wait_until_ready().unwrap();
+    let (entry, services) = (NodeId(1), add_tenant(&mut world, "acme", 2).unwrap());
+    let [caller, callee] = &services[..] else { unreachable!() };
+    let call = |world: &mut World, millis: u64| {
+        let target = format!("/sleep/{millis}/call-midway/{}/echo", callee.service);
+        world.call(entry, CallDraft { target, ..CallDraft::plain(caller) }, Box::new(|_, _| {}));
+        world.run_for(secs(1));
+    };
+    call(&mut world, 60_000);
+    order(&mut world, entry, caller, TenantState::Deleting).unwrap();
+    await_free_name(&mut world, &caller.tenant).unwrap();
+    services.iter().for_each(|it| world.deploy(it, None).unwrap());
+    call(&mut world, 1000);
+    world.wait_for_answers().unwrap();
+
+    let nested = calls(&world).filter(|it| it.service == *callee);
+    let codes: Vec<_> = nested.map(|it| it.answer().unwrap().code).collect();
+    assert_eq!(
+        codes,
+        [None, Some(Code::TenantSuspended)],
+        "the next owner's, and then the last one's"
+    );
 }
 
 #[test]
