@@ -32,6 +32,25 @@ A list of what to include would leave files out silently, and so would a plain l
 So a file that may be private keeps its name and loses its content. Opening it is a `PermissionError`, which `dotenv` and Flask's `silent=True` pass on, where they hide a missing file.
 The call logs it too, for code that hides every error. Only the user's own `.torporignore` makes a file absent.
 
+## What it costs
+
+`torpor-bench apps --only helpdesk --services 100`, which is ten copies of the Flask app. The three builds alternated, with no LTO, on four cores of a machine with a load average of about 50. Every run is shown.
+
+| | Before | Now | Now, with 30 MB of random bytes that no call reads |
+|---|---|---|---|
+| Cold call, ms | 18.3, 19.5, 19.2 | 12.0, 14.3, 15.1 | 13.4, 14.1, 15.2 |
+| Its CPU, ms | 24.7, 27.0, 23.7 | 15.6, 19.7, 20.1 | 18.0, 19.2, 18.9 |
+| Warm CPU, ms | 2.2, 2.1, 1.6 | 1.3, 1.3, 1.8 | 1.5, 1.0, 1.3 |
+| Deploy's CPU, ms | 290, 292, 279 | 300, 322, 290 | 1,062, 1,029, 1,125 |
+| Disk, MB | 11.35 | 10.49 | 40.54 |
+
+Warm CPU is within the noise: three earlier pairs with two copies gave 1.0, 1.7, 2.1 against 1.5, 1.3, 1.5. "Now" includes the [toll on the stack](bugs/python-recursion-traps.md), which was not measured apart.
+
+The upload grew from 31.6 to 33.7 MB, and hello's from 18.0 to 20.6, of which the library's archive is 4.3. A build takes about 10 s more CPU for the first run of componentize-py: 49 s against 37 at first, and 39 against 28 again.
+Packing Django, Flask and SQLAlchemy for the first time took 34 s.
+
+On three nodes we damaged every block of a service's archive on one of them, and then every block of its base's. Each time the call waited 0.3 s for the repair, and was answered.
+
 ## What failed
 
 - The runtime's own package was absent from the archives, so it could not import its second module.
