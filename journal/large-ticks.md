@@ -38,14 +38,25 @@ and 283 were other leaders' calls on the dead node. A call left the window after
 
 A longer stay for all would slow guests that merely sleep. So the stay follows the calls' overhead, which leaves the guest's time out: four times the recent mean, from 25 to 250 ms.
 
-RESULTS
+## Results
+
+Each figure is one run of 30,000 ticks, on six cores of a machine with a load average of 40 to 80. The new builds are the tests' and not a release's.
+
+| Build | Never took effect, with a node killed | With 8 ms of work and no fault |
+|---|---|---|
+| 0.5.0 | 5,462; 5,843 | 10,099; 11,162 |
+| Reservations, attempts until the grace ends, and a window that follows refusals | 435; 552 | 0 |
+| With the stay that follows the overhead | 130; 108 | 0 |
+
+The machine was busier in the second row than in the third, so some of that gain may be the machine's. We did not time a storm against 0.5.0 on a quiet machine.
+In the simulator's `large-tick`, a leader's death loses about 45 of 1,024 quick ticks.
 
 ## Costs
 
 - A tick in a backlog takes one more commit, and two more writes of its schedule's row. A shard starts at most 32 for each commit.
 - A refusal costs a commit before the next attempt.
 - After a leader's death, its backlog waits for 2 s, as its claims do.
-- A tick that is refused for a lasting reason shows in `torpor schedules` only when its grace has ended. `torpor requests` shows each attempt at once.
+- A tick that is refused for a lasting reason shows in `torpor schedules` only when its grace has ended.
 
 ## Tests
 

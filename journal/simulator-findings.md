@@ -178,3 +178,19 @@ Three later builds ran 31,000 random seeds, 440 of `hidden-pause` and about 24 o
 The last sweep's first 26,700 random seeds ran on `c204c1c8`, and the rest on `2f1ace91`, which has one more fix for reads after a leap of the clock. Before it, eight of 48,000 random seeds had failed, and one of 2,000 of `hidden-pause`.
 
 Two rare states were reached once in 2,000 seeds, so a sweep of that size failed by chance. A sweep now owes them all from 50,000 seeds on.
+
+## Two seeds that 0.5.0 left untraced
+
+| Seed | Rule | Cause | Kept as |
+|---|---|---|---|
+| Random, 50090846 | `NotLinearizable` | The nodes': [restarted followers confirmed a read](bugs/read-passes-a-write-among-strangers.md) for a leader whose clock was behind | A scene of `hidden-pause`, and `UncheckedRead` |
+| `sites`, 50000089 | `quota_exceeded` | Open, and no loss or wrong answer. It shows as 50000027 does. The ledger's leader first measured its freed disk 17 ms before a call with a key came. The answer was `undecided`, and nothing ran. | |
+
+## Checks that were made strict again
+
+| Check | Now |
+|---|---|
+| A sweep reaches every rare state | From 2,000 seeds again. In 2,000 seeds of 0.5.0, `ShutOut` and `WriteUnknown` came twice each, so a quarter of such sweeps would miss one. One seed in 100 now ends with a recovery that leaves a node out, and 23 of 24 such seeds reached the first. Some long guests lose their node's lane of logs, and 8 of 500 seeds reached the second. The rarest is now `BackupReadAgain`, in 9 of those 2,500 seeds. |
+| The compiles of `rolling-upgrade` | The old limit of one compile for each component cannot hold for a sublease's holder that is upgraded before all replicas. It could only forward a hot service until they are, which would overload them. So those compiles have a limit of their own: one for each holder and component. Our first two counters were wrong: they took in a transfer that broke off, and a replica's own work on the same bytes. |
+| Refusals in `late-peers` | Excused in the last 30 ms, where it was 200. [None at all cannot be had](bugs/guest-starts-after-its-deadline.md). |
+| 99% of the refusals in `wake-storm` | Still 95%. It needs [a gate that can tell a surge at its holders from a full network](bugs/checkers-excused-too-much.md) without a trial. |
