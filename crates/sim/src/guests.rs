@@ -217,7 +217,7 @@ fn model(activation: &Activation, work: Duration, time_left: Duration) -> (Endin
     };
     let (ending, took) = match behaviour_of(&activation.request) {
         (Some("work"), Some(span)) => (answered("worked".into()), us(span)),
-        (Some("sleep"), Some(span)) if activation.request.target.ends_with("/mirror") => {
+        (Some("sleep"), Some(span)) if activation.request.target.contains("/mirror") => {
             (answered(activation.request.body.clone()), work + ms(span))
         }
         (Some("sleep"), Some(span)) if activation.request.target.ends_with("/large/data") => {

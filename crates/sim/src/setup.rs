@@ -10,6 +10,9 @@ use torpor_model::limits::KEY_MARGIN;
 
 use crate::capacity::Capacity;
 use crate::churn::Churn;
+use torpor_model::Size;
+use torpor_model::limits::OUTCOME_MAX;
+
 use crate::dice::{Dice, ms, secs, us};
 use crate::faults::{Fault, SPAN_MAX};
 use crate::scenarios::code::hasty;
@@ -93,6 +96,7 @@ pub struct Workload {
     /// The limits of every revision.
     pub timeout: Duration,
     pub key_retention: Duration,
+    pub outcome: Size,
 }
 
 impl Weather {
@@ -131,6 +135,7 @@ impl Workload {
         switches: false,
         timeout: secs(30),
         key_retention: secs(3600),
+        outcome: OUTCOME_MAX,
     };
 
     fn draw(dice: &mut Dice) -> Workload {
@@ -155,6 +160,7 @@ impl Workload {
             switches: dice.percent(15),
             timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
             key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
+            outcome: dice.pick(&[Size(32 << 10), OUTCOME_MAX, OUTCOME_MAX]),
         }
     }
 }

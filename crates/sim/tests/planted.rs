@@ -70,6 +70,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ClaimForTornRecord => Scenario::TornOnFullDisk,
         Bug::ReadBeforeApply | Bug::EarlyAbsence => Scenario::ForgottenConfirm,
         Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastFormat => Scenario::Switch,
+        Bug::NoReservation => Scenario::Quotas,
         Bug::NoReserve => Scenario::FullDisks,
         Bug::NoUploadFence => Scenario::Collection,
         Bug::ReadyAfterWait | Bug::TrustCodeFolder | Bug::SilenceDenies => Scenario::SlowRebuilds,

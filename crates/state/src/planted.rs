@@ -142,6 +142,8 @@ bugs! {
     ReadyWhenRemoved,
     /// A leader lets tenants store whatever the replicas' disks have left.
     NoReserve,
+    /// A leader takes a claim whatever room its tenant's running calls have reserved.
+    NoReservation,
     /// A backup keeps each key as it was when its own shard was read.
     KeysOfOneMoment,
     /// A shard that is restored or recovered believes the operator's clock alone.

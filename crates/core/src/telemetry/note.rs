@@ -67,6 +67,7 @@ notes! {
     ClaimExpired "closed a claim whose holder fell silent",
     FinishFenced "recorded a late result as lost",
     LedgerFull "refused a key because the ledger is full",
+    ClaimPutOff "put off a claim whose guest does not need it yet, for lack of room",
     LedgerBusy "refused a key because commits are falling behind",
     StandingAsked "asked a tenant's leader about its quotas",
     ShareAwaited "a call waits for a larger share of its tenant's quota",
@@ -104,6 +105,7 @@ impl Note {
                 | ClaimExpired
                 | FinishFenced
                 | LedgerFull
+                | ClaimPutOff
                 | LedgerBusy
                 | StandingAsked
                 | ShareAwaited

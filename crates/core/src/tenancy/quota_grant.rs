@@ -420,17 +420,24 @@ pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) ->
         && portion(tenant, io).is_some_and(|portion| grown_bytes() + bytes > portions * portion)
 }
 
-/// Whether the tenant has a quota on storage, and its portion holds only a few items of this size.
-pub(crate) fn holds_few(tenant: &Name, item_bytes: u64, io: &Io) -> bool {
-    portion(tenant, io).is_some_and(|portion| FEW_ITEMS * item_bytes > portion)
+pub(crate) fn is_full(tenant: &Name, io: &Io) -> bool {
+    io.accounts.quota_grants.known.get(tenant).is_some_and(|known| known.quota_grant.is_full)
 }
 
 /// Whether there may be a quota on storage for `bytes` to use up, and word of it will soon come.
 pub(crate) fn awaits_word(tenant: &Name, bytes: u64, io: &mut Io) -> bool {
+    if bytes <= SMALL_ITEM_BYTES {
+        return false;
+    }
     let known = io.accounts.quota_grants.known.get(tenant);
-    let has_no_quota =
-        known.is_some_and(|it| it.answered && it.quota_grant.storage_bytes.is_none());
-    bytes > SMALL_ITEM_BYTES && !has_no_quota && awaits_fresh(tenant, io)
+    let has_no_quota = match known.filter(|it| it.answered && it.is_younger(TRUSTED_FOR, io.now)) {
+        Some(known) => known.quota_grant.storage_bytes.is_none(),
+        None => was_unlimited_at(tenant, io).is_some(),
+    };
+    if has_no_quota {
+        refresh_if_limited(tenant, io);
+    }
+    !has_no_quota && awaits_fresh(tenant, io)
 }
 
 pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {

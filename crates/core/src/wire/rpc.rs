@@ -81,8 +81,19 @@ pub enum Growth {
     MayBeNone,
     /// A claim whose tentative run has ended, with an outcome of so many bytes.
     Outcome(u64),
-    /// A claim whose service's last outcome had so many.
-    Guess(u64),
+    /// A claim whose guest waits to act, and may then answer with so many.
+    Limit(u64),
+    /// The same, but its guest can go on without it.
+    Early(u64),
+}
+
+impl Growth {
+    pub(crate) fn bytes(self) -> u64 {
+        match self {
+            Growth::MayBeNone => 0,
+            Growth::Outcome(bytes) | Growth::Limit(bytes) | Growth::Early(bytes) => bytes,
+        }
+    }
 }
 
 impl Guard {

@@ -178,6 +178,7 @@ impl World {
         let mut revision = Revision::of(component);
         revision.limits.timeout = Span(workload.timeout);
         revision.limits.key_retention = Span(workload.key_retention);
+        revision.limits.outcome = workload.outcome;
         revision.streaming = self.dice.percent(workload.streaming_percent);
         revision.limits.cpu = Span(ms(20));
         revision.limits.memory = torpor_model::Size(8 << 20);

@@ -152,7 +152,7 @@ impl World {
         nonce: u64,
         run: Record,
     ) -> usize {
-        let is_keyed = response_bytes_max == KEYED_BODY_BYTES_MAX;
+        let is_keyed = response_bytes_max <= KEYED_BODY_BYTES_MAX;
         let call = if let Record::Run(run) = &run { Some(run.call) } else { None };
         let called = call.and_then(|call| self.start_of_call(call));
         let fenced = Fenced {

@@ -231,9 +231,6 @@ mod tests {
         }
         world.wait_for_answers().unwrap();
         let served = calls(&world).filter(|call| call.start >= since && succeeded(call)).count();
-        assert!(served > 0);
-        torpor_check::expect_failure("each running call counts as the largest outcome", || {
-            assert_eq!(served, BURST_CALLS);
-        });
+        assert_eq!(served, BURST_CALLS);
     }
 }

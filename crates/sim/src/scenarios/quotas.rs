@@ -101,6 +101,7 @@ pub fn play(world: &mut World) -> Script {
     forbid_refusals(world, start, "after a raise")?;
 
     fill_storage(world, &nodes)?;
+    overrun_storage(world, &nodes)?;
     crowd::play(world, nodes[0])?;
     set_quota(world, &service, SMALL_QUOTA)?;
     world.run_for(FORGETTING);
@@ -134,6 +135,32 @@ fn fill_storage(world: &mut World, nodes: &[NodeId]) -> Script {
     let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
     measure(world, "outcomes short of the quota", FITTING.saturating_sub(stored), 2)?;
     measure(world, "outcomes beyond the quota", stored.saturating_sub(FITTING), 2)?;
+    world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
+}
+
+/// Calls with keys that come together, act, and answer with much long after their claims.
+fn overrun_storage(world: &mut World, nodes: &[NodeId]) -> Script {
+    const ANSWER_BYTES: u64 = 200_000;
+    const FITTING: u64 = 20;
+    let service = add_tenant(world, "slow-hoarder", 1)?.remove(0);
+    let quota = (Quota::StorageBytes, Some(FITTING * ANSWER_BYTES));
+    world.set_quotas(service.tenant.clone(), [quota].into())?;
+    let (start, most) = (world.now, FITTING + world.map.shards.len() as u64);
+    for (number, &entry) in nodes.iter().cycle().take(2 * most as usize).enumerate() {
+        let (key, target) =
+            (Some(world.new_key()), format!("/sleep/1000/mirror/signs-{number}/data"));
+        let body = vec![0; ANSWER_BYTES as usize].into();
+        let draft = CallDraft { key, target, body, ..CallDraft::plain(&service) };
+        world.call(entry, draft, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers()?;
+    let stored = calls(world).filter(|call| call.start >= start && succeeded(call)).count() as u64;
+    if !(1..=most).contains(&stored) {
+        return Err(failure(
+            "WrongQuota",
+            format_args!("{stored} outcomes were stored where {FITTING} fit"),
+        ));
+    }
     world.set_quotas(service.tenant, [(Quota::StorageBytes, None)].into())
 }
 

@@ -4,12 +4,15 @@
 //! If it ends without an effect, one commit both claims the key and records the outcome. Otherwise the key is
 //! claimed first. A claim may lose the outcome that it carries on its way, and is then like any other.
 //!
+//! A claim reserves room for its outcome. If the ledger has none to spare, the run stays tentative until it acts or ends.
+//!
 //! A claim fixes its key's generation, retention and credentials. So its fence is the end of the route lease that
 //! those were read under, and a ledger takes none that is late.
 
 use std::time::Duration;
 
 use torpor_model::call::{LedgerStatus, Reply};
+use torpor_model::limits::HEADER_BYTES_MAX;
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Limits, Outcome, OutcomeKind, Problem};
 use torpor_state::map::Hash;
@@ -17,14 +20,15 @@ use torpor_state::planted::Bug;
 use torpor_state::{Begin, Command, Point, WriteClaim, Wrote};
 
 use super::habits::{Habit, bulk_of};
-use super::{Keyed, KeyedCall, OFFER_FOR, RECORD_MARGIN_MAX, Stage, recorded_of, unavailable};
+use super::{
+    Keyed, KeyedCall, OFFER_FOR, RECORD_GRACE, RECORD_MARGIN_MAX, Stage, recorded_of, unavailable,
+};
 use crate::call::{CallId, EffectLease, FencedResult, PinnedCall, never_started};
 use crate::config::{Bounds, CHECK_LASTS, LEASE};
 use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant;
 use crate::wire::{Growth, Guard, Op};
 
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
@@ -44,6 +48,10 @@ pub(super) struct Claimant {
     pub since: Instant,
     /// The ledger has had it open, and is asked whether it still does.
     pub is_repeat: bool,
+    /// The largest outcome that its guest may give.
+    outcome_bytes_max: u64,
+    /// Its guest waits to have an effect.
+    acts: bool,
 }
 
 enum Run {
@@ -85,8 +93,10 @@ impl Keyed {
         pinned.accepted.lease =
             EffectLease::Claim { claim: call.claim(), until, is_durable: false };
         pinned.stops_at = pinned.accepted.deadline.at();
-        let run = Run::Unstarted(pinned);
-        let claimant = Claimant { run, begin, since: io.now, is_repeat: false };
+        let outcome_bytes_max = (pinned.response_bytes_max() + HEADER_BYTES_MAX) as u64;
+        let (run, since) = (Run::Unstarted(pinned), io.now);
+        let claimant =
+            Claimant { run, begin, since, is_repeat: false, outcome_bytes_max, acts: false };
         self.look_here(call, Box::new(claimant), leases, io);
     }
 
@@ -99,19 +109,10 @@ impl Keyed {
         io: &mut Io,
     ) {
         let habit = self.habits.of(Hash::of_service(&call.request.service));
-        // Near the quota it must be possible to refuse the claim, which takes the outcome's true size.
-        if let Some(Habit::Bulky { bytes, .. }) = habit
-            && !quota_grant::holds_few(call.tenant(), bytes, io)
-        {
+        if habit == Some(Habit::Bulky) {
             return self.begin(call, claimant, leases, io);
         }
-        if self.is_refused(&mut call, io) {
-            return;
-        }
-        let Run::Unstarted(pinned) = std::mem::replace(&mut claimant.run, Run::Running) else {
-            unreachable!("it starts once");
-        };
-        call.admit(pinned, io);
+        claimant.start_guest(&mut call, io);
         if habit == Some(Habit::NeedsClaim) {
             return self.begin(call, claimant, leases, io);
         }
@@ -119,12 +120,30 @@ impl Keyed {
         self.calls.insert(call.id, io.now + TENTATIVE_FOR.min(call.deadline.timeout / 4), call);
     }
 
+    /// The ledger has no record of the key, and has not taken the claim. It had no room to spare, or a large outcome
+    /// expired while that was asked for.
+    pub(super) fn unclaimed(
+        &mut self,
+        mut call: KeyedCall,
+        mut claimant: Box<Claimant>,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        claimant.is_repeat = true;
+        if claimant.acts || matches!(claimant.run, Run::Ended(_)) {
+            return self.begin(call, claimant, leases, io);
+        }
+        claimant.start_guest(&mut call, io);
+        call.stage = Stage::Tentative(claimant);
+        self.calls.insert(call.id, call.answer_by(), call);
+    }
+
     /// Refuses a call whose large outcome would only wait too long for its ledger.
     fn is_refused(&self, call: &mut KeyedCall, io: &mut Io) -> bool {
         let ledger = io.config.map.shard_of(call.ledger);
         let patience = (call.deadline.timeout / 2).min(OUTCOME_WAIT_MAX);
         let is_refused = io.rpcs.is_backed_up(call.tenant(), patience, io.now)
-            && self.habits.bulk(Hash::of_service(&call.request.service)).is_some();
+            && self.habits.of(Hash::of_service(&call.request.service)) == Some(Habit::Bulky);
         if is_refused {
             io.note(Note::LedgerBusy, ledger);
             call.give_up(Overload::Ledger.into(), io);
@@ -132,7 +151,16 @@ impl Keyed {
         is_refused
     }
 
+    /// The call's guest waits to act.
     pub fn want_claim(&mut self, id: CallId, leases: &RouteLeases, io: &mut Io) {
+        let stage = self.calls.get_mut(id).map(|call| &mut call.stage);
+        if let Some(Stage::Tentative(claimant) | Stage::Claiming(claimant)) = stage {
+            claimant.acts = true;
+        }
+        self.claim_now(id, leases, io);
+    }
+
+    fn claim_now(&mut self, id: CallId, leases: &RouteLeases, io: &mut Io) {
         if let Some(KeyedCall { stage: Stage::Tentative(_), .. }) = self.calls.get(id) {
             let mut call = self.calls.remove(id).expect("just found");
             let claimant = call.take_claimant();
@@ -170,14 +198,13 @@ impl Keyed {
         }
         let growth = match &claimant.run {
             Run::Ended(ended) => bulk_of(&ended.reply.outcome).map(Growth::Outcome),
-            // A guess can make the claim wait, for which a slow guest has no time.
-            _ => (self.habits.bulk(Hash::of_service(&call.request.service)))
-                .filter(|(_, run)| 2 * *run < call.deadline.at() - io.now)
-                .map(|(bytes, _)| Growth::Guess(bytes)),
+            _ if claimant.acts => Some(Growth::Limit(claimant.outcome_bytes_max)),
+            _ => Some(Growth::Early(claimant.outcome_bytes_max)),
         };
         let fence = fence.unwrap_or_default();
         let guard = growth.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, it));
-        call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest(), io);
+        let grace = if call.carried.is_some() { RECORD_GRACE } else { Duration::ZERO };
+        call.ask(Op::Command(Command::Begin(begin), guard), call.deadline.latest() + grace, io);
         call.stage = Stage::Claiming(claimant);
         self.wait(call, io);
     }
@@ -259,7 +286,7 @@ impl Keyed {
         match &mut call.stage {
             Stage::Tentative(claimant) | Stage::Claiming(claimant) => {
                 claimant.run = Run::Ended(Box::new(fenced));
-                self.want_claim(id, leases, io);
+                self.claim_now(id, leases, io);
             }
             Stage::Running => {
                 let call = self.calls.remove(id).expect("just found");
@@ -288,6 +315,14 @@ impl Keyed {
     pub(super) fn discard_if_over(&self, id: CallId, was_tentative: bool, io: &mut Io) {
         if was_tentative && !self.calls.get(id).is_some_and(KeyedCall::is_tentative) {
             io.signal(Signal::Discard(id));
+        }
+    }
+}
+
+impl Claimant {
+    fn start_guest(&mut self, call: &mut KeyedCall, io: &mut Io) {
+        if let Run::Unstarted(pinned) = std::mem::replace(&mut self.run, Run::Running) {
+            call.admit(pinned, io);
         }
     }
 }

@@ -15,9 +15,8 @@ const BRIEF_RUN_MAX: Duration = Duration::from_millis(10);
 /// Without one, a run is claimed at its first effect or with its outcome.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Habit {
-    /// Its outcome is too large for a claim to carry, and a replay should not make it again. The claim comes first,
-    /// unless its tenant is near its quota.
-    Bulky { bytes: u64, run: Duration },
+    /// Its outcome is too large for a claim to carry, and a replay should not make it again. The claim comes first.
+    Bulky,
     /// It writes, or runs for long. The claim commits while the guest starts and reads.
     NeedsClaim,
 }
@@ -25,9 +24,7 @@ pub(super) enum Habit {
 impl Habit {
     pub fn of_run(reply: &Reply, has_written: bool) -> Option<Habit> {
         let needs_claim = has_written || reply.timing.run > BRIEF_RUN_MAX;
-        bulk_of(&reply.outcome)
-            .map(|bytes| Habit::Bulky { bytes, run: reply.timing.run })
-            .or(needs_claim.then_some(Habit::NeedsClaim))
+        bulk_of(&reply.outcome).map(|_| Habit::Bulky).or(needs_claim.then_some(Habit::NeedsClaim))
     }
 }
 
@@ -43,11 +40,6 @@ pub(super) struct Habits(BTreeMap<Hash, Habit>);
 impl Habits {
     pub fn of(&self, service: Hash) -> Option<Habit> {
         self.0.get(&service).copied()
-    }
-
-    /// The size of the service's last outcome, if that was bulky, and how long its guest ran.
-    pub fn bulk(&self, service: Hash) -> Option<(u64, Duration)> {
-        if let Habit::Bulky { bytes, run } = self.of(service)? { Some((bytes, run)) } else { None }
     }
 
     /// Beyond `services_max`, another service's is forgotten.

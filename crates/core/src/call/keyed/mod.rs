@@ -3,6 +3,7 @@
 //! ```text
 //! Looking ─► Tentative ─► Claiming ─► Running ─► Recording
 //!    └─► reply               ├─► reply, if the claim carried the outcome or the key had one
+//!                            ├─► Tentative, if the ledger has no room to spare
 //!                            └─► Watching
 //! ```
 //!
@@ -336,10 +337,8 @@ impl Keyed {
                 io.claims.hold(call.claim(), call.ledger, claim_ends);
                 self.finish(call, unavailable().into(), Guard::None, io);
             }
-            // A large outcome is asked for by itself, and expired meanwhile. So the key is new.
-            (ShardResponse::Nothing, Stage::Claiming(mut claimant)) => {
-                claimant.is_repeat = true;
-                self.begin(call, claimant, leases, io);
+            (ShardResponse::Nothing, Stage::Claiming(claimant)) => {
+                self.unclaimed(call, claimant, leases, io)
             }
             (ShardResponse::Nothing, Stage::Recalling(refusal)) if !call.may_yet_count => {
                 call.cancel_rpc(io);
@@ -523,7 +522,7 @@ impl KeyedCall {
         let (deadline, latest) = (self.deadline.at(), self.deadline.at() + RECORD_GRACE);
         match (&self.stage, self.offered_at()) {
             (_, Some(since)) => (since + RECORD_MARGIN_MAX + RECORD_GRACE).clamp(deadline, latest),
-            (Stage::Watching, _) => latest,
+            (Stage::Watching | Stage::Tentative(_), _) => latest,
             _ => deadline,
         }
     }

@@ -25,8 +25,9 @@ impl Leader {
         }) {
             self.take(requester, rpc, io);
         }
-        while let Some((requester, mut rpc, _)) =
-            self.awaiting_outcomes.pop(io.now, |rpc| self.outcomes.hold_back(rpc, io).is_none())
+        while let Some((requester, mut rpc, _)) = self
+            .awaiting_outcomes
+            .pop(io.now, |rpc| self.outcomes.hold_back(rpc, &self.storage, io).is_none())
         {
             self.claims.update_fence(&mut rpc.op);
             self.take(requester, rpc, io);
@@ -86,7 +87,7 @@ impl Leader {
         if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
-        if let Some(tenant) = self.outcomes.hold_back(&rpc, io) {
+        if let Some(tenant) = self.outcomes.hold_back(&rpc, &self.storage, io) {
             return self.awaiting_outcomes.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some((tenant, _)) = turns::weigh(&rpc.op)
@@ -127,14 +128,14 @@ impl Leader {
             return;
         }
         Storage::confine(&mut rpc.op, &self.requests.growth_bytes, io);
-        self.outcomes.admit(&mut rpc.op, io);
+        self.outcomes.admit(&mut rpc.op, &self.storage, io);
         self.requests.remember(requester, &rpc);
         self.requests.turns.extend(turn.map(|turn| (requester, turn)));
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut rpc.op {
             *age = age.saturating_sub(rpc.expires - io.now);
         }
         if let Op::Query(Query::Upload(upload)) = &mut rpc.op {
-            self.storage.admit_upload(upload, io);
+            self.storage.admit_upload(upload, &self.outcomes.reservations, io);
         }
         if let Op::Query(Query::Survey(Survey { topic: Topic::Recount(tenant), .. })) = &rpc.op {
             quota_grant::grew(tenant, io);
@@ -169,7 +170,7 @@ impl Leader {
                     if let Some(tenant) = command.describe().growing_tenant() {
                         io.rpcs.log_window.note(tenant, io.now);
                     }
-                    let limit = self.storage.admit(&command, io);
+                    let limit = self.outcomes.limit(&command, &self.storage, io);
                     let attempt =
                         Token { incarnation: requester.incarnation, number: requester.rpc.0 };
                     let terms = command.takes_terms().then_some(Terms { attempt, premise });

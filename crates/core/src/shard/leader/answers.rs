@@ -65,7 +65,7 @@ impl Leader {
         if let Subject::Call { claim: Some(token), .. }
         | Subject::Call { offer: Some((token, _)), .. } = subject
         {
-            self.outcomes.answered(*token, &mut found, io.now);
+            self.outcomes.answered(*token, &mut found, io);
         }
         promise.iter().for_each(|promise| self.storage.answered(*promise, &found));
         let scope = scope.filter(|_| !skips_barrier(&found, io));

@@ -20,6 +20,7 @@ mod reads;
 mod rejections;
 mod replays;
 mod requests;
+mod reservations;
 mod standings;
 mod storage;
 #[cfg(test)]

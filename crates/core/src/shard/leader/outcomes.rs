@@ -1,47 +1,53 @@
-//! The large outcomes that a leader expects, which count toward a quota on storage before they exist.
+//! Which claims of keys find room for their outcomes, under their tenant's quota and on the disks.
 //!
-//! An outcome is recorded whatever its size, so only its claim can be held back. That says how large the outcome of its
-//! tentative run is, or else guesses by its service's last one. A guess can make claims take turns, and refuses none.
+//! A claim [reserves](super::reservations) its outcome's size, or its service's limit until that size is known. A tenant's
+//! reservations in one shard may take that shard's equal part of what its quota leaves, and the last may pass it.
+//!
+//! A claim that finds no room can only replay. If its guest does not need it yet, its holder is told that the key is
+//! new, and asks again when the guest acts or ends. Any other claim first waits for quick calls to end.
+//!
+//! An outcome that is small enough for its claim to carry waits for no other, and only what is stored refuses it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_fair::Tally;
 use torpor_model::{Code, Instant, Name};
-use torpor_state::{Begin, Command, ShardResponse, Token};
+use torpor_state::planted::Bug;
+use torpor_state::{Begin, Command, Limit, ShardResponse, Token, size_of};
 
 use super::claims::Claims;
-use super::storage::ROOM_WAIT;
+use super::reservations::Reservations;
+use super::storage::{ROOM_WAIT, Storage, has_time_to_wait};
 use crate::config::{LEASE, TICK};
 use crate::io::Io;
 use crate::shard::lease::Claim;
+use crate::telemetry::note::Note;
 use crate::tenancy::quota_grant;
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
-/// A claim waits this long for others' outcomes, or for a part of its time, and only while some keep coming.
-const WAIT_MAX: Duration = Duration::from_secs(1);
-/// Then it may use a shard's equal part of all that the quota leaves.
-const PORTIONS_MAX: u64 = 2;
+/// A claim waits for room this long at most.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// A shard's equal part of all that the quota leaves. Early claims may take only one.
+const PORTIONS: u64 = 2;
 
 /// The holders' bounds on calls bound it.
 #[derive(Default)]
 pub(super) struct Outcomes {
-    expected: BTreeMap<Token, (Name, Expected)>,
-    known_bytes: Tally,
-    guessed_bytes: Tally,
+    pub reservations: Reservations,
     /// Since when each claim has waited, and until when it may.
     waits: Timed<(u64, u64), (Instant, Instant)>,
-    /// When each tenant's last one came, if that was lately.
-    came_at: BTreeMap<Name, Instant>,
+    /// For the claims that were taken, until they are answered.
+    admitted: BTreeMap<Token, Admitted>,
 }
 
-#[derive(Clone, Copy)]
-enum Expected {
-    Known(u64),
-    Guessed(u64),
-    /// Its claim has found no room.
-    Refusal,
+struct Admitted {
+    at: Instant,
+    /// What its tenant may hold on the disks, beside the reservations that came before it.
+    disk_bytes: u64,
+    /// Those may be all that stands in its way.
+    is_crowded: bool,
+    is_early: bool,
 }
 
 fn name_of(begin: &Begin) -> (u64, u64) {
@@ -49,96 +55,129 @@ fn name_of(begin: &Begin) -> (u64, u64) {
 }
 
 impl Outcomes {
-    /// The tenant in whose line this RPC must wait, as a claim whose outcome may not fit beside the others.
-    pub fn hold_back<'a>(&mut self, rpc: &'a Rpc, io: &mut Io) -> Option<&'a Name> {
-        let (Op::Command(Command::Begin(begin), _), Some(_)) = (&rpc.op, rpc.op.growth()) else {
+    /// The tenant in whose line this RPC must wait: for room, or to learn whether there is a quota.
+    pub fn hold_back<'a>(
+        &mut self,
+        rpc: &'a Rpc,
+        storage: &Storage,
+        io: &mut Io,
+    ) -> Option<&'a Name> {
+        let (Op::Command(Command::Begin(begin), _), Some(growth)) = (&rpc.op, rpc.op.growth())
+        else {
             return None;
         };
-        (!self.expected.contains_key(&begin.token)).then_some(())?;
         let tenant = &begin.service.tenant;
-        let ahead_bytes = (self.known_bytes.held(tenant) + self.guessed_bytes.held(tenant)) as u64;
-        let is_short = quota_grant::would_use_up(tenant, ahead_bytes, 1, io);
-        (is_short || quota_grant::awaits_word(tenant, ahead_bytes, io)).then_some(())?;
+        let ahead_bytes = self.reservations.bytes_of(tenant);
+        if ahead_bytes == 0 || self.reservations.has(begin.token) {
+            return None;
+        }
+        let lacks_word = quota_grant::awaits_word(tenant, ahead_bytes, io);
+        // Outcomes that exist are stored soon. Given time, they go in smaller steps, between which the shards hear
+        // of each other's.
+        let has_ended = matches!(growth, Growth::Outcome(_));
+        let portions =
+            if has_ended && has_time_to_wait(rpc.expires, io.now) { 1 } else { PORTIONS };
+        let lacks_room = !matches!(growth, Growth::Early(_))
+            && (quota_grant::would_use_up(tenant, ahead_bytes, portions, io)
+                || storage.disk_bytes(tenant, self.reservations.bytes(), io)
+                    < ahead_bytes + growth.bytes());
+        (lacks_word || lacks_room).then_some(())?;
         if self.waits.get(name_of(begin)).is_none() {
-            // A guest that has yet to run needs its time.
-            let parts = if let Some(Growth::Guess(_)) = rpc.op.growth() { 10 } else { 2 };
-            let wait = WAIT_MAX.min((rpc.expires - io.now).saturating_sub(2 * TICK) / parts);
-            self.waits.insert(name_of(begin), io.now + LEASE, (io.now, io.now + wait));
+            // A guest that has yet to end needs its time.
+            let parts = if has_ended { 1 } else { 2 };
+            let until = io.now + WAIT_MAX.min((rpc.expires - io.now).saturating_sub(TICK) / parts);
+            self.waits.insert(name_of(begin), until + LEASE, (io.now, until));
         }
         let &(since, until) = self.waits.get(name_of(begin))?;
-        // Outcomes that exist will come, however slow the disks are.
-        let moved_at = match is_short {
-            true if self.known_bytes.held(tenant) > 0 => io.now,
-            true => self.came_at.get(tenant).map_or(since, |at| since.max(*at)),
-            false => since,
-        };
-        (io.now < until.min(moved_at + ROOM_WAIT)).then_some(tenant)
+        let is_worth_it = io.now < since + ROOM_WAIT
+            || (lacks_room && self.reservations.are_quick(tenant, since, io.now));
+        (is_worth_it && io.now < until).then_some(tenant)
     }
 
-    /// Counts the outcome of a claim that waits no longer. If there is no room for it, the claim can only replay.
-    pub fn admit(&mut self, op: &mut Op, io: &Io) {
-        let (Some(growth), Op::Command(Command::Begin(begin), _)) = (op.growth(), op) else {
-            return;
-        };
-        self.forget(begin.token);
-        let expected = match growth {
-            Growth::Outcome(bytes) if self.has_room(begin, bytes, io) => Expected::Known(bytes),
-            Growth::Outcome(_) => Expected::Refusal,
-            Growth::Guess(bytes) => Expected::Guessed(bytes),
-            Growth::MayBeNone => return,
-        };
-        let tenant = &begin.service.tenant;
-        match expected {
-            Expected::Known(bytes) => self.known_bytes.hold(tenant, bytes as usize),
-            Expected::Guessed(bytes) => self.guessed_bytes.hold(tenant, bytes as usize),
-            Expected::Refusal => begin.quota_bytes = 0,
-        }
-        self.expected.insert(begin.token, (tenant.clone(), expected));
-    }
-
-    /// One call may pass the quota. Of those that come together, one in each shard would, so they need room for two.
-    fn has_room(&self, begin: &Begin, bytes: u64, io: &Io) -> bool {
-        let (tenant, has_waited) =
-            (&begin.service.tenant, self.waits.get(name_of(begin)).is_some());
-        let ahead_bytes = self.known_bytes.held(tenant) as u64;
-        let all_portions = PORTIONS_MAX * io.config.map.shards.len() as u64;
-        !(quota_grant::would_use_up(tenant, ahead_bytes, PORTIONS_MAX, io)
-            || (has_waited && quota_grant::would_use_up(tenant, 2 * bytes, all_portions, io)))
-    }
-
-    fn forget(&mut self, token: Token) -> Option<(Name, Expected)> {
-        self.expected.remove(&token).inspect(|(tenant, expected)| match *expected {
-            Expected::Known(bytes) => self.known_bytes.release(tenant, bytes as usize),
-            Expected::Guessed(bytes) => self.guessed_bytes.release(tenant, bytes as usize),
-            Expected::Refusal => {}
-        })
-    }
-
-    /// Takes the answer to a claim or to its outcome, and gives a refusal for lack of room its true cause.
-    pub fn answered(&mut self, token: Token, found: &mut ShardResponse, now: Instant) {
-        if matches!(found, ShardResponse::Call(it) if it.token == token && it.recorded.is_none()) {
-            return;
-        }
-        match (self.forget(token), found) {
-            (Some((tenant, Expected::Refusal)), ShardResponse::Rejected(problem))
-                if problem.code == Code::QuotaExceeded =>
-            {
-                *problem = Code::QuotaExceeded.because(format_args!(
-                    "the outcomes of the running calls of {tenant} may fill its quota of storage"
-                ));
+    /// Reserves room for a claim that waits no longer, or shrinks that to the outcome that has come.
+    pub fn admit(&mut self, op: &mut Op, storage: &Storage, io: &mut Io) {
+        match (op.growth(), op) {
+            (growth, Op::Command(Command::Begin(begin), _)) => {
+                self.admit_claim(begin, growth, storage, io)
             }
-            (Some((tenant, _)), _) => _ = self.came_at.insert(tenant, now),
-            (None, _) => {}
+            (_, Op::Command(Command::Finish(it), _)) if self.reservations.has(it.token) => {
+                let bytes = size_of(&it.recorded) as u64;
+                self.reservations.make(it.token, &it.service.tenant, bytes, io.now);
+            }
+            _ => {}
         }
     }
 
-    /// No outcome comes from a holder that has fallen silent.
+    fn admit_claim(
+        &mut self,
+        begin: &mut Begin,
+        growth: Option<Growth>,
+        storage: &Storage,
+        io: &mut Io,
+    ) {
+        let (tenant, has_waited) =
+            (&begin.service.tenant, self.waits.remove(name_of(begin)).is_some());
+        let is_counted = growth.is_some() && !self.reservations.has(begin.token);
+        let ahead_bytes = match is_counted && !io.planted(Bug::NoReservation) {
+            true => self.reservations.bytes_of(tenant),
+            false => 0,
+        };
+        let is_short = |bytes, portions| quota_grant::would_use_up(tenant, bytes, portions, io);
+        // One call may pass the quota. Of those that come together, one in each shard would, so they need room for two.
+        let lacks_two = |bytes| is_short(2 * bytes, PORTIONS * io.config.map.shards.len() as u64);
+        let is_over_quota = match growth {
+            Some(Growth::Early(bytes)) => is_short(ahead_bytes, 1) || lacks_two(bytes),
+            Some(Growth::Outcome(bytes)) if has_waited && lacks_two(bytes) => true,
+            _ => is_short(ahead_bytes, PORTIONS),
+        };
+        let disk_bytes =
+            storage.disk_bytes(tenant, self.reservations.bytes(), io).saturating_sub(ahead_bytes);
+        let is_crowded = is_over_quota || (ahead_bytes > 0 && !quota_grant::is_full(tenant, io));
+        let is_early = matches!(growth, Some(Growth::Early(_)));
+        self.admitted
+            .insert(begin.token, Admitted { at: io.now, disk_bytes, is_crowded, is_early });
+        if is_over_quota {
+            begin.quota_bytes = 0;
+        } else {
+            let bytes = growth.map_or_else(|| size_of(begin) as u64, Growth::bytes);
+            self.reservations.make(begin.token, tenant, bytes, io.now);
+        }
+    }
+
+    /// The limit for a command that is about to be proposed.
+    pub fn limit(&self, command: &Command, storage: &Storage, io: &mut Io) -> Option<Limit> {
+        let admitted =
+            if let Command::Begin(it) = command { self.admitted.get(&it.token) } else { None };
+        storage.limit(command, admitted.map(|it| it.disk_bytes), &self.reservations, io)
+    }
+
+    /// Takes the answer to a claim or to its outcome.
+    pub fn answered(&mut self, claim: Token, found: &mut ShardResponse, io: &mut Io) {
+        let admitted = self.admitted.remove(&claim).filter(|it| it.is_crowded);
+        match (&mut *found, admitted) {
+            (ShardResponse::Call(it), _) if it.token == claim && it.recorded.is_none() => {
+                return self.reservations.start_run(claim, io.now);
+            }
+            (ShardResponse::Rejected(problem), Some(it)) if problem.code == Code::QuotaExceeded => {
+                if it.is_early {
+                    io.note(Note::ClaimPutOff, None);
+                    *found = ShardResponse::Nothing;
+                } else {
+                    problem.detail = CROWDED.into();
+                }
+            }
+            _ => {}
+        }
+        self.reservations.end(claim);
+    }
+
     pub fn tick(&mut self, claims: &Claims, now: Instant) {
         while self.waits.pop_due(now).is_some() {}
-        self.came_at.retain(|_, at| now - *at < ROOM_WAIT);
-        let is_dead = |token: &Token| !claims.is_alive(Claim::Key(*token), now);
-        for token in Vec::from_iter(self.expected.keys().copied().filter(is_dead)) {
-            self.forget(token);
-        }
+        let is_alive = |claim| claims.is_alive(Claim::Key(claim), now);
+        self.admitted.retain(|claim, it| now - it.at < LEASE || is_alive(*claim));
+        self.reservations.end_dead(is_alive, now);
     }
 }
+
+const CROWDED: &str = "the tenant's running calls with keys have reserved the room that its quota of storage \
+    or the disks leave; send the key again, or lower the service's limits.outcome";

@@ -1,22 +1,22 @@
 //! The leader's part in bounding what tenants store: it says how much each may hold in its shard.
 //!
-//! That is the less of the tenant's quota and of its allowance on the replicas' disks. A call that runs
-//! under a key, and an upload that is on its way, will be stored whatever the disks have by then. So
-//! each has a *promise* of room, which counts as if it were stored already.
+//! That is the less of the tenant's quota and of its allowance on the replicas' disks. An upload that is on its
+//! way will be stored whatever the disks have by then. So it has a *promise* of room, which counts there as if it were
+//! stored already. So do the [reservations](super::reservations) of calls with keys.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_model::limits::KEYED_BODY_BYTES_MAX;
 use torpor_model::{Digest, Instant, Name, ServiceId};
 use torpor_state::map::{GroupId, Hash};
 use torpor_state::planted::Bug;
 use torpor_state::{
-    Applied, Begin, CodeCommand, Command, KeyValueCommand, Limit, Query, ShardResponse, Token,
-    UploadQuery, commands, room,
+    Applied, CodeCommand, Command, KeyValueCommand, Limit, Query, ShardResponse, UploadQuery,
+    commands, room,
 };
 
 use super::lines;
+use super::reservations::Reservations;
 use crate::config::{LEASE, UPLOAD_TIMEOUT};
 use crate::io::Io;
 use crate::shard::allowance::rooms;
@@ -26,40 +26,29 @@ use crate::wire::{Growth, Op, Rpc};
 
 /// With its native code, a component takes about this many times its size.
 const CODE_FACTOR: u64 = 4;
-/// If so few running calls of a tenant take all its room, its next claim waits for one to end. It waits
-/// only briefly: it may be a replay, and they may be long.
-const FEW_CALLS: u64 = 8;
+/// How long a claim or a write waits for room or for word of its quota, with no sign that it will come.
 pub(super) const ROOM_WAIT: Duration = Duration::from_millis(200);
 /// A write waits as long for earlier ones, or until so much has come after it that its line would overflow.
 const HELD_BYTES_MAX: u64 = lines::BYTES_MAX as u64 * 3 / 4;
 
-/// Names a promise by what it is for.
+/// Names a promise by its upload's service and component.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Promise {
-    Claim(u64, u64),
-    Upload(u64, u64),
-}
+pub(super) struct Promise(u64, u64);
 
 impl Promise {
     /// The one that the answer to this RPC may end.
     pub fn of(op: &Op) -> Option<Promise> {
-        Some(match op {
-            Op::Command(Command::Begin(begin), _) => Promise::of_claim(begin.token),
-            Op::Command(Command::Finish(finish), _) => Promise::of_claim(finish.token),
+        match op {
             Op::Command(Command::Code(CodeCommand::Record { service, component, .. }), _)
             | Op::Query(Query::Upload(UploadQuery {
                 service, component, limit: Some(_), ..
-            })) => Promise::of_upload(service, *component),
-            _ => return None,
-        })
-    }
-
-    fn of_claim(token: Token) -> Promise {
-        Promise::Claim(token.incarnation.0, token.number)
+            })) => Some(Promise::of_upload(service, *component)),
+            _ => None,
+        }
     }
 
     fn of_upload(service: &ServiceId, component: Digest) -> Promise {
-        Promise::Upload(Hash::of_service(service).0, component.prefix())
+        Promise(Hash::of_service(service).0, component.prefix())
     }
 }
 
@@ -70,7 +59,7 @@ fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
 }
 
 /// A wait ends at the next tick, and the RPC must have time left then.
-fn has_time_to_wait(expires: Instant, now: Instant) -> bool {
+pub(super) fn has_time_to_wait(expires: Instant, now: Instant) -> bool {
     expires - now > 4 * ROOM_WAIT
 }
 
@@ -80,9 +69,7 @@ pub(super) struct Storage {
     promises: Timed<Promise, (Name, u64)>,
     promised: BTreeMap<Name, u64>,
     promised_bytes: u64,
-    /// Until when each claim that has lately waited for room may do so.
-    waits: Timed<Promise, Instant>,
-    /// The same for each write that was lately held back, by its token, with `held_bytes` as it came.
+    /// Until when each write that was lately held back may wait, by its token, with `held_bytes` as it came.
     held_writes: Timed<(u64, u64), (Instant, u64)>,
     /// Of all writes that were ever held back.
     held_bytes: u64,
@@ -90,13 +77,13 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn new(group: GroupId) -> Storage {
-        let (promises, promised, promised_bytes, waits) = Default::default();
+        let (promises, promised, promised_bytes) = Default::default();
         let (held_writes, held_bytes) = Default::default();
-        Storage { group, promises, promised, promised_bytes, waits, held_writes, held_bytes }
+        Storage { group, promises, promised, promised_bytes, held_writes, held_bytes }
     }
 
     /// The tenant in whose line this RPC must wait: for a fresh quota grant, which has then been asked
-    /// for, for room that is only promised, or for the writes in the log, which may add `in_log` bytes.
+    /// for, or for the writes in the log, which may add `in_log` bytes.
     pub fn holds_back<'a>(
         &mut self,
         rpc: &'a Rpc,
@@ -114,7 +101,6 @@ impl Storage {
             commands::Growth::Admitted | commands::Growth::None => false,
         };
         let waits = match command {
-            Command::Begin(begin) => waits || self.awaits_room(begin, rpc.expires, io),
             Command::KeyValue(write) => {
                 let ahead_bytes = ahead_of(write, in_log);
                 let is_short = quota_grant::would_use_up(tenant, ahead_bytes, 1, io);
@@ -158,18 +144,6 @@ impl Storage {
         now < until && self.held_bytes - ahead_bytes < HELD_BYTES_MAX
     }
 
-    fn awaits_room(&mut self, begin: &Begin, expires: Instant, io: &Io) -> bool {
-        let (tenant, call_bytes) = (&begin.service.tenant, KEYED_BODY_BYTES_MAX as u64);
-        let is_worth_it = has_time_to_wait(expires, io.now)
-            && self.promised.get(tenant).is_some_and(|bytes| *bytes <= FEW_CALLS * call_bytes)
-            && self.allowance(tenant, io).bytes() < call_bytes;
-        let claim = Promise::of_claim(begin.token);
-        if is_worth_it && self.waits.get(claim).is_none() {
-            self.waits.insert(claim, io.now + LEASE, io.now + ROOM_WAIT);
-        }
-        is_worth_it && self.waits.get(claim).is_some_and(|until| io.now < *until)
-    }
-
     /// Tells the tenants' accounts what an entry changed, and learns the quotas of those that grow.
     /// A census can see the entry before this, though not before it was proposed.
     pub fn applied(applied: &Applied, proposed_at: Instant, io: &mut Io) {
@@ -184,8 +158,14 @@ impl Storage {
         }
     }
 
-    /// The limit for a command that is about to be proposed.
-    pub fn admit(&mut self, command: &Command, io: &mut Io) -> Option<Limit> {
+    /// The limit for a command that is about to be proposed. A claim was allowed `claim_bytes` of the disks as it was taken.
+    pub fn limit(
+        &self,
+        command: &Command,
+        claim_bytes: Option<u64>,
+        reserved: &Reservations,
+        io: &mut Io,
+    ) -> Option<Limit> {
         let description = command.describe();
         let tenant = description.growing_tenant()?;
         let is_unchecked = description.cost.growth != commands::Growth::Admitted;
@@ -197,31 +177,33 @@ impl Storage {
         if let Command::Code(_) = command {
             return quota;
         }
-        let disks = self.allowance(tenant, io);
-        if let Command::Begin(begin) = command {
-            let (promise, until) = (Promise::of_claim(begin.token), io.now + begin.timeout + LEASE);
-            self.promise(promise, tenant, KEYED_BODY_BYTES_MAX as u64, until);
-        }
+        let disks = claim_bytes.map_or_else(|| self.allowance(tenant, reserved, io), Limit::Disks);
         Some(quota.filter(|quota| quota.bytes() <= disks.bytes()).unwrap_or(disks))
     }
 
     /// The tenant's account has held the upload to its quota.
-    pub fn admit_upload(&mut self, upload: &mut UploadQuery, io: &Io) {
+    pub fn admit_upload(&mut self, upload: &mut UploadQuery, reserved: &Reservations, io: &Io) {
         let UploadQuery { service, component, size_bytes, limit: Some(limit) } = upload else {
             return;
         };
         let (promise, until) = (Promise::of_upload(service, *component), io.now + UPLOAD_TIMEOUT);
         self.promise(promise, &service.tenant, CODE_FACTOR * *size_bytes, until);
-        *limit = self.allowance(&service.tenant, io);
+        *limit = self.allowance(&service.tenant, reserved, io);
     }
 
-    fn allowance(&self, tenant: &Name, io: &Io) -> Limit {
+    fn allowance(&self, tenant: &Name, reserved: &Reservations, io: &Io) -> Limit {
+        let allowed = self.disk_bytes(tenant, reserved.bytes(), io);
+        Limit::Disks(allowed.saturating_sub(reserved.bytes_of(tenant)))
+    }
+
+    /// What the tenant may store and reserve on the disks, on which all claims have `reserved_bytes`.
+    pub fn disk_bytes(&self, tenant: &Name, reserved_bytes: u64, io: &Io) -> u64 {
         if io.planted(Bug::NoReserve) {
-            return Limit::Disks(u64::MAX);
+            return u64::MAX;
         }
         let (rooms, quorum) = (rooms(self.group, io), io.config.map.quorum(self.group));
-        let allowed = room::allowance(rooms, quorum, self.promised_bytes);
-        Limit::Disks(allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it)))
+        let allowed = room::allowance(rooms, quorum, self.promised_bytes + reserved_bytes);
+        allowed.saturating_sub(self.promised.get(tenant).map_or(0, |it| *it))
     }
 
     fn promise(&mut self, promise: Promise, tenant: &Name, bytes: u64, until: Instant) {
@@ -231,16 +213,9 @@ impl Storage {
         self.promised_bytes += bytes;
     }
 
-    /// Ends a promise, unless the answer lets its call run or its upload go on.
+    /// Ends a promise, unless the answer lets its upload go on.
     pub fn answered(&mut self, promise: Promise, found: &ShardResponse) {
-        let lasts = match found {
-            ShardResponse::Call(record) => {
-                record.recorded.is_none() && Promise::of_claim(record.token) == promise
-            }
-            ShardResponse::Growth { growth, .. } => growth.storage_bytes > 0,
-            _ => false,
-        };
-        if !lasts {
+        if !matches!(found, ShardResponse::Growth { growth, .. } if growth.storage_bytes > 0) {
             self.end(promise);
         }
     }
@@ -262,7 +237,6 @@ impl Storage {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        while self.waits.pop_due(now).is_some() {}
         while self.held_writes.pop_due(now).is_some() {}
         while let Some((_, held)) = self.promises.pop_due(now) {
             self.refund(held);

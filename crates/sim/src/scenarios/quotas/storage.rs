@@ -1,7 +1,8 @@
 //! How close to its quota on storage a tenant is stopped.
 
 use torpor_core::control::ControlRequest;
-use torpor_model::Instant;
+use torpor_model::limits::OUTCOME_MAX;
+use torpor_model::{Instant, OutcomeKind, Size};
 use torpor_state::map::{GroupId, Hash};
 
 use super::tests::{limit_storage, status};
@@ -215,8 +216,7 @@ fn a_guest_that_needs_nearly_all_of_its_time_does_not_wait_for_room() {
 
 #[test]
 fn a_slow_guest_after_a_quick_one_does_not_wait_for_room() {
-    let failures = failures_of_slow_calls_after(0);
-    torpor_check::expect_failure("it is taken for quick too", || assert_eq!(failures, 0));
+    assert_eq!(failures_of_slow_calls_after(0), 0);
 }
 
 #[test]
@@ -226,9 +226,59 @@ fn slow_calls_that_run_together_stop_at_the_quota() {
     call_all(&mut world, &vec![services[0].clone(); 100], target, true);
     assert!(calls(&world).any(|it| it.start >= start && succeeded(it)));
     let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
-    torpor_check::expect_failure("their claims come before their outcomes", || {
-        assert!(stored <= quota + 400_000, "{stored}");
-    });
+    assert!(stored <= quota + 400_000, "{stored}");
+}
+
+/// How many of 100 slow calls that write and come together succeed, with 10 MB of room. The others are undecided.
+fn slow_writers_served(outcome: Size) -> usize {
+    let (mut world, services, _) = with_room(0, 1, 10 * ITEM_BYTES);
+    world.setup.workload.outcome = outcome;
+    world.deploy(&services[0], None).unwrap();
+    let start = world.now;
+    call_all(&mut world, &vec![services[0].clone(); 100], "/sleep/5000/signs-k/data", true);
+    let (served, refused): (Vec<_>, Vec<_>) =
+        calls(&world).filter(|it| it.start >= start).partition(|it| succeeded(it));
+    for answer in refused.iter().map(|it| it.answer().unwrap()) {
+        assert_eq!(
+            (answer.outcome, answer.code),
+            (OutcomeKind::Undecided, Some(Code::QuotaExceeded))
+        );
+    }
+    served.len()
+}
+
+#[test]
+fn a_lower_limit_on_outcomes_lets_more_slow_writers_run() {
+    let served = slow_writers_served(OUTCOME_MAX);
+    assert!((9..=15).contains(&served), "{served}");
+    assert_eq!(slow_writers_served(Size(1 << 10)), 100);
+}
+
+#[test]
+fn quick_writers_that_come_together_take_turns_and_none_is_refused() {
+    for (room_bytes, lag_ms) in [(ITEM_BYTES, 0), (10 * ITEM_BYTES, 0), (10 * ITEM_BYTES, 15)] {
+        let (mut world, services, _) = with_room(0, 1, room_bytes);
+        let (start, lag) = (world.now, Lag { by: ms(lag_ms), until: Instant::NEVER });
+        world.nodes().for_each(|node| world.machines[node].disk_lag = lag);
+        for _ in 0..2 {
+            call_all(&mut world, &vec![services[0].clone(); 100], "/sleep/10/signs-k/data", true);
+        }
+        let failed = calls(&world).filter(|it| it.start >= start && !succeeded(it)).count();
+        assert_eq!(failed, 0, "with {room_bytes} bytes and {lag_ms} ms");
+    }
+}
+
+#[test]
+fn a_tenant_with_no_quota_runs_any_number_of_slow_writers() {
+    let (mut world, services, _) = with_room(0, 1, 0);
+    world.set_quotas(services[0].tenant.clone(), [(Quota::StorageBytes, None)].into()).unwrap();
+    let start = world.now;
+    call_all(&mut world, &vec![services[0].clone(); 100], "/sleep/2000/signs-k/data", true);
+    assert!(
+        calls(&world)
+            .filter(|it| it.start >= start)
+            .all(|it| succeeded(it) && it.end - it.start < ms(2100))
+    );
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn replays_go_through_while_long_calls_take_all_the_room() {
         world.run_for(secs(3));
         for _ in 0..40 {
             let key = world.new_key();
-            send(&mut world, key, "/sleep/10000");
+            send(&mut world, key, "/sleep/10000/signs-k/data");
             world.run_for(ms(10));
         }
         world.run_for(secs(2));
