@@ -1,4 +1,4 @@
-# Calls with keys that ran together passed the storage quota many times over (partly open)
+# Calls with keys that ran together passed the storage quota many times over
 
 **Found by** an independent audit that tried the known issues.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only a claim can be refused, and it counted as nothing. All claims of a burst passed before the first outcome was stored.
 
-**Fix.** A large outcome's size is mostly known at its claim: a tentative run has ended by then, or its service's last run on that node had one. The claim now says that size, and the leader
+**First fix.** A large outcome's size is mostly known at its claim: a tentative run has ended by then, or its service's last run on that node had one. The claim now says that size, and the leader
 counts it until the outcome is stored or the claim dies (`shard/leader/outcomes.rs`). While those bytes would use up the shard's portion, further such claims wait for up to 1 s. Then one whose size is known is refused, undecided,
 if the shard's equal part of what is left is taken by such outcomes. They have a line of their own, as the running calls' writes must not wait behind them. A replay still goes through.
 Calls with small outcomes never wait for this, which was the fault of [counting each call as 1 MiB](storage-quota-per-shard.md).
@@ -22,10 +22,10 @@ That still cut off 14 of 40 guests that needed 98% of their time. So no guess is
 Without the refusal by a guess, a burst stored 53 outcomes where 50 fit. Near the quota, a service with large outcomes therefore no longer claims first. Its guest starts tentatively, like any other, and a quick one's claim has the true size.
 `calls_with_large_outcomes_are_refused_only_near_the_quota`, which had been loosened to two outcomes too many for each shard, allows one again.
 
-**Open.** The same tester stored five times the quota with guests that sleep for 500 ms and then answer with 500 KB. Their claims commit long before their sizes are known. From then on a run can be observed, so
+**What that left.** The same tester stored five times the quota with guests that sleep for 500 ms and then answer with 500 KB. Their claims commit long before their sizes are known. From then on a run can be observed, so
 its outcome must be recorded or lost, and we record it. Outcomes of up to 16 KiB are not counted ahead either.
 
-Until they end, such calls look just like ones with small answers. So a bound needs one of these, and we judged each worse than an excess that expires with its keys:
+Until they end, such calls look just like ones with small answers. So a bound needs one of these, and at first we judged each worse than an excess that expires with its keys:
 
 | Way | Price |
 |---|---|
@@ -34,9 +34,40 @@ Until they end, such calls look just like ones with small answers. So a bound ne
 | Make the key new again, if the guest has not acted | Its log lines and usage have left the node, so two runs could be observed. |
 | Near the quota, claim only at the guest's first effect or at its end | Not tried. It bounds no guest that acts. Log lines wait for the end or are dropped, and each duplicate runs in full. |
 
-A slow guest can also still be cut off by the wait, if it needs over nine tenths of its time and its service's last run was quick, with a large outcome.
+The guesses could also cut a slow guest off, if its service's last run was quick.
 
-**Cost.** Calls wait if their service's last outcome, times their number, would fill half of what is left. One can be refused while one outcome would still fit. Near the quota, a repeat can run a guest with a large outcome tentatively before it is replayed. A node that knows no quota of a tenant asks before it has over 64 KiB of its outcomes under way in a shard.
+## Reservations
 
-**Tests.** `calls_that_run_together_stop_at_the_quota` and `calls_with_large_outcomes_are_refused_only_near_the_quota`, in the simulator, `one_large_outcome_has_no_small_one_refused` and `a_guest_that_needs_nearly_all_of_its_time_does_not_wait_for_room`.
-`slow_calls_that_run_together_stop_at_the_quota` and `a_slow_guest_after_a_quick_one_does_not_wait_for_room` are expected failures.
+The first and the last way together have neither's price. Each claim reserves its service's `limits.outcome`, and the guesses are gone (`shard/leader/outcomes.rs`, `reservations.rs`). The same table serves the disks, which had their own promises and their own wait.
+
+Reserving alone would refuse any eleventh slow call under 10 MB, and quick calls in a burst. Three things prevent that:
+
+- Most claims are made early only to save time. If there is no room, the leader answers that the key is new, and the run stays tentative until it acts or ends. So a guest with no effects never needs more than its true size, and never waits for room while it runs.
+- A claim that is needed waits for 200 ms, and then while the tenant's calls are quick. Without the 200 ms, 10 of 40 slow calls that ended together were refused for room that the others gave back just after. It gives up once all of them, or any that began during its wait, have run for 300 ms. "Some call has ended lately" would not do: in a steady stream of slow calls one always has, so each would wait for 2 s and then might time out for good.
+- A reservation shrinks when its outcome reaches the leader, and not one commit later.
+
+Early claims may take only half of a shard's part, so that guests that act find room. They also need room for two in what the whole quota leaves: without that, a burst stored 54 outcomes where 50 fit.
+
+Three nodes on four shared cores, debug builds with optimisation against 0.5.0's release, 100 clients at once. Ranges are of three alternating runs of 600 calls, in calls a second. No call of those was refused.
+
+| Guest | Quota | 0.5.0 | With reservations |
+|---|---|---|---|
+| Only answers | None | 697 to 1,159 | 783 to 1,071 |
+| | 10 MB | 716 to 970 | 733 to 847 |
+| Writes once | None | 654 to 1,077 | 804 to 958 |
+| | 10 MB | 745 to 911 | 406 to 664 |
+| | 2 MB | 763 to 816 | 218 to 310 |
+
+So writers take turns under a small quota, at rates that would fill it within a few minutes anyway. In one run each, under 10 MB:
+
+| 100 calls at once | 0.5.0 | With reservations |
+|---|---|---|
+| Sleep for 500 ms | All succeed | All succeed |
+| Sleep, and answer with 500 KB | 34 to 50 MB stored | 10.5 MB |
+| Write, sleep, and answer with 500 KB | 50 MB stored | 9 succeed and store 4.5 MB, and 91 are `undecided` |
+
+**Not taken.** The tenant's own shard could hold all reservations. That would be exact, also against uploads and across elections, but puts a second shard on the path of each claim.
+
+**Cost.** Under pressure a claim that is put off costs a commit more. Its log lines wait for its claim, and a duplicate may run in full, unseen. A leader that has not heard of a tenant's quota for 10 s asks before it takes that tenant's second open claim.
+
+**Tests.** In the simulator: the scenario `quotas` with the planted bug `NoReservation`, and the tests in `scenarios/quotas/storage.rs`, two of which were expected failures.
