@@ -55,7 +55,7 @@ use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
-use torpor_model::files::{Role, UploadKind};
+use torpor_model::files::UploadKind;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::upgrade::Order;
@@ -455,9 +455,13 @@ pub fn apply(
     };
     let found = match command {
         _ if matches!(held, Held::Refused(_)) => ShardResponse::Nothing,
-        Command::Prune0_4(it) => {
-            PruneCommand::from(it).apply(rows, &mut clock, Rules::V0_4, None)?
-        }
+        Command::Sweep0_4
+        | Command::RecordCode { .. }
+        | Command::PutTenant { .. }
+        | Command::AddToken { .. }
+        | Command::Tenant0_4(_)
+        | Command::Prune0_4(_)
+        | Command::EraseWithoutTraces(_) => legacy::apply(command, rows, &mut clock)?,
         Command::Prune(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Mark => {
             learned = Learned::load(rows)?;
@@ -468,12 +472,8 @@ pub fn apply(
             learned = Learned::load(rows)?;
             found
         }
-        Command::Sweep0_4 => sweep(rows, &mut clock, Rules::V0_4)?,
         Command::Sweep => sweep(rows, &mut clock, Rules::Current)?,
         Command::PublishMap(map) => put_new(rows, Key::new(Space::Map), &map)?,
-        Command::RecordCode { service, component, facts } => {
-            code::record(rows, &service, component, (facts, Role::Component))?
-        }
         Command::Code(command) => command.apply(rows, &mut clock, entry.position.index, planted)?,
         Command::AnonymousChange(command) => change(command.into(), Rules::V0_1)?,
         Command::Change0_3(command) => change(command, Rules::V0_3)?,
@@ -482,7 +482,6 @@ pub fn apply(
         Command::Change(command) => change(command, Rules::Current)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
         Command::KeyValue(command) => command.apply(rows, &mut clock, terms, planted)?,
-        Command::Tenant0_4(command) => command.apply(rows, &mut clock, Rules::V0_4, None)?,
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Standing(tenant, ordered)
             if let Some(lasting) = LastingDeletion::against(ordered, rows, &tenant)? =>
@@ -499,7 +498,6 @@ pub fn apply(
             (copy, standing) = ordered.adopt(rows, tenant, terms.is_some())?;
             ShardResponse::Standing(copy)
         }
-        Command::EraseWithoutTraces(erasure) => erasure.apply(rows, &mut clock, false)?,
         Command::Erase(erasure) => {
             LastingDeletion::begin(rows, &erasure)?;
             erasure.apply(rows, &mut clock, true)?
@@ -512,12 +510,6 @@ pub fn apply(
         Command::Recovery(command) => command.apply(rows, &mut standing, planted)?,
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
-        Command::PutTenant { tenant } => {
-            ShardResponse::Stored { created: roster::create(rows, &tenant)? }
-        }
-        Command::AddToken { tenant, token } => {
-            put_new(rows, tenants::token_key(&tenant, token), &())?
-        }
         Command::Schedules(command) => {
             outlook = Some(command.apply(rows, planted)?);
             ShardResponse::Nothing

@@ -19,6 +19,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use torpor_model::api::Change;
+use torpor_model::files::Role;
 use torpor_model::{Cause, Revision};
 
 use super::*;

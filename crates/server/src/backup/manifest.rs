@@ -101,6 +101,11 @@ impl Manifest {
         self.version > 1
     }
 
+    /// Whether it is from before the migration that seals deletions, so that a tenant may be in doubt once it is restored.
+    pub fn may_have_unsealed_deletions(&self) -> bool {
+        self.version < 6
+    }
+
     pub fn rows(&self) -> u64 {
         self.shards.iter().map(|shard| shard.rows).sum()
     }

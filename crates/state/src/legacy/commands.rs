@@ -1,13 +1,16 @@
-//! The commands that only old logs hold, as their present forms.
+//! The commands that only old logs hold.
 
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
 use torpor_model::files::Role;
 use torpor_model::{Generation, ServiceId};
 
+use super::Rules;
+use crate::rows::{DiskError, RowsMut};
+use crate::tenants::{roster, token_key};
 use crate::{
-    ChangeCommand, CodeCommand, Command, Finish, KeyValueCommand, PruneCommand, Receipt,
-    TenantAction, TenantCommand, Token,
+    ChangeCommand, CodeCommand, Command, Finish, GroupClock, KeyValueCommand, PruneCommand,
+    Receipt, ShardResponse, TenantAction, TenantCommand, Token, code, put_new, sweep,
 };
 
 /// A change as release 0.1.0 logged it.
@@ -38,6 +41,28 @@ pub struct AnonymousPrune(pub ServiceId, pub u32, pub Token);
 impl From<AnonymousPrune> for PruneCommand {
     fn from(AnonymousPrune(service, keep, token): AnonymousPrune) -> PruneCommand {
         PruneCommand { service, keep, token, author: None, unix_ms: 0 }
+    }
+}
+
+/// Applies an old command that changes no route, and has no present form.
+pub(crate) fn apply(
+    command: Command,
+    rows: &mut impl RowsMut,
+    clock: &mut GroupClock,
+) -> Result<ShardResponse, DiskError> {
+    match command {
+        Command::Sweep0_4 => sweep(rows, clock, Rules::V0_4),
+        Command::RecordCode { service, component, facts } => {
+            code::record(rows, &service, component, (facts, Role::Component))
+        }
+        Command::PutTenant { tenant } => {
+            Ok(ShardResponse::Stored { created: roster::create(rows, &tenant)? })
+        }
+        Command::AddToken { tenant, token } => put_new(rows, token_key(&tenant, token), &()),
+        Command::Tenant0_4(command) => command.apply(rows, clock, Rules::V0_4, None),
+        Command::Prune0_4(prune) => PruneCommand::from(prune).apply(rows, clock, Rules::V0_4, None),
+        Command::EraseWithoutTraces(erasure) => erasure.apply(rows, clock, false),
+        other => unreachable!("{other:?} is no such command"),
     }
 }
 

@@ -17,6 +17,7 @@ mod receipts;
 mod rules;
 pub(crate) mod tokens;
 
+pub(crate) use self::commands::apply;
 pub use self::commands::{AnonymousChange, AnonymousPrune};
 pub use self::deletions::UnsealedDeletion;
 pub use self::migration::{MigrationCommand, MigrationStage};

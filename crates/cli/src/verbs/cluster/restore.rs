@@ -93,6 +93,12 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         "Restoring {holds}.\n\
          Whatever came later is lost: changes, key-value writes and recorded outcomes."
     ));
+    if restoring.manifest.may_have_unsealed_deletions() {
+        output::progress(
+            "It is of an earlier release. Once the cluster runs, `torpor tenant list` shows any tenant \
+             that is suspended because it may have been deleted during the backup.",
+        );
+    }
     if !restoring.fits_engine() {
         output::progress(
             "Its native code is for another engine, so the nodes will compile it all again. \

@@ -188,6 +188,18 @@ mod tests {
     }
 
     #[test]
+    fn the_status_of_the_release_before_this_one_is_understood() {
+        let packed = &include_bytes!("../../../tests/releases/0.5.0.tar.zst")[..];
+        let mut archive =
+            tar::Archive::new(ruzstd::decoding::StreamingDecoder::new(packed).unwrap());
+        let mut files = archive.entries().unwrap().map(Result::unwrap);
+        let file = files.find(|it| *it.path_bytes() == *b"answers/cluster.json").unwrap();
+        let ClusterStatus { members } = serde_json::from_reader(file).unwrap();
+        let releases = members.into_iter().map(|it| it.program.unwrap().running.to_string());
+        assert_eq!(Vec::from_iter(releases), ["0.5.0 (protocol 7)"; 3]);
+    }
+
+    #[test]
     fn a_member_that_crashes_again_and_again_is_not_awaited_without_end() {
         let switch = Order { number: 2, ..Order::default() };
         for order in [switch, Order { prepare: Some(Slot::Next), ..switch }] {

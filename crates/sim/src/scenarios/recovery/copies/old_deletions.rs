@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use torpor_model::{Code, Generation};
+use torpor_state::TenantAction;
 use torpor_state::planted::{Bug, Planted};
 
 use super::*;
+use crate::clients::act;
 
 const SEEDS: u64 = 6;
 
@@ -82,6 +84,41 @@ fn a_sealed_deletion_lasts_and_spares_the_next_owner() {
 fn without_the_migration_the_former_owners_rows_stay() {
     let failed = run_old(0, |world| lose_deletion_after_upgrade(world, format_5()));
     assert_eq!(failed.unwrap_err().rule, "HandedOver");
+}
+
+#[test]
+fn every_shard_seals_more_than_a_page_of_deletions_once_their_own_shards_answer() {
+    const NAMES: usize = 300;
+    fn sealed(world: &mut World) -> Vec<usize> {
+        let (map, up) = (world.map.clone(), world.up_nodes());
+        let shards = map.shards.iter().filter(|it| up.contains(&it.replicas[0]));
+        let states = shards.map(|it| world.state_of(it.replicas[0], it.group).unwrap());
+        states
+            .map(|it| it.rows.iter().filter(|it| it.key.ends_with(b"lasting\0")).count())
+            .collect()
+    }
+    run_old(0, |world| {
+        world.wait_until_ready()?;
+        let names = Vec::from_iter((0..NAMES).map(|it| format!("t{it}").parse::<Name>().unwrap()));
+        for tenant in &names {
+            let put = TenantAction::Put { quotas: Default::default(), unix_ms: 0 };
+            world.ask(None, &act(tenant.clone(), put))?.unwrap();
+            order(world, tenant, TenantState::Deleting)?;
+        }
+        world.run_for(secs(60));
+        names.iter().try_for_each(|tenant| await_free_name(world, tenant))?;
+        assert!(sealed(world).iter().all(|count| *count == 0));
+
+        let late = world.map.shard_at(Hash(0)).replicas.clone();
+        late.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+        upgrade(world, None);
+        assert!(sealed(world).iter().all(|count| (1..NAMES).contains(count)));
+        late.iter().for_each(|node| world.start(*node));
+        world.run_for(secs(30));
+        assert_eq!(sealed(world), vec![NAMES; world.map.shards.len()]);
+        Ok(())
+    })
+    .unwrap();
 }
 
 /// The pool is lost before it could agree to any seal.
