@@ -50,6 +50,20 @@ A shard shows a deletion that the tenant's own shard lacks. Either the name has 
 
 A recovered shard reports unsealed deletions before it copies any standing. So it has the suspension before it serves, whichever shard finishes first.
 
+## The switch from the real 0.5.0
+
+Three nodes of 0.5.0 opened a recorded cluster, and 11 or 12 clients called, with keys too, and made changes through the switch. All shared four cores of a busy machine, and the next program was a debug build.
+
+| Stores | Command | Requests | Failed | Slowest call | Slowest change |
+|---|---|---|---|---|---|
+| Format 6 | 0.6.0 | 4,898 | 0 | 1.06 s | 1.63 s |
+| Format 5, unconfirmed | 0.6.0 | 9,642 | 0 | 0.78 s | 1.48 s |
+| Format 5, unconfirmed | 0.5.0 | 7,998 | 0 | 0.86 s | 1.50 s |
+
+Afterwards every recorded answer held, and again after all nodes were killed and started by the installed 0.5.0, one with an empty data folder. `--back` was refused by each member's check.
+
+One planted bug, `ReplayByName`, had been caught only in seeds with an unconfirmed cluster, whose recovered shards served at once. It now brings `ServeWithoutStandings` with it.
+
 ## What is left
 
 - A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
