@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::activation::{Activation, ActivationId, Finished, HostId, Responded};
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::files::FileOrder;
 use torpor_model::host_call::{Egress, FromGuest, HostCallId, HostResult};
@@ -36,6 +37,29 @@ use crate::wire::{Envelope, Lane};
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
 pub struct RequestId(pub u64);
+
+impl RequestId {
+    /// The core names the calls that it makes itself. The bits from this one on say for whom.
+    const ORIGIN_SHIFT: u32 = 62;
+
+    pub(crate) fn of_call(origin: Origin, number: u64) -> RequestId {
+        let bits: u64 = match origin {
+            Origin::Client => 0,
+            Origin::Service => 1,
+            Origin::Schedule => 2,
+        };
+        RequestId(bits << Self::ORIGIN_SHIFT | number)
+    }
+
+    /// Of a call.
+    pub(crate) fn origin(self) -> Origin {
+        match self.0 >> Self::ORIGIN_SHIFT {
+            0 => Origin::Client,
+            1 => Origin::Service,
+            _ => Origin::Schedule,
+        }
+    }
+}
 
 /// An end of [streams](torpor_model::stream) that the driver keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -38,7 +38,7 @@ pub(crate) use self::holder::cells::Cells;
 use self::holder::lease::EffectLease;
 pub(crate) use self::holder::lookups::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::holder::resolver::Resolver;
-pub(crate) use self::host_calls::{HostCalls, is_nested};
+pub(crate) use self::host_calls::HostCalls;
 use self::host_time::HostTime;
 pub(crate) use self::keyed::{Keyed, in_progress};
 use self::results::LastWord;

@@ -4,13 +4,14 @@
 //! for a check of the clock, which was asked for when the call was pinned. A result that gets none, or whose
 //! route turns out to have been stale, is withheld: its client learns only that the call was lost.
 
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{LedgerStatus, Reply, Timing};
 use torpor_model::{Code, Executed, Instant, Outcome, OutcomeKind};
 use torpor_state::Written;
 use torpor_state::planted::Bug;
 
 use super::bodies::{Parcel, Sequel};
-use super::{Arrival, CallId, Deadline, FencedResult, ROUTE_WAIT, is_nested};
+use super::{Arrival, CallId, Deadline, FencedResult, ROUTE_WAIT};
 use crate::config::{CHECK_LASTS, LEASE, TICK};
 use crate::io::{Io, Waiter};
 use crate::shard::lease::{LeaseRun, RouteLeases};
@@ -54,7 +55,7 @@ impl LastWord {
         }
         let reply = &self.fenced.reply;
         let is_success = matches!(reply.outcome, Outcome::Success(_));
-        if !(is_success && is_nested(self.id.request)) {
+        if !(is_success && self.id.request.origin() == Origin::Service) {
             self.written = Written::default();
         }
         let since = match self.id.entry == io.config.node {

@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use torpor_fair::Tally;
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{CallIds, Reply};
 use torpor_model::{Code, Executed, Instant, Name, Outcome, ServiceId};
 use torpor_state::map::{Hash, home};
@@ -31,16 +32,10 @@ use crate::shard::lease::Claim;
 use crate::telemetry::note::Note;
 use crate::timed::Timed;
 
-/// Set in the IDs of firings, and in none that a driver gives.
-const FIRING_BIT: u64 = 1 << 63;
 /// One shard's firings may take one part in this many of the calls that a node's entry holds.
 const ENTRY_PARTS: usize = 4;
 /// The next leader takes reserved ticks over after a lease. Those with less grace left than this many are given back.
 const URGENT_LEASES: u32 = 3;
-
-pub(crate) fn is_firing(id: RequestId) -> bool {
-    id.0 & FIRING_BIT != 0
-}
 
 #[derive(Default)]
 pub(crate) struct Firings {
@@ -107,7 +102,11 @@ impl Firings {
     }
 
     fn make_ready(&mut self, tick: Box<Tick>, at: Instant, io: &mut Io) {
-        self.ready.insert(RequestId(io.number() | FIRING_BIT), at.max(tick.due_at()), tick);
+        self.ready.insert(
+            RequestId::of_call(Origin::Schedule, io.number()),
+            at.max(tick.due_at()),
+            tick,
+        );
     }
 
     /// The command that claims up to `room` ticks of the backlog, and ends the claims of refused ones.

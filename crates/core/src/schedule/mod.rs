@@ -29,7 +29,7 @@ use torpor_state::planted::Bug;
 use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
 
 pub(crate) use self::dating::Undated;
-pub(crate) use self::firings::{Firings, is_firing};
+pub(crate) use self::firings::Firings;
 pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
 pub(crate) use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;

@@ -14,6 +14,7 @@
 
 use std::time::Duration;
 
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, CallUid, LedgerStatus, Reply};
 use torpor_model::{
     Code, Executed, Instant, MachineTime, Name, Outcome, OutcomeKind, Problem, ServiceId,
@@ -21,7 +22,6 @@ use torpor_model::{
 use torpor_state::map::{Hash, NodeId, home};
 
 use crate::call::holder::lease::FIRST_CALL_LEASE;
-use crate::call::host_calls::is_nested;
 use crate::call::keyed::RECORD_GRACE;
 use crate::call::stream::{Sequence, last_frame};
 use crate::call::timeouts::LastTimeouts;
@@ -29,7 +29,6 @@ use crate::call::{BodyId, Deadline, never_started, rejection};
 use crate::config::{LEASE, TICK};
 use crate::event::{Effect, FencedReply, Port, RequestId};
 use crate::io::{Io, Signal};
-use crate::schedule::is_firing;
 use crate::shares::OfTenant;
 use crate::wire::CallMessage;
 
@@ -155,7 +154,7 @@ impl Dispatched {
         ask_after: Duration,
         io: &Io,
     ) -> Dispatched {
-        let informed = holder == io.config.node || is_firing(client.id);
+        let informed = holder == io.config.node || client.id.origin() == Origin::Schedule;
         let call_lease = client.gives_up_at().min(client.inherited).min(io.now + FIRST_CALL_LEASE);
         Dispatched {
             client,
@@ -339,14 +338,14 @@ impl Client {
     fn give(self, mut reply: FencedReply, io: &mut Io) {
         reply.reply.call.get_or_insert(self.call);
         let id = self.id;
-        match id {
-            _ if is_firing(id) => io.signal(Signal::Fired(id, reply)),
-            _ if is_nested(id) => io.signal(Signal::Nested(id, reply)),
-            _ if self.has_head => {
+        match id.origin() {
+            Origin::Schedule => io.signal(Signal::Fired(id, reply)),
+            Origin::Service => io.signal(Signal::Nested(id, reply)),
+            Origin::Client if self.has_head => {
                 let frame = last_frame(reply.reply, reply.valid_until);
                 io.effects.push(Effect::Frame(Port::Client(id), frame));
             }
-            _ => io.effects.push(Effect::Reply { id, reply }),
+            Origin::Client => io.effects.push(Effect::Reply { id, reply }),
         }
     }
 }

@@ -12,6 +12,7 @@ mod stream;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, Reply};
 use torpor_model::overload::Overload;
 use torpor_model::{Code, Instant, Name, Outcome, OutcomeKind};
@@ -24,12 +25,11 @@ use self::dispatched::{Dispatched, Questions};
 use self::heat::Heat;
 use self::spill::{Given, OwnRuns, SlowHolders, choose_holder};
 use super::timeouts::LastTimeouts;
-use super::{Cells, Deadline, FencedResult, ROUTE_WAIT, is_nested};
+use super::{Cells, Deadline, FencedResult, ROUTE_WAIT};
 use crate::config::max_elapsed;
 use crate::event::RequestId;
 use crate::gate::{Forwarding, Transit};
 use crate::io::{Io, Signal};
-use crate::schedule::is_firing;
 use crate::shard::lease::RouteLeases;
 use crate::shares::{OfTenant, Shared};
 use crate::telemetry::note::Note;
@@ -142,7 +142,9 @@ impl Entry {
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        if io.stopping.leaving.is_some_and(|it| it.is_closed) && !is_nested(client.id) {
+        if io.stopping.leaving.is_some_and(|it| it.is_closed)
+            && client.id.origin() != Origin::Service
+        {
             return client.reject(Code::RouteUnavailable.because("this node is being removed"), io);
         }
         let (tenant, bound) = (&call.service.tenant, io.config.bounds.calls);
@@ -401,7 +403,8 @@ impl Entry {
         let Some(Dispatched { client, .. }) = self.take(id) else { return };
         io.note(Note::CallReturned, None);
         // A firing is placed again by its scheduler.
-        let redirects = if is_firing(id) { u8::MAX } else { client.redirects + 1 };
+        let redirects =
+            if id.origin() == Origin::Schedule { u8::MAX } else { client.redirects + 1 };
         self.place_later(Unplaced::new(Client { redirects, ..client }, call, io.now), io);
     }
 

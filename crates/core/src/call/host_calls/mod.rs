@@ -27,7 +27,6 @@ use torpor_state::{Access, Point, ShardResponse, Written};
 
 use self::inherited_claim::Doubt;
 pub(super) use self::inherited_claim::InheritedClaim;
-pub(crate) use self::service::is_nested;
 use super::stream::Credits;
 use super::{Cells, Client, PinnedCall};
 use crate::call::holder::lease::{FIRST_CALL_LEASE, Fence};

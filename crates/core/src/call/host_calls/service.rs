@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, Request, header};
 use torpor_model::host_call::ServiceCall;
 use torpor_model::limits::CALL_DEPTH_MAX;
@@ -15,14 +16,8 @@ use crate::call::{PinnedCall, caller_owner};
 use crate::event::RequestId;
 use crate::io::Io;
 
-/// Marks the requests that guests make, apart from the driver's and the scheduler's.
-const NESTED_BIT: u64 = 1 << 62;
 /// More than an entry waits past a deadline before it reports it.
 const CALLER_MARGIN: Duration = Duration::from_millis(50);
-
-pub(crate) fn is_nested(id: RequestId) -> bool {
-    id.0 & NESTED_BIT != 0
-}
 
 pub(super) fn prepare(
     call: ServiceCall,
@@ -46,7 +41,7 @@ pub(super) fn prepare(
     caller_owner::pass(&pinned.record, &mut request);
 
     let service = ServiceId { tenant: parent.service.tenant.clone(), service };
-    let id = RequestId(NESTED_BIT | io.number());
+    let id = RequestId::of_call(Origin::Service, io.number());
     let ids = parent.ids.of_callee(io.draw_for(id));
     Ok((id, Call { ids, service, key, timeout, uncertainty: Default::default(), request }))
 }

@@ -5,16 +5,17 @@ mod stream;
 
 use std::collections::BTreeSet;
 
+use torpor_model::call::requests::Origin;
 use torpor_model::overload::Overload;
 use torpor_model::{Instant, Outcome};
 use torpor_state::map::NodeId;
 
 use self::bodies::{admit, restore};
-use crate::call::{AcceptedCall, BodyId, CallId, FencedResult, is_nested};
+use crate::call::{AcceptedCall, BodyId, CallId, FencedResult};
 use crate::event::RequestId;
 use crate::io::Io;
 use crate::node::Node;
-use crate::schedule::{self, Firings, is_firing};
+use crate::schedule::{self, Firings};
 use crate::wire::CallMessage;
 
 impl Node {
@@ -122,14 +123,18 @@ impl Node {
 
     /// A guest's call and a firing get no longer a call lease than their own leases allow.
     fn renew_call_lease(&mut self, id: RequestId) {
-        if is_firing(id) {
-            let mut claimed_until = Instant(0);
-            self.with_firing(id, |firings, io| claimed_until = firings.claimed_until(id, io));
-            self.entry.renew_call_lease(id, claimed_until, &mut self.io);
-        } else if !is_nested(id) {
-            self.entry.renew_call_lease(id, Instant::NEVER, &mut self.io);
-        } else if let Some(caller) = self.host_calls.caller_of(id) {
-            self.host_calls.refence(caller, &mut self.cells, &self.leases, &mut self.io);
+        match id.origin() {
+            Origin::Client => self.entry.renew_call_lease(id, Instant::NEVER, &mut self.io),
+            Origin::Service => {
+                if let Some(caller) = self.host_calls.caller_of(id) {
+                    self.host_calls.refence(caller, &mut self.cells, &self.leases, &mut self.io);
+                }
+            }
+            Origin::Schedule => {
+                let mut claimed_until = Instant(0);
+                self.with_firing(id, |firings, io| claimed_until = firings.claimed_until(id, io));
+                self.entry.renew_call_lease(id, claimed_until, &mut self.io);
+            }
         }
     }
 

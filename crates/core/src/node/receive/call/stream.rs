@@ -2,11 +2,12 @@
 
 use torpor_model::Instant;
 use torpor_model::activation::{ActivationId, HostId};
+use torpor_model::call::requests::Origin;
 use torpor_model::host_call::HostCallId;
 use torpor_model::stream::{Frame, GuestEnd};
 
+use crate::call::CallId;
 use crate::call::StreamMessage;
-use crate::call::{CallId, is_nested};
 use crate::event::{Effect, Port, RequestId};
 use crate::node::Node;
 
@@ -78,7 +79,7 @@ impl Node {
     }
 
     fn pass_to_client(&mut self, id: RequestId, frame: Frame) {
-        if !is_nested(id) {
+        if id.origin() != Origin::Service {
             self.io.effects.push(Effect::Frame(Port::Client(id), frame));
         } else if let Some(caller) = self.host_calls.caller_of(id) {
             self.pass_to_caller(caller, frame);
