@@ -27,7 +27,7 @@ engine_cargo() {
     --target-dir "$tools/engine" --config "paths = ['$quickjs']" "${@:2}"
 }
 
-export WEB_BUNDLE=$tools/engine/web.js RQUICKJS_SYS_NO_WASI_SDK=1
+export CLDR_TABLES=$tools/engine/cldr.bin WEB_BUNDLE=$tools/engine/web.js RQUICKJS_SYS_NO_WASI_SDK=1
 # The first definition makes QuickJS leave every block to src/heap.rs. The others lead to src/system.rs.
 CFLAGS_wasm32_wasip2+=" -D__SANITIZE_ADDRESS__ \
   -Dclock_gettime=engine_clock -Dgetentropy=engine_seed -Dgettimeofday=engine_time_of_day"
@@ -35,6 +35,9 @@ streams=$tools/engine/streams.js
 node_modules/.bin/esbuild node_modules/web-streams-polyfill/dist/ponyfill.mjs --log-level=warning --outfile="$streams"
 patch --quiet --fuzz=0 "$streams" patches/streams.diff
 npm run --silent bundle -- --alias:web-streams-polyfill="$streams" --outfile="$WEB_BUNDLE"
+if [[ ! -f $CLDR_TABLES || $(find cldr package.json -newer "$CLDR_TABLES") ]]; then
+  node cldr/pack.js "$CLDR_TABLES"
+fi
 engine_cargo build
 
 if [[ ${1:-} == check ]]; then
@@ -45,5 +48,5 @@ if [[ ${1:-} == check ]]; then
 fi
 
 "$llvm/zstd" -19 --quiet --force "$tools/engine/wasm32-wasip2/release/engine.wasm" -o ../engine.wasm.zst
-find Cargo.* package.json patches src web -type f | LC_ALL=C sort | xargs sha256sum >../engine.sha256
+find Cargo.* cldr package.json patches src web -type f | LC_ALL=C sort | xargs sha256sum >../engine.sha256
 node notices.js >../NOTICES.txt

@@ -162,7 +162,7 @@ fn the_engine_was_built_from_these_sources() {
         names.flat_map(|name| digests(root, &name)).collect()
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("engine");
-    let sources = ["Cargo.lock", "Cargo.toml", "package.json", "patches", "src", "web"];
+    let sources = ["Cargo.lock", "Cargo.toml", "cldr", "package.json", "patches", "src", "web"];
     let now = BTreeSet::from_iter(sources.into_iter().flat_map(|name| digests(&root, name)));
     let then = BTreeSet::from_iter(include_str!("../engine.sha256").lines().map(String::from));
     assert!(now == then, "run crates/js/engine/build.sh, as these changed: {:#?}", &now ^ &then);

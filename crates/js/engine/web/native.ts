@@ -45,17 +45,19 @@ interface Native {
   kv_set(store: string, entries: [string, Bytes][]): void;
   kv_watch(store: string, key: string): [current: Bytes | undefined, swap: (value: Bytes) => boolean];
 
+  boundaries(locale: string, granularity: string, text: string): number[];
+  calendar_date(calendar: string, unixDay: number): [year: number, month: number, day: number];
+  calendar_field(calendar: string, unixDay: number, locale: string, field: string): string;
+  canonical_locale(tag: string): string | undefined;
   change_case(locale: string, text: string, toUpper: boolean): string;
-  collator(
-    locale: string,
-    sensitivity: string,
-    isNumeric: boolean | undefined,
-    caseFirst: string | undefined,
-    ignoresPunctuation: boolean | undefined,
-  ): (one: string, other: string) => number;
-  format_decimal(locale: string, digits: string, shift: number, wholeMin: number, fractionMin: number, fractionMax: number, groups: boolean | undefined): string;
-  normal_locale(locale: string): string | undefined;
-  zone_offset(zone: string, unixMs: number): number | undefined;
+  cldr_find(name: string): number | undefined;
+  cldr_read(offset: number): string;
+  collator(locale: string, sensitivity: string, ignoresPunctuation: boolean | undefined): [compare: (one: string, other: string) => number, caseFirst: string, ignoresPunctuation: boolean];
+  has_collation(locale: string, name: string): boolean;
+  is_right_to_left(tag: string): boolean;
+  likely_locale(tag: string, isLongest: boolean): string;
+  round_decimal(digits: string, shift: number, position: number, increment: number, mode: string): string;
+  zone_rules(name: string): (unixMs: number) => [offsetSeconds: number, isDaylight: boolean];
 
   rsa_export(key: Bytes[]): Bytes;
   rsa_generate(bits: number, exponent: Bytes): Bytes[];

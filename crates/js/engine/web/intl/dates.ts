@@ -1,101 +1,174 @@
-// `Intl.DateTimeFormat`, in en-US and any time zone.
+// `Intl.DateTimeFormat`.
 
-import { native } from "../native.js";
-import { textOf } from "../values.js";
-import { choice, localeOf, type Locales, type Options, requireEnglish, requireUsual, unsupported } from "./options.js";
+import { INNER } from "../values.js";
+import { CALENDARS, calendarsOf, patternsOf, rangesOf } from "./calendars.js";
+import { momentOf, type Setting, tokensOf, writeDate } from "./date-parts.js";
+import { writeRange } from "./date-ranges.js";
+import { formatsOf } from "./number-parts.js";
+import { choice, count, flag, type Given, matching, type Options, optionsOf, required, unnamed, unsupported, withoutUndefined } from "./options.js";
+import { fillText, from, merged, type Part, textOfParts } from "./parts.js";
+import { changeFields, patternFor, runsOf } from "./skeletons.js";
+import { cached, shared, type Table, tableOf } from "./tables.js";
+import { canonicalList, Chosen, isNumberingSystem, readMatcher, regionOf } from "./tags.js";
+import { zoneOf } from "./zones.js";
 
-const USUAL = { calendar: "gregory", dayPeriod: undefined, era: undefined, fractionalSecondDigits: undefined, numberingSystem: "latn", timeZoneName: undefined };
-const MONTHS = "January February March April May June July August September October November December".split(" ");
-const WEEKDAYS = "Sunday Monday Tuesday Wednesday Thursday Friday Saturday".split(" ");
-
-const DATE = { year: "numeric", month: "numeric", day: "numeric" };
-const TIME = { hour: "numeric", minute: "2-digit", second: "2-digit" };
-const DATE_STYLES: Options = {
-  full: { ...DATE, weekday: "long", month: "long" },
-  long: { ...DATE, month: "long" },
-  medium: { ...DATE, month: "short" },
-  short: { ...DATE, year: "2-digit" },
+export const HOUR_CYCLES = ["h11", "h12", "h23", "h24"];
+const HOUR_LETTERS = "KhHk";
+const LENGTHS = ["full", "long", "medium", "short"];
+const names = (letter: string) => ({ short: letter, long: letter.repeat(4), narrow: letter.repeat(5) });
+const digits = (letter: string) => ({ numeric: letter, "2-digit": letter.repeat(2) });
+/** The runs of a skeleton, for each value of each option. */
+const FIELDS: Record<string, Table> = {
+  weekday: names("E"),
+  era: { ...names("G"), short: "GGG" },
+  year: digits("y"),
+  month: { ...digits("M"), ...names("M"), short: "MMM" },
+  day: digits("d"),
+  dayPeriod: names("B"),
+  hour: digits("h"),
+  minute: digits("m"),
+  second: digits("s"),
+  fractionalSecondDigits: { 1: "S", 2: "SS", 3: "SSS" },
+  timeZoneName: { short: "z", long: "zzzz", shortOffset: "O", longOffset: "OOOO", shortGeneric: "v", longGeneric: "vvvv" },
 };
-const TIME_STYLES: Options = { medium: TIME, short: { ...TIME, second: undefined } };
+const VALUES = Object.entries(FIELDS).map(([name, runs]) => [name, Object.keys(runs)] as const);
 
-/** What is shown if no field is asked for. A date's method for one half also adds that half to the other. */
-export type Shown = "date" | "time" | "both" | "any";
+/** What a method of `Date` must show. */
+export type Shown = "date" | "time" | "both";
 
-function fieldsOf(options: Options, shown: Shown): Options {
-  const [dateStyle, timeStyle] = [choice(options.dateStyle, ...Object.keys(DATE_STYLES)), choice(options.timeStyle, ...Object.keys(TIME_STYLES))];
-  const fields: Options = {
-    weekday: choice(options.weekday, "long", "short"),
-    month: choice(options.month, "numeric", "2-digit", "long", "short"),
-    ...Object.fromEntries(["year", "day", "hour", "minute", "second"].map((name) => [name, choice(options[name], "numeric", "2-digit")])),
-  };
-  const [hasDate, hasTime] = [fields.weekday || fields.year || fields.month || fields.day, fields.hour || fields.minute || fields.second];
-  if (dateStyle || timeStyle) {
-    if (hasDate || hasTime || (dateStyle && shown === "time") || (timeStyle && shown === "date")) {
-      throw new TypeError("dateStyle and timeStyle go with no field, and not with the other half's method");
+export function hourCycleOf(tag: string): string {
+  const [hours, region] = [shared("hours"), regionOf(tag)];
+  return HOUR_CYCLES[HOUR_LETTERS.indexOf(hours[`${tag.split("-")[0]}-${region}`] ?? hours[region] ?? "H")];
+}
+
+function readFields(options: Options): Options {
+  const fields: Options = { __proto__: null };
+  for (const [name, values] of VALUES) {
+    const value = name === "fractionalSecondDigits" ? count(name, options[name], 1, 3) : choice(options, name, values);
+    if (value !== undefined) {
+      fields[name] = value;
     }
-    return { ...DATE_STYLES[dateStyle!], ...TIME_STYLES[timeStyle!] };
   }
-  const isBare = !hasDate && !hasTime;
-  const [addsDate, addsTime] = [shown === "date" ? !hasDate : shown !== "time" && isBare, shown === "time" ? !hasTime : shown === "both" && isBare];
-  return { ...fields, ...(addsDate && DATE), ...(addsTime && TIME) };
+  return fields;
 }
 
-function number(value: number, style: string | undefined): string {
-  return !style ? "" : style === "2-digit" ? `${value % 100}`.padStart(2, "0") : `${value}`;
+function withDefaults(fields: Options, shown: Shown | undefined): Options {
+  const hasDate = shown !== "time" && (fields.weekday || fields.year || fields.month || fields.day);
+  const hasTime = shown !== "date" && (fields.dayPeriod || fields.hour || fields.minute || fields.second || fields.fractionalSecondDigits);
+  const date = shown !== "time" && { year: "numeric", month: "numeric", day: "numeric" };
+  const time = shown && shown !== "date" && { hour: "numeric", minute: "numeric", second: "numeric" };
+  return hasDate || hasTime ? fields : { ...fields, ...date, ...time };
 }
 
-function word(name: string, style: string | undefined): string {
-  return style === "long" ? name : style === "short" ? name.slice(0, 3) : "";
+/** The options that a pattern stands for. */
+function fieldsIn(pattern: string): Options {
+  const runs = runsOf(pattern).map((it) => it.replaceAll("L", "M").replace(/[ce]/g, "E").replace(/[KHk]/g, "h").replaceAll("b", "B").replace(/^([EBz])\1\1?$/, "$1").replace(/^GG?$/, "GGG"));
+  const valueOf = (name: string, values: string[]) => values.find((it) => runs.includes(FIELDS[name][it]));
+  const fields = Object.fromEntries(VALUES.map(([name, values]) => [name, valueOf(name, values)]));
+  return { ...fields, fractionalSecondDigits: fields.fractionalSecondDigits && Number(fields.fractionalSecondDigits) };
 }
 
-function list(between: string, ...parts: string[]): string {
-  return parts.filter(Boolean).join(between);
+/** The key has the arguments of `patternOf`. */
+const knownPattern = cached((key: string): string => {
+  const [locale, calendar, system, skeleton, isForRange] = key.split(" ");
+  const pattern = patternFor(locale, patternsOf(locale, calendar, skeleton), skeleton, formatsOf(locale, system).symbols.decimal, isForRange === "true");
+  const hour = /[KhHk]/.exec(skeleton)?.[0];
+  return hour ? changeFields(pattern, (run) => run.replace(/[KhHk]/g, hour)) : pattern;
+});
+
+function patternOf({ locale, calendar, system }: Setting, skeleton: string, isForRange = false): string {
+  return knownPattern(`${locale} ${calendar} ${system} ${skeleton} ${isForRange}`);
 }
 
-function formatDate(local: Date, fields: Options): string {
-  const counted = local.getUTCFullYear();
-  const [year, day] = [number(counted > 0 ? counted : 1 - counted, fields.year), number(local.getUTCDate(), fields.day)];
-  const month = word(MONTHS[local.getUTCMonth()], fields.month);
-  const date = month ? list(day ? ", " : " ", list(" ", month, day), year) : list("/", number(local.getUTCMonth() + 1, fields.month), day, year);
-  return list(", ", word(WEEKDAYS[local.getUTCDay()], fields.weekday), date);
+function styledPattern(setting: Setting, dateStyle: string | undefined, timeStyle: string | undefined, hour: string): string {
+  const { dates, times, joints } = patternsOf(setting.locale, setting.calendar);
+  const [length, time] = [LENGTHS.indexOf(dateStyle!), times[LENGTHS.indexOf(timeStyle!)]];
+  if (dateStyle && !dates[length]) {
+    unsupported(`a ${dateStyle} date of the ${setting.calendar} calendar in ${setting.locale}`);
+  }
+  const pattern = dateStyle && time ? fillText(joints[length], time, dates[length]) : (time ?? dates[length]);
+  const skeleton = runsOf(pattern).join("");
+  return !time || skeleton.includes(hour) ? pattern : patternOf(setting, skeleton.replace(/[abB]/g, "").replace(/[KhHk]/g, hour));
 }
 
-function formatTime(local: Date, { hour, minute, second, hour12 }: Options): string {
-  const hours = local.getUTCHours();
-  const first = hour12 ? number(hours % 12 || 12, hour) : number(hours, "2-digit");
-  const clock = list(":", first, number(local.getUTCMinutes(), minute && "2-digit"), number(local.getUTCSeconds(), second && "2-digit"));
-  return hour12 ? `${clock} ${hours < 12 ? "AM" : "PM"}` : clock;
+function timeOf(given: any): number {
+  const unixMs = given === undefined ? Date.now() : Math.trunc(+given);
+  if (!(Math.abs(unixMs) <= 8.64e15)) {
+    throw new RangeError("Invalid time value");
+  }
+  return unixMs;
 }
 
 export class DateTimeFormat {
+  #setting: Setting;
+  #pattern: string;
   #options: Options;
+  #format: ((date: unknown) => string) | undefined;
 
-  constructor(locales?: Locales, options: Options = {}, shown: Shown = "any") {
-    const [locale, fields, timeZone] = [localeOf(locales), fieldsOf(options, shown), textOf(options.timeZone ?? "UTC")];
-    requireEnglish(locale, "dates");
-    requireUsual(options, USUAL);
-    const { weekday, year, month, day, hour, minute, second } = fields;
-    if ((year && day && !month) || (weekday && (year || month || day) && !(month && day)) || (minute && !hour) || (second && !minute)) {
-      unsupported("a date or a time with a gap among its fields");
+  /** Only the methods of `Date` can give the last two. */
+  constructor(...[locales, given, key, wanted]: [...Given, key?: unknown, wanted?: Shown]) {
+    const [chosen, options, shown] = [new Chosen(canonicalList(locales)), optionsOf(given, true), key === INNER ? wanted : undefined];
+    const locale = chosen.base;
+    readMatcher(options);
+    const calendar = chosen.take("ca", matching(options, "calendar"), (it) => CALENDARS.includes(it)) ?? calendarsOf(locale)[0];
+    const system = chosen.take("nu", matching(options, "numberingSystem"), isNumberingSystem) ?? tableOf(locale, "numbers").system;
+    const [hour12, asked] = [flag(options, "hour12"), choice(options, "hourCycle", HOUR_CYCLES)];
+    const forced = hour12 === undefined ? undefined : !hour12 ? "h23" : regionOf(locale) === "JP" ? "h11" : "h12";
+    const hourCycle = chosen.take("hc", forced ?? asked, (it) => HOUR_CYCLES.includes(it)) ?? hourCycleOf(locale);
+    const { timeZone = "UTC" } = options;
+    const [zone, fields, hour] = [zoneOf(`${timeZone}`), readFields(options), HOUR_LETTERS[HOUR_CYCLES.indexOf(hourCycle)]];
+    choice(options, "formatMatcher", ["basic", "best fit"]);
+    const [dateStyle, timeStyle] = [choice(options, "dateStyle", LENGTHS), choice(options, "timeStyle", LENGTHS)];
+    this.#setting = { locale, calendar, system, zone };
+    let hasHour = Boolean(timeStyle);
+    if (dateStyle || timeStyle) {
+      if (Object.keys(fields).length || (shown === "date" && timeStyle) || (shown === "time" && dateStyle)) {
+        throw new TypeError("dateStyle and timeStyle do not go with this method, or with options for single fields");
+      }
+      this.#pattern = styledPattern(this.#setting, dateStyle, timeStyle, hour);
+    } else {
+      const all = withDefaults(fields, shown);
+      hasHour = Boolean(all.hour);
+      this.#pattern = patternOf(this.#setting, Object.keys(all).map((name) => FIELDS[name][all[name]]).join("").replaceAll("h", hour));
     }
-    if (timeZone !== "UTC" && native.zone_offset(timeZone, 0) === undefined) {
-      unsupported(`the time zone ${timeZone}`);
-    }
-    const hour12 = Boolean(options.hour12 ?? choice(options.hourCycle, "h12", "h23") !== "h23");
-    this.#options = { locale, calendar: "gregory", numberingSystem: "latn", timeZone, ...fields, ...(hour && { hour12 }) };
+    const hours = hasHour && { hourCycle, hour12: hourCycle < "h2" };
+    this.#options = { locale: chosen.tag, calendar, numberingSystem: system, timeZone: zone.id, ...hours, dateStyle, timeStyle };
   }
 
   resolvedOptions(): Options {
-    return Object.fromEntries(Object.entries(this.#options).filter(([, value]) => value !== undefined));
+    const options = this.#options;
+    return withoutUndefined({ ...options, ...(!options.dateStyle && !options.timeStyle && fieldsIn(this.#pattern)) });
   }
 
-  format = (given: unknown = Date.now()): string => {
-    const [options, unixMs] = [this.#options, new Date(Number(given)).getTime()];
-    if (Number.isNaN(unixMs)) {
-      throw new RangeError("Invalid time value");
-    }
-    const local = new Date(unixMs + (options.timeZone === "UTC" ? 0 : 1000 * native.zone_offset(options.timeZone, unixMs)!));
-    const between = options.month === "long" ? " at " : options.weekday && !options.day ? " " : ", ";
-    return list(between, formatDate(local, options), options.hour ? formatTime(local, options) : "");
-  };
+  get format(): (date: unknown) => string {
+    return (this.#format ??= unnamed((date: unknown) => plainText(this.#parts(timeOf(date)))));
+  }
+
+  formatToParts(date: unknown): Part[] {
+    return merged(this.#parts(timeOf(date)));
+  }
+
+  formatRange(start: unknown, end: unknown): string {
+    const parts = this.#range(start, end);
+    return parts.every((it) => it.source === "shared") ? plainText(parts) : textOfParts(parts);
+  }
+
+  formatRangeToParts(start: unknown, end: unknown): Part[] {
+    return merged(this.#range(start, end));
+  }
+
+  #parts(unixMs: number): Part[] {
+    return writeDate(this.#setting, momentOf(this.#setting, unixMs), tokensOf(this.#pattern));
+  }
+
+  #range(start: unknown, end: unknown): Part[] {
+    const [setting, times] = [this.#setting, [required("a start", start), required("an end", end)].map(timeOf)];
+    const patterns = { own: this.#pattern, ranges: rangesOf(setting.locale, setting.calendar), joint: patternsOf(setting.locale, setting.calendar).rangeJoint, patternFor: (it: string) => patternOf(setting, it, true) };
+    return writeRange(setting, patterns, momentOf(setting, times[0]), momentOf(setting, times[1])) ?? from("shared", this.#parts(times[0]));
+  }
+}
+
+/** Node has a plain space for CLDR's narrow one, but only in the whole text of a single time. */
+function plainText(parts: Part[]): string {
+  return textOfParts(parts).replaceAll("\u202f", " ");
 }

@@ -1,72 +1,100 @@
 // `Intl`, and the methods of the language that take a locale. QuickJS's own ignore it.
 
 import { native } from "../native.js";
-import { define, textOf } from "../values.js";
+import { define, INNER, oneOf, textOf } from "../values.js";
+import { CALENDARS } from "./calendars.js";
 import { DateTimeFormat } from "./dates.js";
-import { NumberFormat } from "./numbers.js";
-import { choice, flag, getCanonicalLocales, localeOf, type Locales, type Options, requireUsual } from "./options.js";
+import { DurationFormat, RelativeTimeFormat } from "./durations.js";
+import { ListFormat } from "./lists.js";
+import { Locale } from "./locale.js";
+import { DisplayNames } from "./names.js";
+import { NumberFormat, PluralRules } from "./numbers.js";
+import type { Given } from "./options.js";
+import { cached, shared } from "./tables.js";
+import { canonicalList, supported } from "./tags.js";
+import { COLLATIONS, Collator, Segmenter } from "./text.js";
 
-class Collator {
-  compare: (one: unknown, other: unknown) => number;
-  #options: Options;
+const VALUES: Record<string, () => string[]> = {
+  calendar: () => CALENDARS,
+  collation: () => COLLATIONS,
+  currency: () => Object.keys(shared("currenciesInUse")),
+  numberingSystem: () => Object.keys(shared("digits")),
+  timeZone: () => Object.values(shared("regionZones")).flat(),
+  unit: () => Object.keys(shared("units")),
+};
 
-  constructor(locales?: Locales, options: Options = {}) {
-    requireUsual(options, { collation: "default", usage: "sort" });
-    const [locale, sensitivity] = [localeOf(locales), choice(options.sensitivity, "base", "accent", "case", "variant") ?? "variant"];
-    const [numeric, caseFirst, ignorePunctuation] = [flag(options.numeric), choice(options.caseFirst, "upper", "lower", "false"), flag(options.ignorePunctuation)];
-    const compare = native.collator(locale, sensitivity, numeric, caseFirst, ignorePunctuation);
-    this.compare = (one, other) => compare(textOf(one), textOf(other));
-    this.#options = { locale, usage: "sort", sensitivity, ignorePunctuation: ignorePunctuation ?? false, numeric: numeric ?? false, caseFirst: caseFirst ?? "false" };
+export const Intl = Object.defineProperty({}, Symbol.toStringTag, { value: "Intl", configurable: true });
+define(Intl, {
+  getCanonicalLocales: (locales: unknown) => canonicalList(locales),
+  supportedValuesOf: (key: unknown) => VALUES[oneOf(`${key}`, Object.keys(VALUES), RangeError)]().toSorted(),
+});
+
+for (const [name, Class] of Object.entries<any>({ Collator, DateTimeFormat, DisplayNames, DurationFormat, ListFormat, Locale, NumberFormat, PluralRules, RelativeTimeFormat, Segmenter })) {
+  // The bundler renames some.
+  Object.defineProperty(Class, "name", { value: name });
+  Object.defineProperty(Class.prototype, Symbol.toStringTag, { value: `Intl.${name}`, configurable: true });
+  if (Class !== Locale) {
+    define(Class, { supportedLocalesOf: (locales: unknown, ...[options]: unknown[]) => supported(locales, options) });
   }
-
-  resolvedOptions(): Options {
-    return { ...this.#options };
-  }
+  // The oldest work without `new` too.
+  const constructor = [Collator, DateTimeFormat, NumberFormat].includes(Class) ? new Proxy(Class, { apply: (_, __, [locales, options]) => new Class(locales, options) }) : Class;
+  define(Class.prototype, { constructor });
+  define(Intl, { [name]: constructor });
 }
 
-/** These work without `new` too. */
-function callable<T extends new (locales?: Locales, options?: Options) => object>(Class: T): T {
-  return new Proxy(Class, { apply: (_, __, [locales, options]) => new Class(locales, options) });
+/** Keeps what `make` gives for a single locale with no options, since these methods are called in loops. */
+function reusing<T>(make: (...given: Given) => T): (...given: Given) => T {
+  const plain = cached((locales: unknown) => make(locales));
+  return (locales, options) => (options === undefined && (locales === undefined || typeof locales === "string") ? plain(locales) : make(locales, options));
 }
 
-/** The methods below look their class up here, so that a polyfill can replace it. */
-export const Intl = { Collator: callable(Collator), DateTimeFormat: callable(DateTimeFormat), NumberFormat: callable(NumberFormat), getCanonicalLocales };
-Object.defineProperty(Intl, Symbol.toStringTag, { value: "Intl", configurable: true });
-const usualOrder = new Collator();
+const comparer = reusing((...given) => new Collator(...given).compare);
+const numberFormatter = reusing((...given) => new NumberFormat(...given).format);
 /** It throws for `null` and `undefined`. */
 const own = (text: unknown) => String.prototype.concat.call(text);
 
+function changeCase(text: string, locales: unknown, toUpper: boolean): string {
+  const language = /^(az|el|hy|lt|tr)\b/.exec(canonicalList(locales)[0] ?? "")?.[0];
+  return language ? native.change_case(language, textOf(text), toUpper) : toUpper ? text.toUpperCase() : text.toLowerCase();
+}
+
 define(String.prototype, {
-  localeCompare(this: string, other: unknown, locales?: Locales, options?: Options) {
-    return (locales === undefined && options === undefined ? usualOrder : new Intl.Collator(locales, options)).compare(own(this), other);
+  localeCompare(this: string, other: unknown, ...given: Given) {
+    const [one, two] = [own(this), `${other}`];
+    return comparer(...given)(one, two);
   },
-  toLocaleLowerCase(this: string, locales?: Locales) {
-    return locales === undefined ? own(this).toLowerCase() : native.change_case(localeOf(locales), textOf(this), false);
+  toLocaleLowerCase(this: string, ...[locales]: Given) {
+    return changeCase(own(this), locales, false);
   },
-  toLocaleUpperCase(this: string, locales?: Locales) {
-    return locales === undefined ? own(this).toUpperCase() : native.change_case(localeOf(locales), textOf(this), true);
+  toLocaleUpperCase(this: string, ...[locales]: Given) {
+    return changeCase(own(this), locales, true);
   },
 });
 
 for (const prototype of [Number.prototype, BigInt.prototype]) {
+  const valueOf: () => unknown = prototype.valueOf;
   define(prototype, {
-    toLocaleString(this: number, locales?: Locales, options?: Options) {
-      return new Intl.NumberFormat(locales, options).format(this.valueOf());
+    toLocaleString(this: unknown, ...given: Given) {
+      const number = valueOf.call(this);
+      return numberFormatter(...given)(number);
     },
   });
 }
 
+const { getTime } = Date.prototype;
 for (const [method, shown] of [["toLocaleString", "both"], ["toLocaleDateString", "date"], ["toLocaleTimeString", "time"]] as const) {
+  const formatter = reusing((locales, options) => new DateTimeFormat(locales, options, INNER, shown).format);
   define(Date.prototype, {
-    [method](this: Date, locales?: Locales, options?: Options) {
-      return Number.isNaN(this.getTime()) ? "Invalid Date" : new DateTimeFormat(locales, options, shown).format(this);
+    [method](this: Date, ...given: Given) {
+      const unixMs = getTime.call(this);
+      return Number.isNaN(unixMs) ? "Invalid Date" : formatter(...given)(unixMs);
     },
   });
 }
 
 for (const prototype of [Array.prototype, Object.getPrototypeOf(Uint8Array.prototype)]) {
   define(prototype, {
-    toLocaleString(this: any[], locales?: Locales, options?: Options) {
+    toLocaleString(this: any[], ...[locales, options]: Given) {
       return Array.from(this, (it) => it?.toLocaleString(locales, options)).join();
     },
   });

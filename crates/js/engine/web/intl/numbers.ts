@@ -1,91 +1,123 @@
-// `Intl.NumberFormat`: plain numbers in any locale, and percentages and the common currencies in en-US.
+// `Intl.NumberFormat` and `Intl.PluralRules`.
 
-import { native } from "../native.js";
-import { primitiveOf } from "../values.js";
-import { choice, localeOf, type Locales, type Options, requireEnglish, requireUsual, unsupported } from "./options.js";
+import { oneOf } from "../values.js";
+import { NumberWriter } from "./number-parts.js";
+import { choice, type Given, matching, type Options, optionsOf, required, STYLES, unnamed } from "./options.js";
+import { type Part, textOfParts, trimmed } from "./parts.js";
+import { pluralLocale, pluralOf, pluralOfRange, rulesOf } from "./plurals.js";
+import { exact, readDigits, round } from "./rounding.js";
+import { shared, tableOf } from "./tables.js";
+import { canonicalList, Chosen, DEFAULT_LOCALE, isNumberingSystem, readMatcher } from "./tags.js";
 
-const USUAL = {
-  currencyDisplay: "symbol",
-  currencySign: "standard",
-  maximumSignificantDigits: undefined,
-  minimumSignificantDigits: undefined,
-  notation: "standard",
-  numberingSystem: undefined,
-  roundingIncrement: 1,
-  roundingMode: "halfExpand",
-  roundingPriority: "auto",
-  signDisplay: "auto",
-  trailingZeroDisplay: "auto",
-};
-const SYMBOLS = new Map<string, string>([
-  ...Object.entries({ AUD: "A$", BRL: "R$", CAD: "CA$", CNY: "CN¥", EUR: "€", GBP: "£", HKD: "HK$", ILS: "₪" }),
-  ...Object.entries({ INR: "₹", JPY: "¥", KRW: "₩", MXN: "MX$", NZD: "NZ$", USD: "$" }),
-  ...["CHF", "CZK", "DKK", "NOK", "PLN", "SEK", "SGD", "TRY", "ZAR"].map((code): [string, string] => [code, `${code}\u00a0`]),
-]);
-const WITHOUT_CENTS = ["JPY", "KRW"];
-
-function digits(value: unknown, least: number, most: number): number | undefined {
-  if (value !== undefined && !(Number(value) >= least && Number(value) <= most)) {
-    throw new RangeError(`a count of digits must be from ${least} to ${most}`);
-  }
-  return value === undefined ? undefined : Math.floor(Number(value));
+/** The locale, with the `numberingSystem` of the options or of its tag. */
+export function readNumbering(tags: string[], options: Options): [Chosen, string] {
+  readMatcher(options);
+  const chosen = new Chosen(tags);
+  return [chosen, chosen.take("nu", matching(options, "numberingSystem"), isNumberingSystem) ?? tableOf(chosen.base, "numbers").system];
 }
 
-/** A bigint, or a number in a string, keeps all its digits. */
-function exact(given: unknown): number | bigint | string {
-  const value = primitiveOf(given, "number");
-  if (typeof value === "bigint") {
-    return value;
+function readStyle(options: Options): Options {
+  const style = choice(options, "style", ["decimal", "percent", "currency", "unit"]) ?? "decimal";
+  const currency = matching(options, "currency", /^[a-z]{3}$/i)?.toUpperCase();
+  const money = style === "currency" && { currency: required("currency", currency) };
+  const currencyDisplay = choice(options, "currencyDisplay", ["code", "symbol", "narrowSymbol", "name"]) ?? "symbol";
+  const currencySign = choice(options, "currencySign", ["standard", "accounting"]) ?? "standard";
+  const unit = matching(options, "unit", /^(?!(.*-per-){2})/);
+  if (unit?.split("-per-").some((it) => !(it in shared("units")))) {
+    throw new RangeError(`${unit} is not a valid unit`);
   }
-  const [number, parts] = [Number(value), typeof value === "string" && /^\+?(-?)(\d*)\.?(\d*)(?:e(.+))?$/i.exec(value.trim())];
-  return parts && number && Number.isFinite(number) ? `${parts[1]}0${parts[2]}.${parts[3]}0e${parts[4] ?? 0}` : number;
+  const measure = style === "unit" && { unit: required("unit", unit) };
+  const unitDisplay = choice(options, "unitDisplay", STYLES) ?? "short";
+  return { style, ...(money && { ...money, currencyDisplay, currencySign }), ...(measure && { ...measure, unitDisplay }) };
+}
+
+function readGrouping(given: unknown, usual: string): string | false {
+  if (given === undefined || given === true || !given) {
+    return given === undefined ? usual : Boolean(given) && "always";
+  }
+  const name = oneOf(`${given}`, ["min2", "auto", "always", "true", "false"], RangeError);
+  return name === "true" || name === "false" ? usual : name;
 }
 
 export class NumberFormat {
   #options: Options;
+  #writer: NumberWriter;
+  #format: ((number: unknown) => string) | undefined;
 
-  constructor(locales?: Locales, options: Options = {}) {
-    requireUsual(options, USUAL);
-    const [locale, style] = [localeOf(locales), choice(options.style, "decimal", "percent", "currency") ?? "decimal"];
-    const currency = style === "currency" ? options.currency.toUpperCase() : undefined;
-    if (style !== "decimal") {
-      requireEnglish(locale, `the style ${style}`);
-    }
-    if (currency !== undefined && !SYMBOLS.has(currency)) {
-      unsupported(`the currency ${currency}`);
-    }
-    const cents = currency && !WITHOUT_CENTS.includes(currency) ? 2 : 0;
-    const least = digits(options.minimumFractionDigits, 0, 100);
-    const most = digits(options.maximumFractionDigits, least ?? 0, 100) ?? Math.max(least ?? 0, style === "decimal" ? 3 : cents);
-    const grouping = options.useGrouping ?? "auto";
-    this.#options = {
-      locale,
-      style,
-      ...(currency && { currency }),
-      minimumIntegerDigits: digits(options.minimumIntegerDigits, 1, 21) ?? 1,
-      minimumFractionDigits: least ?? Math.min(cents, most),
-      maximumFractionDigits: most,
-      useGrouping: grouping && choice(grouping === true ? "always" : grouping, "always", "auto"),
-    };
+  constructor(...[locales, given]: Given) {
+    const [tags, options] = [canonicalList(locales), optionsOf(given, true)];
+    const [[chosen, numberingSystem], style] = [readNumbering(tags, options), readStyle(options)];
+    const notation = choice(options, "notation", ["standard", "scientific", "engineering", "compact"]) ?? "standard";
+    const cents = style.currency && notation === "standard" ? (shared("currencyDigits")[style.currency] ?? 2) : undefined;
+    const [counts, rounding] = readDigits(options, cents ?? 0, cents ?? (style.style === "percent" ? 0 : 3), notation === "compact");
+    const compactDisplay = choice(options, "compactDisplay", ["short", "long"]) ?? "short";
+    const useGrouping = readGrouping(options.useGrouping, notation === "compact" ? "min2" : "auto");
+    const signDisplay = choice(options, "signDisplay", ["auto", "never", "always", "exceptZero", "negative"]) ?? "auto";
+    this.#options = { locale: chosen.tag, numberingSystem, ...style, ...counts, useGrouping, notation, ...(notation === "compact" && { compactDisplay }), signDisplay, ...rounding };
+    this.#writer = new NumberWriter(chosen.base, this.#options);
   }
 
   resolvedOptions(): Options {
     return { ...this.#options };
   }
 
-  format = (given: unknown): string => {
-    const { style, currency } = this.#options;
-    const text = this.#digits(exact(given));
-    return style === "percent" ? `${text}%` : currency ? text.replace(/^-?/, (sign) => sign + SYMBOLS.get(currency)) : text;
-  };
+  get format(): (number: unknown) => string {
+    return (this.#format ??= unnamed((number: unknown) => textOfParts(this.#writer.write(exact(number)))));
+  }
 
-  #digits(value: number | bigint | string): string {
-    const { locale, style, minimumIntegerDigits, minimumFractionDigits, maximumFractionDigits, useGrouping } = this.#options;
-    if (typeof value === "number" && !Number.isFinite(value)) {
-      return `${value}`.replace("Infinity", "∞");
+  formatToParts(number: unknown): Part[] {
+    return trimmed(this.#writer.write(exact(number)));
+  }
+
+  formatRange(start: unknown, end: unknown): string {
+    return textOfParts(this.#range(start, end));
+  }
+
+  formatRangeToParts(start: unknown, end: unknown): Part[] {
+    return trimmed(this.#range(start, end));
+  }
+
+  #range(start: unknown, end: unknown): Part[] {
+    const [one, other] = [required("a start", start), required("an end", end)].map(exact);
+    if (one.digits === "NaN" || other.digits === "NaN") {
+      throw new RangeError("a range cannot start or end with NaN");
     }
-    const [mantissa, exponent = 0] = (Object.is(value, -0) ? "-0" : `${value}`).split("e");
-    const [shift, groups] = [Number(exponent) + (style === "percent" ? 2 : 0), useGrouping === "auto" ? undefined : Boolean(useGrouping)];
-    return native.format_decimal(locale, mantissa, shift, minimumIntegerDigits, minimumFractionDigits, maximumFractionDigits, groups);
+    return this.#writer.writeRange(one, other);
+  }
+}
+
+export class PluralRules {
+  #options: Options;
+  #rounding: Options;
+  #digits: Options;
+
+  constructor(...[locales, given]: Given) {
+    const [tags, options] = [canonicalList(locales), optionsOf(given, true)];
+    readMatcher(options);
+    const type = choice(options, "type", ["cardinal", "ordinal"]) ?? "cardinal";
+    const [counts, rounding] = readDigits(options, 0, 3, false);
+    const locale = tags.map(pluralLocale).find(Boolean) ?? DEFAULT_LOCALE;
+    [this.#options, this.#rounding, this.#digits] = [{ locale, type, ...counts }, rounding, { ...counts, ...rounding }];
+  }
+
+  resolvedOptions(): Options {
+    return { ...this.#options, pluralCategories: [...Object.keys(rulesOf(this.#options.locale, this.#options.type)), "other"], ...this.#rounding };
+  }
+
+  select(number: any): string {
+    return this.#select(+number);
+  }
+
+  selectRange(start: any, end: any): string {
+    const [{ locale }, [one, other]] = [this.#options, [required("a start", start), required("an end", end)].map((it) => +it)];
+    if (Number.isNaN(one) || Number.isNaN(other)) {
+      throw new RangeError("a range cannot start or end with NaN");
+    }
+    return pluralOfRange(locale, this.#select(one), this.#select(other));
+  }
+
+  #select(number: number): string {
+    const { locale, type } = this.#options;
+    return Number.isFinite(number) ? pluralOf(locale, round(exact(number), 0, this.#digits), 0, type) : "other";
   }
 }

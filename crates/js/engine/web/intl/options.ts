@@ -1,53 +1,70 @@
-// Locales and options. What cannot be honoured is a `RangeError`, and never ignored.
+// Reads options as ECMA-402 does. What cannot be honoured is a `RangeError`, and never ignored.
 
-import { native } from "../native.js";
-import { oneOf, textOf } from "../values.js";
-import { KNOWN, LACKING, RENAMED } from "./languages.js";
+import { oneOf } from "../values.js";
 
-export type Locales = string | string[] | undefined;
 export type Options = Record<string, any>;
+export type Given = [locales?: unknown, options?: unknown];
 
-export function getCanonicalLocales(locales: Locales): string[] {
-  const normal = (locale: string) => (locale === "default" ? "en-US" : (native.normal_locale(textOf(locale)) ?? unsupported(`the locale ${locale}`)));
-  const renamed = (locale: string) => locale.replace(/^\w+/, (it) => RENAMED.get(it) ?? it);
-  return [...new Set([locales ?? []].flat().map(normal).map(renamed))];
-}
-
-function isKnown(locale: string): boolean {
-  const [language] = locale.split("-");
-  if (/-nu-(?!latn)/.test(locale) || (!KNOWN.has(language) && LACKING.test(language))) {
-    unsupported(`the locale ${locale}`);
-  }
-  return KNOWN.has(language);
-}
-
-export function localeOf(locales: Locales): string {
-  return locales === undefined ? "en-US" : (getCanonicalLocales(locales).find(isKnown) ?? "en-US");
-}
+export const STYLES = ["long", "short", "narrow"];
+const NONE: Options = Object.freeze(Object.create(null));
 
 export function unsupported(what: string): never {
-  throw new RangeError(`this engine does not support ${what}`);
+  throw new RangeError(`this engine has no data for ${what}`);
 }
 
-export function requireEnglish(locale: string, what: string): void {
-  if (locale !== "en" && locale !== "en-US") {
-    unsupported(`${what} in the locale ${locale}, only in en-US`);
+/** The older classes take any value but `null` for an object. */
+export function optionsOf(given: unknown, coerces = false): Options {
+  if (given === null || (given !== undefined && !coerces && Object(given) !== given)) {
+    throw new TypeError("the options must be an object");
   }
+  return given === undefined ? NONE : Object(given);
 }
 
-/** `usual` has the options that are not implemented, each with the value that changes nothing. */
-export function requireUsual(options: Options, usual: Options): void {
-  for (const name of Object.keys(usual)) {
-    if ((options[name] ?? usual[name]) !== usual[name]) {
-      unsupported(`the option ${name}: ${options[name]}`);
-    }
-  }
+export function choice(options: Options, name: string, allowed: string[]): string | undefined {
+  const value = options[name];
+  return value === undefined ? undefined : oneOf(`${value}`, allowed, RangeError);
 }
 
-export function choice<T extends string>(value: unknown, ...allowed: T[]): T | undefined {
-  return value === undefined ? undefined : oneOf(value, allowed, RangeError);
-}
-
-export function flag(value: unknown): boolean | undefined {
+export function flag(options: Options, name: string): boolean | undefined {
+  const value = options[name];
   return value === undefined ? undefined : Boolean(value);
+}
+
+export function matching(options: Options, name: string, form = /^[a-z\d]{3,8}(-[a-z\d]{3,8})*$/i): string | undefined {
+  const value = options[name];
+  return value === undefined ? undefined : checked(name, `${value}`, form);
+}
+
+export function checked(name: string, text: string, form: RegExp): string {
+  if (!form.test(text)) {
+    throw new RangeError(`${text} is not a valid ${name}`);
+  }
+  return text;
+}
+
+export function count(name: string, value: any, least: number, most: number): number | undefined {
+  if (value === undefined) {
+    return undefined;
+  }
+  const number = +value;
+  if (!(number >= least && number <= most)) {
+    throw new RangeError(`${name} must be from ${least} to ${most}`);
+  }
+  return Math.floor(number);
+}
+
+export function required<T>(name: string, value: T | undefined): T {
+  if (value === undefined) {
+    throw new TypeError(`${name} is required`);
+  }
+  return value;
+}
+
+export function withoutUndefined(options: Options): Options {
+  return Object.fromEntries(Object.entries(options).filter(([, value]) => value !== undefined));
+}
+
+/** Keeps a function from taking the name of what it is assigned to. */
+export function unnamed<T>(action: T): T {
+  return action;
 }
