@@ -49,9 +49,26 @@ We did not try ICU4C, which is what Node has. It is C++, for which the engine ha
 
 ## How we checked
 
-`generators/locales.js` makes cases over 61 common locales, or over all 941.
+`generators/locales.js` makes cases over about 60 common locales, or over all 941.
 
-RESULTS
+These are the cases that differed from Node 24.16 with no error, of 3,000 for each generator, from seeds that we had not tuned to.
+
+| Generator | Common locales | All locales |
+|---|---|---|
+| `times` | 0 | Node crashed |
+| `timeRanges` | 3 | 1 |
+| `zones` | 1 | Not reached |
+| `numbers` | 5 | 14 |
+| `numberRanges` | 7 | 17 |
+| `phrases` | 4 | 13 |
+| `names` | 0 | 17 |
+| `orders` | 0 | 0 |
+
+We read such differences in earlier runs, and not in this one. Most were Node's own faults, or wording in rare locales.
+
+- The offsets of all 418 zones equal Node's in nine years from 1850 to 2026. Later ones differ in seven zones, where our database is newer.
+- Of 1,284 tests of test262's `intl402` that need no Temporal, 1,210 pass. Node fails 41 of the others too, 19 meet an error for missing data, and 14 fail otherwise, mostly on legacy constructors and changed prototypes.
+- Of 324 uses of Luxon, Day.js, date-fns, three schedulers, two Temporal polyfills, intl-messageformat and i18next, 312 equal Node's. The other 12 throw: Thai eras and ranges, and the Hebrew and Chinese calendars.
 
 **Our wrong guesses.**
 
@@ -61,4 +78,24 @@ RESULTS
 
 ## What it costs
 
-COSTS
+The Hono API of `guests/apps`, which does not use `Intl`. One node on one core has 30 copies of each build, and calls alternate between the builds.
+Each figure is a median, and all three runs are shown. The load average was near 100. The new build also has other fixes of the engine from the same release.
+
+| | Before | After |
+|---|---|---|
+| Disk for each further service, kB | 769 | 792 |
+| Cold call, ms | 4.66, 4.83, 4.50 | 4.58, 4.92, 4.52 |
+| CPU of a repeated call, ms | 3.13, 3.33, 2.88 | 3.23, 3.45, 2.86 |
+| Deploy, ms | 64, 66, 69 | 91, 91, 95 |
+| Build, s, in two runs | 1.94, 1.98 | 2.41, 2.23 |
+| Memory at the start, MB | 6.9 | 12.4 |
+| Component, MB | 8.8 | 14.6 |
+| `engine.wasm.zst`, MB | 1.5 | 6.2 |
+
+A wake touches only the blocks that differ from the base, so the data costs it nothing but a longer page map to read. The memory stays far below the 40 MiB of a spare file.
+
+**Two costs are left.** Each call is a fresh instance, so its first date in a locale takes 2.7 ms, and later ones 0.1 to 0.2 ms. The first number takes 0.4 ms.
+We did not profile it. The likely cause is that `skeletons.ts` parses all the locale's skeletons, which `cldr/pack.js` could do beforehand.
+
+A busy service [earns a file of its own](../docs/shared-code.md#in-a-cell-host), which is a whole copy of the base. That is now 5.5 MB larger, so a host's cache holds fewer of them.
+Mapping the base under such a file would remove that.

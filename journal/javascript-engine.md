@@ -53,7 +53,7 @@ Under `dev --watch` on two cores, an edit to an app on Hono and zod answered aft
 | Where do the web's APIs come from? | Libraries for streams, encodings, compression, cryptography and collation. Messages, events and the event loop are ours, as they must fit `wasi:http`. URLs and `URLPattern` [became ours later](bugs/js-web-platform-tests.md). | wasm-rquickjs, whose images took 5 MB in an earlier trial. LLRT's crates are a beta, and were not tried. |
 | How does a user get the engine? | It is committed, 1.5 MB packed, and `torpor` holds it. A test ties it to its sources' digests, and CI builds it again. | Building it on first use, which needs Rust and Clang |
 | Who takes the snapshot? | `torpor`, with every import but the log as a trap. Compiling the engine takes 2 to 3 s, once a process, and loading an app 50 ms or more. | A script in each project, which would go stale as the guard did |
-| Dates and currencies | en-US, and an error for the rest | ICU's data for them, which we expected to double the engine |
+| Dates and currencies | en-US, and an error for the rest, until [all of `Intl`](intl.md) came | ICU's data for them, which we expected to double the engine |
 | The seed of the hash tables | Fixed, so that builds are reproducible and share the engine's pages. A client can then pick keys that collide, and use up its call's CPU limit. | A seed for each build |
 
 A body becomes a stream only if the service uses it as one. Hono rebuilds a response from its `body` in much middleware, so a stream that is passed on untouched never runs.
