@@ -26,3 +26,7 @@ are as large as before. When it is full, the tenant with the most loses its olde
 
 **Tests.** `sockets::a_server_that_stalls_gets_all_whether_or_not_its_machine_had_it`, `sockets_that_only_the_guest_has_closed_leave_its_share`, `the_services_timeout_ends_the_wait_for_a_server`,
 and `early_answers::an_upload_waits_for_a_server_that_stalls_after_its_guest_has_returned`.
+
+**What the pool broke.** It had a fixed size, an eighth of the outbound descriptors, which is less than a tenant's share had been. A tester wrote to 600 sockets while their server stalled for 0.7 s:
+0.5.0 delivered all, and the pool only 307, with no error and no line in the log. Closing sockets now also use whatever open connections leave, and one is given up only when a new connection needs its descriptor
+(`sockets::a_stalled_server_is_reset_only_if_the_node_runs_out_of_sockets`).

@@ -42,6 +42,8 @@ pub(super) struct Client {
     pub dialer: Dialer,
     idle: Mutex<Idle<Connection>>,
     closing: Closing,
+    /// For open and closing connections together.
+    sockets_max: usize,
     pub requests: Budget,
     pub bytes: Budget,
 }
@@ -54,7 +56,8 @@ impl Client {
         Client {
             dialer,
             idle: Mutex::new(Idle::new(pooled_max / 2)),
-            closing: Closing::new(pooled_max / 2),
+            closing: Closing::default(),
+            sockets_max: connections_max - pooled_max / 2,
             requests: Budget::new(connections_max - pooled_max),
             bytes: Budget::new(bytes_max),
         }
@@ -97,7 +100,9 @@ impl Client {
 
     fn admit(&self, tenant: &Name) -> Result<Permit, Problem> {
         let claim = self.requests.try_acquire(Some(tenant.clone()), 1);
-        claim.ok_or_else(|| no_room_for("outbound requests"))
+        let permit = claim.ok_or_else(|| no_room_for("outbound requests"))?;
+        self.closing.shrink_to(self.sockets_max.saturating_sub(self.requests.used()));
+        Ok(permit)
     }
 
     /// The head of a stream and its frames go to the core on the way.

@@ -2,7 +2,8 @@
 //!
 //! The server's machine has all of the guest's bytes, but its program may not have read them. A closed socket would
 //! answer that program's next reply with a reset, and it would give up the rest. So replies are discarded here.
-//! These sockets are in no tenant's share. When there are too many, the tenant with the most loses its oldest.
+//! These sockets are in no tenant's share. They use what open connections leave, and give way to a new one:
+//! the tenant with the most then loses its oldest.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,12 +19,11 @@ use super::transport::Transport;
 /// A server that says more is sending a download.
 const REPLY_BYTES_MAX: u64 = 16 << 20;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Closing(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    count_max: usize,
     count: usize,
     number: u64,
     /// No tenant's is empty.
@@ -69,10 +69,14 @@ impl Drop for GentleClose<'_> {
 }
 
 impl Closing {
-    pub fn new(count_max: usize) -> Closing {
-        Closing(Arc::new(Mutex::new(Table { count_max, ..Table::default() })))
+    pub fn shrink_to(&self, count_max: usize) {
+        let mut table = self.table();
+        while table.count > count_max {
+            table.evict();
+        }
     }
 
+    /// Its socket has been an open connection's, so the node has no more of them than before.
     fn add(&self, tenant: &Name, work: impl Future<Output = ()> + Send + 'static) {
         let Ok(runtime) = Handle::try_current() else { return };
         // Held over the spawn, so that a quick task finds its own entry.
@@ -84,9 +88,6 @@ impl Closing {
             pool.table().remove(&own, number);
         });
         table.tasks.entry(tenant.clone()).or_default().insert(number, task.abort_handle());
-        if table.count > table.count_max {
-            table.evict();
-        }
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -121,12 +122,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_tenant_that_floods_the_pool_loses_only_its_own_oldest() {
-        let pool = Closing::new(3);
+        let pool = Closing::default();
         let mut servers = ["light", "heavy", "heavy", "heavy", "heavy"].map(|tenant| {
             let (server, closed) = oneshot::channel::<()>();
             pool.add(&tenant.parse().unwrap(), async { _ = closed.await });
             server
         });
+        pool.shrink_to(3);
         servers[1].closed().await;
         servers[2].closed().await;
         assert_eq!(servers.each_ref().map(|it| it.is_closed()), [false, true, true, false, false]);

@@ -251,6 +251,22 @@ fn sockets_that_only_the_guest_has_closed_leave_its_share() {
 }
 
 #[test]
+fn a_stalled_server_is_reset_only_if_the_node_runs_out_of_sockets() {
+    let (mut cluster, server) = (granted(1), Server::new());
+    limit_files(&mut cluster);
+    let sockets = Vec::from_iter((0..1024 / 16).map(|_| {
+        let (socket, call) = server.meet(&cluster, "direct", "write a; close");
+        assert_eq!(text(call), "");
+        socket
+    }));
+    cluster.wait_busy(0, 0);
+    for mut socket in sockets {
+        (0..4).for_each(|_| socket.write_all(&[0; 64 << 10]).unwrap());
+        assert_eq!(io::read_to_string(socket).unwrap(), "a");
+    }
+}
+
+#[test]
 fn known_issue_a_server_that_replies_over_16_mib_to_a_closed_socket_is_reset() {
     let (cluster, server) = (granted(1), Server::new());
     let (mut socket, call) = server.meet(&cluster, "direct", "write a; close");
