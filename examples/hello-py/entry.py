@@ -40,10 +40,8 @@ imports.adapt(
         "zoneinfo": zones.adapt_zoneinfo,
     }
 )
-app = top_level.import_app()
+app, own_handler = top_level.import_app()
 streams_uploads = wsgi.streams_uploads(app)
-# An app.py may have a handler of its own, on the bindings of `wasi:http`.
-own_handler = vars(app).get("IncomingHandler", lambda: None)()
 
 
 class IncomingHandler(exports.IncomingHandler):

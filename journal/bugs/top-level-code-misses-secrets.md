@@ -15,3 +15,11 @@
 
 **Left.** The change is refused, where users expect it to work. The cure is to run top-level code with the revision's values and keep that image. The list and its check go then. A component of 0.5.0 has no list, so it is not guarded until it is built again.
 A service that reads a name at the top and never uses that value is refused too, as the build cannot tell.
+
+**What a tester found.**
+
+- Python made an app's own `IncomingHandler` after the record had ended, so a read in its constructor was missed. It is made within the record now.
+- A Python project holds its runtime. One of 0.5.0 that is only built again has no list, and Flask still signed with `dev`. `check` and `deploy` now warn of such a component, as of an old engine of JavaScript.
+- Of 52 uses of popular npm packages that built on 0.5.0, none broke because `process` exists, and none listed the environment as it loaded. But `debug`, tRPC, GraphQL Yoga and better-auth read `DEBUG` or `NODE_ENV`,
+  Neon's driver reads `USER`, and importing Flask reads `LANG` and `LANGUAGE`. A service with such a variable is refused, and its author cannot move that read. The manual shows how to settle the name in code.
+- A script that replaces `process` or `process.env` with an object of its own reads that object, unnoticed.

@@ -39,7 +39,8 @@ def value_from(function: Any, first: object) -> str | None:
     return None
 
 
-def import_app() -> ModuleType:
+def import_app() -> tuple[ModuleType, Any]:
+    """Also makes its own handler, on the bindings of `wasi:http`, if it has one."""
     watched: list[CodeType] = []
     warnings: dict[str, None] = {}
     functions = tuple(map(type, (len, str.join, import_app, random.seed, os.getpid)))
@@ -69,10 +70,11 @@ def import_app() -> ModuleType:
     setattr(SourceFileLoader, "get_code", get_code)
     with environment.recording():
         app = import_module("app")
+        own_handler = vars(app).get("IncomingHandler", lambda: None)()
     setattr(SourceFileLoader, "get_code", files.get_code)
     for code in watched:
         monitoring.set_local_events(TOOL, code, 0)
     # componentize-py shows no output of a build that succeeds, so the manifest's last command prints this.
     with archives.open_on_disk(f"{archives.OUTPUT}/notes.txt", "a") as file:
         file.writelines([*warnings, *(f"warning: {it}\n" for it in archives.denials)])
-    return app
+    return app, own_handler

@@ -15,10 +15,6 @@ use super::exchange::Answer;
 pub(super) const STOPPED: &[u8] =
     b"Warning: JS event loop terminated without completing the request.\n";
 
-/// A text from each version of Torpor's own engine whose wrong answers a later one has mended.
-const OLD_ENGINES: [&str; 2] =
-    ["export { open } from 'torpor:web'", "export { open } from 'torpor:web@2'"];
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum GaveUp {
     #[error("the stream of a body threw an exception")]
@@ -82,21 +78,6 @@ pub fn check_warnings_show(component: &[u8]) -> Result<(), Problem> {
     ))
 }
 
-/// What its uploader should know about a component that runs, but may give wrong answers.
-pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {
-    let holds = |text: &str| memmem::find(component, text.as_bytes()).is_some();
-    let is_old = OLD_ENGINES.into_iter().any(holds);
-    let old = is_old.then_some(
-        "this JavaScript holds the engine of an older release of Torpor, which can give wrong \
-         answers with no error: build it again with this release, by `torpor deploy --build`",
-    );
-    let foreign = has_engine(component).then_some(
-        "this JavaScript was built with componentize-js, whose engine can give wrong answers with no \
-         error: `torpor new --language javascript` makes a project on another",
-    );
-    old.into_iter().chain(foreign).collect()
-}
-
-fn has_engine(component: &[u8]) -> bool {
+pub(super) fn has_engine(component: &[u8]) -> bool {
     memmem::find(component, STOPPED.trim_ascii_end()).is_some()
 }

@@ -29,6 +29,7 @@ mod sockets;
 mod state;
 mod stream;
 mod upload;
+mod warnings;
 
 use std::future::poll_fn;
 use std::ops::Range;
@@ -51,7 +52,7 @@ pub(crate) use self::fault::{Missing, Work};
 use self::host_link::{HostLink, OpenHostLink};
 #[cfg(test)]
 pub(crate) use self::image::link_globals;
-pub use self::javascript::{check_warnings_show, upload_warnings};
+pub use self::javascript::check_warnings_show;
 pub(crate) use self::key_value::has_older_batch;
 pub(crate) use self::linker::{Handler, Linker};
 pub use self::mask::Mask;
@@ -60,6 +61,7 @@ pub(crate) use self::memory::{Budget, Holding};
 use self::sending::Sending;
 pub(crate) use self::state::State;
 pub(crate) use self::stream::Stream;
+pub use self::warnings::upload_warnings;
 use crate::detail::plain;
 use crate::host::HostCallRouter;
 

@@ -189,6 +189,18 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
+fn making_an_own_handler_counts_as_top_level_code() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["new", "app", "--language", "python"]).ok();
+    let handler = "class IncomingHandler:\n  def __init__(self): self.key = os.getenv('greeting')";
+    append(&cluster, "app.py", handler);
+    let deployed = cluster.cli(&["deploy", "--build", "app"]);
+    assert!(!deployed.stderr.contains("older release"), "{deployed:?}");
+    deployed.fails(1, "reads greeting");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
 fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
     let (cluster, _) = project("guests/probe-py/in_django.py");
     append(&cluster, "requirements.txt", "django==5.2.7");

@@ -1,0 +1,41 @@
+//! Tells uploads that were built with an engine or a runtime that has known faults.
+
+use memchr::memmem;
+
+use super::javascript::has_engine;
+
+/// A text from each version of Torpor's own engine whose wrong answers a later one has mended.
+const OLD_ENGINES: [&str; 2] =
+    ["export { open } from 'torpor:web'", "export { open } from 'torpor:web@2'"];
+
+/// What its uploader should know about a component that runs, but may give wrong answers.
+pub fn upload_warnings(component: &[u8]) -> Vec<&'static str> {
+    let holds = |text: &str| memmem::find(component, text.as_bytes()).is_some();
+    let is_old = OLD_ENGINES.into_iter().any(holds);
+    let old = is_old.then_some(
+        "this JavaScript holds the engine of an older release of Torpor, which can give wrong \
+         answers with no error: build it again with this release, by `torpor deploy --build`",
+    );
+    let foreign = has_engine(component).then_some(
+        "this JavaScript was built with componentize-js, whose engine can give wrong answers with no \
+         error: `torpor new --language javascript` makes a project on another",
+    );
+    let old_python = (holds("torpor_runtime.wsgi") && !holds("torpor_runtime.environment")).then_some(
+        "this Python holds the runtime of an older release of Torpor, so top-level code that reads a \
+         secret runs with its default and no error: copy entry.py, torpor_runtime/, wit/app.wit, \
+         .gitignore and the [build] table from a new project, and build it again",
+    );
+    [old, foreign, old_python].into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_python_runtime_that_records_no_reads_is_warned_of() {
+        let [warning] = upload_warnings(b"torpor_runtime.wsgi")[..] else { panic!() };
+        assert!(warning.starts_with("this Python"));
+        assert!(upload_warnings(b"torpor_runtime.environment torpor_runtime.wsgi").is_empty());
+    }
+}
