@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rustix::fs::{Advice, fadvise, syncfs};
 use walkdir::WalkDir;
 
-const BLOCK_BYTES: u64 = 512;
+pub const BLOCK_BYTES: u64 = 512;
 
 /// Takes these files, and no others, out of the page cache.
 pub fn evict(folder: &Path) -> Result<()> {

@@ -71,7 +71,7 @@ enum Command {
     Scale(scale::Options),
     /// Measure warm calls to a component on Torpor and on other servers, side by side
     Versus(versus::Options),
-    /// Measure cold, second and warm calls to ordinary apps, on Torpor and on workerd
+    /// Measure ordinary apps, one by one or as a steady load, on Torpor and on workerd
     Apps(apps::Options),
     /// Measure what further services cost on an interpreter that a node already has
     Interpreter(interpreter::Options),

@@ -84,6 +84,13 @@ impl Node {
         Ok(std::fs::write(file, config.to_string())?)
     }
 
+    /// From its next start on.
+    pub fn set_cores(&self, cores: u32) -> Result<()> {
+        let (file, mut config) = self.config()?;
+        config.insert("cores".into(), cores.into());
+        Ok(std::fs::write(file, config.to_string())?)
+    }
+
     pub fn start(&mut self) -> Result<()> {
         let mut command = self.command.clone();
         if let Some(config) = &self.relayed_config {

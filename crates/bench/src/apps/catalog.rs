@@ -2,19 +2,26 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http::header::HOST;
 use http::{Request, StatusCode};
 use serde::Deserialize;
-use torpor_model::ServiceId;
+use torpor_model::{Digest, ServiceId};
 use wasm_encoder::{ComponentSection, CoreTypeSection, CustomSection, ValType};
 
 use crate::call::ServerTiming;
+use crate::clock;
+use crate::control::{PATIENCE, POLL_INTERVAL};
 use crate::pool::Pool;
+
+/// The pause before a repeat doubles up to this, so that repeats cannot keep a server overloaded.
+const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +59,13 @@ pub struct Call {
     first_body: OnceLock<Bytes>,
 }
 
-pub fn read(folder: &Path, only: &[String]) -> Result<Vec<App>> {
+pub struct Catalog {
+    /// Each brings an engine and its base.
+    pub pioneers: Vec<Arc<App>>,
+    pub measured: Vec<Arc<App>>,
+}
+
+pub fn read(folder: &Path, only: &[String]) -> Result<Catalog> {
     let advice = || format!("reading {folder:?}, which `guests/apps/build.sh` fills");
     let mut apps = Vec::new();
     for entry in fs::read_dir(folder).with_context(advice)? {
@@ -63,9 +76,10 @@ pub fn read(folder: &Path, only: &[String]) -> Result<Vec<App>> {
         ensure!(apps.iter().any(|app| app.name == *name), "there is no app {name}");
     }
     apps.retain(|app| app.percent == 0 || only.is_empty() || only.contains(&app.name));
-    apps.sort_by_key(|app| (app.percent != 0, u32::MAX - app.percent, app.name.clone()));
+    apps.sort_by_key(|app| (u32::MAX - app.percent, app.name.clone()));
     ensure!(apps.iter().any(|app| app.percent > 0), "{folder:?} holds no app");
-    Ok(apps)
+    let (pioneers, measured) = apps.into_iter().map(Arc::new).partition(|app| app.percent == 0);
+    Ok(Catalog { pioneers, measured })
 }
 
 impl App {
@@ -76,6 +90,18 @@ impl App {
             bundle: Some(folder.join("bundle.js")).filter(|it| it.exists()),
             ..toml::from_str(&fs::read_to_string(folder.join("calls.toml"))?)?
         })
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.component)
+    }
+
+    pub fn share_of(&self, services: u32) -> u32 {
+        (services * self.percent).div_ceil(100)
+    }
+
+    pub fn copies(self: &Arc<App>, numbers: Range<u32>) -> Vec<Service> {
+        numbers.map(|number| Service { app: self.clone(), number }).collect()
     }
 }
 
@@ -106,14 +132,19 @@ impl Service {
         bytes
     }
 
-    /// Sends the app's call of that number, counted round. None if it was refused.
+    /// Sends the app's call of that number, counted round. None if it was refused or too late.
     pub async fn call(&self, pool: &Arc<Pool>, call: usize) -> Result<Option<ServerTiming>> {
         let (id, call) = (self.id(), &self.app.calls[call % self.app.calls.len()]);
         let request = Request::builder().method(&*call.method).uri(&call.path);
         let request = request.header(HOST, format!("{}.{}.localhost", id.service, id.tenant));
         let request = call.headers.iter().fold(request, |it, (name, value)| it.header(name, value));
-        let response = pool.connect().await?.send(request.body(call.body.clone().into())?).await?;
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        let request = request.body(call.body.clone().into())?;
+        let exchange = async { pool.connect().await?.send(request).await };
+        let response = tokio::time::timeout(PATIENCE, exchange).await.map_err(Into::into).flatten();
+        let response = response.with_context(|| format!("{id} did not answer"))?;
+        if [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT]
+            .contains(&response.status())
+        {
             return Ok(None);
         }
         let body = response.body();
@@ -122,5 +153,19 @@ impl Service {
             && call.first_body.get_or_init(|| body.clone()) == body;
         ensure!(is_right, "{id} answered {} {} with {response:?}", call.method, call.path);
         Ok(Some(ServerTiming::of(response.headers())))
+    }
+
+    /// Sends the same call until it is answered, and also returns how often it was not.
+    pub async fn insist(&self, pool: &Arc<Pool>, call: usize) -> Result<(ServerTiming, u64)> {
+        let (give_up, mut backoff, mut refusals) = (clock::now() + PATIENCE, POLL_INTERVAL, 0);
+        loop {
+            if let Some(timing) = self.call(pool, call).await? {
+                return Ok((timing, refusals));
+            }
+            ensure!(clock::now() < give_up, "{} was refused for {PATIENCE:?}", self.id());
+            refusals += 1;
+            tokio::time::sleep(backoff).await;
+            backoff = BACKOFF_MAX.min(2 * backoff);
+        }
     }
 }

@@ -1,40 +1,78 @@
-//! What one app's calls cost a server, from a copy's first call to a warm one.
+//! The table of what each app's calls cost a server, from a copy's first call to a warm one.
 
-use std::net::SocketAddr;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 
-use super::catalog::Service;
+use super::catalog::{Catalog, Service};
+use super::node::Node;
+use super::server::Server;
+use super::workerd::Workerd;
+use super::{Cores, Options};
 use crate::clock;
 use crate::figures::{Ms, Percentiles};
-use crate::pool::{Pool, Protocol};
-use crate::process::Process;
+use crate::interpreter::MEGABYTE;
+use crate::pool::Pool;
 
-pub const HEADING: &str = "cold call | its CPU | second call's CPU | other routes | warm CPU";
+const HEADING: &str = "cold call | its CPU | second call's CPU | other routes | warm CPU";
 /// Enough to keep one core busy.
 const WARM_CONNECTIONS: usize = 2;
+/// An app's row calls its copies one at a time.
+const ROW_COPIES_MAX: usize = 32;
 
-pub struct Server<'a> {
-    pub process: &'a Process,
-    pub address: SocketAddr,
+pub async fn print(
+    options: &Options,
+    catalog: &Catalog,
+    cores: Cores,
+    scratch: &Path,
+) -> Result<()> {
+    let warm_for = Duration::from_millis(options.warm_ms);
+    let apps = catalog.measured.iter().map(|app| app.copies(0..app.share_of(options.services)));
+    let apps = Vec::from_iter(apps);
+    let mut node = Node::open(options, catalog, cores, cores.server, scratch).await?;
+    node.deploy_pioneers().await?;
+    let mut deploys = Vec::new();
+    for copies in &apps {
+        let before = node.usage()?;
+        node.deploy(copies).await?;
+        let (after, count) = (node.usage()?, copies.len() as f64);
+        let cpu_ms = after.0.saturating_sub(before.0).as_secs_f64() * 1e3 / count;
+        let megabytes = after.1.saturating_sub(before.1) as f64 / MEGABYTE / count;
+        deploys.push(format!("{cpu_ms:.0} | {megabytes:.2}"));
+    }
+    // A node may learn from a service's first call ever, and keep that on its disk.
+    node.restart_cold().await?.call_each(&apps.concat()).await?;
+    let server = node.restart_cold().await?;
+    println!("| Torpor, ms | {HEADING} | deploy CPU | disk, MB |");
+    for (copies, deploy) in apps.iter().zip(deploys) {
+        println!("{} {deploy} |", server.row(copies, warm_for).await?);
+    }
+    drop(node);
+
+    let Some(program) = &options.workerd else { return Ok(()) };
+    let workerd = Workerd::start(program, &catalog.measured, 1, cores, scratch).await?;
+    println!("\n| workerd, ms | {HEADING} |");
+    for copies in apps.iter().filter(|copies| copies[0].app.bundle.is_some()) {
+        println!("{}", workerd.server().row(copies, warm_for).await?);
+    }
+    Ok(())
 }
 
 impl Server<'_> {
-    /// The cells under [`HEADING`], in milliseconds. None of the copies has been called yet.
-    pub async fn costs(&self, copies: &[Service], warm_for: Duration) -> Result<String> {
-        let pool = &Pool::new(self.address, Protocol::Http1);
+    /// The app and the cells under [`HEADING`], in milliseconds. None of the copies has been called yet.
+    async fn row(&self, copies: &[Service], warm_for: Duration) -> Result<String> {
+        let (pool, copies) = (&self.pools[0], &copies[..copies.len().min(ROW_COPIES_MAX)]);
         let (cold, cold_cpu) = self.in_turn(pool, copies, 0..1).await?;
         let (_, second_cpu) = self.in_turn(pool, copies, 0..1).await?;
         let (others, _) = self.in_turn(pool, copies, 1..copies[0].app.calls.len()).await?;
         self.warm(pool, &copies[0], warm_for).await?;
         let warm_cpu = self.warm(pool, &copies[0], warm_for).await?;
-        Ok([cold, cold_cpu, second_cpu, others, warm_cpu]
-            .map(|it| format!("{:.2}", it.0))
-            .join(" | "))
+        let cells = [cold, cold_cpu, second_cpu, others, warm_cpu].map(|it| format!("{:.2}", it.0));
+        Ok(format!("| {} | {} |", copies[0].app.name, cells.join(" | ")))
     }
 
     /// The median time and the mean CPU. A refused call counts as endless.
@@ -44,7 +82,7 @@ impl Server<'_> {
         copies: &[Service],
         calls: Range<usize>,
     ) -> Result<(Ms, Ms)> {
-        let (before, mut times) = (self.process.running_time()?, Vec::new());
+        let (before, mut times) = (self.processes[0].running_time()?, Vec::new());
         for call in calls {
             for copy in copies {
                 let began = clock::now();
@@ -57,7 +95,7 @@ impl Server<'_> {
     }
 
     async fn warm(&self, pool: &Arc<Pool>, copy: &Service, lasting: Duration) -> Result<Ms> {
-        let (before, end) = (self.process.running_time()?, clock::now() + lasting);
+        let (before, end) = (self.processes[0].running_time()?, clock::now() + lasting);
         let caller = async |_| {
             let mut answered = 0;
             while answered == 0 || clock::now() < end {
@@ -69,6 +107,6 @@ impl Server<'_> {
     }
 
     fn cpu_each(&self, before: Duration, calls: u32) -> Result<Ms> {
-        Ok((self.process.running_time()?.saturating_sub(before) / calls.max(1)).into())
+        Ok((self.processes[0].running_time()?.saturating_sub(before) / calls.max(1)).into())
     }
 }

@@ -25,7 +25,7 @@ use crate::pool::{Pool, Protocol};
 const WARM_SENDERS: usize = 4;
 const WARM_CALLERS: usize = 64;
 /// For a service to spread to every cell host, and to be mapped there.
-pub const WARM_UP: Duration = Duration::from_secs(2);
+const WARM_UP: Duration = Duration::from_secs(2);
 
 /// For each call, the time from when it was due to its last byte. None if it was refused.
 pub struct Wakes(Vec<Option<(Ms, ServerTiming)>>);
@@ -48,16 +48,7 @@ impl fmt::Display for Wakes {
 }
 
 /// Calls each service once, in random order and at random times.
-pub async fn wake<F>(
-    to: SocketAddr,
-    services: Range<u32>,
-    rate: u32,
-    cores: CpuSet,
-    call: impl Fn(Arc<Pool>, u32) -> F + Send + 'static,
-) -> Result<Wakes>
-where
-    F: Future<Output = Result<Option<ServerTiming>>> + Send + 'static,
-{
+pub async fn wake(to: SocketAddr, services: Range<u32>, rate: u32, cores: CpuSet) -> Result<Wakes> {
     let send = async move {
         let (pool, timer) = (Pool::new(to, Protocol::Http1), PreciseTimer::new()?);
         let random = &mut SmallRng::seed_from_u64(clock::now().0);
@@ -70,9 +61,9 @@ where
                     random.sample::<f64, _>(rand_distr::Exp1) / f64::from(rate),
                 );
             timer.sleep_until(due).await?;
-            let answer = call(pool.clone(), service);
+            let pool = pool.clone();
             calls.push(tokio::spawn(async move {
-                let timing = answer.await?;
+                let timing = call(&pool, service).await?;
                 Ok(timing.map(|timing| (Ms::from(clock::now() - due), timing)))
             }));
         }
@@ -81,31 +72,15 @@ where
     on_own_thread(cores, send).await
 }
 
-/// Right answers a second.
+/// Right answers a second. Each caller sends again once it is answered.
 pub async fn warm(to: SocketAddr, service: u32, lasting: Duration, cores: CpuSet) -> Result<f64> {
-    let call = move |pool| async move { call(&pool, service).await };
-    saturate(to, WARM_CALLERS, lasting, cores, call).await
-}
-
-/// The same for any calls. Each caller sends again once it is answered.
-pub async fn saturate<F>(
-    to: SocketAddr,
-    callers: usize,
-    lasting: Duration,
-    cores: CpuSet,
-    call: impl Fn(Arc<Pool>) -> F + Clone + Send + 'static,
-) -> Result<f64>
-where
-    F: Future<Output = Result<Option<ServerTiming>>> + Send + 'static,
-{
     let counted = clock::now() + WARM_UP..clock::now() + WARM_UP + lasting;
     let caller = |pool: Arc<Pool>| {
-        let (call, counted) = (call.clone(), counted.clone());
+        let counted = counted.clone();
         async move {
             let mut answered = 0;
             while clock::now() < counted.end {
-                let answer = call(pool.clone());
-                let is_answered = answer.await?.is_some();
+                let is_answered = call(&pool, service).await?.is_some();
                 answered += u32::from(is_answered && counted.contains(&clock::now()));
             }
             anyhow::Ok(answered)
@@ -113,7 +88,7 @@ where
     };
     let sender = |_| {
         let pool = Pool::new(to, Protocol::Http1);
-        let own = (0..callers.div_ceil(WARM_SENDERS)).map(|_| caller(pool.clone()));
+        let own = (0..WARM_CALLERS / WARM_SENDERS).map(|_| caller(pool.clone()));
         on_own_thread(cores, try_join_all(own))
     };
     let answered: u32 = try_join_all((0..WARM_SENDERS).map(sender)).await?.iter().flatten().sum();
@@ -121,7 +96,7 @@ where
 }
 
 /// None if it was refused. Any answer but the service's own is an error.
-pub async fn call(pool: &Arc<Pool>, service: u32) -> Result<Option<ServerTiming>> {
+async fn call(pool: &Arc<Pool>, service: u32) -> Result<Option<ServerTiming>> {
     let id = id(service);
     let request =
         Request::get("/mark").header(HOST, format!("{}.{}.localhost", id.service, id.tenant));

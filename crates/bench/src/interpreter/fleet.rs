@@ -16,7 +16,7 @@ use crate::marked::Marked;
 
 /// As the test guests have it.
 const BLANK: &[u8] = b"mark:________________________________";
-const UPLOADS_AT_ONCE: usize = 16;
+pub const UPLOADS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Fleet(Arc<[Marked]>);
@@ -52,7 +52,7 @@ impl Fleet {
             let fleet = self.clone();
             (id(service), move || fleet.component(service))
         };
-        deploy(control, services.map(upload), cores).await
+        deploy(control, services.map(upload), UPLOADS_AT_ONCE, cores).await
     }
 }
 
@@ -60,6 +60,7 @@ impl Fleet {
 pub async fn deploy(
     control: &Control,
     services: impl Iterator<Item = (ServiceId, impl FnOnce() -> Vec<u8> + Send + 'static)>,
+    at_once: usize,
     cores: CpuSet,
 ) -> Result<()> {
     let deploys = services.map(async |(id, component)| {
@@ -77,5 +78,5 @@ pub async fn deploy(
         let body = format!(r#"{{"component": "{digest}"}}"#).into();
         control.require(&Ask { body, ..Ask::about(Method::POST, &id, "/generations") }).await
     });
-    stream::iter(deploys).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
+    stream::iter(deploys).buffer_unordered(at_once).try_collect().await
 }

@@ -3,7 +3,7 @@
 //! Its services are real builds of a test guest, each with its own mark written into its data. So
 //! each has its own digest and its own answer, and every answer is checked.
 
-pub mod calls;
+mod calls;
 pub mod fleet;
 
 use std::net::SocketAddr;
@@ -87,15 +87,14 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
         );
     }
 
-    let marked = |pool, service| async move { calls::call(&pool, service).await };
     for &rate in &options.rates {
         cluster.restart_cold(&Plan::faultless(1), &Network::new(1)).await?;
         control.settle().await?;
-        let engine = calls::wake(address, 0..pioneers, options.cores, sender_cores, marked).await?;
+        let engine = calls::wake(address, 0..pioneers, options.cores, sender_cores).await?;
         println!("loading the engine: {engine}");
         for round in 1..=options.rounds {
             let before = usage(&cluster)?.0;
-            let wakes = calls::wake(address, further.clone(), rate, sender_cores, marked).await?;
+            let wakes = calls::wake(address, further.clone(), rate, sender_cores).await?;
             let cpu = usage(&cluster)?.0.saturating_sub(before) / options.services;
             let node = cluster.nodes[0].process.as_ref().context("the node is down")?;
             let memory = node.memory_bytes()? as f64 / MEGABYTE;
@@ -111,7 +110,7 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
     let file = folder.join("service.wasm");
     std::fs::write(&file, fleet.component(service))?;
     for command in &options.peers {
-        let (peer, address) = serve(command, &file).await?;
+        let (peer, address) = serve(&Vec::from_iter(command.split_whitespace()), &file).await?;
         let rate = calls::warm(address, service, lasting, sender_cores).await;
         peer.kill()?;
         println!("warm: {:.0}/s from {command}", rate?);
@@ -124,18 +123,19 @@ pub fn usage(cluster: &Cluster) -> Result<(Duration, u64)> {
     Ok((cluster.nodes[0].cpu()?, disk::used_bytes(&cluster.nodes[0].data)))
 }
 
-pub async fn serve(command: &str, file: &Path) -> Result<(Process, SocketAddr)> {
+/// Starts a server on a free port. ADDRESS and WASM in its words are filled in.
+pub async fn serve(command: &[&str], file: &Path) -> Result<(Process, SocketAddr)> {
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let fill = |word: &str| {
         word.replace("ADDRESS", &address.to_string()).replace("WASM", &file.to_string_lossy())
     };
     let (words, log) =
-        (Vec::from_iter(command.split_whitespace().map(fill)), file.with_extension("log"));
+        (Vec::from_iter(command.iter().copied().map(fill)), file.with_extension("log"));
     let (peer, give_up) = (Process::spawn(&words, &log)?, clock::now() + PATIENCE);
     while tokio::net::TcpStream::connect(address).await.is_err() {
         if peer.has_exited() || clock::now() > give_up {
             peer.kill()?;
-            anyhow::bail!("`{command}` does not serve:\n{}", crate::node::tail(&log));
+            anyhow::bail!("`{}` does not serve:\n{}", command.join(" "), crate::node::tail(&log));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -113,7 +113,7 @@ impl Options {
         let ids = [&self.host, &self.bystander]
             .map(|it| ServiceId::from_host(it.host(), "localhost").expect("it is a default"));
         let uploads = ids.iter().map(|id| (id.clone(), || FLOW.to_vec()));
-        fleet::deploy(&control, uploads, own_cores).await?;
+        fleet::deploy(&control, uploads, fleet::UPLOADS_AT_ONCE, own_cores).await?;
         // Whole bodies can also be timed on a release that has no streams.
         if !matches!(self.measure, Measure::Echo { streaming: false, .. }) {
             let limits = serde_json::json!({"cpu": "30s"});
