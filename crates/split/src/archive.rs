@@ -4,11 +4,15 @@
 
 use crate::sections::{CUSTOM, read_section, sections};
 
+/// A guest can read this many, and a base holds no more.
+pub const ARCHIVES_MAX: usize = 8;
+
 const NAME: &str = "torpor-archive";
 
-/// Their contents, in order.
+/// The contents of those that can be read, in order.
 pub fn archives(component: &[u8]) -> impl Iterator<Item = &[u8]> {
-    sections(component).map_while(Result::ok).filter_map(|section| content(section.bytes))
+    let all = sections(component).map_while(Result::ok);
+    all.filter_map(|section| content(section.bytes)).take(ARCHIVES_MAX)
 }
 
 /// None unless the section, with its header, is an archive.

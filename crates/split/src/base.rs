@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::{Digest, Name};
 
-use crate::{Blocks, Split, Stored, archive};
+use crate::{ARCHIVES_MAX, Blocks, Split, Stored, archive};
 
 /// A base becomes public only if it keeps one part in this many. Otherwise one odd upload could
 /// leave all later tenants with a useless one.
@@ -48,7 +48,7 @@ impl Stored for BaseNotes {}
 impl BaseNotes {
     /// The contents of its [archives](crate::archives).
     pub fn archives(&self) -> impl Iterator<Item = &[u8]> {
-        self.sections.iter().filter_map(|section| archive::content(section))
+        self.sections.iter().filter_map(|section| archive::content(section)).take(ARCHIVES_MAX)
     }
 }
 
@@ -91,7 +91,11 @@ impl Base {
     }
 
     fn private(split: &Split, engine: Digest, tenant: &Name) -> Base {
-        let sections = split.notes().collect::<BTreeSet<_>>();
+        // A service that had a further archive only in its base could not read it.
+        let is_archive = |section: &&[u8]| archive::content(section).is_some();
+        let archives = split.notes().filter(is_archive).take(ARCHIVES_MAX);
+        let others = split.notes().filter(|it| !is_archive(it));
+        let sections = BTreeSet::from_iter(archives.chain(others));
         let sections = sections.into_iter().map(Bytes::copy_from_slice).collect();
         Base {
             memory: BaseMemory {

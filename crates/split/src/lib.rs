@@ -32,7 +32,7 @@ mod scan;
 mod sections;
 
 pub use append::with_padding;
-pub use archive::archives;
+pub use archive::{ARCHIVES_MAX, archives};
 pub use base::{Base, BaseMemory, BaseNotes};
 pub use blocks::{BLOCK_BYTES, Blocks};
 pub use image::{Image, Patch};

@@ -5,7 +5,9 @@
 
 use memchr::memmem;
 use torpor_packs::{Record, SEEKABLES_MAX, Seekable};
-use torpor_split::{BaseNotes, archives};
+use torpor_split::{ARCHIVES_MAX, BaseNotes, archives};
+
+const _: () = assert!(ARCHIVES_MAX <= SEEKABLES_MAX);
 
 /// `rest` is the record's.
 fn with_archives<'a>(
@@ -19,7 +21,7 @@ fn with_archives<'a>(
         None => (memmem::find(rest, archive))
             .map_or(Seekable::Absent, |start| Seekable::Own(start..start + archive.len())),
     };
-    record.with_seekables(rest, &Vec::from_iter(own.take(SEEKABLES_MAX).map(place)))
+    record.with_seekables(rest, &Vec::from_iter(own.map(place)))
 }
 
 pub(super) fn for_whole(record: Record, upload: &[u8]) -> Record {
@@ -31,6 +33,5 @@ pub(super) fn for_base(record: Record, rest: &[u8], notes: &BaseNotes) -> Record
 }
 
 pub(super) fn for_service(record: Record, rest: &[u8], upload: &[u8], notes: &BaseNotes) -> Record {
-    let of_base = Vec::from_iter(notes.archives().take(SEEKABLES_MAX));
-    with_archives(record, rest, archives(upload), &of_base)
+    with_archives(record, rest, archives(upload), &Vec::from_iter(notes.archives()))
 }

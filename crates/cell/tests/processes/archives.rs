@@ -104,6 +104,22 @@ async fn a_service_reads_its_own_archives_and_nothing_else_of_its_base() {
 }
 
 #[tokio::test]
+async fn other_uploads_archives_do_not_crowd_a_services_own_out_of_its_base() {
+    // A base sorts its sections, and so has the short ones first.
+    let (common, short) = (noise(0, 100), Vec::from_iter((1..=8).map(|seed| noise(seed, 9))));
+    let crowd = Vec::from_iter([&common].into_iter().chain(&short).map(Vec::as_slice));
+    let mut split = Splitting::start().await;
+    for (number, tenant) in (0..).zip(["a", "a", "b"]) {
+        split.upload(tenant, &component(&crowd, [number; 3], &[])).await;
+    }
+    for (tenant, archives) in [("c", &crowd[..1]), ("a", &crowd)] {
+        let upload = component(archives, [0, 0, 100], &common);
+        split.upload(tenant, &upload).await.unwrap();
+        assert_read_right(split.node.call(get(&upload, "/")).await);
+    }
+}
+
+#[tokio::test]
 async fn a_whole_component_waits_for_the_repair_of_its_archive() {
     let archive = noise(0, 200_000);
     let upload = component(&[&archive], [0, 100_000, 9], &archive[100_000..][..9]);
