@@ -21,6 +21,6 @@ Dropping only the first kind was not enough: esbuild renames each inner function
 | Replacing the text `__name(` | It would change strings that hold code. |
 
 Bundles of 17 popular packages, plain and minified, were all parsed, and their exported functions kept their names. It adds 0.2 to 0.4 s to a build for each megabyte of a plain bundle, on a busy machine.
-A bundle that the parser cannot read, or that uses the helper's name in another way, stays as it is. esbuild also renames parameters, which matters only to code that reads their names from a function's text.
+A bundle that the parser cannot read, or that uses the helper's name in another way, stays as it is, and the build warns with the line. A tester tried 29 groups of rare syntax and 20 packages, and only ``String.raw`C:\users` `` was unreadable, so the second try now hides such escapes too. esbuild also renames parameters, which matters only to code that reads their names from a function's text.
 
 **Test.** `a_new_javascript_project_serves_and_takes_a_package`, which failed without the flag and without the parser, and `a_functions_text_needs_no_helper_of_the_bundle`.

@@ -39,11 +39,13 @@ pub fn componentize(
     seed: u64,
 ) -> anyhow::Result<Built> {
     let unix_ms = now.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?;
-    let source = &names::without_helper(source);
+    let edited = names::without_helper(source);
+    let source = edited.as_deref().unwrap_or(source);
     let script = Script { source, warm_ups, top: Inputs { unix_ms, elapsed_ms: 0, seed } };
     let run = script.run(unix_ms)?;
     let mut log = run.sealed.log.clone();
-    for warning in [script.check_top_level(&run)?, script.check_warm_up(&run)?].iter().flatten() {
+    let checked = [script.check_top_level(&run)?, script.check_warm_up(&run)?];
+    for warning in edited.as_ref().err().into_iter().chain(checked.iter().flatten()) {
         log += &format!("warning: {warning}\n");
     }
     let mut component = with_memory(&ENGINE, &run.sealed.memory)?;

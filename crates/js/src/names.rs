@@ -4,16 +4,25 @@
 //! A call goes if the language gives the same name by itself. Any other becomes the helper's own body.
 //! Each line keeps its number.
 
-use std::borrow::Cow;
+use std::iter::successors;
 use std::ops::Range;
 
 use tree_sitter::{Node, Parser};
 
 type Edit = (Range<usize>, String);
 
-/// It leaves a script with errors to the engine, which reports them.
-pub fn without_helper(source: &str) -> Cow<'_, str> {
-    let Some(mut edits) = edits_for(source) else { return source.into() };
+/// What the grammar lacks, with a text of the same length that it has: `using`, and a tagged template's escapes.
+const STAND_INS: [(&str, &str); 4] =
+    [("await using ", "      const "), ("using ", "const "), ("\\u", "__"), ("\\x", "__")];
+
+/// The error is a warning, for a script that must keep its helper.
+pub fn without_helper(source: &str) -> Result<String, String> {
+    let mut edits = edits_for(source).map_err(|line| {
+        format!(
+            "app.js:{line}: the build cannot take esbuild's helper for `--keep-names` out of this code. \
+             So the text of a function may call that helper, and fail elsewhere."
+        )
+    })?;
     edits.sort_by_key(|(range, _)| range.start);
     let (mut edited, mut copied) = (String::with_capacity(source.len()), 0);
     for (range, text) in edits {
@@ -21,20 +30,28 @@ pub fn without_helper(source: &str) -> Cow<'_, str> {
         edited.extend(source[range.clone()].matches('\n'));
         copied = range.end;
     }
-    (edited + &source[copied..]).into()
+    Ok(edited + &source[copied..])
 }
 
-fn edits_for(source: &str) -> Option<Vec<Edit>> {
-    source.find("Object.defineProperty")?;
+/// Or the line that it cannot read.
+fn edits_for(source: &str) -> Result<Vec<Edit>, usize> {
+    if !source.contains("Object.defineProperty") {
+        return Ok(Vec::new());
+    }
     let mut parser = Parser::new();
     parser.set_language(&tree_sitter_javascript::LANGUAGE.into()).expect("their versions fit");
-    let mut parse = |text: &str| parser.parse(text, None).filter(|it| !it.root_node().has_error());
-    // The grammar lacks `using`, which is as long as `const`.
-    let as_constants =
-        || source.replace("await using ", "      const ").replace("using ", "const ");
-    let tree = parse(source).or_else(|| parse(&as_constants()))?;
+    let mut parse = |text: &str| parser.parse(text, None).expect("nothing cancels it");
+    let mut tree = parse(source);
+    if tree.root_node().has_error() {
+        tree = parse(&STAND_INS.iter().fold(source.to_owned(), |it, (a, b)| it.replace(a, b)));
+    }
     let script = Script(source);
-    let helper = script.helper(tree.root_node())?;
+    let Some(helper) = script.helper(tree.root_node()) else { return Ok(Vec::new()) };
+    if tree.root_node().has_error() {
+        let inward =
+            successors(Some(tree.root_node()), |it| parts(*it).into_iter().find(Node::has_error));
+        return Err(inward.last().map_or(1, line_of));
+    }
     let mut edits = Vec::new();
     // The nodes from the root down, each with the one before it.
     let (mut cursor, mut path) = (tree.walk(), vec![(tree.root_node(), None)]);
@@ -44,7 +61,7 @@ fn edits_for(source: &str) -> Option<Vec<Edit>> {
         } else {
             while !cursor.goto_next_sibling() {
                 if !cursor.goto_parent() {
-                    return Some(edits);
+                    return Ok(edits);
                 }
                 path.pop();
             }
@@ -53,7 +70,7 @@ fn edits_for(source: &str) -> Option<Vec<Edit>> {
         let node = cursor.node();
         if script.text(node) == script.text(helper) && node.kind() == "identifier" && node != helper
         {
-            edits.extend(script.edit_use(node, &path)?);
+            edits.extend(script.edit_use(node, &path).ok_or(line_of(node))?);
         }
         path.push((node, before));
     }
@@ -158,4 +175,8 @@ impl<'a> Script<'a> {
 
 fn parts(node: Node) -> Vec<Node> {
     node.named_children(&mut node.walk()).filter(|it| !it.is_extra()).collect()
+}
+
+fn line_of(node: Node) -> usize {
+    node.start_position().row + 1
 }

@@ -24,6 +24,7 @@ function outer({ given = /* @__PURE__ */ __name(() => 1, "given") } = {}) {
     }
   };
   using nothing = null;
+  String.raw`C:\users\xi`;
   const held = { key: __name(() => 1, "key"), __proto__: __name(() => 1, "__proto__") };
   for (var looped = __name(() => "a" in held, "looped"); false; ) ;
   const all = [given, same, other2, arrow2, Plain, new Plain().field, Own, held.key, held.__proto__, looped];
@@ -42,6 +43,13 @@ fn a_functions_text_needs_no_helper_of_the_bundle() {
     let minified = BUNDLE.replace("__name", "n").replace("true", "!0");
     for (bundle, line) in [(BUNDLE, line.clone()), (&minified, line.replace("__name", "n"))] {
         let built = torpor_js::componentize(bundle, &[], SystemTime::now(), 0).unwrap();
-        assert_eq!(built.log, format!("{line}{line}app.js:30\n"));
+        assert_eq!(built.log, format!("{line}{line}app.js:31\n"));
     }
+}
+
+#[test]
+fn the_build_warns_if_the_helper_stays() {
+    let bundle = format!("{}\n[__name];", BUNDLE.replace("(0, eval)", "String"));
+    let built = torpor_js::componentize(&bundle, &[], SystemTime::now(), 0).unwrap();
+    assert!(built.log.contains("warning: app.js:33: "), "{}", built.log);
 }
