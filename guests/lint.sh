@@ -51,7 +51,7 @@ for folder in examples/guestbook/python examples/weather guests/apps/helpdesk gu
   (cd "$root/$folder" && check_python app.py)
 done
 lint_python examples/hello-py template app.py entry.py torpor_runtime
-lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py packages.py relay.py warm_up.py with_files.py wsgi_app.py
+lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py packages.py readable.py relay.py warm_up.py with_files.py wsgi_app.py
 lint_python guests/probe-py 3 p3.py
 
 cd "$root/guests/probe-go"

@@ -55,3 +55,10 @@ On three nodes we damaged every block of a service's archive on one of them, and
 
 - The runtime's own package was absent from the archives, so it could not import its second module.
 - An adapter set dateutil's `TZPATHS`, which its newest version lacks. That version finds `tzdata` by itself.
+- A tester found that the list of unusable modules had `_pyrepl`, which `pydoc`, `pdb` and `doctest` import, and so Flask's test client too. Projects that 0.5.0 built no longer did. Importing every module of the library showed no other such case.
+- A link was judged only by its own name, so `config.txt` brought in the `.env` that it led to. It now counts as its target too, with the folders above that. A link's inode here is not its target's, so loops are found by real paths.
+- The manual has users name a private index in `requirements.txt`, and that file went into the component with its password. So did a local cluster's folder, SQLite's `-wal` and `Secrets.json`.
+- Nothing could leave out a part of a package, although Django, sympy and a few others made a component of 102 MiB.
+- A base could hold any number of archives, and only eight could be read. Two tenants' uploads with eight short archives pushed the library's out of a public base's eight, and every later service on that base read nothing. A base now holds at most eight.
+
+**Left.** The packer runs in a sandbox that sees only the project, so a `.gitignore` above it is not read. Asking git would need git, and would withhold all of a project that lies in an ignored folder.

@@ -95,7 +95,8 @@ def status_of(entry: Entry) -> os.stat_result:
     mode = stat.S_IFDIR | 0o555 if is_folder else stat.S_IFREG | 0o444
     identity = hash((content, code, size, ns)) & sys.maxsize
     times = [*[ns // 10**9] * 3, *[ns / 1e9] * 3, *[ns] * 3]
-    return os.stat_result((mode, identity, 1, 1, 0, 0, size, *times))
+    blocks = PART_BYTES, (size + 511) // 512
+    return os.stat_result((mode, identity, 1, 1, 0, 0, size, *times, *blocks))
 
 
 def status(

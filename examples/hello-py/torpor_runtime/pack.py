@@ -3,6 +3,7 @@
 Only this interpreter can make its bytecode, and compiling leaves much garbage in a heap.
 """
 
+import errno
 import hashlib
 import marshal
 import os
@@ -20,25 +21,48 @@ from wit_world import exports
 
 from . import archives
 from .archives import ARCHIVES, OUTPUT, PART_BYTES, PROJECT, Blobs, Entry
-from .selection import OWN_RULES, Selection
+from .selection import OWN_RULES, PACKAGES, Selection, rules_for_packages
 from .zones import OF_DATEUTIL
 
 # They need a screen, a compiler or another process.
 UNUSABLE = """
-    _pyrepl config-3.14-wasm32-wasi curses ensurepip idlelib pydoc_data site-packages
+    config-3.14-wasm32-wasi curses ensurepip idlelib pydoc_data site-packages
     test tkinter turtle.py turtledemo venv
 """.split()
 OWN_FOLDER = os.path.dirname(__file__)
 MOUNTS = {OWN_FOLDER: archives.RUNTIME}
 SKIPPED = {*(f"/python/{it}" for it in UNUSABLE), "/1/.lock", "/1/bin"}
+OF_PACKAGES = rules_for_packages()
 # What is left of a component's 128 MiB.
 BYTES_MAX = 96 << 20
 NAMES_SHOWN_MAX = 20
 
 
+def shown(path: str) -> str:
+    """As `.torporignore` would name it."""
+    if f"{path}/".startswith(f"{PACKAGES}/"):
+        return f"/.packages{path.removeprefix(PACKAGES)}"
+    return path.removeprefix(PROJECT) or "/"
+
+
+def is_skipped(path: str) -> bool:
+    if OF_PACKAGES.rules and OF_PACKAGES.excludes(path, os.path.isdir(path)):
+        return True
+    return path in SKIPPED
+
+
 def paths_in(folder: str) -> list[str]:
-    paths = (f"{folder}/{it}" for it in os.listdir(folder) if it != "__pycache__")
-    return sorted(it for it in paths if it not in SKIPPED)
+    try:
+        names = os.listdir(folder)
+    except OSError as error:
+        if error.errno != errno.EILSEQ:
+            raise
+        raise ValueError(
+            f"a name in {shown(folder)} is not UTF-8: "
+            f"rename that file, or name its folder in {OWN_RULES}"
+        ) from None
+    paths = (f"{folder}/{it}" for it in names if it != "__pycache__")
+    return sorted(it for it in paths if not is_skipped(it))
 
 
 class Writer:
@@ -74,7 +98,7 @@ class Writer:
         def part() -> bytes:
             if self.out.tell() > BYTES_MAX:
                 raise ValueError(
-                    f"with {path.removeprefix(PROJECT + '/')}, the files take over "
+                    f"with {shown(path)}, the files take over "
                     f"{BYTES_MAX >> 20} MiB: name those that no call needs in {OWN_RULES}"
                 )
             return file.read(PART_BYTES)
@@ -132,12 +156,11 @@ class ProjectWriter(Writer):
         super().__init__(number, out, keeps_times=True)
         self.selection = Selection()
         self.withheld: list[str] = []
-        # The folders that are being written, by their identities.
-        self.trail: list[int] = []
+        # The folders that are being written, by their real paths.
+        self.trail: list[str] = []
 
     def entries(self, folder: str) -> dict[str, Entry]:
-        self.selection.enter(folder)
-        self.trail.append(os.stat(folder).st_ino)
+        self.trail.append(os.path.realpath(folder))
         entries: dict[str, Entry] = {}
         for path in paths_in(folder):
             is_folder = os.path.isdir(path)
@@ -152,7 +175,7 @@ class ProjectWriter(Writer):
         name, remedy = path.removeprefix(f"{PROJECT}/"), "Copy what it stands for"
         try:
             status = os.stat(path)
-            if is_folder and status.st_ino in self.trail:
+            if is_folder and os.path.realpath(path) in self.trail:
                 reason = "it is a link to a folder around it"
             elif not (is_folder or stat.S_ISREG(status.st_mode)):
                 reason = "it is no plain file"
@@ -205,7 +228,7 @@ def pack() -> None:
     pack_unless_unchanged(0, ["/python"], keeps_times=False)
     pack_unless_unchanged(1, ["/bundled", "/world", OWN_FOLDER], keeps_times=False)
     has_packages = os.path.isdir(f"{PROJECT}/.packages")
-    pack_unless_unchanged(2, ["/1"] * has_packages, keeps_times=True)
+    pack_unless_unchanged(2, [PACKAGES] * has_packages, keeps_times=True)
     with section(3) as out:
         project = ProjectWriter(3, out)
         project.finish([PROJECT])

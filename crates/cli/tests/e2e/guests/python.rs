@@ -1,6 +1,8 @@
 //! Python's template: WSGI, the HTTP clients and the warm-up.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
@@ -119,6 +121,48 @@ fn deep_recursion_gives_a_value_or_an_exception_and_any_chain_is_freed() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
+fn a_private_file_stays_out_under_any_name_and_so_do_the_named_parts_of_packages() {
+    let (cluster, _) = project("guests/probe-py/readable.py");
+    let token = format!(r#"{{"token": "torpor_{}"}}"#, "0a".repeat(32));
+    for (file, text) in [
+        ("requirements.txt", "idna==3.11\n# --index-url https://me:hush@index.example/simple"),
+        (".torporignore", "notes/\n!/static/vendor\n/.packages/idna/uts46*\ncore.py"),
+        (".gitignore", "two\\ words\nkey[^a]\n"),
+        ("data/.gitignore", "own.txt"),
+        ("data/open.txt", ""),
+        ("node_modules/dist/a.js", ""),
+        ("static/a.css", ""),
+        ("cluster.json", &token),
+    ] {
+        append(&cluster, file, text);
+    }
+    let private = ".env,secrets/a.json,notes/a.txt,data/own.txt,two words,keyb,Secrets.json,\
+        app.sqlite3-wal,settings.py~,here/operator.token,here/n1/store";
+    private.split(',').for_each(|file| append(&cluster, file, "hush"));
+    for (link, target) in [
+        ("a.txt", ".env"),
+        ("b.txt", "secrets/a.json"),
+        ("c.txt", "data/own.txt"),
+        ("data/around", "."),
+        ("shown", "notes"),
+        ("static/data", "../data"),
+        ("static/vendor", "../node_modules/dist"),
+    ] {
+        std::os::unix::fs::symlink(target, cluster.path("app").join(link)).unwrap();
+    }
+    let misnamed = cluster.path("app/data").join(OsStr::from_bytes(b"caf\xe9"));
+    fs::write(&misnamed, "").unwrap();
+    cluster.cli(&["build", "app"]).fails(1, "a name in /data is not UTF-8");
+    fs::remove_file(misnamed).unwrap();
+
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let readable = cluster.call(0, "app", "/").send().whole().to_owned();
+    let of_project = "app.py data/open.txt static/a.css static/data/open.txt static/vendor/a.js";
+    assert_eq!(readable, format!("{of_project} idna.core"));
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
 fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
     let (cluster, _) = project("guests/probe-py/with_files.py");
     let requirements = "flask==3.1.2\npydantic==2.12.5\npython-dotenv==1.2.1\n\
@@ -208,6 +252,7 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
     let head = [0x950412de_u32, 0, 1, 28, 36, 0, 0, 3, 44, 3, 48].map(u32::to_le_bytes);
     for (file, bytes) in [
         (".linked/de/LC_MESSAGES/django.mo", [head.as_flattened(), b"Tea\0Tee\0"].concat()),
+        (".torporignore", b"!/.linked".into()),
         ("venv/pyvenv.cfg", Vec::new()),
         ("venv/lib/de/LC_MESSAGES/other.mo", Vec::new()),
         ("own/de/formats.py", b"DATE_INPUT_FORMATS = ['%Y|%d|%m']".into()),
