@@ -38,6 +38,18 @@ and 283 were other leaders' calls on the dead node. A call left the window after
 
 A longer stay for all would slow guests that merely sleep. So the stay follows the calls' overhead, which leaves the guest's time out: four times the recent mean, from 25 to 250 ms.
 
+**A second wrong guess.** The share of refusals does not protect other tenants by itself. Tenants take equal turns, so beside one whose firings are all refused that share is a half.
+The window stays at two, each refusal holds a place for 25 ms, and the shard starts about 80 firings a second. We measured one node, on which a tenant had 960 ticks every 10 s with a grace of 5 s. One run each:
+
+| Beside | 0.5.0 | Equal turns | Now |
+|---|---|---|---|
+| A tenant with 192 ticks a second and a quota of one call a second | None missed, all within 0.07 s | 970 of 1,920 fired | None missed, 0.15 s |
+| Three such tenants | None missed, 0.06 s | 160 fired | None missed, 0.16 s |
+| A tenant with 6,400 ticks that sleep, which has its share of the cells | None missed, 0.04 s | None missed, 2.8 s | None missed, 0.35 s |
+
+A refusal now costs its tenant 64 turns, whatever its cause. That keeps the share small beside up to about 16 such tenants, and changes nothing if all tenants are refused alike.
+The charge is forgotten once a tenant has no tick in line, so it does not cover many tenants with a few refused ticks each. For those, `quota_exceeded` no longer shrinks the window.
+
 ## Results
 
 Each figure is one run of 30,000 ticks, on six cores of a machine with a load average of 40 to 80. The new builds are the tests' and not a release's.
@@ -61,3 +73,4 @@ In the simulator's `large-tick`, a leader's death loses about 45 of 1,024 quick 
 ## Tests
 
 The scenario `large-tick`, and the rule `TickDropped` in every seed. The planted bugs are `DropRefusedTick`, `ClaimAhead` and `FireReserved`.
+The tests `no_tick_is_missed_beside_*` cover neighbours that are refused.

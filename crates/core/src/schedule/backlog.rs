@@ -9,6 +9,10 @@ use torpor_state::schedules::{Place, ScheduleCommand};
 use super::tick::Tick;
 use crate::timed::Timed;
 
+/// A refusal costs its tenant this many turns. Refusals shrink the window, so those of one tenant must be few among
+/// the firings of others that wait.
+const REFUSAL_TURNS: usize = 64;
+
 /// The shard's bound on firings bounds all of it.
 #[derive(Default)]
 pub(super) struct Backlog {
@@ -52,6 +56,7 @@ impl Backlog {
     }
 
     pub fn add_refused(&mut self, tick: Box<Tick>, now: Instant) {
+        self.lines.charge(&tick.due.service.tenant, REFUSAL_TURNS);
         self.refused.push(tick.name());
         self.last_paused += 1;
         self.pausing.insert(self.last_paused, tick.retry_at(now), tick);

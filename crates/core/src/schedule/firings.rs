@@ -254,16 +254,20 @@ impl Firings {
     }
 
     fn conclude(&mut self, id: RequestId, mut tick: Box<Tick>, reply: Reply, io: &mut Io) {
-        let is_refused = matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No && it.code != Code::TenantSuspended);
-        match is_refused {
-            true => self.window.refused(),
-            false => {
-                self.window.ran(id, (io.now - tick.called_at).saturating_sub(reply.timing.run))
-            }
+        let refusal = match &reply.outcome {
+            Outcome::Problem(it) if it.executed == Executed::No => Some(it.code),
+            _ => None,
+        }
+        .filter(|code| *code != Code::TenantSuspended);
+        match refusal {
+            // That tells nothing of how busy the nodes are.
+            Some(Code::QuotaExceeded) => {}
+            Some(_) => self.window.refused(),
+            None => self.window.ran(id, (io.now - tick.called_at).saturating_sub(reply.timing.run)),
         }
         tick.attempted(reply, io.now);
         let is_dropped = io.planted(Bug::DropRefusedTick) && tick.attempts > 2;
-        if !is_refused || io.now > tick.expires_at || is_dropped {
+        if refusal.is_none() || io.now > tick.expires_at || is_dropped {
             return self.ended.push_back(tick.end());
         }
         io.note(Note::FiringRetried, None);

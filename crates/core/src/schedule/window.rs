@@ -1,8 +1,8 @@
 //! How fast a shard's firings start.
 //!
 //! A burst waits at the leader. In the holders' queues it would be refused, and in the core's turns it would hold
-//! up other calls. The window's size follows the share of refusals and not their number, so one tenant whose
-//! firings are all refused hardly slows a crowd of others.
+//! up other calls. The window's size follows the share of refusals and not their number. The backlog keeps that
+//! share small for a tenant whose firings are all refused, as long as others have ticks that wait.
 
 use std::time::Duration;
 

@@ -119,6 +119,8 @@ fn expect(what: &str, holds: bool, status: &ScheduleStatus) -> Script {
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::tenant::Quota;
+
     use super::*;
     use crate::Plan;
     use crate::dice::Dice;
@@ -145,5 +147,53 @@ mod tests {
     #[test]
     fn no_tick_is_missed_beside_a_tenant_whose_outcomes_outrun_the_log() {
         assert_eq!(ticks_missed_beside(500).unwrap(), 0);
+    }
+
+    /// A modest tenant has 960 ticks a second. Each of the other `tenants` has `services` times 16 ticks of `path`,
+    /// and may start `per_second` calls.
+    fn ticks_missed_beside_refusals(
+        (tenants, services): (usize, usize),
+        path: &str,
+        per_second: Option<u64>,
+    ) -> Script<u64> {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready()?;
+        let shard = world.map.shards[0].group;
+        let deploy =
+            |world: &mut World, tenant: &str, count: usize, path: &str, grace| -> Script<_> {
+                let mut services = world.name_services_of(tenant, 16 * count);
+                services.retain(|it| world.shard_of(it) == shard);
+                services.truncate(count);
+                let paths = Vec::from_iter((0..16).map(|index| format!("{path}/{index}")));
+                services.iter().try_for_each(|it| deploy_ticking(world, it, &paths, grace))?;
+                Ok(services)
+            };
+        for number in 0..tenants {
+            let name = format!("refused-{number}");
+            let service = deploy(&mut world, &name, services, path, secs(60))?.remove(0);
+            world.set_quotas(service.tenant, [(Quota::CallsPerSecond, per_second)].into())?;
+        }
+        world.run_for(secs(5));
+        let modest = deploy(&mut world, "modest", 60, "/work/1", secs(2))?;
+        world.run_for(secs(12));
+        let mut missed = 0;
+        for service in &modest {
+            for status in world.read_schedules(service)? {
+                expect("its ticks go on", status.fired + status.missed >= 8, &status)?;
+                missed += status.missed;
+            }
+        }
+        Ok(missed)
+    }
+
+    #[test]
+    fn no_tick_is_missed_beside_tenants_that_are_over_their_quotas() {
+        assert_eq!(ticks_missed_beside_refusals((30, 1), "/work/1", Some(1)).unwrap(), 0);
+    }
+
+    #[test]
+    fn no_tick_is_missed_beside_a_tenant_that_has_its_share_of_the_cells() {
+        assert_eq!(ticks_missed_beside_refusals((1, 100), "/sleep/25000", None).unwrap(), 0);
     }
 }

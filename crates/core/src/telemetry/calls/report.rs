@@ -77,7 +77,6 @@ pub struct Report {
     pub(super) nodes: Vec<NodeActivity>,
     /// Calls, problems and successes.
     pub(super) busiest: Vec<(Name, [u64; 3])>,
-    /// Calls that failed, and others that did not succeed.
     /// Each with its calls that did not succeed, and the failures among those.
     pub(super) failing_tenants: Vec<(Name, [u64; 2])>,
     pub(super) failing_services: Vec<(ServiceId, [u64; 2])>,
