@@ -1,4 +1,4 @@
-# Calls with keys that ran together passed the storage quota many times over
+# Calls with keys that ran together passed the storage quota many times over (partly open)
 
 **Found by** an independent audit that tried the known issues.
 
@@ -71,3 +71,29 @@ So writers take turns under a small quota, at rates that would fill it within a 
 **Cost.** Under pressure a claim that is put off costs a commit more. Its log lines wait for its claim, and a duplicate may run in full, unseen. A leader that has not heard of a tenant's quota for 10 s asks before it takes that tenant's second open claim.
 
 **Tests.** In the simulator: the scenario `quotas` with the planted bug `NoReservation`, and the tests in `scenarios/quotas/storage.rs`, two of which were expected failures.
+
+## Open
+
+Only the leader that made a reservation knows it, and it counts only against other claims. On real nodes, under a quota of 10 MB, one run each:
+
+| While calls with outcomes of 1 MB run | Result |
+|---|---|
+| Calls without keys write until the quota is full | 14.7 MB were stored, where 0.5.0 stored 24.7. Calls that have acted may reserve twice as much as these did. |
+| Nodes are frozen for 1.5 s, eight times in all, and further calls come after each | 36 calls ran at once, where 10 had at first. Each new leader gives its shard's part out again, so only the calls' `timeout` bounds this. |
+
+| Way | Price |
+|---|---|
+| Count reservations against writes | The guests that hold them are the ones that write. Under a small quota their writes would fail, and a failed write is no `undecided`. |
+| Renew each claim with its tenant and size | A new leader would have to hold back claims under a quota until it has heard all holders, which takes a lease to be sure of. |
+
+`writes_leave_reserved_room_alone` and `a_new_leader_leaves_reserved_room_alone` are expected failures.
+
+Reservations also refuse calls that 0.5.0 served, for tenants that store next to nothing. Each guest here writes once and has the default `limits.outcome`. The share is of `undecided` answers, in one run on three nodes:
+
+| Quota | Calls at once | The guest then sleeps for | Deadline | Refused |
+|---|---|---|---|---|
+| 2 MB | 100 | | 300 ms | 73% |
+| 2 MB | 2 | 400 ms | 30 s | 20% |
+| 10 MB | 8 | 350 ms | 30 s | 14% |
+| 10 MB | 50 | 200 ms | 1 s | 49% |
+| 100 MB | 150 | 1 s | 30 s | 60% |

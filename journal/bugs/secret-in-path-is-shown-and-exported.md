@@ -1,4 +1,4 @@
-# A secret in a call's path was shown and exported
+# A secret in a call's path was shown and exported (partly open)
 
 **Found by** an independent tester of tenants and domains.
 
@@ -14,8 +14,10 @@
 
 **After a prune** the mask knew only the generations that were left, so an old record showed its secret. A record is now `[unknown]` if its generation is older than all that the mask has read. One with no generation goes by its time.
 
-**Left.** If a client sends a former secret to a later generation, that is no longer hidden once all generations with the secret are pruned, or are over 1,000 back. Nothing of it is left to compare with.
+**Open.** If a client sends a former secret to a later generation, that is no longer hidden once all generations with the secret are pruned, or are over 1,000 back. Nothing of it is left to compare with.
+So a prune reveals it in records that hid it before. To hide all records from before the last prune would mend those, but not later ones.
 
 **Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
 
 **Tests.** `no_record_or_span_shows_a_secret_in_its_path` and `no_record_or_span_shows_a_secret_whose_generations_are_pruned`.
+`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` is an expected failure.

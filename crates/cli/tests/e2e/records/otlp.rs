@@ -274,6 +274,23 @@ fn no_record_or_span_shows_a_secret_whose_generations_are_pruned() {
 }
 
 #[test]
+fn a_prune_reveals_no_former_secret_that_a_client_went_on_sending() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    for value in ["hush-first", "hush-second", "hush-third"] {
+        crate::secrets::set_secret(&cluster, &["hello", "HOOK"], value).ok();
+    }
+    cluster.call(0, "hello", "/late/hush-first").send().text();
+    let records = || cluster.control(0, "S/hello/requests").send().json(200).to_string();
+    assert!(records().contains("/late/[secret]"));
+    cluster.cli(&["prune", "hello"]).ok();
+    let shown = records();
+    torpor_check::expect_failure("nothing is left to compare the path with", || {
+        assert!(!shown.contains("hush"), "{shown}");
+    });
+}
+
+#[test]
 fn invented_tenants_have_one_share_of_the_room_for_spans() {
     let (mut cluster, silent) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
     cluster.configure(0, "memory", "512MiB");

@@ -3,7 +3,7 @@
 use torpor_core::control::ControlRequest;
 use torpor_model::limits::OUTCOME_MAX;
 use torpor_model::{Instant, OutcomeKind, Size};
-use torpor_state::map::{GroupId, Hash};
+use torpor_state::map::{GroupId, Hash, home};
 
 use super::tests::{limit_storage, status};
 use super::*;
@@ -227,6 +227,63 @@ fn slow_calls_that_run_together_stop_at_the_quota() {
     assert!(calls(&world).any(|it| it.start >= start && succeeded(it)));
     let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
     assert!(stored <= quota + 400_000, "{stored}");
+}
+
+/// Has slow calls with keys reserve all of 10 MB, and does something `meanwhile`. Returns by how many bytes the
+/// quota is passed in the end, beyond one outcome for each shard.
+fn excess_beside_reservations(meanwhile: impl FnOnce(&mut World, &[ServiceId])) -> u64 {
+    let (mut world, services, quota) = with_room(0, 20, 10 * ITEM_BYTES);
+    let start = world.now;
+    start_slow_writers(&mut world, &services[0]);
+    meanwhile(&mut world, &services);
+    world.wait_for_answers().unwrap();
+    world.run_for(secs(3));
+    assert!(calls(&world).any(|it| it.start >= start && it.key.is_some() && succeeded(it)));
+    let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
+    stored.saturating_sub(quota + world.map.shards.len() as u64 * ITEM_BYTES)
+}
+
+fn home_of(world: &World, service: &ServiceId) -> NodeId {
+    home(Hash::of_service(service), 0, &Vec::from_iter(world.nodes())).unwrap()
+}
+
+fn start_slow_writers(world: &mut World, service: &ServiceId) {
+    for _ in 0..20 {
+        let (key, target) = (Some(world.new_key()), "/sleep/9000/mirror/signs-k/data".into());
+        let (body, timeout) = (vec![0; ITEM_BYTES as usize].into(), Some(secs(10)));
+        let draft = CallDraft { key, target, body, timeout, ..CallDraft::plain(service) };
+        world.call(home_of(world, service), draft, Box::new(|_, _| {}));
+        world.run_for(ms(50));
+    }
+    world.run_for(ms(500));
+}
+
+#[test]
+fn later_calls_leave_reserved_room_alone() {
+    assert_eq!(excess_beside_reservations(|world, it| start_slow_writers(world, &it[0])), 0);
+}
+
+#[test]
+fn writes_leave_reserved_room_alone() {
+    let excess = excess_beside_reservations(|world, services| {
+        call_all(world, services, "/sleep/4000/fills-500000/data", false)
+    });
+    torpor_check::expect_failure("reservations hold back only claims", || assert_eq!(excess, 0));
+}
+
+#[test]
+fn a_new_leader_leaves_reserved_room_alone() {
+    let excess = excess_beside_reservations(|world, services| {
+        let holder = home_of(world, &services[0]);
+        for node in Vec::from_iter(world.nodes().filter(|it| *it != holder)) {
+            world.stop(node, ms(100));
+            world.run_for(secs(2));
+        }
+        start_slow_writers(world, &services[0]);
+    });
+    torpor_check::expect_failure("only its own leader knows a reservation", || {
+        assert_eq!(excess, 0)
+    });
 }
 
 /// How many of 100 slow calls that write and come together succeed, with 10 MB of room. The others are undecided.
