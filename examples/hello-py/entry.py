@@ -37,6 +37,7 @@ imports.adapt(
         "threading": locks.adapt,
         "queue": locks.adapt_queue,
         "time": strftime.adapt,
+        "urllib.request": client.prepare_urllib,
         "zoneinfo": zones.adapt_zoneinfo,
     }
 )

@@ -10,6 +10,7 @@ import json
 import os
 import pkgutil
 import sys
+import urllib.request
 import zipfile
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,6 +25,7 @@ app = Flask(__name__)
 app.config["SECRET_KEY"] = os.environ.get("signing_key", "dev")
 os.environ["OWN"] = "set here"
 OWN = os.environ["OWN"]
+assert "https" in vars(urllib.request.build_opener())["handle_open"]
 LEFT_OPEN, SCAN = open("data/long.txt"), os.scandir("plugins")
 FIRST = LEFT_OPEN.read(3)
 with suppress(ImportError):

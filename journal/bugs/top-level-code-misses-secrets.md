@@ -19,6 +19,7 @@ A service that reads a name at the top and never uses that value is refused too,
 **What a tester found.**
 
 - Python made an app's own `IncomingHandler` after the record had ended, so a read in its constructor was missed. It is made within the record now.
+- `urllib.request.build_opener()` lists the environment to find proxies, so a service that made one at the top could have no variable at all. The runtime now looks up the few names of proxies. Such an opener also lacked `https`, as the library was adapted only after top-level code.
 - A Python project holds its runtime. One of 0.5.0 that is only built again has no list, and Flask still signed with `dev`. `check` and `deploy` now warn of such a component, as of an old engine of JavaScript.
 - Of 52 uses of popular npm packages that built on 0.5.0, none broke because `process` exists, and none listed the environment as it loaded. But `debug`, tRPC, GraphQL Yoga and better-auth read `DEBUG` or `NODE_ENV`,
   Neon's driver reads `USER`, and importing Flask reads `LANG` and `LANGUAGE`. A service with such a variable is refused, and its author cannot move that read. The manual shows how to settle the name in code.

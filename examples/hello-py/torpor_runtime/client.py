@@ -2,6 +2,7 @@
 
 import _socket
 import io
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from importlib import import_module
 from types import SimpleNamespace
@@ -99,6 +100,20 @@ def send(
     return response
 
 
+def find_proxies() -> dict[str, str]:
+    """The library lists the environment for this, which counts as a read of every secret."""
+    names = {it: f"{it}_proxy" for it in ("all", "ftp", "http", "https", "no")}
+    found = {it: os.getenv(name, os.getenv(name.upper())) for it, name in names.items()}
+    return {it: value for it, value in found.items() if value}
+
+
+def prepare_urllib(module: Any) -> None:
+    """For top-level code, which sends nothing. But an opener notes its proxies and schemes as it is made."""
+    module.getproxies = module.getproxies_environment = find_proxies
+    handler = module.HTTPHandler
+    handler.https_open, handler.https_request = handler.http_open, handler.http_request
+
+
 def adapt_urllib(module: Any) -> None:
     def open_url(_: object, request: Any) -> Any:
         if request.has_proxy() or request._tunnel_host:
@@ -111,9 +126,8 @@ def adapt_urllib(module: Any) -> None:
         response.msg = response.reason
         return response
 
-    handler = module.HTTPHandler
-    handler.http_open = handler.https_open = open_url
-    handler.https_request = handler.http_request
+    prepare_urllib(module)
+    module.HTTPHandler.http_open = module.HTTPHandler.https_open = open_url
 
 
 class Pool:
