@@ -168,6 +168,7 @@ mod tests {
     use std::sync::mpsc::{Receiver, channel};
 
     use serde_json::json;
+    use torpor_model::upgrade::ProgramStatus;
 
     use super::*;
 
@@ -178,7 +179,8 @@ mod tests {
         let both_answers = json!({
             "name": name, "ready": false, "cells": { "total": 1, "busy": 0 }, "queued_calls": 0,
             "wanted_components": 0, "map_epoch": map_epoch, "members": [], "moves": 0,
-            "groups": [{ "group": 0, "root": true, "replicas": ["n1"] }],
+            "engine": "", "stopping": false, "shut_out": false, "program": ProgramStatus::default(),
+            "groups": [{ "group": 0, "root": true, "replicas": ["n1"], "waits_for": [] }],
             "replicas": [{
                 "group": 0, "leads": false, "votes": false, "holds_route_lease": false,
                 "waits_for": ["n2"], "term": 1, "applied": 1,
