@@ -63,6 +63,13 @@ impl Node {
         }
         self.stirred |= is_shut_out != self.recovery.is_shut_out;
         self.recovery.is_shut_out = is_shut_out;
+        self.judge_if_alone();
+    }
+
+    pub(super) fn judge_if_alone(&mut self) {
+        let (map, nobody) = (&self.io.config.map, BTreeSet::new());
+        let notice = self.io.history.notices.get(map.recovery_epoch());
+        self.io.peers.judge_if_alone(map, notice.map_or(&nobody, |it| &it.absent));
     }
 
     pub(super) fn recover(&mut self, id: RequestId, body: RecoverBody, unix_ms: u64) {

@@ -238,6 +238,7 @@ impl Node {
         let earlier = std::mem::replace(&mut self.io.config.map, map.clone());
         self.io.effects.push(Effect::Map(map.clone()));
         self.io.peers.follow(&map).into_iter().for_each(|removed| self.part_with(removed));
+        self.judge_if_alone();
         self.follow_recovery_epoch(&earlier);
         self.io.rpcs.redirect(&earlier, &map);
         while let Some((rpc, caller)) = self.io.rpcs.take_stranded(&map) {

@@ -15,11 +15,12 @@
 //! It assumes that two machines' clocks do not stop together. A pause that is shorter than the way to a
 //! peer, plus a twentieth of the time since that last heard this node, passes for drift.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use torpor_model::{Code, Instant, MachineTime, Problem};
-use torpor_state::map::NodeId;
+use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::{Bug, Planted};
 
 use super::Peers;
@@ -111,10 +112,6 @@ impl Watch {
 impl Clock {
     pub(super) fn new(config: &Config) -> Clock {
         Clock { is_trusted: config.trust_clock, planted: config.planted, ..Clock::default() }
-    }
-
-    pub(super) fn set_alone(&mut self, is_alone: bool) {
-        self.is_alone = is_alone;
     }
 
     fn needs_no_check(&self) -> bool {
@@ -264,6 +261,12 @@ impl Clock {
 }
 
 impl Peers {
+    /// A shard that a recovery has left down still names its replicas. But they are `absent`, and can acknowledge nothing.
+    pub fn judge_if_alone(&mut self, map: &ClusterMap, absent: &BTreeSet<NodeId>) {
+        let mut replicas = map.shards.iter().flat_map(|shard| &shard.replicas);
+        self.clock.is_alone = replicas.all(|it| *it == self.node || absent.contains(it));
+    }
+
     /// Moves the clock past any pause that `envelope` shows. Returns by how much.
     pub fn leap(&mut self, from: NodeId, envelope: &Envelope, now: Instant) -> Option<Duration> {
         let is_ours = envelope.to == Some(self.incarnation) && !self.shut_out.contains(&from);

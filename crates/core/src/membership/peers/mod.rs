@@ -151,6 +151,7 @@ impl Peers {
             reports: Reports::default(),
         };
         peers.follow(&config.map);
+        peers.judge_if_alone(&config.map, &BTreeSet::new());
         peers
     }
 
@@ -168,7 +169,6 @@ impl Peers {
         self.reports.wards = sharing.iter().filter(|it| **it != self.node).map(ward).collect();
         let neighbours = neighbours(self.node, map);
         self.reports.neighbours = neighbours.difference(&sharing).copied().collect();
-        self.clock.set_alone(map.shards.iter().all(|shard| shard.replicas == [self.node]));
         let own_zone = map.member(self.node).map(|member| &member.zone);
         for member in map.members.iter().filter(|member| member.id != self.node) {
             let (id, peer) = (member.id, self.peers.entry(member.id).or_default());

@@ -130,6 +130,47 @@ fn expect_keys_to_run(world: &mut World, service: &ServiceId) -> Script {
     Ok(())
 }
 
+/// Only so many `survivors` of the tenant's pool are left, and the other pool's shards stay down at first.
+fn recover_beside_lost_pool(world: &mut World, survivors: usize) -> Script {
+    let cast = Cast::deploy(world)?;
+    let lost = Vec::from_iter(world.nodes().filter(|it| !cast.pool[..survivors].contains(it)));
+    world.run_for(secs(1));
+    lost.iter().for_each(|node| world.stop(*node, FOR_GOOD));
+    world.shunned.extend(&lost);
+    world.run_for(secs(3));
+    world.history.clear();
+    begin(world);
+    let body = RecoverBody::default();
+    let Ok(ControlReply::Recovery(plan)) = ask(world, body.clone())? else { panic!("no plan") };
+    ask(world, confirmation(body, &plan))?.unwrap();
+
+    let (entry, service) = (cast.pool[0], &cast.services[0]);
+    for _ in ["as it ends", "after a restart"] {
+        world.run_for(secs(10));
+        let draft = CallDraft::plain(service);
+        let answer = world.wait_on(RECOVERY, |it, then| _ = it.call(entry, draft, then))?;
+        assert!(matches!(answer, Some(Answer { outcome: OutcomeKind::Success, .. })), "{answer:?}");
+        world.stop(entry, ms(100));
+    }
+    world.run_for(secs(10));
+    let delete = world.keyed_change(service.clone(), Change::Delete);
+    let refusal = world.wait_on(RECOVERY, |it, then| it.control(entry, delete, then))?.unwrap_err();
+    assert!(refusal.detail.contains("not every shard has said"), "{refusal:?}");
+
+    recover_amid(0, world, Refill::Empty, None)?;
+    world.deploy(service, None)
+}
+
+#[test]
+fn calls_go_on_beside_a_lost_pool_and_changes_do_once_that_is_recovered() {
+    run(0, 10, |world| recover_beside_lost_pool(world, 2));
+}
+
+#[test]
+fn so_they_do_on_a_lone_survivor_whose_clock_no_peer_can_check() {
+    run(0, 10, |world| recover_beside_lost_pool(world, 1));
+}
+
 #[test]
 fn a_service_whose_shard_forgot_its_domain_keeps_that_until_it_is_deleted() {
     run(0, 10, |world| {
