@@ -64,8 +64,20 @@ Afterwards every recorded answer held, and again after all nodes were killed and
 
 One planted bug, `ReplayByName`, had been caught only in seeds with an unconfirmed cluster, whose recovered shards served at once. It now brings `ServeWithoutStandings` with it.
 
+## What a second reader found
+
+Real clusters of 0.5.0 switched under load while nodes were frozen, emptied or all killed five times. Of 5,265 keys none ran twice or changed its answer, also after a restore. Ten nodes then lost a pool before and after the seals.
+
+| Find | Change |
+|---|---|
+| The console sends a key and no date, so the operator's rollback got `key_reused` for a day | A change that expects a generation above the name's floor needs no date. A date from the browser would have rested on a third clock. |
+| After a silent shard answered, a recovered shard asked only that one for unsealed deletions. So it could serve before it had reported its own. This was found by reading. | It always asks itself too |
+| The manual's steps for a tenant in doubt ended with a purge. The next owner then rolled back, and read the former owner's secret. | The steps include a prune. A suspension must therefore go on allowing the operator both. |
+
 ## What is left
 
+- A dated change that was sent over 2 s before a shard's walk gets `key_reused`, even if it is new. That happened once in 140 deploys, in a switch that a frozen and a killed node made last 9 s.
+- Nothing erases one service's recorded outcomes and audit entries, so a tenant in doubt that is resumed keeps its former owner's.
 - A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
 - A tenant that 0.4.0 revived is suspended if its shard later goes back to before the upgrade. The two histories look the same.
 - The simulator's stand-in for format 5 is a planted bug, which no released program has. So its scenarios are tests (`sim/scenarios/recovery/copies/old_deletions.rs`), and no sweep reaches them.

@@ -12,7 +12,7 @@ use crate::expiry::{GroupClock, GroupTime};
 use crate::once::{Once, used_by_earlier_owner};
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
 use crate::timing::SENT_ERROR_MAX;
-use crate::{ChangeCommand, Token};
+use crate::{ChangeCommand, Standing, Token};
 
 /// Has the time of the migration, for as long as a dropped receipt would have lasted.
 fn migrated_key(tenant: &Name) -> Key {
@@ -56,6 +56,11 @@ impl ChangeCommand {
         let Some(migrated) = migrated_key(&self.service.tenant).get::<GroupTime>(rows)? else {
             return Ok(None);
         };
+        // No generation is given twice, so nobody could have expected this one of a last owner's service.
+        let floor = Standing::load(rows, &self.service.tenant)?.floor;
+        if self.if_generation > Some(floor) {
+            return Ok(None);
+        }
         let since = Duration::from_millis(now.0.saturating_sub(migrated.0));
         if age.is_some_and(|age| age <= since + SENT_ERROR_MAX)
             || rows.get(&self.receipt_key().0)?.is_some()

@@ -161,6 +161,22 @@ fn for_a_day_the_operators_keyed_change_must_have_been_sent_after_the_migration(
 }
 
 #[test]
+fn a_change_that_expects_a_generation_of_the_present_owner_needs_no_date() {
+    let mut group = passed_on_by_0_4();
+    group.migrate();
+    let present = group.history()[0].generation;
+    let mut send = |key, expected| {
+        let mut change = command("s", Change::Rollback { to: present }, key);
+        change.if_generation = Some(expected);
+        change.receipt.retention = Token::CLIENT_RETENTION;
+        rejection(group.run(Command::Change(change)))
+    };
+    assert_eq!(send(901, Generation(0)), Some(Code::KeyReused));
+    assert_eq!(send(902, Generation(present.0 - 1)), Some(Code::KeyReused));
+    assert_eq!(send(903, present), None);
+}
+
+#[test]
 fn no_owner_of_a_name_is_revived_half_erased() {
     for is_later_owner in [false, true] {
         let (mut group, tenant) = (Group::default(), service("s").tenant);

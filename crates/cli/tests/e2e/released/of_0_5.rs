@@ -157,3 +157,18 @@ fn a_backup_during_which_names_changed_hands_gives_no_former_owner_the_next_ones
     cluster.cli(&["tenant", "delete", deleted]).ok();
     assert_eq!(in_doubt(&cluster), others);
 }
+
+#[test]
+fn the_manuals_steps_for_a_tenant_in_doubt_leave_no_way_back_to_the_former_owners_service() {
+    let cluster = restored(UNCONFIRMED, &["--number", "3"]);
+    let doubted = in_doubt(&cluster);
+    let mut services = doubted.iter().flat_map(|it| SERVICES.map(|service| (it.as_str(), service)));
+    let owner = |tenant, service| cluster.control(0, &owner_path(tenant, service)).send().body;
+    let (tenant, service) = services.find(|(it, service)| owner(it, service) == "first").unwrap();
+    cluster.cli(&["delete", service, "--purge", "--tenant", tenant]).ok();
+    cluster.cli(&["prune", service, "--keep", "1", "--tenant", tenant]).ok();
+    cluster.cli(&["tenant", "resume", tenant]).ok();
+    let history = format!("/v1/tenants/{tenant}/services/{service}/generations");
+    let rollback = cluster.control(0, &history).post(r#"{"rollback_to": 1}"#);
+    rollback.send().problem(404, "generation_not_found");
+}

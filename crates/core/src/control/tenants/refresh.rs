@@ -76,6 +76,7 @@ impl Refresh {
     /// Whether the shard that starts here is asked for the next page.
     pub fn asks(&self, start: Hash) -> bool {
         match self.pass {
+            Pass::UnsealedDeletions => start == self.shard() || self.reaches(start),
             Pass::DomainsCopiedHere => start == self.shard(),
             _ => self.reaches(start),
         }
@@ -173,5 +174,22 @@ impl Refresh {
             other => unreachable!("it did not ask for {other:?}"),
         };
         here.map(|command| (self.shard(), command)).into_iter().chain(check)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_state::map::map_of;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_that_was_silent_is_told_of_unsealed_deletions_before_its_standings_are_copied() {
+        let map = map_of(3);
+        let [own, late, heard] = [0, 1, 2].map(|it| &map.shards[it]);
+        let wanted = MissingStandings { segment: 1, ranges: vec![map.range(late.group)] };
+        let (refresh, step) = Refresh::begin(own.start, wanted, &map);
+        assert!(matches!(step, Step::Survey(Survey { topic: Topic::UnsealedDeletions, .. })));
+        assert_eq!([own, late, heard].map(|it| refresh.asks(it.start)), [true, true, false]);
     }
 }
