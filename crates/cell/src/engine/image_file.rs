@@ -4,16 +4,20 @@
 //! for another service while idle slots go on mapping it.
 
 use std::fs::File;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::MemfdFlags;
-use rustix::mm::Advice;
+use rustix::mm::{Advice, MprotectFlags};
 
 use super::mapping::Mapping;
 
 pub(crate) struct ImageFile {
-    pub(super) file: File,
+    file: File,
     view: Mapping,
+    /// These pages are those of another file, which can no longer be written.
+    shared: Option<(Arc<ImageFile>, Range<usize>)>,
     pub(super) version: Version,
 }
 
@@ -36,11 +40,44 @@ impl ImageFile {
         let bytes = bytes.max(1).next_multiple_of(rustix::param::page_size());
         let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
         file.set_len(bytes as u64)?;
-        Ok(ImageFile { view: Mapping::share(&file, bytes)?, file, version: Version::first() })
+        let view = Mapping::share(&file, bytes)?;
+        Ok(ImageFile { view, file, shared: None, version: Version::first() })
+    }
+
+    /// Shows these pages of `other` in place of its own. Then it can neither grow nor be written.
+    pub fn sharing(
+        mut self,
+        other: &Arc<ImageFile>,
+        pages: Range<usize>,
+    ) -> std::io::Result<ImageFile> {
+        assert!(!self.shares() && !other.shares() && pages.end <= other.view.bytes());
+        if !pages.is_empty() {
+            self.view.cover(pages.clone(), &other.file, pages.start)?;
+            self.view.protect(pages.clone(), MprotectFlags::READ)?;
+            (self.shared, self.version) = (Some((other.clone(), pages)), Version::first());
+        }
+        Ok(self)
+    }
+
+    pub fn shares(&self) -> bool {
+        self.shared.is_some()
+    }
+
+    /// The most memory that it can take.
+    pub fn own_bytes(&self) -> usize {
+        self.view.bytes() - self.shared.as_ref().map_or(0, |(_, pages)| pages.len())
+    }
+
+    /// Puts an inaccessible private copy of its contents at `start`.
+    pub(super) fn map_into(&self, mapping: &mut Mapping, start: usize) -> rustix::io::Result<()> {
+        mapping.cover(start..start + self.view.bytes(), &self.file, 0)?;
+        let Some((other, pages)) = &self.shared else { return Ok(()) };
+        mapping.cover(start + pages.start..start + pages.end, &other.file, pages.start)
     }
 
     /// By whole pages of zeros. Its slots map too little of it, so to them it is another file.
     pub fn grown_by(mut self, more_bytes: usize) -> std::io::Result<ImageFile> {
+        assert!(!self.shares());
         let bytes = self.view.bytes() + more_bytes;
         self.file.set_len(bytes as u64)?;
         self.version = Version::first();
@@ -59,6 +96,7 @@ impl ImageFile {
     }
 
     pub fn contents_mut(&mut self) -> &mut [u8] {
+        assert!(!self.shares());
         self.version.writes += 1;
         // SAFETY: a memory that is in use borrows its file, so only idle slots map this one.
         unsafe { std::slice::from_raw_parts_mut(self.view.at(0), self.view.bytes()) }

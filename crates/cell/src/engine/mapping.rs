@@ -41,14 +41,13 @@ impl Mapping {
         Ok(Mapping { start: NonNull::new(start.cast()).expect("it was mapped"), bytes })
     }
 
-    /// Makes the range a private copy of the start of a file, and inaccessible.
-    pub fn cover(&mut self, range: Range<usize>, file: &File) -> Result<()> {
+    /// Makes the range a private copy of a file from `offset` on, and inaccessible.
+    pub fn cover(&mut self, range: Range<usize>, file: &File, offset: usize) -> Result<()> {
+        let (start, access) = (self.start_of(&range), ProtFlags::empty());
         let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
         // SAFETY: as for `protect`.
-        unsafe {
-            rustix::mm::mmap(self.start_of(&range), range.len(), ProtFlags::empty(), flags, file, 0)
-        }
-        .map(drop)
+        unsafe { rustix::mm::mmap(start, range.len(), access, flags, file, offset as u64) }
+            .map(drop)
     }
 
     fn new(bytes: usize, access: ProtFlags, flags: MapFlags) -> Result<Mapping> {

@@ -205,7 +205,7 @@ impl Slot {
         let mut mapping = Mapping::reserve(GUARD_BYTES + RESERVATION_BYTES + GUARD_BYTES)?;
         let file_bytes = file.map_or(0, |it| it.contents().len());
         if let Some(image) = file {
-            mapping.cover(GUARD_BYTES..GUARD_BYTES + file_bytes, &image.file)?;
+            image.map_into(&mut mapping, GUARD_BYTES)?;
         }
         // The kernel could otherwise make pages writable with no fault. It fails where it cannot.
         let _ = mapping.advise(0..mapping.bytes(), Advice::LinuxNoHugepage);

@@ -3,10 +3,12 @@
 //! A wake expands the image into one of its base's few spare files, which instances map. Later calls
 //! use that file until another service takes it. An image that differs little from its base is written
 //! by each call instead. Once either has cost about as much as a fresh file, the service gets its own.
+//! That shares with the base the longest run of pages that the image leaves alone: an engine's constants.
 //!
 //! Invariant: a file holds its base, but for the blocks that it lists as changed. So it can pass to
 //! another service, which writes its own blocks and puts the others back.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -58,7 +60,7 @@ pub(super) struct Stem {
 }
 
 pub(super) struct Base {
-    file: ImageFile,
+    file: Arc<ImageFile>,
     /// The rest is zero.
     stretches: Vec<Range<usize>>,
     is_mapped: bool,
@@ -76,7 +78,7 @@ struct ChangedFile {
     service: Option<Digest>,
 }
 
-/// A service in a file, which becomes a spare when this is dropped.
+/// A service in a file, which can become a spare when this is dropped.
 pub(super) struct Expanded {
     own: Option<ChangedFile>,
     service: Arc<Service>,
@@ -127,7 +129,7 @@ impl Service {
         self.costs.fetch_add(1, Ordering::Relaxed);
         let file = match base.take_spare(|_| patch.end() <= SPARE_BYTES_MAX) {
             Some(spare) => spare.grown_to(patch.end()).await?,
-            None => base.fresh_file(patch.end()).await?,
+            None => base.fresh_file(patch.end(), 0..0).await?,
         };
         Ok(self.with_file(base.fill(file, patch).await?, base))
     }
@@ -138,7 +140,7 @@ impl Service {
         patch: &Patch,
         base: &Arc<Base>,
     ) -> Result<Arc<Expanded>> {
-        let file = async { base.fill(base.fresh_file(patch.end()).await?, patch).await }.await;
+        let file = base.own_file(patch).await;
         // If the file is evicted, it must be earned again.
         self.costs.store(0, Ordering::Relaxed);
         self.has_had_file.store(true, Ordering::Relaxed);
@@ -165,7 +167,7 @@ impl Base {
         let is_mapped = stretches.iter().map(Range::len).sum::<usize>() > COPIED_BYTES_MAX;
         let memory_bytes = memory.pages as usize * PAGE_BYTES as usize;
         Ok(Base {
-            file,
+            file: Arc::new(file),
             stretches,
             is_mapped,
             memory_bytes,
@@ -188,13 +190,34 @@ impl Base {
 
     /// It has all its pages, for an image that ends at `bytes` or for the smallest. Blocks.
     pub async fn add_spare(&self, bytes: usize) -> Result<()> {
-        let mut spare = self.fresh_file(bytes.max(self.memory_bytes).min(SPARE_BYTES_MAX)).await?;
+        let bytes = bytes.max(self.memory_bytes).min(SPARE_BYTES_MAX);
+        let mut spare = self.fresh_file(bytes, 0..0).await?;
         spare.file.populate();
         let mut spares = lock(&self.spares);
         if spares.len() < SPARE_FILES_MAX && spare.file.contents().len() <= SPARE_BYTES_MAX {
             spares.insert(0, spare);
         }
         Ok(())
+    }
+
+    async fn own_file(&self, patch: &Patch) -> Result<ChangedFile> {
+        let shared = if self.is_mapped { self.longest_unchanged(patch)? } else { 0..0 };
+        let own = self.fill(self.fresh_file(patch.end(), shared.clone()).await?, patch).await?;
+        Ok(ChangedFile { file: own.file.sharing(&self.file, shared)?, ..own })
+    }
+
+    /// In WebAssembly's pages, which are a multiple of any host's. Blocks.
+    fn longest_unchanged(&self, patch: &Patch) -> Result<Range<usize>> {
+        let (page_bytes, scratch) = (PAGE_BYTES as usize, &mut Vec::new());
+        let pages = self.file.contents().len() / page_bytes;
+        let mut changed = BTreeSet::from([pages]);
+        for chunk in 0..patch.chunks() {
+            let blocks = patch.read(chunk, scratch)?;
+            changed.extend(blocks.map(|(number, _)| pages.min(number * BLOCK_BYTES / page_bytes)));
+        }
+        let starts = std::iter::once(0).chain(changed.iter().map(|page| page + 1));
+        let runs = starts.zip(&changed).map(|(start, end)| start * page_bytes..end * page_bytes);
+        Ok(runs.max_by_key(Range::len).unwrap_or_default())
     }
 
     async fn fill(&self, file: ChangedFile, patch: &Patch) -> Result<ChangedFile> {
@@ -228,11 +251,13 @@ impl Base {
         lock(&self.spares).extract_if(.., fits).next()
     }
 
-    async fn fresh_file(&self, bytes: usize) -> Result<ChangedFile> {
+    /// A copy of the base, but for the pages that are `left_out`.
+    async fn fresh_file(&self, bytes: usize, left_out: Range<usize>) -> Result<ChangedFile> {
         self.files_made.fetch_add(1, Ordering::Relaxed);
         let (bytes, mut turns) = (bytes.max(self.file.contents().len()), Turns::start());
         let mut file = ImageFile::new(bytes.next_multiple_of(FILE_STEP_BYTES))?;
-        for start in self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES)) {
+        let starts = self.stretches.iter().flat_map(|it| it.clone().step_by(SPAN_BYTES));
+        for start in starts.filter(|it| !left_out.contains(it)) {
             let span = start..start + SPAN_BYTES;
             file.contents_mut()[span.clone()].copy_from_slice(&self.file.contents()[span]);
             turns.give_way().await;
@@ -260,13 +285,14 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Expanded {
     pub fn file_bytes(&self) -> usize {
-        self.file().map_or(0, |file| file.contents().len())
+        self.file().map_or(0, ImageFile::own_bytes)
     }
 }
 
 impl Drop for Expanded {
     fn drop(&mut self) {
-        if self.base.is_mapped && self.file_bytes() <= SPARE_BYTES_MAX {
+        let is_writable = self.file().is_some_and(|file| !file.shares());
+        if self.base.is_mapped && is_writable && self.file_bytes() <= SPARE_BYTES_MAX {
             let mut spares = lock(&self.base.spares);
             spares.extend(self.own.take());
             let _oldest = (spares.len() > SPARE_FILES_MAX).then(|| spares.remove(0));
@@ -299,7 +325,7 @@ impl Start for Written {
     }
 
     fn file(&self) -> Option<&ImageFile> {
-        self.1.is_mapped.then_some(&self.1.file)
+        self.1.is_mapped.then_some(&*self.1.file)
     }
 
     fn write(&self, memory: &mut [u8]) -> wasmtime::Result<()> {

@@ -24,12 +24,16 @@ async fn state(component: &Component, start: Wanted) -> u32 {
     state.call(store, ()).unwrap().0
 }
 
-#[tokio::test]
-async fn a_generated_component_has_the_same_state_split_as_whole() {
+fn wasmtime() -> Engine {
     let mut config = engine::native_config();
     config.cranelift_opt_level(wasmtime::OptLevel::None).epoch_interruption(false);
     config.memory_init_cow(false).with_host_memory(Arc::new(Memories::new(3, 64 << 20)));
-    let wasmtime = Engine::new(&config).unwrap();
+    Engine::new(&config).unwrap()
+}
+
+#[tokio::test]
+async fn a_generated_component_has_the_same_state_split_as_whole() {
+    let wasmtime = wasmtime();
     for seed in 0..24 {
         compare(&wasmtime, seed).await;
     }
@@ -51,6 +55,42 @@ async fn a_spare_file_grows_for_a_larger_image_and_keeps_nothing_of_it() {
         assert!(memchr::memchr_iter(b'x', expanded.file().unwrap().contents()).eq([*address]));
     }
     assert_eq!(base.files_made.load(Ordering::Relaxed), 1);
+}
+
+/// Each call gives the sum of a shared word and of the service's own, and then changes both.
+#[tokio::test]
+async fn a_services_own_file_shares_what_it_leaves_of_the_base() {
+    const CONSTANT_BYTES: usize = 2 << 20;
+    let uploads = [1, 2].map(|own| {
+        let (constants, end) = ("x".repeat(CONSTANT_BYTES), (64 << 10) + CONSTANT_BYTES);
+        let text = format!(
+            r#"(component (core module $main (memory 40)
+              (data (i32.const 0) "\0{own}") (data (i32.const 65536) "{constants}")
+              (data (i32.const {end}) "\0{own}")
+              (func (export "state") (result i32)
+                (i32.add (i32.load (i32.const 99999)) (i32.load (i32.const {end})))
+                (i32.store (i32.const 99999) (i32.const 7))
+                (i32.store (i32.const {end}) (i32.const 7))))
+            (core instance $main (instantiate $main))
+            (func (export "state") (result u32) (canon lift (core func $main "state"))))"#
+        );
+        wat::parse_str(text).unwrap()
+    });
+    let (wasmtime, name) = (wasmtime(), Digest([0; 32]));
+    let [first, second] = uploads.each_ref().map(|upload| Split::of(upload).unwrap());
+    let engine = torpor_split::engine(&first.skeleton, wasmtime.get_wasm_features()).unwrap();
+    let engine = Component::from_binary(&wasmtime, &engine).unwrap();
+    let stored = torpor_split::Base::new(None, &first, name, &"a".parse().unwrap()).memory;
+    let (base, image) = (Arc::new(Base::new(&stored).unwrap()), Image::new(&second, &stored));
+    let service = Arc::new(Service::new(name, Needs { engine: name, base: name }, &image));
+    let own = service.expand_afresh(&image.patch, &base).await.unwrap();
+    assert_eq!(own.file_bytes(), FILE_STEP_BYTES);
+    for _ in 0..3 {
+        assert_eq!(state(&engine, Some(own.clone())).await, u32::from_le_bytes(*b"xxxx") + 2);
+    }
+    drop(own);
+    assert!(lock(&base.spares).is_empty());
+    assert_eq!(memchr::memchr_iter(b'x', base.file.contents()).count(), CONSTANT_BYTES);
 }
 
 /// Three uploads take turns in one slot and one file, on each base that one of them could have left.
@@ -87,6 +127,13 @@ async fn compare(wasmtime: &Engine, seed: u64) {
                 assert_eq!(state(&engine, Some(start)).await, *whole, "seed {seed}");
             }
             assert_eq!(lock(&base.spares).len(), usize::from(base.is_mapped));
+            let own = large.expand_afresh(&image.patch, &base).await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(state(&engine, Some(own.clone())).await, *whole, "seed {seed}");
+            }
+            drop(own);
+            // It may have become a second spare.
+            lock(&base.spares).truncate(1);
         }
     }
 }
