@@ -8,11 +8,11 @@
 //! the way of real growth.
 //!
 //! A call that runs counts with all that it could touch. One that is *parked* counts only with what it has
-//! touched, and takes the rest again before its next turn, as if it grew.
+//! touched, and takes the rest again before its next turn, as if it grew. Starts leave room for that.
 
 mod waits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct Memory {
     budget_bytes: u64,
     cell_bytes: u64,
     calls: BTreeMap<ActivationId, Holding>,
+    /// The parked calls, by what they have given up.
+    parked: BTreeSet<(u64, ActivationId)>,
     held: Tally,
     /// For each call, what it holds or is likely to.
     likely: Tally,
@@ -117,8 +119,8 @@ impl Tally {
 
 impl Memory {
     pub fn new(budget_bytes: u64) -> Memory {
-        let (calls, held, likely, guesses, now, waits) = Default::default();
-        Memory { budget_bytes, cell_bytes: 0, calls, held, likely, guesses, now, waits }
+        let (calls, parked, held, likely, guesses, now, waits) = Default::default();
+        Memory { budget_bytes, cell_bytes: 0, calls, parked, held, likely, guesses, now, waits }
     }
 
     /// Each call may use so much without asking.
@@ -148,9 +150,10 @@ impl Memory {
         let bytes = likely_bytes.saturating_add(cell_bytes);
         // Beyond the common part, a tenant leaves as much free as it has, and room for a smaller call than its own.
         let spare_bytes = bytes.min(self.budget_bytes / SPARE_DIVISOR);
-        let fits = bytes.saturating_add(self.waits.wanted_bytes()) <= likely.free_of(common_bytes)
+        let fits = !self.is_crowded_by(bytes.saturating_add(self.waits.wanted_bytes()))
             || (likely.is_within_share(tenant, bytes, common_bytes)
-                && likely.of(tenant) + bytes + spare_bytes <= likely.free_of(self.budget_bytes))
+                && likely.of(tenant) + bytes + spare_bytes
+                    <= self.free_for_starts(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
         if fits {
             let (service, (taken_bytes, spared_bytes, callees)) =
@@ -192,7 +195,9 @@ impl Memory {
         }
         let call = self.calls.get_mut(&id).expect("just found");
         call.taken_bytes += bytes;
+        self.parked.remove(&(call.spared_bytes, id));
         call.spared_bytes -= resumed;
+        self.parked.extend((call.spared_bytes > 0).then_some((call.spared_bytes, id)));
         let tenant = &call.service.tenant;
         self.held.change(tenant, held, call.held());
         self.likely.change(tenant, likely, call.likely());
@@ -212,20 +217,29 @@ impl Memory {
         let spared =
             (memory_bytes.min(call.size()) + call.cell_bytes).saturating_sub(touched_bytes);
         call.spared_bytes = spared;
+        self.parked.insert((spared, id));
         self.held.change(&call.service.tenant, spared, 0);
         self.likely.change(&call.service.tenant, spared, 0);
         self.settle();
         spared
     }
 
-    /// A larger call might not find room again in what no start takes.
+    /// The room for a larger call to resume would be too much of the budget.
     pub fn parked_bytes_max(&self) -> u64 {
-        (less_reserve(self.budget_bytes) - self.start_bytes()) / 2
+        self.budget_bytes / RESERVE_DIVISOR
     }
 
     /// Whether so much more would leave no room for a start.
     pub fn is_crowded_by(&self, bytes: u64) -> bool {
-        bytes > self.likely.free_of(self.start_bytes())
+        bytes > self.free_for_starts(self.start_bytes())
+    }
+
+    /// A parked call resumes in half of the common room that no start takes, and the other half is for
+    /// growth. Every start also leaves what the largest parked call needs beyond that half.
+    fn free_for_starts(&self, ceiling_bytes: u64) -> u64 {
+        let half_bytes = (less_reserve(self.budget_bytes) - self.start_bytes()) / 2;
+        let lacking_bytes = self.parked.last().map_or(0, |it| it.0.saturating_sub(half_bytes));
+        self.likely.free_of(ceiling_bytes.saturating_sub(lacking_bytes))
     }
 
     /// What anybody's starts may fill.
@@ -237,6 +251,7 @@ impl Memory {
     pub fn release(&mut self, id: ActivationId) -> u64 {
         let Some(call) = self.calls.remove(&id) else { return 0 };
         let size = call.size();
+        self.parked.remove(&(call.spared_bytes, id));
         self.held.change(&call.service.tenant, call.held(), 0);
         self.likely.change(&call.service.tenant, call.likely(), 0);
         if call.growth() == 0 && self.guess(&call.service) > 0 {
@@ -323,6 +338,27 @@ mod tests {
         assert!(spared.iter().all(|(id, _)| memory.release(*id) == 2 * MIB));
         memory.release(ActivationId(1000));
         assert_eq!((memory.held.total_bytes, memory.likely.total_bytes), (0, 0));
+    }
+
+    /// As JavaScript's calls are on a small node.
+    #[test]
+    fn starts_leave_room_for_a_large_parked_call_to_run_and_grow() {
+        let (mut memory, size) = (Memory::new(100 * MIB), 12 * MIB);
+        assert!(size <= memory.parked_bytes_max());
+        let mut spared = Vec::new();
+        for id in 0.. {
+            if !admit(&mut memory, id, "a", size) {
+                break;
+            }
+            spared.push((ActivationId(id), memory.park(ActivationId(id), size, MIB / 2)));
+        }
+        assert!(spared.len() > 100, "{}", spared.len());
+        let small = (1000..).take_while(|id| admit(&mut memory, *id, "a", MIB / 8)).count() as u64;
+        let (id, bytes) = spared[0];
+        assert!(memory.take(id, bytes) && memory.take(id, size + 5 * MIB));
+        spared.iter().for_each(|(id, _)| _ = memory.release(*id));
+        assert!(memory.parked.is_empty());
+        assert!(!memory.is_crowded_by(76 * MIB - small * MIB / 8));
     }
 
     #[test]
