@@ -19,8 +19,8 @@ function compact(formats) {
   );
 }
 
-/** @type {(numbers: Table, currencies: Table) => Record<string, Table>} */
-function numberTables(numbers, currencies) {
+/** @type {(numbers: Table, currencies: Table, parent: Table | undefined) => Record<string, Table>} */
+function numberTables(numbers, currencies, parent) {
   const systems = under(numbers, "symbols-numberSystem-");
   const of = (/** @type {string} */ kind, /** @type {string} */ system) => numbers[`${kind}-numberSystem-${system}`] ?? numbers[`${kind}-numberSystem-latn`];
   const formats = remap(systems, (system, { list: _, perMille: __, superscriptingExponent: ___, ...symbols }) => {
@@ -32,16 +32,21 @@ function numberTables(numbers, currencies) {
   return {
     numbers: { ...formats, system: numbers.defaultNumberingSystem, groupingMin: Number(numbers.minimumGroupingDigits), named },
     compact: remap(systems, (system) => {
-      const [{ short, long }, money] = [of("decimalFormats", system), of("currencyFormats", system).short];
-      return [system, { short: compact(short?.decimalFormat), long: compact(long?.decimalFormat), currency: compact(money?.standard) }];
+      const { short, long } = of("decimalFormats", system);
+      const money = [system, "latn"].map((it) => compact(of("currencyFormats", it).short?.standard)).find((it) => it.length) ?? [];
+      return [system, { short: compact(short?.decimalFormat), long: compact(long?.decimalFormat), currency: money }];
     }),
     currencySymbols: remap(currencies, (code, { symbol, "symbol-alt-narrow": narrow, pattern, decimal, group }) => {
-      const own = { symbol: symbol === code ? undefined : symbol, narrow: narrow === symbol ? undefined : narrow, pattern, decimal, group };
+      // What a format leaves open is settled by the first locale that has it.
+      const [usual, inherited] = [formats.latn, parent?.currencySymbols[code]?.format];
+      const whole = { pattern: pattern ?? usual.patterns.standard, decimal: decimal ?? usual.symbols.decimal, group: group ?? usual.symbols.group };
+      const format = (pattern ?? decimal ?? group) && (inherited && inherited.pattern === (pattern ?? inherited.pattern) ? inherited : whole);
+      const own = { symbol: symbol === code ? undefined : symbol, narrow: narrow === symbol ? undefined : narrow, format };
       return Object.values(own).some(Boolean) && [code, own];
     }),
     currencyNames: remap(currencies, (code, it) => {
       const forms = plurals(under(it, "displayName-count-"));
-      return it.displayName && [code, { name: it.displayName, ...forms, other: forms.other === it.displayName ? undefined : forms.other }];
+      return (it.displayName ?? forms.other) && [code, { name: it.displayName, ...forms, other: forms.other === it.displayName ? undefined : forms.other }];
     }),
   };
 }
@@ -55,8 +60,14 @@ function unitTable(units) {
   return { ...own, per: units.per.compoundUnitPattern };
 }
 
-/** @type {(calendar: Table) => Table} */
-function patternTable({ dateFormats, timeFormats, dateTimeFormats, "dateTimeFormats-atTime": atTime }) {
+/** @type {(skeletons: Table, inherited?: Table) => Table} The first of two that fit as well is chosen, so a locale's own come before those that it inherits. */
+function ownFirst(skeletons, inherited = {}) {
+  const keys = [...Object.keys(skeletons).filter((it) => skeletons[it] !== inherited[it]).toSorted(), ...Object.keys(inherited)];
+  return Object.fromEntries(keys.map((it) => [it, skeletons[it]]));
+}
+
+/** @type {(calendar: Table, parent: Table | undefined) => Table} */
+function patternTable({ dateFormats, timeFormats, dateTimeFormats, "dateTimeFormats-atTime": atTime }, parent) {
   // A pattern with numerals of its own, such as Roman months, is left out.
   const styles = (/** @type {Table} */ table) => STYLES.map((style) => (table[style]._numbers ? "" : (table[style]._value ?? table[style])));
   return {
@@ -65,7 +76,7 @@ function patternTable({ dateFormats, timeFormats, dateTimeFormats, "dateTimeForm
     joints: styles(atTime.standard),
     rangeJoint: dateTimeFormats.medium,
     appended: dateTimeFormats.appendItems,
-    skeletons: remap(dateTimeFormats.availableFormats, (skeleton, it) => !/[-QwW]/.test(skeleton) && [skeleton, it._value ?? it]),
+    skeletons: ownFirst(remap(dateTimeFormats.availableFormats, (skeleton, it) => !/[-QwW]/.test(skeleton) && [skeleton, it._value ?? it]), parent?.skeletons),
   };
 }
 
@@ -110,24 +121,25 @@ function fieldTables(fields) {
 
 /**
  * @param {string} locale
+ * @param {Record<string, Table> | undefined} parent The tables of the locale from which it inherits.
  * @returns {Record<string, Table>}
  */
-export function localeTables(locale) {
+export function localeTables(locale, parent) {
   const main = (/** @type {string} */ kind, /** @type {string} */ file) => read(`${kind}-full/main/${locale}/${file}`)?.main[locale];
   const names = (/** @type {string} */ file) => remap(main("localenames", file)?.localeDisplayNames[file], (key, name) => !/-alt-(?!short$)|-menu-/.test(key) && [key, name]);
   const [{ gregorian }, { generic }] = ["ca-gregorian", "ca-generic"].map((file) => main("dates", file).dates.calendars);
   const [{ units }, display] = [main("units", "units"), main("localenames", "localeDisplayNames")?.localeDisplayNames];
   return {
-    ...numberTables(main("numbers", "numbers").numbers, main("numbers", "currencies").numbers.currencies),
+    ...numberTables(main("numbers", "numbers").numbers, main("numbers", "currencies").numbers.currencies, parent),
     ...zoneTables(main("dates", "timeZoneNames").dates.timeZoneNames),
     ...fieldTables(main("dates", "dateFields").dates.fields),
     longUnits: unitTable(units.long),
     shortUnits: unitTable(units.short),
     narrowUnits: unitTable(units.narrow),
     dateNames: nameTable(gregorian),
-    gregorianPatterns: patternTable(gregorian),
+    gregorianPatterns: patternTable(gregorian, parent?.gregorianPatterns),
     gregorianRanges: rangeTable(gregorian),
-    genericPatterns: patternTable(generic),
+    genericPatterns: patternTable(generic, parent?.genericPatterns),
     genericRanges: rangeTable(generic),
     lists: under(main("misc", "listPatterns").listPatterns, "listPattern-type-"),
     languages: names("languages"),

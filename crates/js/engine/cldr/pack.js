@@ -58,8 +58,9 @@ function pack(locale) {
   if (known) {
     return known;
   }
-  const [tables, parentName] = [localeTables(locale), parentLocale[locale] ?? shorter(locale)];
+  const parentName = parentLocale[locale] ?? shorter(locale);
   const parent = locales.includes(parentName) ? pack(parentName) : undefined;
+  const tables = localeTables(locale, parent?.tables);
   const row = remap(tables, (name, table) => [name, parent ? storeChanges(table, parent.tables[name], parent.row[name]) : store(table)]);
   packed.set(locale, { tables, row });
   return { tables, row };

@@ -12,6 +12,7 @@ const periods = byZone(metazoneInfo.timezone);
 const primary = supplemental("primaryZones").primaryZones;
 const namesIn = (/** @type {string} */ region) => Object.values(zones).flatMap((it) => (it.region === region ? [it.names[0]] : [])).toSorted();
 const { fractions, region: tenders } = supplemental("currencyData").currencyData;
+const inUse = (/** @type {Table[]} */ list) => list.flatMap(Object.entries).flatMap(([code, it]) => (it._to || it._tender === "false" ? [] : [code]));
 
 /** @type {Record<string, Table>} By each name of a zone, in lower case. */
 export const zoneTables = Object.fromEntries(
@@ -53,12 +54,13 @@ export const sharedTables = {
   }),
   calendars: remap(supplemental("calendarPreferenceData").calendarPreferenceData, (region, names) => [region, names.map((/** @type {string} */ it) => it.replace("gregorian", "gregory"))]),
   currencyDigits: remap(fractions, (code, it) => it._digits !== "2" && [code, Number(it._digits)]),
-  currenciesInUse: Object.fromEntries(Object.values(tenders).flat().flatMap(Object.entries).filter(([, it]) => !it._to && it._tender !== "false").map(([code]) => [code, 1])),
+  currenciesInUse: Object.fromEntries(Object.values(tenders).flatMap(inUse).map((code) => [code, 1])),
   dayPeriods: remap(supplemental("dayPeriods").dayPeriodRuleSet, (locale, rules) => [locale, remap(rules, (name, it) => [name, it._at ? [] : [it._from, it._before].map((time) => Number.parseInt(time))])]),
   digits: remap(supplemental("numberingSystems").numberingSystems, (name, it) => [name, it._digits]),
   goldenZones: Object.fromEntries(metazones.map((/** @type {Table} */ { mapZone: it }) => [`${it._other} ${it._territory}`, it._type])),
   hours: remap(supplemental("timeData").timeData, (place, it) => [place, it._preferred]),
   lists: under(read("misc-full/main/und/listPatterns")?.main.und.listPatterns, "listPattern-type-"),
+  regionCurrencies: remap(tenders, (region, list) => [region, inUse(list)[0]]),
   regionZones: Object.fromEntries(Object.values(zones).flatMap(({ region }) => (region ? [[region, namesIn(region)]] : []))),
   units: Object.fromEntries(UNITS.map((name) => [name, 1])),
   weeks: supplemental("weekData").weekData,

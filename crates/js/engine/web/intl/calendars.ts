@@ -10,8 +10,8 @@ export const CALENDARS = [...GENERIC, "chinese", "dangi", "gregory", "hebrew", "
 
 /** Thai and Persian have calendars of their own. Their patterns are the Gregorian ones, but for these. */
 const OWN: Record<string, Table> = {
-  "th buddhist": { lacks: /[Gv]/, dates: { 1: "d MMMM y" }, skeletons: { y: "G y", Hm: "HH:mm" } },
-  "fa persian": { lacks: /[Gv]/, dates: { 0: "y MMMM d, EEEE" }, skeletons: { Ed: "E dم", yMMMM: "y MMMM", yMMMEd: "y MMM d, E", yMMMMEEEEd: "y MMMM d, EEEE" } },
+  "th buddhist": { lacks: /[Gv]/, dates: { 1: "d MMMM y" }, skeletons: { y: "G y", Hm: "HH:mm", EHm: "E HH:mm" } },
+  "fa persian": { lacks: /[Gv]|^E(EEEE)?yyMMM(MM)?d|[hK][zO]/, dates: { 0: "y MMMM d, EEEE" }, skeletons: { Ed: "E dم", yMMMM: "y MMMM", yMMMEd: "y MMM d, E", yMMMMEEEEd: "y MMMM d, EEEE" } },
 };
 /** Temporal's polyfills read offsets in this calendar. It has digits in any locale, and no names. */
 const ISO = { lacks: /MMM|E/, dates: ["", "", "", "y-MM-dd"], skeletons: { y: "y", yM: "y-MM", Md: "MM-dd", yMd: "y-MM-dd", GyMd: "G y-MM-dd" } };
@@ -22,7 +22,8 @@ export function calendarsOf(tag: string): string[] {
 
 const changedPatterns = cached((key: string): Table => {
   const [locale, calendar] = key.split(" ");
-  const [own, usual] = [changesFor(locale, calendar)!, tableOf(locale, "gregorianPatterns")];
+  // Afghanistan has other patterns than Iran only for the Gregorian calendar.
+  const [own, usual] = [changesFor(locale, calendar)!, tableOf(calendar === "persian" ? "fa" : locale, "gregorianPatterns")];
   // Only the Gregorian calendar has patterns for a time with its zone.
   const kept = Object.entries(usual.skeletons).filter(([skeleton]) => !(calendar === "iso8601" ? /[vGyMd]/ : /v/).test(skeleton));
   return { __proto__: usual, dates: Object.assign([...usual.dates], own.dates), skeletons: { ...Object.fromEntries(kept), ...own.skeletons } };

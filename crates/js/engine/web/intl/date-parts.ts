@@ -101,6 +101,7 @@ function writeField({ locale, calendar, system, zone }: Setting, { unixMs, local
     case "z":
     case "O":
     case "v":
+    case "Z":
       return zoneName(locale, system, zone, unixMs, run);
     default:
       return unsupported(`the field ${run} of a date in ${locale}`);

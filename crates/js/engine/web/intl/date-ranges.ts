@@ -1,6 +1,7 @@
 // Writes the range between two times, as part 4 of Unicode's UTS 35 describes.
 
 import { type Moment, type Setting, tokensOf, writeDate } from "./date-parts.js";
+import { unsupported } from "./options.js";
 import { fill, type Part } from "./parts.js";
 import { changeFields, DAY, ERA, fieldOf, FRACTION, HOUR, MINUTE, MONTH, PERIOD, runsOf, WEEKDAY, YEAR, ZONE } from "./skeletons.js";
 import type { Table } from "./tables.js";
@@ -33,10 +34,9 @@ function nearest(ranges: Table, skeleton: string): string | undefined {
 }
 
 /** The pattern for ends that first differ in this field. */
-function rangePattern(ranges: Table, skeleton: string, field: number): string | undefined {
-  const best = nearest(ranges, skeleton);
+function rangePattern(ranges: Table, skeleton: string, field: number, best = nearest(ranges, skeleton)): string | undefined {
   const own = best && ranges[best];
-  const pattern = own && (own[LETTERS[field]] ?? (field === PERIOD ? own.B : undefined) ?? (field === PERIOD || field === HOUR ? (own.h ?? own.H) : undefined));
+  const pattern = own && ((field === PERIOD ? own.B : undefined) ?? own[LETTERS[field]] ?? (field === PERIOD || field === HOUR ? (own.h ?? own.H) : undefined));
   if (!pattern) {
     return undefined;
   }
@@ -59,6 +59,9 @@ function withSources(parts: Part[]): Part[] {
 /** Gives nothing if both ends look the same. */
 export function writeRange(setting: Setting, { own, ranges, joint, patternFor }: Patterns, start: Moment, end: Moment): Part[] | undefined {
   const runs = runsOf(own).sort((one, other) => fieldOf(one) - fieldOf(other));
+  if (runs.includes("BBBB")) {
+    unsupported("a range with a long part of the day");
+  }
   const field = start.values.findIndex((it, at) => at !== WEEKDAY && it !== end.values[at]);
   const finest = Math.max(...runs.map(fieldOf).map((it) => (it === WEEKDAY ? DAY : it === ZONE ? ERA : it)));
   if (field < 0 || field > Math.min(finest, FRACTION)) {
@@ -79,8 +82,9 @@ export function writeRange(setting: Setting, { own, ranges, joint, patternFor }:
   const added = [DAY, MONTH, YEAR, ERA].filter((it) => lacks(field) && it >= field && lacks(it)).map((it) => LETTERS[it]).join("");
   const whole = runs.join("");
   if (!time) {
-    const extended = [plainDate, LETTERS[field] + plainDate, added + plainDate];
-    const pattern = nearest(ranges, plainDate) && extended.map((it) => rangePattern(ranges, it, field)).find(Boolean);
+    const best = nearest(ranges, plainDate);
+    const extended = ["", LETTERS[field], added].flatMap((it) => [it + best, undefined].map((key) => rangePattern(ranges, it + plainDate, field, key)));
+    const pattern = best && extended.find(Boolean);
     return withSources(pattern ? shortened(pattern) : inFull(patternFor(whole)));
   }
   if (field <= DAY) {

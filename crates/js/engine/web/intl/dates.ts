@@ -9,7 +9,7 @@ import { choice, count, flag, type Given, matching, type Options, optionsOf, req
 import { fillText, from, merged, type Part, textOfParts } from "./parts.js";
 import { changeFields, patternFor, runsOf } from "./skeletons.js";
 import { cached, shared, type Table, tableOf } from "./tables.js";
-import { canonicalList, Chosen, isNumberingSystem, readMatcher, regionOf } from "./tags.js";
+import { canonicalList, Chosen, isNumberingSystem, readMatcher, regionOf, subtagsOf } from "./tags.js";
 import { zoneOf } from "./zones.js";
 
 export const HOUR_CYCLES = ["h11", "h12", "h23", "h24"];
@@ -39,6 +39,10 @@ export type Shown = "date" | "time" | "both";
 export function hourCycleOf(tag: string): string {
   const [hours, region] = [shared("hours"), regionOf(tag)];
   return HOUR_CYCLES[HOUR_LETTERS.indexOf(hours[`${tag.split("-")[0]}-${region}`] ?? hours[region] ?? "H")];
+}
+
+function usualHour(locale: string, hour: string): string {
+  return /[Hk]/.test(hour) ? "H" : runsOf(patternsOf(locale, "gregory").skeletons.hms).some((it) => it[0] === "K") ? "K" : "h";
 }
 
 function readFields(options: Options): Options {
@@ -113,7 +117,7 @@ export class DateTimeFormat {
     const calendar = chosen.take("ca", matching(options, "calendar"), (it) => CALENDARS.includes(it)) ?? calendarsOf(locale)[0];
     const system = chosen.take("nu", matching(options, "numberingSystem"), isNumberingSystem) ?? tableOf(locale, "numbers").system;
     const [hour12, asked] = [flag(options, "hour12"), choice(options, "hourCycle", HOUR_CYCLES)];
-    const forced = hour12 === undefined ? undefined : !hour12 ? "h23" : regionOf(locale) === "JP" ? "h11" : "h12";
+    const forced = hour12 === undefined ? undefined : !hour12 ? "h23" : subtagsOf(locale).region === "JP" ? "h11" : "h12";
     const hourCycle = chosen.take("hc", forced ?? asked, (it) => HOUR_CYCLES.includes(it)) ?? hourCycleOf(locale);
     const { timeZone = "UTC" } = options;
     const [zone, fields, hour] = [zoneOf(`${timeZone}`), readFields(options), HOUR_LETTERS[HOUR_CYCLES.indexOf(hourCycle)]];
@@ -129,7 +133,9 @@ export class DateTimeFormat {
     } else {
       const all = withDefaults(fields, shown);
       hasHour = Boolean(all.hour);
-      this.#pattern = patternOf(this.#setting, Object.keys(all).map((name) => FIELDS[name][all[name]]).join("").replaceAll("h", hour));
+      // As in Node, an option decides only between 12 and 24 for an hour that is shown by default.
+      const letter = hasHour && !fields.hour && (forced ?? asked) ? usualHour(locale, hour) : hour;
+      this.#pattern = patternOf(this.#setting, Object.keys(all).map((name) => FIELDS[name][all[name]]).join("").replaceAll("h", letter));
     }
     const hours = hasHour && { hourCycle, hour12: hourCycle < "h2" };
     this.#options = { locale: chosen.tag, calendar, numberingSystem: system, timeZone: zone.id, ...hours, dateStyle, timeStyle };

@@ -5,6 +5,7 @@ import { fill, fillText, from, literal, type Part, textOfParts } from "./parts.j
 import { pluralOf, pluralOfRange } from "./plurals.js";
 import { type Exact, magnitudeOf, round } from "./rounding.js";
 import { cached, shared, type Table, tableOf } from "./tables.js";
+import { subtagsOf } from "./tags.js";
 
 /** A number from the inside out. A range shows only once the layers that its ends have in common. */
 interface Layers {
@@ -67,13 +68,16 @@ export class NumberWriter {
     const { patterns, symbols } = this.#formats;
     [this.#symbols, this.#pattern] = [symbols, patterns.decimal];
     if (style === "currency") {
-      const own = tableOf(locale, "currencySymbols")[currency] ?? {};
-      this.#symbols = { ...symbols, decimal: own.decimal ?? symbols.currencyDecimal ?? symbols.decimal, group: own.group ?? symbols.currencyGroup ?? symbols.group };
+      const all = tableOf(locale, "currencySymbols");
+      const own = all[currency] ?? {};
+      // As in Node, a format that the locale has for its region's currency serves the others too.
+      const format = own.format ?? all[shared("regionCurrencies")[subtagsOf(locale).region!]]?.format;
+      this.#symbols = { ...symbols, decimal: format?.decimal ?? symbols.currencyDecimal ?? symbols.decimal, group: format?.group ?? symbols.currencyGroup ?? symbols.group };
       if (currencyDisplay === "name") {
         this.#name = currencyForms(locale, currency);
       } else {
         this.#currency = currencyDisplay === "code" ? currency : ((currencyDisplay === "narrowSymbol" && own.narrow) || own.symbol || currency);
-        this.#pattern = options.currencySign === "accounting" && options.signDisplay !== "never" ? patterns.accounting : (own.pattern ?? patterns.standard);
+        this.#pattern = format?.pattern ?? (options.currencySign === "accounting" && options.signDisplay !== "never" ? patterns.accounting : patterns.standard);
       }
     } else if (style === "percent" || unit === "percent") {
       if (isCompact || unitDisplay === "long") {
@@ -98,7 +102,7 @@ export class NumberWriter {
   writeRange(start: Exact, end: Exact): Part[] {
     const [one, other] = [this.#layers(start), this.#layers(end)];
     const isSame = (...keys: ("digits" | "exponent" | "prefix" | "suffix")[]) => keys.every((key) => textOfParts(one[key]) === textOfParts(other[key]));
-    if (isSame("digits", "exponent", "prefix", "suffix")) {
+    if (start.isNegative === end.isNegative && isSame("digits", "exponent", "prefix", "suffix")) {
       return from("shared", this.write(start, true));
     }
     const affixes = [...textOfParts([...one.prefix, ...one.suffix])].length;
@@ -165,7 +169,8 @@ export class NumberWriter {
       { type: "exponentMinusSign", value: power < 0 ? symbols.minusSign : "" },
       { type: "exponentInteger", value: inSystem(options.numberingSystem, `${Math.abs(power)}`) },
     ];
-    const plural = this.#name ? pluralOf(this.#locale, shown, power) : "other";
+    // As in Node, a name after a compact number agrees with the whole number.
+    const plural = !this.#name ? "other" : this.#compact ? pluralOf(this.#locale, round(number, scale, options)) : pluralOf(this.#locale, shown, power);
     const digits = parsePattern(pattern).positive[2] ? this.#digits(shown) : [];
     return { digits, exponent, plural, ...this.#affixes(pattern, number.isNegative, !/[1-9]/.test(shown), isApproximate) };
   }

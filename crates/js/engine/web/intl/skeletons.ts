@@ -5,13 +5,13 @@ import { fillText } from "./parts.js";
 import { cached, type Table, tableOf } from "./tables.js";
 
 /** The letters of each field, from the era to the zone. */
-const FIELDS = ["G", "yYurU", "ML", "Eec", "d", "abB", "hKHk", "m", "s", "S", "zOv"];
+const FIELDS = ["G", "yYurU", "ML", "Eec", "d", "abB", "hKHk", "m", "s", "S", "zOvZ"];
 const [ERA, YEAR, MONTH, WEEKDAY, DAY, PERIOD, HOUR, MINUTE, SECOND, FRACTION, ZONE] = FIELDS.keys();
 const APPENDED = ["Era", "Year", "Month", "Day-Of-Week", "Day", "", "Hour", "Minute", "Second", "", "Timezone"];
 const FIELD_NAMES = ["era", "year", "month", "weekday", "day", "dayperiod", "hour", "minute", "second", "", "zone"];
 const DATE_MASK = (1 << PERIOD) - 1;
 /** How far a letter is from the first of its field. */
-const REMOTENESS: Table = { Y: 1, u: 2, r: 3, L: 1, e: 1, c: 2, b: 1, B: 3, K: 1, H: 10, k: 11, O: 1, v: 2 };
+const REMOTENESS: Table = { Y: 1, u: 2, r: 3, L: 1, e: 1, c: 2, b: 1, B: 3, K: 1, H: 10, k: 11, O: 1, Z: 1, v: 2 };
 const [EXTRA, MISSING] = [0x10000, 0x1000];
 
 /** A run of one letter for each field that it has. */
@@ -56,7 +56,7 @@ function rankOf(run: string | undefined): number {
     return 0;
   }
   const apart = 16 * (REMOTENESS[run[0]] ?? 0);
-  const isName = "GUEabBzOv".includes(run[0]) || (run.length > 2 && "MLec".includes(run[0]));
+  const isName = "GUEabBzOvZ".includes(run[0]) || (run.length > 2 && "MLec".includes(run[0]));
   return isName ? -apart - (run.length === 4 ? 0x104 : run.length === 5 ? 0x101 : run.length === 6 ? 0x102 : 0x103) : 0x100 + apart + run.length;
 }
 
@@ -72,7 +72,7 @@ const candidatesOf = cached((patterns: Table): Candidate[] => {
     }
   };
   [..."GyMEdaHmsSv", ...patterns.times, ...patterns.dates].filter(Boolean).forEach((it) => add(it, it, false));
-  Object.keys(patterns.skeletons).sort().forEach((it) => add(it, patterns.skeletons[it], true));
+  Object.keys(patterns.skeletons).forEach((it) => add(it, patterns.skeletons[it], true));
   return [...all].sort(([one], [other]) => one.charCodeAt(0) - other.charCodeAt(0)).map(([, it]) => it);
 });
 
@@ -135,6 +135,9 @@ function appending(locale: string, patterns: Table, wanted: Skeleton, mask: numb
 /** `decimal` goes before a fraction of a second. In a range, the locale decides how wide the hour is. */
 export function patternFor(locale: string, patterns: Table, skeleton: string, decimal: string, isForRange: boolean): string {
   const [wanted, fixed] = [parse(skeleton), (1 << MINUTE) | (1 << SECOND) | (isForRange ? 1 << HOUR : 0)];
+  if (wanted[ERA] && wanted[MONTH] && wanted[WEEKDAY] && !wanted[YEAR] && !wanted[DAY]) {
+    unsupported("an era with a month and a weekday, but no year or day");
+  }
   const [best, , isExact] = nearest(patterns, wanted, -1);
   if (isExact) {
     return adjusted(best, wanted, fixed);

@@ -7,6 +7,8 @@ import { cached, find, shared, type Table, tableOf } from "./tables.js";
 import { regionOf } from "./tags.js";
 
 const HALF_YEAR_MS = 184 * 86_400_000;
+/** As in Node, a zone has no name but its own after this. */
+const METAZONES_END_MS = Date.UTC(9999, 11, 31, 23, 59);
 const [STANDARD, DAYLIGHT, GENERIC] = [0, 1, 2];
 
 export interface Zone {
@@ -63,7 +65,7 @@ function genericName(locale: string, zone: Zone, unixMs: number, metazone: strin
 /** `run` is a field of a pattern, such as `zzzz`. */
 export function zoneName(locale: string, system: string, zone: Zone, unixMs: number, run: string): string {
   const [[offset, isDaylight], isLong] = [zone.at(unixMs), run.length === 4];
-  const period = zone.facts.metazones.find((it: Table) => unixMs >= (it.from ?? 0) && unixMs < (it.to ?? Infinity));
+  const period = zone.facts.metazones.find((it: Table) => unixMs >= (it.from ?? 0) && unixMs < (it.to ?? METAZONES_END_MS));
   const nameOf = (key: string | undefined, kind: number) => (key && tableOf(locale, isLong ? "longZones" : "shortZones")[key]?.split("|")[kind]) || undefined;
   const kind = (period?.daylightOffset === undefined ? isDaylight : period.daylightOffset === offset) ? DAYLIGHT : STANDARD;
   const name = run[0] === "z" ? (nameOf(zone.facts.name, kind) ?? nameOf(period?.name, kind)) : run[0] === "v" ? genericName(locale, zone, unixMs, period?.name, nameOf) : undefined;
