@@ -76,7 +76,9 @@ class Store {
 
   async setMany(entries: Iterable<Iterable<unknown>>, ...more: unknown[]): Promise<void> {
     refuseOptions(more);
-    return fairly(native.kv_set(this.#name, listOf(entries).map(listOf).map(([key, value]) => [keyOf(key), stored(value)])));
+    const lists = listOf(entries).map(listOf);
+    lists.forEach((it) => refuseOptions(it.slice(2)));
+    return fairly(native.kv_set(this.#name, lists.map(([key, value]) => [keyOf(key), stored(value)])));
   }
 
   async delete(key: unknown, ...more: unknown[]): Promise<void> {

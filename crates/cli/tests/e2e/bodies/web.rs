@@ -31,7 +31,7 @@ fn javascript_answers_as_node_does_or_throws() {
 const NO_OPTION: &str = "TypeError: the store has no such option";
 
 /// Each runs after `key` was set to `old`, and is followed by what `key` then holds.
-const STORING: [(&str, &str, &str); 32] = [
+const STORING: [(&str, &str, &str); 33] = [
     ("await store.set('key', 'né')", "", "né"),
     ("await store.set('key', bytes('a view').subarray(2))", "", "view"),
     ("await store.set('key', [104, 105])", "TypeError: expected bytes or a string", "old"),
@@ -48,6 +48,7 @@ const STORING: [(&str, &str, &str); 32] = [
     ("await Array.fromAsync(store.keys({ prefix: 'a' }))", NO_OPTION, "old"),
     ("await Promise.all(['default'].map(open).map((it) => it.set('key', 'new')))", "", "new"),
     ("await store.setMany([['key', 'new']])", "", "new"),
+    ("await store.setMany([['key', 'new', { expirationTtl: 60 }]])", NO_OPTION, "old"),
     ("await store.setMany(new Map([['key', 'new']]))", "", "new"),
     ("await store.setMany(['key', 'new'])", "TypeError: expected a list", "old"),
     ("await store.deleteMany('key')", "TypeError: expected a list", "old"),
