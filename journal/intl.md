@@ -94,8 +94,52 @@ Each figure is a median, and all three runs are shown. The load average was near
 
 A wake touches only the blocks that differ from the base, so the data costs it nothing but a longer page map to read. The memory stays far below the 40 MiB of a spare file.
 
-**Two costs are left.** Each call is a fresh instance, so its first date in a locale takes 2.7 ms, and later ones 0.1 to 0.2 ms. The first number takes 0.4 ms.
+**One cost in time is left.** Each call is a fresh instance, so its first date in a locale takes 2.7 ms, and later ones 0.1 to 0.2 ms. The first number takes 0.4 ms.
 We did not profile it. The likely cause is that `skeletons.ts` parses all the locale's skeletons, which `cldr/pack.js` could do beforehand.
 
-A busy service [earns a file of its own](../docs/shared-code.md#in-a-cell-host), which is a whole copy of the base. That is now 5.5 MB larger, so a host's cache holds fewer of them.
-Mapping the base under such a file would remove that.
+## What a second reader found
+
+### Values
+
+The generators spread thinly over odd options. Trying every ordinary format in each of about 80 locales, and dates and money in all, found these with no error:
+
+| Difference | Cause | Now |
+|---|---|---|
+| Every date in Dari (`fa-AF`) had the month first | We took Afghanistan's Gregorian patterns for its Persian calendar | Mended |
+| Compact money in Arabic digits showed the whole number | CLDR's package has no such patterns for those digits, and we did not fall back | Mended |
+| Days and months in `es-MX`, `en-AU`, `en-ZA` and others | Of two patterns that fit as well, ICU takes a locale's own before its parent's. The packages do not say which are own, so `cldr/locale-tables.js` compares. | Mended |
+| Money in `en-DE` and Europe's other English locales, and in `tr-TR` | ICU uses the format of the region's currency for all currencies | Mended, except with names, where Node writes "€12.50 euros" |
+| Noon in `ja`, ranges of hours in `zh-TW`, ranges over a new year, zones on the last day of 9999, plurals after compact numbers | One rule each | Mended |
+
+Luxon, Day.js, date-fns, cron-parser and two Temporal polyfills gave Node's times in all of 1,560 cases from 1843 to 2100, some at changes of offset. Those leave out Vancouver and Casablanca, whose rules are newer here.
+In 43 locales, no package fell back in silence on an error for Thai or Persian ranges and eras: each passed it on.
+
+We tried the Gregorian and the generic patterns for Thai and Persian ranges. Thai differed in 19% to 71% of the formats, and Persian in a few, so both still throw.
+
+**A wrong guess:** Node's answer for `hourCycle` can depend on earlier calls, since V8 caches formats by a key that lacks it. Ask a fresh process.
+
+### Memory
+
+A service that 0.5.0 built keeps its own engine, and runs as before. Built again, it needs 5.5 MiB more, and a deploy with too low a `limits.memory` is refused with both figures.
+
+**Waiting calls fell off a cliff on small nodes.** Only calls of up to 5.5% of a host's budget were [parked](waiting-calls.md). Of 200 calls that each sleep for 4 s, so many were answered, in one run each:
+
+| Node | Built by 0.5.0 (6.3 MiB) | With `Intl` (11.7 MiB) | With `Intl`, and parking up to an eighth |
+|---|---|---|---|
+| 512 MiB, 1 core | 12 | 6 | 125 |
+| 768 MiB, 1 core | 200 | 13 | 200 |
+| 1 GiB, 2 cores | 200 | 20 | 200 |
+| 1 GiB, 1 core | 200 | 200 | Not run |
+
+**A busy service's [own file](../docs/shared-code.md#in-a-cell-host) was a whole copy of its base.** It now maps the longest run that its image leaves alone from the base's file. Such a file cannot become a spare.
+With 40 busy services of 11.7 MiB on one host, in one run each:
+
+| Node | Before: files, and their memory | After |
+|---|---|---|
+| 2 GiB | 16, 169 MiB | 41, 182 MiB |
+| 4 GiB | 39, 413 MiB | 42, 186 MiB |
+
+**What is left.** The data still counts toward `limits.memory`, and toward the host's budget while a call runs, so fewer calls run at once where memory is short.
+A guest may write to any page of its memory, so the host cannot leave those pages out. Making them read-only would crash the host when it writes a result there.
+The way out is to keep CLDR's tables outside the memory, as a passive data segment from which `memory.init` copies one table at a time. That would be part of the engine's code, mapped once for each host.
+It needs a step in the engine's build that adds the segment and a function to read it, and `torpor-snapshot` and `torpor-split` must accept such a segment. It would remove 4.6 of the 5.5 MB.

@@ -25,6 +25,7 @@ Counting touched pages alone would overcommit. A guest can grow its memory, wait
 
 But it can do so only in a turn. So a call is *parked* with its touched pages, and takes its whole size again before its next turn, by the path that growth takes.
 An eighth of the budget is closed to new calls, and only calls of half that size are parked. So any one of them can run, unless the others have really touched that room.
+When [`Intl`](intl.md#what-a-second-reader-found) doubled JavaScript's memory, that limit shut it out on small hosts. So calls of up to an eighth of the budget are now parked, and the closed room grows by what the largest of them lacks.
 
 | Option for knowing the pages | Verdict |
 |---|---|
