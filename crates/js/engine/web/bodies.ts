@@ -214,7 +214,9 @@ export async function collect(source: Chunks): Promise<Uint8Array> {
 export async function transmit(source: Uint8Array | Chunks, body: Handle): Promise<void> {
   const chunks = source instanceof Uint8Array ? undefined : source;
   try {
-    for (let left = chunks ? await chunks.next() : (source as Uint8Array); left; ) {
+    // An empty body ends before any other job runs. It declares no length, so after a pause it would leave in chunks.
+    const whole = source instanceof Uint8Array && source.length ? source : undefined;
+    for (let left = chunks ? await chunks.next() : whole; left; ) {
       const room = native.room(body);
       if (room) {
         await fairly(native.write(body, left.subarray(0, room)));

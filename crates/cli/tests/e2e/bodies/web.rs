@@ -7,7 +7,7 @@ use serde_json::json;
 use torpor_model::Digest;
 
 use super::{PLAIN_JS, deploy};
-use crate::harness::{Cluster, HELLO, OPEN_LOOPBACK, repo, run};
+use crate::harness::{Cluster, HELLO, OPEN_LOOPBACK, Origin, repo, run};
 
 /// It runs the code that is posted to it.
 const CASES_JS: &str = "guests/probe-js/bundled/stores.js";
@@ -116,6 +116,26 @@ fn a_read_of_the_store_is_one_host_call() {
     cluster.cli(&["deploy", "--build"]).ok();
     // One more has opened the store.
     assert_eq!(cluster.call(0, "js", "/").send().text(), "9999");
+}
+
+#[test]
+fn a_request_without_a_body_is_not_chunked_while_its_guest_waits_for_the_store() {
+    let (cluster, origin) = (Cluster::start_with(1, &OPEN_LOOPBACK), Origin::start("http"));
+    let script = "import { open } from 'torpor:key-value';
+        export default { async fetch() {
+            const sent = ['GET', 'DELETE', 'POST'].map((method) => fetch('URL', { method }));
+            const start = performance.now();
+            while (performance.now() < start + 20) open().increment('key');
+            return Response.json((await Promise.all(sent)).map((it) => it.status));
+        } }";
+    fs::write(cluster.path("app.js"), script.replace("URL", &origin.url)).unwrap();
+    let manifest = "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\nstreaming = true
+        capabilities = { key_value_stores = ['default'], allowed_outbound_hosts = ['URL'] }";
+    fs::write(cluster.path("torpor.toml"), manifest.replace("URL", &origin.url)).unwrap();
+    cluster.cli(&["deploy", "--build"]).ok();
+    assert_eq!(cluster.call(0, "js", "/").send().text(), "[200,200,200]");
+    let requests = origin.requests();
+    assert!(requests.len() == 3 && !requests.concat().contains("chunked"), "{requests:?}");
 }
 
 #[test]
