@@ -1,4 +1,53 @@
-# The targets for speed, met and missed
+# The targets, met and missed
+
+## Release 0.6.0
+
+Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has not begun, and its figure is that of 0.5.0. [Where the time goes](where-the-time-goes.md) has the run on 400 machines.
+
+| Area | Target | Figure | Result |
+|---|---|---|---|
+| Correctness | No known loss or wrong answer | The known losses are mended. The [known issues](../README.md#known-issues) have what testers found beside them, and top-level code is only guarded. | Met in part |
+| | What every release stored opens whole, and 0.5.0 switches under load with nothing lost | Three stores of 0.5.0 open. Nine [switches under load](one-format.md), four of them with faults, lost nothing. None had Python services or another engine. | Met |
+| The peak, on 400 machines | By the map: 99.99% | 99.991% in 15 s, and 99.88% in the first 5 s after a cold restart | Open |
+| | Its wake p99: 1.2 times the floor's | 3.3 times: 83 ms against 25 | Open |
+| | Random entries: 99.95%, and 180 ms | 99.60%, and 235 ms | Open |
+| | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
+| | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
+| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | | Open |
+| Calls for each core | The waking mix 3 times, and the settled mix twice | About 120 a second | Open |
+| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | | Open |
+| | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
+| | The capacity with 55% active: 70% of one hot service's | 30% | Open |
+| | A waiting JavaScript stream: a third of its memory | 926 KiB | Open |
+| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | 8 of 28 | Open |
+| | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
+| Python | Django, Flask and FastAPI run unmodified | 0 of 3 | Open |
+| | A third of the cold call, a fifth of the disk, and an edit in 3 s | 16 to 24 ms, 7 to 11 MB, and 20 to 70 s | Open |
+| A sick machine | Others keep twice their healthy p99, and 99.99% | 57 to 547 ms against 6, and up to 15% of keys fail | Open |
+| | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
+| Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | Not built | Open |
+| WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | Not built | Open |
+| Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
+| The release | New features cost a plain call at most 3% | 7% fewer calls on two full cores, and none shows at 10,000 a second on three nodes: [see below](#what-the-fixes-cost) | Missed |
+| | A dormant service takes under 256 bytes | 289 to 322 | Open |
+
+### What the fixes cost
+
+Three alternating runs on a quiet 32-core AMD EPYC, of `torpor-bench versus examples/hello/hello.wasm --cores 2 --clients 32` and `torpor-bench tenancy --rates 200,10000`.
+
+| Measure | `994fd73c` | `dbb961fd` |
+|---|---|---|
+| Calls a second on two cores | 30,379; 29,873; 31,454 | 27,687; 28,251; 28,828 |
+| µs of CPU for each | 50.7; 49.9; 50.7 | 54.2; 54.5; 51.5 |
+| At 10,000 a second on three nodes, µs for a plain call | 347; 340; 351 | 340; 351; 345 |
+| For a read | 687; 716; 728 | 706; 722; 726 |
+| For a write | 853; 864; 876 | 858; 882; 870 |
+| For a call with a key | 669; 679; 688 | 678; 697; 683 |
+| For one with a key that writes | 935; 953; 937 | 923; 957; 942 |
+
+The loss on two cores is not traced. On a busy machine it was 3% to 4%, and the profiles differed by under 0.3% in every function but the kernel's clearing of pages, at 0.6%.
+
+# Earlier targets
 
 [Performance](../docs/performance.md) has the method and each run. Ratios are of medians, against release `14d1862`. A figure marked † is from an earlier build, and one marked * from a busy machine.
 
