@@ -14,10 +14,17 @@
 
 **After a prune** the mask knew only the generations that were left, so an old record showed its secret. A record is now `[unknown]` if its generation is older than all that the mask has read. One with no generation goes by its time.
 
-**Open.** If a client sends a former secret to a later generation, that is no longer hidden once all generations with the secret are pruned, or are over 1,000 back. Nothing of it is left to compare with.
-So a prune reveals it in records that hid it before. To hide all records from before the last prune would mend those, but not later ones.
+**That was not enough.** Clients go on sending a former secret to later generations, and a prune revealed it in records that had hidden it. Now `torpor requests` shows `[unknown]` for every record from before the service's last prune that dropped generations. The audit trail has that time already, so no stored format changes. It is read after the history, and only if that lacks its first generation and is shorter than 100. So a service whose history just rolls over reads no trail and keeps its paths.
+To hide all paths of a shortened history would need no clock, but would hide new calls too, until 100 generations are there again.
+
+**Open.** Once no generation in the history has a former secret, nothing of it is left to compare with. It then shows:
+
+- in calls that come after the prune, and in spans that are exported after it;
+- in calls that came while the prune was committed, or so shortly before that their node's clock dates them after it. A margin would hide the first calls after each prune;
+- in calls to generations that are still kept, when the history of 100 rolls over or has filled up again.
 
 **Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
+A read of a pruned service's records asks every shard for the trail, back to the oldest record and for 10,000 entries at most. If one is down, the paths are `[unknown]`.
 
 **Tests.** `no_record_or_span_shows_a_secret_in_its_path` and `no_record_or_span_shows_a_secret_whose_generations_are_pruned`.
-`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` is an expected failure.
+`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` was an expected failure, and `no_record_shows_a_former_secret_that_is_sent_after_its_prune` is one.

@@ -285,6 +285,28 @@ fn a_prune_reveals_no_former_secret_that_a_client_went_on_sending() {
     assert!(records().contains("/late/[secret]"));
     cluster.cli(&["prune", "hello"]).ok();
     let shown = records();
+    assert!(shown.contains("[unknown]") && !shown.contains("hush"), "{shown}");
+
+    // Neither a prune that drops no generation, nor another service's, hides a later path.
+    cluster.call(0, "hello", "/later/hush-third").send().text();
+    cluster.cli(&["prune", "hello"]).ok();
+    cluster.deploy("other", CAPABLE, "");
+    crate::secrets::set_secret(&cluster, &["other", "HOOK"], "quiet").ok();
+    cluster.cli(&["prune", "other", "--keep", "1"]).ok();
+    let shown = records();
+    assert!(shown.contains("/later/[secret]") && !shown.contains("hush"), "{shown}");
+}
+
+#[test]
+fn no_record_shows_a_former_secret_that_is_sent_after_its_prune() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    for value in ["hush-first", "hush-second", "hush-third"] {
+        crate::secrets::set_secret(&cluster, &["hello", "HOOK"], value).ok();
+    }
+    cluster.cli(&["prune", "hello"]).ok();
+    cluster.call(0, "hello", "/late/hush-first").send().text();
+    let shown = cluster.control(0, "S/hello/requests").send().json(200).to_string();
     torpor_check::expect_failure("nothing is left to compare the path with", || {
         assert!(!shown.contains("hush"), "{shown}");
     });
