@@ -72,21 +72,36 @@ So writers take turns under a small quota, at rates that would fill it within a 
 
 **Tests.** In the simulator: the scenario `quotas` with the planted bug `NoReservation`, and the tests in `scenarios/quotas/storage.rs`, two of which were expected failures.
 
+## Writes and uploads
+
+At first reservations counted only against other claims. On real nodes, calls without keys then filled a quota of 10 MB while calls with outcomes of 1 MB ran, and 14.7 MB were stored (0.5.0: 24.7).
+
+The leader now refuses an upload or a write that would take reserved room (`takes_reserved_room` in `shard/leader/storage.rs`). It lowers the limit before it proposes, so stored entries apply as they did.
+
+- Claims lie in their keys' shards, and writes in their service's. Keys spread evenly, so a leader takes each shard to have reserved as much as its own. Its own reservations alone would protect only a third of the room, with three shards.
+- The largest reservation is left out, as one may pass the shard's part. Otherwise one slow call under 2 MB would fail every write.
+- Only guests that have run for 300 ms count. Quick ones that take turns keep the room full, and would fail writes far from the quota.
+- A write under a claim is exempt. Its failure is no `undecided`, and would be recorded as its key's outcome.
+
+**Cost.** Such a refusal can come while little is stored, and an upload's then says that the quota is used up.
+
+**Tests.** `writes_leave_reserved_room_alone`, `uploads_leave_reserved_room_alone` and `small_writes_go_through_beside_reservations`. The run on real nodes was not repeated.
+
 ## Open
 
-Only the leader that made a reservation knows it, and it counts only against other claims. On real nodes, under a quota of 10 MB, one run each:
+Only the leader that made a reservation knows it. So writes and uploads still take reserved room in a shard that has fewer of the keys than others, or in a call's first 300 ms. Writes under a claim always can.
+A new leader knows none. On real nodes, under a quota of 10 MB, in one run:
 
 | While calls with outcomes of 1 MB run | Result |
 |---|---|
-| Calls without keys write until the quota is full | 14.7 MB were stored, where 0.5.0 stored 24.7. Calls that have acted may reserve twice as much as these did. |
 | Nodes are frozen for 1.5 s, eight times in all, and further calls come after each | 36 calls ran at once, where 10 had at first. Each new leader gives its shard's part out again, so only the calls' `timeout` bounds this. |
 
 | Way | Price |
 |---|---|
-| Count reservations against writes | The guests that hold them are the ones that write. Under a small quota their writes would fail, and a failed write is no `undecided`. |
+| Count reservations against writes under a claim | The guests that hold them are the ones that write. Under a small quota their writes would fail, and a failed write is no `undecided`. |
 | Renew each claim with its tenant and size | A new leader would have to hold back claims under a quota until it has heard all holders, which takes a lease to be sure of. |
 
-`writes_leave_reserved_room_alone` and `a_new_leader_leaves_reserved_room_alone` are expected failures.
+`writes_of_calls_with_keys_leave_reserved_room_alone` and `a_new_leader_leaves_reserved_room_alone` are expected failures.
 
 Reservations also refuse calls that 0.5.0 served, for tenants that store next to nothing. Each guest here writes once and has the default `limits.outcome`. The share is of `undecided` answers, in one run on three nodes:
 

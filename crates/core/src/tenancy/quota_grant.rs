@@ -420,6 +420,10 @@ pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) ->
         && portion(tenant, io).is_some_and(|portion| grown_bytes() + bytes > portions * portion)
 }
 
+pub(crate) fn is_fresh(tenant: &Name, io: &Io) -> bool {
+    io.accounts.quota_grants.known.get(tenant).is_some_and(|known| io.now < known.fresh_until)
+}
+
 pub(crate) fn is_full(tenant: &Name, io: &Io) -> bool {
     io.accounts.quota_grants.known.get(tenant).is_some_and(|known| known.quota_grant.is_full)
 }

@@ -8,7 +8,6 @@ use torpor_state::{
 };
 
 use super::requests::{Requester, accessor, write_fence};
-use super::storage::Storage;
 use super::{Leader, Purpose, turns};
 use crate::call::{BEHIND_CALLS, BEHIND_WAIT};
 use crate::io::Io;
@@ -21,7 +20,8 @@ impl Leader {
     /// Takes the RPCs whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
         while let Some((requester, rpc, _)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
-            self.storage.holds_back(rpc, &self.requests.growth_bytes, io).is_none()
+            let reserved = &self.outcomes.reservations;
+            self.storage.holds_back(rpc, &self.requests.growth_bytes, reserved, io).is_none()
         }) {
             self.take(requester, rpc, io);
         }
@@ -84,7 +84,8 @@ impl Leader {
         if let Some(quota_grant) = self.demands.foresee(&rpc.op) {
             return self.send_answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
         }
-        if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
+        let (in_log, reserved) = (&self.requests.growth_bytes, &self.outcomes.reservations);
+        if let Some(tenant) = self.storage.holds_back(&rpc, in_log, reserved, io) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some(tenant) = self.outcomes.hold_back(&rpc, &self.storage, io) {
@@ -127,15 +128,17 @@ impl Leader {
             }
             return;
         }
-        Storage::confine(&mut rpc.op, &self.requests.growth_bytes, io);
+        self.storage.confine(
+            &mut rpc.op,
+            &self.requests.growth_bytes,
+            &self.outcomes.reservations,
+            io,
+        );
         self.outcomes.admit(&mut rpc.op, &self.storage, io);
         self.requests.remember(requester, &rpc);
         self.requests.turns.extend(turn.map(|turn| (requester, turn)));
         if let Op::Command(Command::Code(CodeCommand::Record { age, .. }), _) = &mut rpc.op {
             *age = age.saturating_sub(rpc.expires - io.now);
-        }
-        if let Op::Query(Query::Upload(upload)) = &mut rpc.op {
-            self.storage.admit_upload(upload, &self.outcomes.reservations, io);
         }
         if let Op::Query(Query::Survey(Survey { topic: Topic::Recount(tenant), .. })) = &rpc.op {
             quota_grant::grew(tenant, io);

@@ -29,7 +29,7 @@ use crate::wire::{Growth, Op, Rpc};
 /// A claim waits for room this long at most.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A shard's equal part of all that the quota leaves. Early claims may take only one.
-const PORTIONS: u64 = 2;
+pub(super) const PORTIONS: u64 = 2;
 
 /// The holders' bounds on calls bound it.
 #[derive(Default)]

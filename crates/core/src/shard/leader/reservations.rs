@@ -46,6 +46,14 @@ impl Reservations {
         self.tenants.get(tenant).map_or(0, |held| held.bytes)
     }
 
+    /// What the tenant's slow guests have reserved, less the largest reservation, as one may pass the shard's part.
+    pub fn lasting_bytes_of(&self, tenant: &Name, now: Instant) -> u64 {
+        let running = self.tenants.get(tenant).into_iter().flat_map(|held| &held.running);
+        let slow = running.take_while(|(began, _)| now - *began >= QUICK_RUN);
+        let sizes = slow.map(|(_, claim)| self.claims[claim].bytes);
+        sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0)
+    }
+
     pub fn has(&self, claim: Token) -> bool {
         self.claims.contains_key(&claim)
     }

@@ -16,6 +16,7 @@ use torpor_state::{
 };
 
 use super::lines;
+use super::outcomes::PORTIONS;
 use super::reservations::Reservations;
 use crate::config::{LEASE, UPLOAD_TIMEOUT};
 use crate::io::Io;
@@ -58,6 +59,40 @@ fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
     in_log.get(&write.access.service.tenant).copied().filter(may_grow).unwrap_or(0)
 }
 
+/// The tenant, if this is an upload or a write that would take room which its slow calls with keys have reserved.
+///
+/// Keys spread evenly, so each other shard is taken to have reserved as much as this one. A write under a claim is
+/// exempt, as its failure would be recorded as the key's outcome.
+fn takes_reserved_room<'a>(
+    op: &'a Op,
+    in_log: &BTreeMap<Name, u64>,
+    reserved: &Reservations,
+    io: &Io,
+) -> Option<&'a Name> {
+    let (tenant, part_bytes) = match op {
+        Op::Command(Command::KeyValue(write), _) if write.claims.is_empty() => {
+            // Each other shard may take as much before it hears of this.
+            (
+                &write.access.service.tenant,
+                ahead_of(write, in_log) + write.access.growth_bytes_max(),
+            )
+        }
+        Op::Query(Query::Upload(UploadQuery { service, size_bytes, limit: Some(_), .. })) => {
+            (&service.tenant, size_bytes / io.config.map.shards.len() as u64)
+        }
+        _ => return None,
+    };
+    let is_short = |reserved_bytes: u64| {
+        reserved_bytes > 0
+            && quota_grant::would_use_up(tenant, reserved_bytes + part_bytes, PORTIONS, io)
+    };
+    // The total is at hand, and mostly settles it.
+    (part_bytes > 0
+        && is_short(reserved.bytes_of(tenant))
+        && is_short(reserved.lasting_bytes_of(tenant, io.now)))
+    .then_some(tenant)
+}
+
 /// A wait ends at the next tick, and the RPC must have time left then.
 pub(super) fn has_time_to_wait(expires: Instant, now: Instant) -> bool {
     expires - now > 4 * ROOM_WAIT
@@ -88,8 +123,14 @@ impl Storage {
         &mut self,
         rpc: &'a Rpc,
         in_log: &BTreeMap<Name, u64>,
+        reserved: &Reservations,
         io: &mut Io,
     ) -> Option<&'a Name> {
+        if let Some(tenant) = takes_reserved_room(&rpc.op, in_log, reserved, io)
+            && quota_grant::awaits_fresh(tenant, io)
+        {
+            return Some(tenant);
+        }
         let Op::Command(command, _) = &rpc.op else { return None };
         let description = command.describe();
         let tenant = description.growing_tenant()?;
@@ -115,17 +156,26 @@ impl Storage {
         waits.then_some(tenant)
     }
 
-    /// A write that waits no longer for those in the log may only replace values.
-    pub fn confine(op: &mut Op, in_log: &BTreeMap<Name, u64>, io: &Io) {
-        if let Op::Command(Command::KeyValue(write), _) = op
-            && quota_grant::would_use_up(
-                &write.access.service.tenant,
-                ahead_of(write, in_log),
-                1,
-                io,
-            )
-        {
-            write.quota_bytes = 0;
+    /// A write that waits no longer for those in the log may only replace values. Nor may anything grow into reserved room.
+    pub fn confine(
+        &mut self,
+        op: &mut Op,
+        in_log: &BTreeMap<Name, u64>,
+        reserved: &Reservations,
+        io: &Io,
+    ) {
+        let is_crowded = takes_reserved_room(op, in_log, reserved, io)
+            .is_some_and(|it| quota_grant::is_fresh(it, io));
+        match op {
+            Op::Command(Command::KeyValue(write), _) => {
+                let tenant = &write.access.service.tenant;
+                if is_crowded || quota_grant::would_use_up(tenant, ahead_of(write, in_log), 1, io) {
+                    write.quota_bytes = 0;
+                }
+            }
+            Op::Query(Query::Upload(upload)) if is_crowded => upload.limit = Some(Limit::Quota(0)),
+            Op::Query(Query::Upload(upload)) => self.admit_upload(upload, reserved, io),
+            _ => {}
         }
     }
 
@@ -182,7 +232,7 @@ impl Storage {
     }
 
     /// The tenant's account has held the upload to its quota.
-    pub fn admit_upload(&mut self, upload: &mut UploadQuery, reserved: &Reservations, io: &Io) {
+    fn admit_upload(&mut self, upload: &mut UploadQuery, reserved: &Reservations, io: &Io) {
         let UploadQuery { service, component, size_bytes, limit: Some(limit) } = upload else {
             return;
         };

@@ -2,7 +2,7 @@
 
 use torpor_core::control::ControlRequest;
 use torpor_model::limits::OUTCOME_MAX;
-use torpor_model::{Instant, OutcomeKind, Size};
+use torpor_model::{Digest, Instant, OutcomeKind, Size};
 use torpor_state::map::{GroupId, Hash, home};
 
 use super::tests::{limit_storage, status};
@@ -268,7 +268,54 @@ fn writes_leave_reserved_room_alone() {
     let excess = excess_beside_reservations(|world, services| {
         call_all(world, services, "/sleep/4000/fills-500000/data", false)
     });
-    torpor_check::expect_failure("reservations hold back only claims", || assert_eq!(excess, 0));
+    assert_eq!(excess, 0);
+}
+
+#[test]
+fn uploads_leave_reserved_room_alone() {
+    let excess = excess_beside_reservations(|world, services| {
+        let answers = [6 * ITEM_BYTES, 1000].map(|size_bytes| {
+            let (service, component) = (services[1].clone(), Digest::of(b"new"));
+            let room = ControlRequest::Room { service, component, size_bytes };
+            let entry = world.any_entry().unwrap();
+            let answer = world.wait_on(secs(1), |world, then| world.control(entry, room, then));
+            answer.unwrap().map(drop).map_err(|problem| problem.code)
+        });
+        assert_eq!(answers, [Err(Code::QuotaExceeded), Ok(())]);
+    });
+    assert_eq!(excess, 0);
+}
+
+#[test]
+fn small_writes_go_through_beside_reservations() {
+    excess_beside_reservations(|world, services| {
+        let start = world.now;
+        call_all(world, services, "/fills-1000/data", false);
+        assert!(calls(world).filter(|it| it.start >= start).all(succeeded));
+    });
+}
+
+#[test]
+fn writes_of_calls_with_keys_leave_reserved_room_alone() {
+    let (mut world, services, quota) = with_room(0, 20, 10 * ITEM_BYTES);
+    for service in &services {
+        let (key, target) = (Some(world.new_key()), "/sleep/9000/mirror/fills-500000/data".into());
+        let (body, timeout) = (vec![0; ITEM_BYTES as usize].into(), Some(secs(10)));
+        let draft = CallDraft { key, target, body, timeout, ..CallDraft::plain(service) };
+        world.call(home_of(&world, service), draft, Box::new(|_, _| {}));
+    }
+    world.wait_for_answers().unwrap();
+    world.run_for(secs(3));
+    let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
+    let most = quota + world.map.shards.len() as u64 * ITEM_BYTES;
+    let served = calls(&world).filter(|it| it.key.is_some() && succeeded(it)).count() as u64;
+    assert!(
+        served > 0 && stored >= served * (ITEM_BYTES + 500_000),
+        "a write was refused: {stored}"
+    );
+    torpor_check::expect_failure("a write under a claim may take reserved room", || {
+        assert!(stored <= most, "{stored} of {quota}")
+    });
 }
 
 #[test]
