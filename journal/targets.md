@@ -14,7 +14,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
 | The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | | Open |
-| Calls for each core | The waking mix 3 times, and the settled mix twice | About 120 a second | Open |
+| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: 1.2 times so far, with [a collapse in one run](#the-waking-load) | Open |
 | | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | | Open |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
@@ -28,7 +28,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | Not built | Open |
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | Not built | Open |
 | Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
-| The release | New features cost a plain call at most 3% | 7% fewer calls on two full cores, and none shows at 10,000 a second on three nodes: [see below](#what-the-fixes-cost) | Missed |
+| The release | New features cost a plain call at most 3% | On two full cores, 7% fewer calls in one series and 3% more in a longer one: [see below](#what-the-fixes-cost) | Not shown |
 | | A dormant service takes under 256 bytes | 289 to 322 | Open |
 
 ### What the fixes cost
@@ -45,7 +45,24 @@ Three alternating runs on a quiet 32-core AMD EPYC, of `torpor-bench versus exam
 | For a call with a key | 669; 679; 688 | 678; 697; 683 |
 | For one with a key that writes | 935; 953; 937 | 923; 957; 942 |
 
-The loss on two cores is not traced. On a busy machine it was 3% to 4%, and the profiles differed by under 0.3% in every function but the kernel's clearing of pages, at 0.6%.
+The loss on two cores did not come back. In nine further runs each, `994fd73c` made 24,958 to 30,613 calls a second with a median of 29,162, and `b25f50f4` 26,308 to 32,621 with 30,034.
+On a busy machine it had been 3% to 4%, and the profiles differed by under 0.3% in every function but the kernel's clearing of pages, at 0.6%.
+
+### The waking load
+
+Three alternating runs of [`torpor-bench apps --loads waking`](../docs/app-loads.md) on such a machine, with 20,000 services on 8 cores. Each build first took 5 to 6 minutes to deploy them, on 25 GiB of disk.
+
+| Measure | `994fd73c` | `b25f50f4` |
+|---|---|---|
+| Calls a second for each core | 171; 169; 186 | 196; 215; 206 |
+| Wake p99 at 70% of that, ms | 145; 144; 88 | 338; 110; **21,819** |
+| Refused then, % | 0; 0; 0 | 0.44; 0; **43** |
+| GiB | 5.3; 5.4; 5.5 | 5.3; 5.3; 5.4 |
+
+Half of all calls load code, while the node uses a sixth of its memory. The gain was not timed change by change.
+
+**The third run collapsed, and that is not traced.** The machine's cores waited 6 s for their host in that run, against at most 2.1 s in the others. The tool sends refused calls again, which may have kept an overload going.
+The later build also gets a fifth more calls in that step. A regression is not ruled out.
 
 # Earlier targets
 
