@@ -60,6 +60,7 @@ fn with_settings_of(
         sticky_header,
         credential_headers,
         streaming,
+        jobs,
     } = replaced;
     let of_code = routes.iter_mut().filter(|route| route.files.is_none());
     let old =
@@ -82,6 +83,7 @@ fn with_settings_of(
         sticky_header,
         credential_headers,
         streaming: streaming.then_some(true),
+        jobs,
         ..change
     })
 }

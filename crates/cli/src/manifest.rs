@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use toml::Spanned;
+use torpor_model::call::job::JobSettings;
 use torpor_model::files::{Files, WrittenFiles};
 use torpor_model::{Capabilities, Limits, Name, Schedule, text_file};
 
@@ -32,6 +33,7 @@ pub struct Manifest {
     pub sticky_header: Option<String>,
     pub credential_headers: Option<Vec<String>>,
     pub streaming: Option<bool>,
+    pub jobs: Option<JobSettings>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -59,6 +61,7 @@ struct Written {
     sticky_header: Option<String>,
     credential_headers: Option<Vec<String>>,
     streaming: Option<bool>,
+    jobs: Option<JobSettings>,
 }
 
 #[derive(Deserialize)]
@@ -122,6 +125,7 @@ impl Manifest {
             sticky_header,
             credential_headers,
             streaming,
+            jobs,
         } = written;
         let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
         let of_route =
@@ -154,6 +158,7 @@ impl Manifest {
             sticky_header,
             credential_headers,
             streaming,
+            jobs,
         })
     }
 }

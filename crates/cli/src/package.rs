@@ -75,6 +75,7 @@ impl Package {
             sticky_header: manifest.sticky_header,
             credential_headers: manifest.credential_headers,
             streaming: manifest.streaming,
+            jobs: manifest.jobs,
             ..ChangeBody::default()
         };
         package.validate().with_context(|| path.display().to_string())?;

@@ -6,6 +6,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use crate::activation::Secrets;
+use crate::call::job::JobSettings;
 use crate::secret::{self, Sealed, SealedSecrets};
 use crate::{
     Capabilities, Code, Digest, Generation, Invalid, Limits, Name, OutcomeKind, Revision, Route,
@@ -41,6 +42,8 @@ pub struct ChangeBody {
     pub credential_headers: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub streaming: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub jobs: Option<JobSettings>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -117,6 +120,7 @@ impl Change {
             || body.sticky_header.is_some()
             || body.credential_headers.is_some()
             || body.streaming.is_some()
+            || body.jobs.is_some()
             || body.canary.is_some();
         let one_kind = "give exactly one of \"component\", \"routes\", \"rollout\", \"rollback\" \
                         and \"rollback_to\"";
@@ -153,6 +157,7 @@ impl Change {
             secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
             sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
             streaming: body.streaming.unwrap_or(false),
+            jobs: body.jobs,
             credential_headers: body
                 .credential_headers
                 .map(|names| names.iter().map(|name| name.to_ascii_lowercase()).collect()),

@@ -1,6 +1,7 @@
 //! A call and its reply. A body is either whole in them, or follows as a [stream](crate::stream).
 
 mod ids;
+pub mod job;
 pub mod requests;
 
 use std::time::Duration;

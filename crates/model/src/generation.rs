@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::call::job::JobSettings;
 use crate::call::{Call, Request, header};
 use crate::files::Files;
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
@@ -154,6 +155,9 @@ pub struct Revision {
     /// Bodies flow as they come, but for those of calls with a key and of firings.
     #[serde(default)]
     pub streaming: bool,
+    /// The service takes jobs if its stable revision has these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jobs: Option<JobSettings>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -191,6 +195,7 @@ impl Revision {
             sticky_header: None,
             credential_headers: None,
             streaming: false,
+            jobs: None,
         }
     }
 
@@ -213,6 +218,7 @@ impl Revision {
         self.validate_routes()?;
         self.secrets.validate()?;
         self.validate_headers()?;
+        self.jobs.iter().try_for_each(JobSettings::validate)?;
         let count = self.variables.len();
         if count > VARIABLES_MAX {
             return Err(Invalid(format!(

@@ -13,6 +13,7 @@ use std::fmt;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::call::job::JobSettings;
 use crate::{Limits, Revision, Route, Size};
 
 /// Of the longest layout, its announcements included.
@@ -22,18 +23,23 @@ const FIELDS_MAX: usize = 16;
 #[derive(Serialize, Deserialize)]
 enum Tagged {
     Outcome(Size),
+    Jobs(JobSettings),
 }
 
 impl Tagged {
     fn all_of(revision: &Revision) -> Vec<Tagged> {
         let Limits { memory: _, timeout: _, cpu: _, key_retention: _, outcome } = revision.limits;
-        let all = [(outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome))];
+        let all = [
+            (outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome)),
+            revision.jobs.map(Tagged::Jobs),
+        ];
         all.into_iter().flatten().collect()
     }
 
     fn set_in(self, revision: &mut Revision) {
         match self {
             Tagged::Outcome(size) => revision.limits.outcome = size,
+            Tagged::Jobs(settings) => revision.jobs = Some(settings),
         }
     }
 }
@@ -53,6 +59,7 @@ impl Serialize for Revision {
             sticky_header,
             credential_headers,
             streaming,
+            jobs: _,
         } = self;
         let first = (routes, limits, variables, capabilities, schedules);
         let announcement: &[Route] = &[];
@@ -121,6 +128,7 @@ impl<'de> Visitor<'de> for Layouts {
             sticky_header,
             credential_headers,
             streaming,
+            jobs: None,
         };
         tagged.into_iter().for_each(|field| field.set_in(&mut revision));
         Ok(revision)
@@ -159,7 +167,8 @@ mod tests {
         let streaming = [&named, &plain].map(|it| Revision { streaming: true, ..it.clone() });
         let limits = Limits { outcome: Size(4096), ..plain.limits };
         let tagged = [&streaming[0], &plain].map(|it| Revision { limits, ..it.clone() });
-        let all = (tagged, streaming, named, sticky, plain, 7_u8);
+        let jobs = Revision { jobs: Some(JobSettings::default()), ..plain.clone() };
+        let all = (jobs, tagged, streaming, named, sticky, plain, 7_u8);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
     }
 }
