@@ -87,21 +87,32 @@ The leader now refuses an upload or a write that would take reserved room (`take
 
 **Tests.** `writes_leave_reserved_room_alone`, `uploads_leave_reserved_room_alone` and `small_writes_go_through_beside_reservations`. The run on real nodes was not repeated.
 
-## Open
+## The holders tell the tenant's shard
 
-Only the leader that made a reservation knows it. So writes and uploads still take reserved room in a shard that has fewer of the keys than others, or in a call's first 300 ms. Writes under a claim always can.
-A new leader knows none. On real nodes, under a quota of 10 MB, in one run:
-
-| While calls with outcomes of 1 MB run | Result |
-|---|---|
-| Nodes are frozen for 1.5 s, eight times in all, and further calls come after each | 36 calls ran at once, where 10 had at first. Each new leader gives its shard's part out again, so only the calls' `timeout` bounds this. |
+Only the leader that made a reservation knew it. A shard with few of the keys guessed too little, and each new leader gave its shard's part out again. On real nodes that were frozen for 1.5 s, eight times in all, 36 calls ran at once where 10 had at first.
 
 | Way | Price |
 |---|---|
-| Count reservations against writes under a claim | The guests that hold them are the ones that write. Under a small quota their writes would fail, and a failed write is no `undecided`. |
-| Renew each claim with its tenant and size | A new leader would have to hold back claims under a quota until it has heard all holders, which takes a lease to be sure of. |
+| Renew each claim with its tenant and size | A new leader would have to hold back claims under a quota until it has heard all holders, which takes a lease to be sure of. It tells other shards nothing. |
+| Followers note the claims that they apply | One that has restarted knows none, and it tells other shards nothing |
+| A row for each reservation | A further write for each claim, and a sweep for those whose holders die |
+| **The holder adds its slow calls to what it tells the tenant's leader anyway** | One request each 200 ms from a node that runs such calls, only for tenants with a quota on storage |
 
-`writes_of_calls_with_keys_leave_reserved_room_alone` and `a_new_leader_leaves_reserved_room_alone` are expected failures.
+A holder outlasts its ledger's leaders. The sum comes back in each quota grant, and replaces the guess for writes and uploads. A claim must fit both its shard's own reservations and that sum.
+A new leader of the tenant's shard gives no sum for its first 400 ms unless it has heard of a claim, and nodes keep the last one meanwhile.
+
+Two tries failed. With the whole sum against outcomes that exist, 10 of 40 slow calls whose outcomes all fit were refused, so those are spared one reservation a shard, as writes are.
+And making each large write wait for a new sum held writes that add nothing.
+
+`a_new_leader_leaves_reserved_room_alone` was an expected failure. The run on real nodes was not repeated.
+
+## Open
+
+A write under a claim can still take reserved room, so a tenant can store up to twice its quota until the outcomes expire. `writes_of_calls_with_keys_leave_reserved_room_alone` is an expected failure.
+A guest's later writes and its outcome are both unknown at its claim. So one of three must give: reserving for all that it may write, which is gigabytes; failing a write while little is stored, which its key then records for good; or the quota.
+To reserve only for the first write would pass that test, and mend no guest that writes twice.
+
+The sum also lags. A reservation counts after 300 ms, and a shard's sum can be 1.5 s old.
 
 Reservations also refuse calls that 0.5.0 served, for tenants that store next to nothing. Each guest here writes once and has the default `limits.outcome`. The share is of `undecided` answers, in one run on three nodes:
 

@@ -379,6 +379,7 @@ impl Node {
         self.leases.sublessor.tick(io);
         self.leases.subleases.tick(io);
         self.cells.tick(io);
+        self.keyed.tick(io);
         for activation in std::mem::take(&mut self.cells.unextended) {
             self.host_calls.extend(activation, &mut self.cells, io);
         }

@@ -27,6 +27,10 @@ use crate::wire::Op;
 /// How often a node asks while the tenant has a quota on calls or storage, and how often otherwise.
 pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
 const QUOTA_REFRESH: Duration = Duration::from_secs(5);
+/// Room that a guest has kept for this long is not worth waiting for, and all shards hear of it.
+pub(crate) const QUICK_RUN: Duration = Duration::from_millis(300);
+/// How often a node asks while it runs calls that have reserved room, so that a new leader soon knows of them.
+pub(crate) const RESERVED_REFRESH: Duration = Duration::from_millis(200);
 /// A write, or a burst of calls, waits for news rather than go by anything older.
 const TRUSTED_FOR: Duration = Duration::from_secs(10);
 /// After this, the node carries on with what it knew. It waits longer for a leader that it hears from,
@@ -60,6 +64,8 @@ pub(super) struct QuotaGrants {
     sampled: BTreeMap<Name, u64>,
     /// The tenants whose leaders keep calls for this node, which it must renew or give back.
     holding: BTreeSet<Name>,
+    /// The slow calls with keys that each tenant had at the last tick, and the room that they have reserved.
+    reserved: BTreeMap<Name, (u64, u64)>,
 }
 
 struct Known {
@@ -91,7 +97,9 @@ impl Known {
         let QuotaGrant { share, per_second, storage_bytes, .. } = self.quota_grant;
         let soon = share.is_some() || per_second.or(storage_bytes).is_some() || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
-        self.asked.is_none_or(|(at, _)| now - at >= every)
+        self.asked.is_none_or(|(at, demand)| {
+            now - at >= if demand.claims > 0 && self.answered { RESERVED_REFRESH } else { every }
+        })
     }
 
     fn is_younger(&self, age: Duration, now: Instant) -> bool {
@@ -209,7 +217,7 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
     if (is_urgent || is_due && running >= BURST_CALLS)
         && io.accounts.quota_grants.has_room_for(tenant)
     {
-        refresh(tenant, Demand { running, wanted, per_second: 0 }, is_urgent, io);
+        refresh(tenant, Demand { running, wanted, ..Demand::default() }, is_urgent, io);
     }
     verdict
 }
@@ -252,6 +260,25 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
     }
 }
 
+/// Takes the room that the node's slow calls with keys have reserved at a tick, and tells their tenants' leaders.
+pub(crate) fn sample_claims<'a>(claims: impl Iterator<Item = (&'a Name, u64)>, io: &mut Io) {
+    let QuotaGrants { known, reserved, .. } = &mut io.accounts.quota_grants;
+    let earlier = std::mem::take(reserved);
+    for (tenant, bytes) in claims {
+        if known.get(tenant).is_some_and(|it| it.quota_grant.storage_bytes.is_some()) {
+            let held = reserved.entry(tenant.clone()).or_default();
+            *held = (held.0 + 1, held.1 + bytes);
+        }
+    }
+    for tenant in BTreeSet::from_iter(earlier.keys().chain(reserved.keys()).cloned()) {
+        let quota_grants = &io.accounts.quota_grants;
+        if quota_grants.has_room_for(&tenant) {
+            let has_changed = earlier.get(&tenant) != quota_grants.reserved.get(&tenant);
+            refresh(&tenant, demand(&tenant, io), has_changed, io);
+        }
+    }
+}
+
 /// Asks if that is due, unless the tenant is known to have no quotas.
 pub(super) fn refresh_if_limited(tenant: &Name, io: &mut Io) {
     if may_ask(tenant, io) {
@@ -267,7 +294,7 @@ fn may_ask(tenant: &Name, io: &mut Io) -> bool {
 
 fn demand(tenant: &Name, io: &Io) -> Demand {
     let running = io.accounts.quota_grants.known.get(tenant).map_or(0, |known| known.running);
-    Demand { running, wanted: running, per_second: 0 }
+    Demand { running, wanted: running, ..Demand::default() }
 }
 
 fn was_unlimited_at(tenant: &Name, io: &mut Io) -> Option<Instant> {
@@ -285,6 +312,8 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     let was_unlimited = known.answered && known.quota_grant == QuotaGrant::USUAL;
     let still_at = (was_unlimited && !is_urgent).then(|| was_unlimited_at(tenant, io)).flatten();
     calls.per_second = io.accounts.rates.per_second(Hash::of_tenant(tenant));
+    (calls.claims, calls.reserved_bytes) =
+        io.accounts.quota_grants.reserved.get(tenant).copied().unwrap_or_default();
     let known = io.accounts.quota_grants.entry(tenant, io.now);
     if still_at.is_some() {
         return known.learned = known.learned.max(still_at);
@@ -355,8 +384,13 @@ pub(crate) fn was_full(tenant: &Name, io: &mut Io) -> bool {
 
 /// Asks for the tenant's quota grant unless that is fresh or has just come. Returns whether to wait for it.
 pub(crate) fn awaits_fresh(tenant: &Name, io: &mut Io) -> bool {
+    !is_fresh(tenant, io) && awaits_recent(tenant, io)
+}
+
+/// The same, unless it has just come. Reservations change too quickly for an older one.
+pub(crate) fn awaits_recent(tenant: &Name, io: &mut Io) -> bool {
     let known = io.accounts.quota_grants.known.get(tenant);
-    if known.is_some_and(|it| io.now < it.fresh_until || it.is_younger(TICK, io.now)) {
+    if known.is_some_and(|it| it.is_younger(TICK, io.now)) {
         return false;
     }
     if io.accounts.quota_grants.has_room_for(tenant) {
@@ -420,6 +454,13 @@ pub(crate) fn would_use_up(tenant: &Name, bytes: u64, portions: u64, io: &Io) ->
         && portion(tenant, io).is_some_and(|portion| grown_bytes() + bytes > portions * portion)
 }
 
+/// A shard's equal part of what the tenant's slow calls with keys have reserved on all nodes, less `spared` of them.
+pub(crate) fn reserved_part(tenant: &Name, spared: u64, io: &Io) -> u64 {
+    let known = io.accounts.quota_grants.known.get(tenant);
+    let (all, each) = known.and_then(|it| it.quota_grant.reserved_bytes).unwrap_or_default();
+    (all / io.config.map.shards.len() as u64).saturating_sub(spared * each)
+}
+
 pub(crate) fn is_fresh(tenant: &Name, io: &Io) -> bool {
     io.accounts.quota_grants.known.get(tenant).is_some_and(|known| io.now < known.fresh_until)
 }
@@ -466,7 +507,10 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     let (waiting, (asked_at, _)) = known.asking.take().zip(known.asked).expect("it was asked for");
     (known.learned, known.answered) =
         (Some(io.now), matches!(found, Some(ShardResponse::QuotaGrant(_))));
-    if let Some(ShardResponse::QuotaGrant(quota_grant)) = found {
+    if let Some(ShardResponse::QuotaGrant(mut quota_grant)) = found {
+        let earlier = known.quota_grant.reserved_bytes.filter(|_| asked_at < known.fresh_until);
+        quota_grant.reserved_bytes =
+            quota_grant.storage_bytes.and(quota_grant.reserved_bytes.or(earlier));
         if quota_grant.census != known.quota_grant.census {
             known.census_learned = io.now;
         }

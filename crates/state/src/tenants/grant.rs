@@ -11,6 +11,9 @@ pub struct Demand {
     pub wanted: u64,
     /// The calls that came in a second, with those that were refused.
     pub per_second: u64,
+    /// The slow calls with keys that it runs, and the room that their claims have reserved.
+    pub claims: u64,
+    pub reserved_bytes: u64,
 }
 
 /// The leader's answer.
@@ -36,6 +39,9 @@ pub struct QuotaGrant {
     pub storage_bytes: Option<u64>,
     pub storage_left_bytes: u64,
     pub is_full: bool,
+    /// How much of what is left the slow calls with keys have reserved, and the mean for one of them. None from a
+    /// leader that is too new to have heard their holders.
+    pub reserved_bytes: Option<(u64, u64)>,
     /// The number of the last census of what it stores, or 0.
     pub census: u64,
     /// A census is about to show whether it is full, and its growth waits for that.
@@ -53,6 +59,7 @@ impl QuotaGrant {
         storage_bytes: None,
         storage_left_bytes: 0,
         is_full: false,
+        reserved_bytes: None,
         census: 0,
         is_counting: false,
         recount: false,

@@ -249,7 +249,7 @@ impl Keyed {
                 return self.offer(call, FencedResult { valid_until, ..*ended }, io);
             }
         }
-        call.stage = Stage::Running;
+        (call.stage, call.reserved) = (Stage::Running, Some((io.now, claimant.outcome_bytes_max)));
         self.wait(call, io);
     }
 

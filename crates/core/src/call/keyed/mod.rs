@@ -42,6 +42,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::{Claim, LeaseRun, RouteLeases};
 use crate::shard::rpc::{RpcCaller, may_be_repeat};
 use crate::shares::{OfTenant, Shared};
+use crate::tenancy::quota_grant::{self, QUICK_RUN};
 use crate::wire::{Guard, LeaderMessage, Op, RpcId};
 
 /// How long a client waits for its outcome to be recorded.
@@ -90,6 +91,8 @@ struct KeyedCall {
     may_yet_count: bool,
     /// It had next to no time in which to start.
     is_pressed: bool,
+    /// Since when its guest has run under a claim, and the room that this has reserved.
+    reserved: Option<(Instant, u64)>,
     wrote: Option<Wrote>,
     /// How long the ledger keeps its claim beyond its timeout and `OFFER_FOR`.
     retention: Duration,
@@ -172,6 +175,7 @@ impl Keyed {
             carried: None,
             may_yet_count: false,
             is_pressed: false,
+            reserved: None,
             wrote: None,
             retention: Duration::ZERO,
             callees_keep_for: Duration::ZERO,
@@ -421,6 +425,15 @@ impl Keyed {
             Stage::Watching | Stage::Recalling(_) => return call.cancel_rpc(io),
         }
         self.wait(call, io);
+    }
+
+    pub fn tick(&mut self, io: &mut Io) {
+        let now = io.now;
+        let slow = self.calls.values_mut().filter_map(|call| {
+            let (since, bytes) = call.reserved?;
+            (now - since >= QUICK_RUN).then_some((&call.request.service.tenant, bytes))
+        });
+        quota_grant::sample_claims(slow, io);
     }
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {

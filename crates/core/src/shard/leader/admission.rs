@@ -20,8 +20,7 @@ impl Leader {
     /// Takes the RPCs whose wait is over.
     pub(super) fn take_waiting(&mut self, io: &mut Io) {
         while let Some((requester, rpc, _)) = self.awaiting_quota_grant.pop(io.now, |rpc| {
-            let reserved = &self.outcomes.reservations;
-            self.storage.holds_back(rpc, &self.requests.growth_bytes, reserved, io).is_none()
+            self.storage.holds_back(rpc, &self.requests.growth_bytes, io).is_none()
         }) {
             self.take(requester, rpc, io);
         }
@@ -84,8 +83,7 @@ impl Leader {
         if let Some(quota_grant) = self.demands.foresee(&rpc.op) {
             return self.send_answer(requester, ShardResponse::QuotaGrant(quota_grant), io);
         }
-        let (in_log, reserved) = (&self.requests.growth_bytes, &self.outcomes.reservations);
-        if let Some(tenant) = self.storage.holds_back(&rpc, in_log, reserved, io) {
+        if let Some(tenant) = self.storage.holds_back(&rpc, &self.requests.growth_bytes, io) {
             return self.awaiting_quota_grant.join(tenant.clone(), requester, rpc, None, io.now);
         }
         if let Some(tenant) = self.outcomes.hold_back(&rpc, &self.storage, io) {

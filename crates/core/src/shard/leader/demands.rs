@@ -3,6 +3,8 @@
 //! Each node says how many calls it runs and wants. While the quota has room for all, each gets that
 //! and a part of the rest. Otherwise those that want most get equal shares, and a share grows only as
 //! others' calls end. A new leader knows no demands, and has learned them all after one round of RPCs.
+//!
+//! It also sums up the room that the nodes' slow calls with keys have reserved, for all shards to leave alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +18,7 @@ use torpor_state::{
 };
 
 use super::Leader;
-use crate::tenancy::quota_grant::SHARE_REFRESH;
+use crate::tenancy::quota_grant::{RESERVED_REFRESH, SHARE_REFRESH};
 use crate::tenancy::share::BURST_CALLS;
 use crate::wire::Op;
 
@@ -37,6 +39,10 @@ pub(super) struct Demands {
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
     /// How many calls a second each node gets, and when it said so.
     rates: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
+    /// Each node's claims and their bytes, and when it said so.
+    reserved: BTreeMap<Name, BTreeMap<NodeId, (u64, u64, Instant)>>,
+    /// When a node first asked for the quota grant of a tenant that has a quota on storage.
+    first_asked: Option<Instant>,
     recounted: BTreeMap<Name, Recounts>,
     tidied: Instant,
 }
@@ -123,11 +129,12 @@ impl Demands {
     pub fn quota_grant(
         &mut self,
         tenant: &Name,
-        (node, Demand { running, wanted, per_second }): (NodeId, Demand),
+        (node, demand): (NodeId, Demand),
         account: &QuotaAccount,
         recovery_epoch: RecoveryEpoch,
         now: Instant,
     ) -> QuotaGrant {
+        let Demand { running, wanted, per_second, .. } = demand;
         let share = account.quota(Quota::ConcurrentCalls).map(|quota| {
             let holdings = self.calls.entry(tenant.clone()).or_default();
             holdings.remove(&node);
@@ -160,10 +167,29 @@ impl Demands {
             storage_bytes,
             storage_left_bytes,
             is_full,
+            reserved_bytes: storage_bytes
+                .and_then(|_| self.sum_reserved(tenant, node, demand, now)),
             census,
             is_counting,
             recount,
         }
+    }
+
+    fn sum_reserved(
+        &mut self,
+        tenant: &Name,
+        node: NodeId,
+        demand: Demand,
+        now: Instant,
+    ) -> Option<(u64, u64)> {
+        let nodes = self.reserved.entry(tenant.clone()).or_default();
+        nodes.remove(&node);
+        nodes.extend(
+            (demand.claims > 0).then_some((node, (demand.claims, demand.reserved_bytes, now))),
+        );
+        let (claims, bytes) = nodes.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        let has_heard_all = now - *self.first_asked.get_or_insert(now) >= 2 * RESERVED_REFRESH;
+        (has_heard_all || claims > 0).then_some((bytes, bytes / claims.max(1)))
     }
 
     /// Whether the node that asks is to count what the tenant stores.
@@ -202,6 +228,10 @@ impl Demands {
             rates.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
             !rates.is_empty()
         });
+        self.reserved.retain(|_, nodes| {
+            nodes.retain(|_, (.., at)| now - *at < DEMAND_LASTS);
+            !nodes.is_empty()
+        });
         self.calls.retain(|_, demands| {
             demands.retain(|_, holding| now - holding.at < DEMAND_LASTS);
             !demands.is_empty()
@@ -220,7 +250,7 @@ mod tests {
         move |node, [running, wanted], seconds| {
             let now = Instant(0) + Duration::from_secs(seconds);
             demands.tick(now);
-            let caller = (NodeId(node), Demand { running, wanted, per_second: 0 });
+            let caller = (NodeId(node), Demand { running, wanted, ..Demand::default() });
             let share = demands
                 .quota_grant(&"t".parse().unwrap(), caller, &account, RecoveryEpoch::default(), now)
                 .share

@@ -2,6 +2,7 @@
 //!
 //! A claim [reserves](super::reservations) its outcome's size, or its service's limit until that size is known. A tenant's
 //! reservations in one shard may take that shard's equal part of what its quota leaves, and the last may pass it.
+//! Holders tell the tenant's leader of those that last. So an earlier leader's count too, and so do other shards'.
 //!
 //! A claim that finds no room can only replay. If its guest does not need it yet, its holder is told that the key is
 //! new, and asks again when the guest acts or ends. Any other claim first waits for quick calls to end.
@@ -54,6 +55,12 @@ fn name_of(begin: &Begin) -> (u64, u64) {
     (begin.token.incarnation.0, begin.token.number)
 }
 
+/// An outcome that exists is like a write, which may take what the last reservation in its shard has passed.
+fn is_all_reserved(tenant: &Name, growth: Growth, io: &Io) -> bool {
+    let spared = matches!(growth, Growth::Outcome(_)).into();
+    quota_grant::would_use_up(tenant, quota_grant::reserved_part(tenant, spared, io), PORTIONS, io)
+}
+
 impl Outcomes {
     /// The tenant in whose line this RPC must wait: for room, or to learn whether there is a quota.
     pub fn hold_back<'a>(
@@ -68,17 +75,23 @@ impl Outcomes {
         };
         let tenant = &begin.service.tenant;
         let ahead_bytes = self.reservations.bytes_of(tenant);
-        if ahead_bytes == 0 || self.reservations.has(begin.token) {
+        if self.reservations.has(begin.token) {
             return None;
         }
-        let lacks_word = quota_grant::awaits_word(tenant, ahead_bytes, io);
+        let is_taken = is_all_reserved(tenant, growth, io);
+        if ahead_bytes == 0 && !is_taken {
+            return None;
+        }
+        let lacks_word = quota_grant::awaits_word(tenant, ahead_bytes, io)
+            || (is_taken && quota_grant::awaits_recent(tenant, io));
         // Outcomes that exist are stored soon. Given time, they go in smaller steps, between which the shards hear
         // of each other's.
         let has_ended = matches!(growth, Growth::Outcome(_));
         let portions =
             if has_ended && has_time_to_wait(rpc.expires, io.now) { 1 } else { PORTIONS };
         let lacks_room = !matches!(growth, Growth::Early(_))
-            && (quota_grant::would_use_up(tenant, ahead_bytes, portions, io)
+            && ((is_taken && quota_grant::is_fresh(tenant, io))
+                || quota_grant::would_use_up(tenant, ahead_bytes, portions, io)
                 || storage.disk_bytes(tenant, self.reservations.bytes(), io)
                     < ahead_bytes + growth.bytes());
         (lacks_word || lacks_room).then_some(())?;
@@ -117,11 +130,10 @@ impl Outcomes {
     ) {
         let (tenant, has_waited) =
             (&begin.service.tenant, self.waits.remove(name_of(begin)).is_some());
-        let is_counted = growth.is_some() && !self.reservations.has(begin.token);
-        let ahead_bytes = match is_counted && !io.planted(Bug::NoReservation) {
-            true => self.reservations.bytes_of(tenant),
-            false => 0,
-        };
+        let is_counted = growth.is_some()
+            && !self.reservations.has(begin.token)
+            && !io.planted(Bug::NoReservation);
+        let ahead_bytes = if is_counted { self.reservations.bytes_of(tenant) } else { 0 };
         let is_short = |bytes, portions| quota_grant::would_use_up(tenant, bytes, portions, io);
         // One call may pass the quota. Of those that come together, one in each shard would, so they need room for two.
         let lacks_two = |bytes| is_short(2 * bytes, PORTIONS * io.config.map.shards.len() as u64);
@@ -129,7 +141,9 @@ impl Outcomes {
             Some(Growth::Early(bytes)) => is_short(ahead_bytes, 1) || lacks_two(bytes),
             Some(Growth::Outcome(bytes)) if has_waited && lacks_two(bytes) => true,
             _ => is_short(ahead_bytes, PORTIONS),
-        };
+        } || (is_counted
+            && quota_grant::is_fresh(tenant, io)
+            && growth.is_some_and(|it| is_all_reserved(tenant, it, io)));
         let disk_bytes =
             storage.disk_bytes(tenant, self.reservations.bytes(), io).saturating_sub(ahead_bytes);
         let is_crowded = is_over_quota || (ahead_bytes > 0 && !quota_grant::is_full(tenant, io));

@@ -3,15 +3,12 @@
 //! Once a claim has committed, its guest may act, and its outcome is recorded whatever room is left by then.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use torpor_model::{Instant, Name};
 use torpor_state::Token;
 
 use crate::config::LEASE;
-
-/// Room that a guest has kept for this long is not worth waiting for.
-const QUICK_RUN: Duration = Duration::from_millis(300);
+use crate::tenancy::quota_grant::QUICK_RUN;
 
 /// The holders' bounds on calls bound it.
 #[derive(Default)]
@@ -44,14 +41,6 @@ impl Reservations {
 
     pub fn bytes_of(&self, tenant: &Name) -> u64 {
         self.tenants.get(tenant).map_or(0, |held| held.bytes)
-    }
-
-    /// What the tenant's slow guests have reserved, less the largest reservation, as one may pass the shard's part.
-    pub fn lasting_bytes_of(&self, tenant: &Name, now: Instant) -> u64 {
-        let running = self.tenants.get(tenant).into_iter().flat_map(|held| &held.running);
-        let slow = running.take_while(|(began, _)| now - *began >= QUICK_RUN);
-        let sizes = slow.map(|(_, claim)| self.claims[claim].bytes);
-        sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0)
     }
 
     pub fn has(&self, claim: Token) -> bool {

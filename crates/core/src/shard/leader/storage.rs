@@ -59,38 +59,33 @@ fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
     in_log.get(&write.access.service.tenant).copied().filter(may_grow).unwrap_or(0)
 }
 
-/// The tenant, if this is an upload or a write that would take room which its slow calls with keys have reserved.
+/// Its tenant and its part for one shard, if this is an upload or a write that must leave reserved room alone.
 ///
-/// Keys spread evenly, so each other shard is taken to have reserved as much as this one. A write under a claim is
-/// exempt, as its failure would be recorded as the key's outcome.
-fn takes_reserved_room<'a>(
+/// A write under a claim need not, as its failure would be recorded as the key's outcome.
+fn unreserved_growth<'a>(
     op: &'a Op,
     in_log: &BTreeMap<Name, u64>,
-    reserved: &Reservations,
     io: &Io,
-) -> Option<&'a Name> {
-    let (tenant, part_bytes) = match op {
-        Op::Command(Command::KeyValue(write), _) if write.claims.is_empty() => {
-            // Each other shard may take as much before it hears of this.
-            (
-                &write.access.service.tenant,
-                ahead_of(write, in_log) + write.access.growth_bytes_max(),
-            )
-        }
+) -> Option<(&'a Name, u64)> {
+    match op {
+        // Each other shard may take as much before it hears of this.
+        Op::Command(Command::KeyValue(write), _) if write.claims.is_empty() => Some((
+            &write.access.service.tenant,
+            ahead_of(write, in_log) + write.access.growth_bytes_max(),
+        )),
         Op::Query(Query::Upload(UploadQuery { service, size_bytes, limit: Some(_), .. })) => {
-            (&service.tenant, size_bytes / io.config.map.shards.len() as u64)
+            Some((&service.tenant, size_bytes / io.config.map.shards.len() as u64))
         }
-        _ => return None,
-    };
-    let is_short = |reserved_bytes: u64| {
-        reserved_bytes > 0
-            && quota_grant::would_use_up(tenant, reserved_bytes + part_bytes, PORTIONS, io)
-    };
-    // The total is at hand, and mostly settles it.
-    (part_bytes > 0
-        && is_short(reserved.bytes_of(tenant))
-        && is_short(reserved.lasting_bytes_of(tenant, io.now)))
-    .then_some(tenant)
+        _ => None,
+    }
+}
+
+/// One reservation is spared, as the last may pass its shard's part.
+fn takes_reserved_room((tenant, part_bytes): (&Name, u64), io: &Io) -> bool {
+    let reserved_bytes = quota_grant::reserved_part(tenant, 1, io);
+    part_bytes > 0
+        && reserved_bytes > 0
+        && quota_grant::would_use_up(tenant, reserved_bytes + part_bytes, PORTIONS, io)
 }
 
 /// A wait ends at the next tick, and the RPC must have time left then.
@@ -123,11 +118,11 @@ impl Storage {
         &mut self,
         rpc: &'a Rpc,
         in_log: &BTreeMap<Name, u64>,
-        reserved: &Reservations,
         io: &mut Io,
     ) -> Option<&'a Name> {
-        if let Some(tenant) = takes_reserved_room(&rpc.op, in_log, reserved, io)
-            && quota_grant::awaits_fresh(tenant, io)
+        if let Some((tenant, bytes)) = unreserved_growth(&rpc.op, in_log, io)
+            && takes_reserved_room((tenant, bytes), io)
+            && quota_grant::awaits_recent(tenant, io)
         {
             return Some(tenant);
         }
@@ -164,8 +159,8 @@ impl Storage {
         reserved: &Reservations,
         io: &Io,
     ) {
-        let is_crowded = takes_reserved_room(op, in_log, reserved, io)
-            .is_some_and(|it| quota_grant::is_fresh(it, io));
+        let is_crowded = unreserved_growth(op, in_log, io)
+            .is_some_and(|it| takes_reserved_room(it, io) && quota_grant::is_fresh(it.0, io));
         match op {
             Op::Command(Command::KeyValue(write), _) => {
                 let tenant = &write.access.service.tenant;

@@ -328,9 +328,7 @@ fn a_new_leader_leaves_reserved_room_alone() {
         }
         start_slow_writers(world, &services[0]);
     });
-    torpor_check::expect_failure("only its own leader knows a reservation", || {
-        assert_eq!(excess, 0)
-    });
+    assert_eq!(excess, 0);
 }
 
 /// How many of 100 slow calls that write and come together succeed, with 10 MB of room. The others are undecided.
