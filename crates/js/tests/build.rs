@@ -8,6 +8,8 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use torpor_js::{Built, componentize};
+use torpor_model::preparation::PrepareWhen;
+use torpor_snapshot::{Preparer, prepare_when};
 
 /// On 9 February 2031.
 const NOW_MS: u64 = 1_928_400_000_000;
@@ -23,13 +25,16 @@ fn build_at(unix_ms: u64, source: &str, warm_ups: Value) -> Result<Built, String
     componentize(source, &warm_ups, now, unix_ms).map_err(|error| format!("{error:#}"))
 }
 
-/// Builds a handler that runs `code`, with one warm-up.
-fn warmed(code: &str) -> Result<Built, String> {
-    let source = format!(
+fn handler(code: &str) -> String {
+    format!(
         "import {{ open }} from 'torpor:key-value'; let kept;
          export default {{ async fetch(request, env, context) {{ {code}; return new Response() }} }}"
-    );
-    build(&source, json!([{"path": "/a"}]))
+    )
+}
+
+/// Builds a handler that runs `code`, with one warm-up.
+fn warmed(code: &str) -> Result<Built, String> {
+    build(&handler(code), json!([{"path": "/a"}]))
 }
 
 #[track_caller]
@@ -65,12 +70,6 @@ fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
     for (code, deed) in [
         ("await fetch('http://127.0.0.1/')", "send a request"),
         ("await open().get('a')", "use key-value data"),
-        ("kept ??= env.API_KEY", "read env.API_KEY"),
-        ("kept = { ...env }", "read env"),
-        ("Math.random()", "take random numbers"),
-        ("crypto.randomUUID()", "take random numbers"),
-        ("await crypto.subtle.generateKey('Ed25519', false, ['sign'])", "take random numbers"),
-        ("setTimeout(() => {})", "set a timer"),
         ("context.waitUntil(open().has('a'))", "use key-value data"),
     ] {
         for code in [code, &format!("try {{ {code} }} catch {{}}")] {
@@ -81,34 +80,86 @@ fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
 }
 
 #[test]
-fn a_warm_up_may_read_the_clock_but_keep_nothing_of_it() {
+fn a_warm_up_may_take_times_and_random_numbers_and_is_dropped_if_it_keeps_any() {
     for code in [
         "kept = Date.now() / 1000 > 0",
         "const start = performance.now(); kept = performance.now() - start",
         "console.log(new Date().toISOString(), new Date().toUTCString(), { at: Date.now() })",
         "new AbortController().abort()",
+        "kept = Math.random() < 1 && crypto.randomUUID().length",
+        "await crypto.subtle.generateKey('Ed25519', false, ['sign'])",
+        "kept = await new Promise((done) => setTimeout(done, 60_000, 1))",
     ] {
         let built = warmed(code).unwrap_or_else(|error| panic!("{code}: {error}"));
         assert!(!built.log.contains("warning"), "{code}: {}", built.log);
+        assert!(built.component != build(&handler(code), json!([])).unwrap().component, "{code}");
     }
     for value in [
         "Math.floor(new Date().getMonth() / 3)",
         "Date.now() > Date.parse('2031-02-01') & Date.now() < Date.parse('2031-03-01')",
         "Date.now() > Date.parse('2031-02-12') & Date.now() < Date.parse('2031-03-01')",
+        "Date.now()",
+        "new Date().getFullYear()",
+        "new Date().getDay()",
+        "performance.now()",
+        "Date.now() < Date.parse('2040-01-01')",
+        "Math.random()",
+        "crypto.randomUUID()",
+        "crypto.getRandomValues(new Uint8Array(1))[0] & 1",
+        "await crypto.subtle.generateKey('Ed25519', false, ['sign'])",
     ] {
-        fails(warmed(&format!("return Response.json(kept ??= {value})")), &["depends on the time"]);
-        let log = warmed(&format!("kept ??= {value}")).unwrap().log;
-        assert!(log.starts_with("warning: the warm-up leaves other memory"), "{value}: {log}");
+        let code = format!("kept ??= {value}");
+        let built = warmed(&code).unwrap();
+        assert!(built.log.starts_with("warning: the warm-up GET /a is dropped"), "{value}");
+        assert!(built.component == build(&handler(&code), json!([])).unwrap().component, "{value}");
     }
-    for code in [
-        "kept = Date.now()",
-        "kept = new Date().getFullYear()",
-        "kept = new Date().getDay()",
-        "kept = performance.now()",
-        "kept = Date.now() < Date.parse('2040-01-01')",
+}
+
+#[test]
+fn a_warm_up_leaves_no_timer_behind() {
+    let built = warmed("setTimeout(() => console.log('late'), 3_600_000)").unwrap();
+    assert_eq!(built.log, "late\n");
+    for delay in [0, 1000] {
+        fails(warmed(&format!("setInterval(() => {{}}, {delay})")), &["keep a timer running"]);
+    }
+}
+
+#[test]
+fn a_build_notes_the_settings_that_its_code_has_looked_for() {
+    let names = |names: &[&str]| {
+        Some(PrepareWhen::OneIsSet(names.iter().map(|it| it.to_string()).collect()))
+    };
+    for (code, expected) in [
+        ("", None),
+        ("process.env.A = 1; delete process.env.B; process.env.A + process.env.B", None),
+        ("process.env.A; 'B' in process.env; process.env.C ??= 1", names(&["A", "B", "C"])),
+        ("({ ...process.env })", Some(PrepareWhen::AnyIsSet)),
+        ("process.env.A.length", Some(PrepareWhen::Always)),
     ] {
-        fails(warmed(code), &["depends on the time"]);
+        let built = build(&format!("export default {{ fetch() {{}} }}; {code}"), json!([]));
+        assert_eq!(prepare_when(&built.unwrap().component).unwrap(), expected, "{code}");
     }
+    let built = warmed("kept ??= env.KEY").unwrap();
+    assert_eq!(prepare_when(&built.component).unwrap(), names(&["KEY"]));
+}
+
+#[test]
+fn preparing_runs_it_all_again_with_the_settings() {
+    let source = "const key = process.env.KEY.toUpperCase(); console.log('loaded', key);
+        export default { fetch(_, env) { console.log('warmed', env.KEY); return new Response() } }";
+    let built = build(source, json!([{"path": "/"}])).unwrap();
+    assert!(built.log.starts_with("warning: with no variables") && built.log.contains("app.js:1"));
+    let preparer = Preparer::compile(&built.component).unwrap();
+    let prepare = |name: &str| {
+        let settings = vec![(name.into(), "swordfish".into()), ("UNREAD".into(), "marlin".into())];
+        preparer.prepare(&built.component, settings, SystemTime::now(), [0; 32])
+    };
+    let prepared = prepare("KEY").unwrap();
+    assert_eq!(prepared.log, "loaded SWORDFISH\nwarmed swordfish\n");
+    let holds = |text: &str| prepared.memory.windows(text.len()).any(|it| it == text.as_bytes());
+    assert!(holds("SWORDFISH") && !holds("marlin"));
+    let error = format!("{:#}", prepare("OTHER").err().unwrap());
+    assert!(error.contains("TypeError") && error.contains("app.js:1"), "{error}");
 }
 
 #[test]
@@ -143,6 +194,7 @@ fn a_script_that_cannot_load_is_told_why() {
         ("import 'node:fs'", "node:fs"),
         ("await null; throw new RangeError('as asked')", "RangeError: as asked"),
         ("const id = crypto.randomUUID()", "only a real call can take random numbers"),
+        ("setTimeout(() => {})", "only a real call can set a timer"),
         ("const down = () => down() + 1; down()", "call stack"),
     ] {
         fails(build(source, json!([])), &["failed as it loaded", cause]);

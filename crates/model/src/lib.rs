@@ -24,6 +24,7 @@ pub mod logs;
 mod name;
 mod outcome;
 pub mod overload;
+pub mod preparation;
 pub mod recovery;
 pub mod removed_headers;
 mod revision_format;

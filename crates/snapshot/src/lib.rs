@@ -1,15 +1,23 @@
-//! Snapshots at build time: a component answers its warm-up requests, and then starts with the memory
-//! that they have left.
+//! Snapshots: a component runs its top-level code and answers its warm-up requests, and then starts with the memory
+//! that they have left. A build does that with no settings, and a node again with those of a revision.
+//!
+//! Nothing here knows a language. `instance.rs` has what an engine must export, and `host.rs` what it may import.
 
+mod host;
+mod instance;
 mod memory;
+mod origin;
+mod preparation;
+mod preparer;
 mod probe;
-mod reads;
 mod rehearsal;
 mod request;
+mod run;
 mod stack_guard;
 
 pub use crate::memory::{main_module, with_memory};
-pub use crate::reads::add_top_level_reads;
+pub use crate::preparation::{Program, prepare_when};
+pub use crate::preparer::{Built, Prepared, Preparer};
 pub use crate::rehearsal::Rehearsal;
 pub use crate::request::WarmUp;
 pub use crate::stack_guard::with_stack_guard;

@@ -1,4 +1,4 @@
-//! What `torpor build` calls before it takes the snapshot. The component does not export these.
+//! What `torpor-snapshot` calls before it takes a snapshot, in a build or on a node. The component does not export these.
 
 use std::mem::ManuallyDrop;
 
@@ -19,21 +19,21 @@ const WEB: &str = include_str!(env!("WEB_BUNDLE"));
 /// `OLD_ENGINES` in `torpor-cell`, and raise its number here.
 const KEY_VALUE: &str = "export { open } from 'torpor:web@3'";
 
-/// Room for the argument of `load` or `warm_up`.
+/// Room for the argument of `torpor_load` or `torpor_warm_up`.
 #[unsafe(no_mangle)]
-extern "C" fn reserve(length: usize) -> *mut u8 {
+extern "C" fn torpor_reserve(length: usize) -> *mut u8 {
     Box::into_raw(vec![0u8; length].into_boxed_slice()).cast()
 }
 
 /// # Safety
-/// They come from one use of [`reserve`].
+/// They come from one use of [`torpor_reserve`].
 unsafe fn reserved(start: *mut u8, length: usize) -> Vec<u8> {
     // SAFETY: that made a box of this length, and gave it up.
     unsafe { Vec::from_raw_parts(start, length, length) }
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn load(source: *mut u8, length: usize) -> bool {
+unsafe extern "C" fn torpor_load(source: *mut u8, length: usize) -> bool {
     // SAFETY: the caller has reserved it.
     let source = unsafe { reserved(source, length) };
     run(|ctx| {
@@ -42,9 +42,9 @@ unsafe extern "C" fn load(source: *mut u8, length: usize) -> bool {
     })
 }
 
-/// It comes before any `reserve`, so that all services have these objects at the same addresses.
+/// It comes before any `torpor_reserve`, so that all services have these objects at the same addresses.
 #[unsafe(no_mangle)]
-extern "C" fn start() {
+extern "C" fn torpor_start() {
     let runtime = Runtime::new_with_alloc(heap::Heap).expect("there is memory");
     runtime.set_max_stack_size(STACK_BYTES);
     let mut questions = 0..QUESTIONS_MAX;
@@ -88,28 +88,36 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn warm_up(request: *mut u8, length: usize) -> bool {
+unsafe extern "C" fn torpor_warm_up(request: *mut u8, length: usize) -> bool {
     // SAFETY: the caller has reserved it.
     let request = unsafe { reserved(request, length) };
+    system::forget_seed();
     run(|ctx| call(ctx, "warmUp", (Bytes(request),)))
 }
 
-/// Ends the build, and prints which variables it has looked for. Gives
-/// the top of the stack, below which memory holds only leftovers.
 #[unsafe(no_mangle)]
-extern "C" fn seal() -> *const u8 {
+extern "C" fn torpor_settings_read() {
+    finish("printNamesRead");
+}
+
+fn finish(step: &str) {
+    context().with(|ctx| call::<()>(&ctx, step, ()).expect("it runs no code of the service"));
+}
+
+/// Gives the top of the stack, below which memory holds only leftovers.
+#[unsafe(no_mangle)]
+extern "C" fn torpor_seal() -> *const u8 {
     unsafe extern "C" {
         static __stack_high: u8;
     }
+    finish("forgetSettings");
+    finish("seal");
     let context = context();
-    for step in ["printMissed", "seal"] {
-        context.with(|ctx| call::<()>(&ctx, step, ()).expect("it runs no code of the service"));
-    }
     let runtime = context.runtime();
     runtime.set_interrupt_handler(None);
     runtime.run_gc();
     runtime.set_gc_threshold(runtime.memory_usage().malloc_size as usize + UNCOLLECTED_BYTES);
-    system::seal();
+    system::forget_seed();
     heap::seal();
     &raw const __stack_high
 }

@@ -12,6 +12,7 @@ use rquickjs::convert::List;
 use rquickjs::{CatchResultExt, Ctx};
 use wasip2::cli::{environment, stderr, stdout};
 use wasip2::clocks::{monotonic_clock, wall_clock};
+use wasip2::random::insecure::get_insecure_random_u64;
 use wasip2::random::random::{get_random_bytes, get_random_u64};
 
 use crate::values::{Bytes, Result, export};
@@ -19,43 +20,28 @@ use crate::values::{Bytes, Result, export};
 /// The most that one blocking write may carry.
 const WRITE_BYTES_MAX: usize = 4096;
 
-export!(elapsed(), is_traced(), print(is_error, text), random(), random_bytes(count), variables());
+export!(elapsed(), print(is_error, text), random(), random_bytes(count), variables());
 
 thread_local! {
-    /// During the build: what the clocks show, in milliseconds since 1970 and since the call began.
-    static STOPPED_AT: Cell<Option<(u64, u32)>> = const { Cell::new(Some((0, 0))) };
-    /// Whether the build has taken a time or a random number.
-    static HAS_TAKEN: Cell<bool> = const { Cell::new(false) };
     static IS_TRACED: Cell<bool> = const { Cell::new(false) };
     static GENERATOR: RefCell<Option<Xoshiro256PlusPlus>> = const { RefCell::new(None) };
 }
 
-/// Sets the build's clocks, which stand still, and the seed of `Math.random`.
-/// Tells whether any of them was used since they were last set.
+/// From now on, the log tells where a time or a random number is taken.
 #[unsafe(no_mangle)]
-extern "C" fn set_inputs(unix_ms: u64, elapsed_ms: u32, seed: u64) -> bool {
-    STOPPED_AT.set(Some((unix_ms, elapsed_ms)));
-    GENERATOR.set(Some(SeedableRng::seed_from_u64(seed)));
-    HAS_TAKEN.take()
-}
-
-/// From now on, the log tells where those are used, and what each warm-up is answered.
-#[unsafe(no_mangle)]
-extern "C" fn trace() {
+extern "C" fn torpor_trace() {
     IS_TRACED.set(true);
 }
 
-fn is_traced() -> Result<bool> {
-    Ok(IS_TRACED.get())
+/// The next number gets a new seed, and nothing of the last one stays in memory.
+pub fn forget_seed() {
+    GENERATOR.with_borrow_mut(|generator| {
+        *std::hint::black_box(&mut *generator) = Some(SeedableRng::seed_from_u64(0));
+        *std::hint::black_box(generator) = None;
+    });
 }
 
-pub fn seal() {
-    STOPPED_AT.take();
-    GENERATOR.take();
-}
-
-fn note_taking() {
-    HAS_TAKEN.set(true);
+fn trace_place() {
     if IS_TRACED.get() {
         // SAFETY: JavaScript has called this, so the runtime's lock is held.
         let ctx = unsafe { Ctx::from_raw(crate::context().as_raw()) };
@@ -63,19 +49,11 @@ fn note_taking() {
     }
 }
 
-fn stopped_clock() -> Option<(u64, u32)> {
-    STOPPED_AT.get().inspect(|_| note_taking())
-}
-
 #[unsafe(no_mangle)]
 extern "C" fn engine_time_of_day(seconds_and_micros: &mut [u64; 2], _zone: *mut c_void) -> c_int {
-    *seconds_and_micros = match stopped_clock() {
-        Some((ms, _)) => [ms / 1000, ms % 1000 * 1000],
-        None => {
-            let now = wall_clock::now();
-            [now.seconds, u64::from(now.nanoseconds) / 1000]
-        }
-    };
+    trace_place();
+    let now = wall_clock::now();
+    *seconds_and_micros = [now.seconds, u64::from(now.nanoseconds) / 1000];
     0
 }
 
@@ -97,16 +75,16 @@ unsafe extern "C" fn engine_seed(seed: *mut u8, length: usize) -> c_int {
 
 /// Milliseconds since the call began.
 fn elapsed() -> Result<f64> {
-    Ok(stopped_clock().map_or_else(|| monotonic_clock::now() as f64 / 1e6, |(_, ms)| ms.into()))
+    trace_place();
+    Ok(monotonic_clock::now() as f64 / 1e6)
 }
 
 /// `Math.random`. Each call gets a seed of its own.
 fn random() -> Result<f64> {
-    if STOPPED_AT.get().is_some() {
-        note_taking();
-    }
+    trace_place();
     let bits = GENERATOR.with_borrow_mut(|generator| {
-        generator.get_or_insert_with(|| SeedableRng::seed_from_u64(get_random_u64())).next_u64()
+        let seeded = || SeedableRng::seed_from_u64(get_insecure_random_u64());
+        generator.get_or_insert_with(seeded).next_u64()
     });
     Ok((bits >> 11) as f64 / (1u64 << 53) as f64)
 }

@@ -1,19 +1,25 @@
-// The build has no host, and what a service computes there stays in its image. So whatever needs the host is refused.
+// Top-level code and warm-ups run with no host, and what they compute stays in the image. So whatever needs the host is refused.
 
 import { native } from "./native.js";
 
+const RANDOM: (keyof typeof native)[] = ["curve_generate", "random_bytes", "rsa_generate", "rsa_oaep", "rsa_sign"];
 const NEEDS: Record<string, (keyof typeof native)[]> = {
   "send a request": ["send"],
   "use key-value data": ["kv_delete", "kv_get", "kv_has", "kv_increment", "kv_keys", "kv_set", "kv_watch"],
-  "take random numbers": ["curve_generate", "random_bytes", "rsa_generate", "rsa_oaep", "rsa_sign"],
+  "take random numbers": RANDOM,
 };
+const WAITS_MAX = 1000;
+/** Sums of these are exact. */
+const TICK_MS = 1 / 1024;
 
 const real = { ...native };
 let refusal: Error | undefined;
+let [skippedMs, waits] = [0, 0];
 export let isBuilding = true;
+export let isWarmingUp = false;
 
 export function refuse(deed: string): never {
-  throw (refusal ??= new Error(`only a real call can ${deed}, and this code runs at build time`));
+  throw (refusal ??= new Error(`only a real call can ${deed}, and this code runs before the first`));
 }
 
 /** A service that caught a refusal may have kept a wrong fallback, so the build fails all the same. */
@@ -29,27 +35,23 @@ export function refuseHost(): void {
   }
 }
 
-/** Packages use `Math.random` for private names as they load, so it works until then. */
-export function refuseMathRandom(): void {
-  native.random = () => refuse("take random numbers");
+/** A warm-up gets random bytes, as it is dropped if it keeps any. Its timers fire without a wait. */
+export function beginWarmUp(): void {
+  [isWarmingUp, skippedMs, waits] = [true, 0, 0];
+  RANDOM.forEach((name) => Reflect.set(native, name, real[name]));
+  native.elapsed = () => real.elapsed() + (skippedMs += TICK_MS);
+  native.wait = (_, timeoutMs) => {
+    skippedMs += timeoutMs ?? 0;
+    return ++waits > WAITS_MAX ? refuse("keep a timer running") : [];
+  };
 }
-
-export const refusingEnvironment = new Proxy(
-  {},
-  {
-    get: (_, name) => refuse(`read env.${String(name)}`),
-    has: (_, name) => refuse(`read env.${String(name)}`),
-    getOwnPropertyDescriptor: (_, name) => refuse(`read env.${String(name)}`),
-    ownKeys: () => refuse("read env"),
-  },
-);
 
 export function tracePlace(): void {
   native.print(false, `torpor:place ${/app\.js:\d+/.exec(`${new Error().stack}`) ?? "app.js"}`);
 }
 
 export function seal(): void {
-  isBuilding = false;
+  [isBuilding, isWarmingUp, skippedMs, waits] = [false, false, 0, 0];
   // It forgets the last match, which may be in a warm-up's token.
   RegExp.input = "";
   Object.assign(native, real);

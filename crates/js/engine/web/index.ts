@@ -28,9 +28,9 @@ import { URL, URLSearchParams } from "./urls.js";
 import { define } from "./values.js";
 
 export { seal, tracePlace } from "./building.js";
+export { forgetSettings, printNamesRead } from "./environment.js";
 export { open } from "./key-value.js";
 export { report, trackRejection, turn } from "./loop.js";
-export { printMissed } from "./process.js";
 export { load, serve, warmUp } from "./service.js";
 
 const classes = {

@@ -1,6 +1,6 @@
 // The event loop. The engine runs all promise jobs, then `turn` runs one task, and so on until the work is done.
 
-import { isBuilding, refuse } from "./building.js";
+import { isBuilding, isWarmingUp, refuse, rethrowRefusal } from "./building.js";
 import { console, inspect } from "./console.js";
 import { type Handle, native } from "./native.js";
 
@@ -60,7 +60,10 @@ export function turn(): boolean {
   weaklyHeld.length = 0;
   const timer = timers.at(-1);
   const canWait = timer || waiters.size;
-  if (work === "done" && !pauses && !(uploads && canWait)) {
+  // A warm-up runs all its timers, or calls would wait for one that its globals remember.
+  if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait)) {
+    polledMs = -1;
+    rethrowRefusal();
     return false;
   }
   if (ready.length) {
@@ -140,7 +143,7 @@ function startTimer(repeats: boolean, callback: unknown, delay: unknown, given: 
   if (typeof callback !== "function") {
     throw new TypeError("a timer needs a function");
   }
-  if (isBuilding) {
+  if (isBuilding && !isWarmingUp) {
     refuse("set a timer");
   }
   const [id, asked] = [++lastTimerId, Number(delay)];

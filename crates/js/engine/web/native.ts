@@ -67,7 +67,6 @@ interface Native {
   rsa_verify(key: Bytes[], hash: string, saltLength: number | undefined, digest: Bytes, signature: Bytes): boolean;
 
   elapsed(): number;
-  is_traced(): boolean;
   print(isError: boolean, text: string): void;
   random(): number;
   random_bytes(count: number): Bytes;

@@ -1,7 +1,8 @@
-// Runs the service's handler: for a call, and at build time for a warm-up.
+// Runs the service's handler: for a call, and before the snapshot for a warm-up.
 
 import { Body, collect, Incoming, isFixed, transmit } from "./bodies.js";
-import { refuseMathRandom, refusingEnvironment, rethrowRefusal } from "./building.js";
+import { beginWarmUp, rethrowRefusal } from "./building.js";
+import { handlersEnv } from "./environment.js";
 import { Event, EventTarget } from "./events.js";
 import { Headers, without } from "./headers.js";
 import { report, runUntil } from "./loop.js";
@@ -59,7 +60,6 @@ export function load(module: { default?: Handler }, evaluated: Promise<void>): v
     if (!handler) {
       throw "It has no handler: add `export default { fetch(request, env) { … } }`.";
     }
-    refuseMathRandom();
   };
   runUntil(evaluated.finally(rethrowRefusal).then(findHandler));
 }
@@ -77,17 +77,15 @@ export function warmUp(json: Uint8Array): void {
   const run = async () => {
     const context = new Context();
     const request = new Request(`http://localhost${path}`, { method, headers, body: body ? utf8(body) : null });
-    const response = await ask(request, refusingEnvironment, context);
+    const response = await ask(request, handlersEnv(), context);
     const content = response[INNER].body?.take() ?? "";
-    const whole = await (isFixed(content) ? content : collect(content));
-    if (native.is_traced()) {
-      native.print(false, `${[...response.headers]} ${native.digest("SHA-256", typeof whole === "string" ? utf8(whole) : whole)}`);
-    }
+    await (isFixed(content) ? content : collect(content));
     await context[INNER]();
     if (status ? response.status !== status : response.status >= 400) {
       throw `It was answered with the status ${response.status}. If that is right, add \`status = ${response.status}\`.`;
     }
   };
+  beginWarmUp();
   runUntil(run().finally(rethrowRefusal));
 }
 
@@ -102,7 +100,7 @@ async function answer(request: Request): Promise<void> {
   const context = new Context();
   let response: Response;
   try {
-    response = await ask(request, Object.fromEntries(native.variables()), context);
+    response = await ask(request, handlersEnv(), context);
   } catch (error) {
     report(error);
     response = new Response(null, { status: 500 });

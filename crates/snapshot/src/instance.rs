@@ -1,0 +1,120 @@
+//! One instance of an engine's main module, and the exports through which it is prepared.
+//!
+//! | Export | Does |
+//! |---|---|
+//! | `torpor_start()` | Sets the engine up. That must not depend on the app, so that services have its pages in common. |
+//! | `torpor_reserve(length) -> address` | Makes room for the argument of one of the next two |
+//! | `torpor_load(address, length) -> bool` | Runs the top-level code. After a failure, what it has printed is the error. |
+//! | `torpor_warm_up(address, length) -> bool` | Answers a [`WarmUp`], given as JSON, and fails in the same way |
+//! | `torpor_settings_read()` | Prints each name that the app has looked for, on a line of its own, or `*` for all |
+//! | `torpor_seal() -> address` | Readies the memory for calls. Gives the top of the stack, below which lie only leftovers. |
+//! | `torpor_trace()`, optional | From then on, prints `torpor:place FILE:LINE` where a time or a random number is taken |
+//!
+//! An engine keeps all its state in its memory, so each export may run on a fresh instance.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use torpor_model::preparation::PrepareWhen;
+use wasmtime::{InstancePre, Memory, Store, WasmParams, WasmResults};
+
+use crate::WarmUp;
+use crate::host::{Host, Inputs, Taken, World};
+use crate::memory::PAGE_BYTES;
+
+const TRACE: &str = "torpor_trace";
+
+pub(crate) struct Instance {
+    store: Store<Host>,
+    instance: wasmtime::Instance,
+    memory: Memory,
+}
+
+impl Instance {
+    /// The module has an empty memory, and `contents` has whole pages.
+    pub fn new(linked: &InstancePre<Host>, world: Arc<World>, contents: &[u8]) -> Result<Instance> {
+        let mut store = Store::new(linked.module().engine(), Host::new(world));
+        store.limiter(|host| &mut host.limits);
+        let instance = linked.instantiate(&mut store)?;
+        let memory = instance.get_memory(&mut store, "memory").context("it exports no memory")?;
+        memory.grow(&mut store, (contents.len() / PAGE_BYTES) as u64)?;
+        memory.write(&mut store, 0, contents)?;
+        Ok(Instance { store, instance, memory })
+    }
+
+    pub fn memory(&self) -> &[u8] {
+        self.memory.data(&self.store)
+    }
+
+    /// Of the last step.
+    pub fn log(&self) -> String {
+        self.store.data().log()
+    }
+
+    /// By the last step.
+    pub fn taken(&self) -> Taken {
+        self.store.data().taken
+    }
+
+    pub fn start(&mut self) -> Result<()> {
+        let archives = self.store.data().world.archives.clone();
+        let without_settings = Arc::new(World { settings: Vec::new(), archives });
+        let world = std::mem::replace(&mut self.store.data_mut().world, without_settings);
+        self.step("torpor_start", Inputs::default(), ())
+            .inspect(|()| self.store.data_mut().world = world)
+    }
+
+    pub fn load(&mut self, input: &[u8], inputs: Inputs) -> Result<()> {
+        self.give("torpor_load", input, inputs)
+    }
+
+    pub fn warm_up(&mut self, request: &WarmUp, inputs: Inputs) -> Result<()> {
+        self.give("torpor_warm_up", &serde_json::to_vec(request)?, inputs)
+    }
+
+    /// None if the app has looked for no setting.
+    pub fn settings_read(&mut self) -> Result<Option<PrepareWhen>> {
+        self.step::<_, ()>("torpor_settings_read", Inputs::default(), ())?;
+        Ok(match self.store.data().is_log_cut() {
+            true => Some(PrepareWhen::AnyIsSet),
+            false => PrepareWhen::after_reading(&self.log()),
+        })
+    }
+
+    pub fn can_trace(&mut self) -> bool {
+        self.instance.get_func(&mut self.store, TRACE).is_some()
+    }
+
+    pub fn trace(&mut self) -> Result<()> {
+        self.step(TRACE, Inputs::default(), ())
+    }
+
+    /// Afterwards only its memory is of use.
+    pub fn seal(mut self) -> Result<Instance> {
+        let stack_top: u32 = self.step("torpor_seal", Inputs::default(), ())?;
+        let stack = self.memory.data_mut(&mut self.store).get_mut(..stack_top as usize);
+        stack.context("its stack lies outside its memory")?.fill(0);
+        Ok(self)
+    }
+
+    fn give(&mut self, export: &str, bytes: &[u8], inputs: Inputs) -> Result<()> {
+        let length = u32::try_from(bytes.len())?;
+        let start: u32 = self.step("torpor_reserve", Inputs::default(), length)?;
+        self.memory.write(&mut self.store, start as usize, bytes)?;
+        let is_done: u32 = self.step(export, inputs, (start, length))?;
+        ensure!(is_done != 0, "{}", self.log().trim_end());
+        Ok(())
+    }
+
+    fn step<P: WasmParams, R: WasmResults>(
+        &mut self,
+        export: &str,
+        inputs: Inputs,
+        given: P,
+    ) -> Result<R> {
+        self.store.data_mut().begin_step(inputs);
+        let function = self.instance.get_typed_func(&mut self.store, export)?;
+        let result = function.call(&mut self.store, given);
+        result.map_err(|trap| anyhow!("{}The engine stopped: {}", self.log(), trap.root_cause()))
+    }
+}

@@ -1,0 +1,161 @@
+//! Takes an engine through a program, and keeps out of its memory what calls must not share.
+//!
+//! A step that has asked for a time or a random number runs again with others. If that leaves another memory,
+//! the step has kept some of it, and every call would get the same.
+//!
+//! | It keeps | Top-level code | A warm-up |
+//! |---|---|---|
+//! | A time, or an insecure random number | A warning. Packages take those for private names as they load. | It is dropped |
+//! | Secure random bytes | It fails | It is dropped |
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use wasmtime::InstancePre;
+
+use crate::host::{Host, Inputs, Taken, World};
+use crate::instance::Instance;
+use crate::{Program, WarmUp};
+
+/// In 2001 and in 2099. They differ in each field, but no text of them differs in length.
+const FAR_CLOCKS_MS: [u64; 2] = [1_005_560_716_123, 4_101_488_999_876];
+/// From 8 seconds to a year ahead, each four times as far as the last.
+const NEAR_CLOCKS: u32 = 12;
+const NEAREST_MS: u64 = 8_000;
+const PLACES_MAX: usize = 8;
+
+pub(crate) struct Run<'a> {
+    linked: &'a InstancePre<Host>,
+    world: Arc<World>,
+    program: &'a Program,
+    /// For top-level code. Its time is the true one.
+    inputs: Inputs,
+    /// The memory before the app.
+    started: Vec<u8>,
+    /// As the last step has left it, even one that has failed.
+    pub instance: Instance,
+    /// What the app has printed, and warnings.
+    pub log: String,
+}
+
+impl<'a> Run<'a> {
+    pub fn start(
+        linked: &'a InstancePre<Host>,
+        world: Arc<World>,
+        origin: &[u8],
+        program: &'a Program,
+        inputs: Inputs,
+    ) -> Result<Run<'a>> {
+        let mut instance = Instance::new(linked, world.clone(), origin)?;
+        instance.start()?;
+        let started = instance.memory().to_vec();
+        Ok(Run { linked, world, program, inputs, started, instance, log: String::new() })
+    }
+
+    pub fn load(&mut self) -> Result<()> {
+        let loaded = self.instance.load(&self.program.input, self.inputs);
+        loaded.context("the app failed as it loaded")?;
+        self.log += &self.instance.log();
+        let taken = self.instance.taken();
+        let is_traced = (taken.time || taken.insecure) && self.instance.can_trace();
+        if !taken.secure && !is_traced {
+            return Ok(());
+        }
+        let sealed = self.sealed()?;
+        let load = |it: &mut Instance, inputs| it.load(&self.program.input, inputs);
+        let leaves_same = |inputs| self.leaves(&sealed, &self.started, |it| load(it, inputs));
+        ensure!(
+            !taken.secure || leaves_same(Inputs { secure_mask: u8::MAX, ..self.inputs }),
+            "top-level code keeps random bytes, which all calls would share: take them inside the \
+             handler, or make them a secret"
+        );
+        let at = |unix_ms| Inputs { unix_ms, seed: [unix_ms as u8; 32], ..self.inputs };
+        if is_traced && !FAR_CLOCKS_MS.map(at).into_iter().all(leaves_same) {
+            self.warn(format!(
+                "{}: top-level code keeps the time or a random number. All calls share that of this \
+                 build: take it inside the handler",
+                self.places()?
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn warm_up(&mut self) -> Result<()> {
+        for request in &self.program.warm_ups {
+            let before = self.instance.memory().to_vec();
+            let answered = self.instance.warm_up(request, self.for_warm_up(self.inputs.unix_ms, 0));
+            answered.with_context(|| format!("the warm-up {request} failed"))?;
+            self.log += &self.instance.log();
+            if self.keeps_inputs(request, &before)? {
+                self.instance = self.instance_with(&before)?;
+                self.warn(format!(
+                    "the warm-up {request} is dropped, as it keeps the time or a random number, which \
+                     all calls would share"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Nearly every check of a token reads the clock. That is harmless if the time leaves no trace.
+    fn keeps_inputs(&self, request: &WarmUp, before: &[u8]) -> Result<bool> {
+        let taken = self.instance.taken();
+        if taken == Taken::default() {
+            return Ok(false);
+        }
+        let near = (0..NEAR_CLOCKS).map(|step| self.inputs.unix_ms + (NEAREST_MS << (2 * step)));
+        let clocks = FAR_CLOCKS_MS.into_iter().chain(near.filter(|_| taken.time));
+        let sealed = self.sealed()?;
+        // The first mask changes every bit.
+        Ok(!clocks.zip((1..=u8::MAX).rev()).all(|(unix_ms, mask)| {
+            self.leaves(&sealed, before, |it| it.warm_up(request, self.for_warm_up(unix_ms, mask)))
+        }))
+    }
+
+    fn for_warm_up(&self, unix_ms: u64, secure_mask: u8) -> Inputs {
+        Inputs { unix_ms, elapsed_ms: unix_ms % 1000, seed: [secure_mask; 32], secure_mask }
+    }
+
+    /// Whether `step` takes `before` to the memory of `sealed`.
+    fn leaves(
+        &self,
+        sealed: &Instance,
+        before: &[u8],
+        step: impl Fn(&mut Instance) -> Result<()>,
+    ) -> bool {
+        let run = || {
+            let mut other = self.instance_with(before)?;
+            step(&mut other)?;
+            other.seal()
+        };
+        run().is_ok_and(|other| other.memory() == sealed.memory())
+    }
+
+    /// Where top-level code takes a time or a random number.
+    fn places(&self) -> Result<String> {
+        let mut traced = self.instance_with(&self.started)?;
+        traced.trace()?;
+        traced.load(&self.program.input, self.inputs)?;
+        let log = traced.log();
+        let places = log.lines().filter_map(|it| it.strip_prefix("torpor:place "));
+        Ok(Vec::from_iter(BTreeSet::from_iter(places).into_iter().take(PLACES_MAX)).join(", "))
+    }
+
+    /// A copy, as it would be if it went no further.
+    fn sealed(&self) -> Result<Instance> {
+        self.copy()?.seal()
+    }
+
+    pub fn copy(&self) -> Result<Instance> {
+        self.instance_with(self.instance.memory())
+    }
+
+    fn instance_with(&self, memory: &[u8]) -> Result<Instance> {
+        Instance::new(self.linked, self.world.clone(), memory)
+    }
+
+    pub fn warn(&mut self, warning: String) {
+        self.log += &format!("warning: {warning}\n");
+    }
+}
