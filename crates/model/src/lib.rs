@@ -8,6 +8,7 @@ pub mod activity;
 pub mod api;
 pub mod call;
 pub mod certificate;
+pub mod channel;
 pub mod cluster_file;
 pub mod cron;
 mod digest;

@@ -84,6 +84,16 @@ pub fn client_may_say(name: &str, is_trusted_proxy: bool) -> bool {
     replacement_of_plain(&read).is_none() && (!is_proxys || (is_trusted_proxy && read == name))
 }
 
+/// Whether a library could take this header for the word of a node that holds connections.
+pub(crate) fn is_of_grip(name: &str, value: &[u8]) -> bool {
+    const EVENTS: &[u8] = b"websocket-events";
+    match &*as_guests_read(name) {
+        "connection-id" => true,
+        "content-type" => value.windows(EVENTS.len()).any(|it| it.eq_ignore_ascii_case(EVENTS)),
+        name => name.starts_with("meta-") || name.starts_with("grip-"),
+    }
+}
+
 /// Whether a client's request can come to its guest with such a header, be it the node's own.
 pub(crate) fn reaches_guest(name: &str, through_trusted_proxy: bool) -> bool {
     [FORWARDED_FOR, FORWARDED_PROTO, "content-length"].contains(&name)

@@ -219,7 +219,7 @@ impl Command {
             Command::Migration(MigrationCommand::Check(tenant, _)) => {
                 Description::of_upkeep(Home::Tenant(tenant), Barrier::None)
             }
-            Command::Placement(_) | Command::Migration(_) => {
+            Command::Placement(_) | Command::Migration(_) | Command::RaiseChannelEpoch => {
                 Description::of_upkeep(Home::Group, Barrier::None)
             }
             Command::Mark | Command::Sweep => Description::of_upkeep(Home::Group, Barrier::Shard),

@@ -10,6 +10,7 @@ pub mod backup;
 mod catalog;
 pub mod certificates;
 mod change;
+mod channel_epoch;
 mod code;
 pub mod commands;
 pub mod disk;
@@ -174,6 +175,7 @@ pub enum Command {
     Certificates(Box<CertificateChange>, Token),
     Erase(Erasure),
     Migration(MigrationCommand),
+    RaiseChannelEpoch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -378,6 +380,8 @@ pub struct Applied {
     pub is_accounted: bool,
     /// If it may have changed, and for a leader's first entry.
     pub migration: Option<MigrationStage>,
+    /// If it has risen, and for a leader's first entry.
+    pub channel_epoch: Option<u64>,
     /// Of the entry, and of the rows that it read and wrote. Its time and this result grow with them.
     pub work_bytes: usize,
 }
@@ -436,6 +440,7 @@ pub fn apply(
     let closes = matches!(&command, Command::Domain(it) if matches!(**it, DomainCommand::Close(_)));
     let concerns_migration = entry.data.is_empty()
         || matches!(command, Command::Migration(MigrationCommand::Walk | MigrationCommand::Finish));
+    let concerns_channels = entry.data.is_empty() || command == Command::RaiseChannelEpoch;
     let late_repeat = match (&command, terms) {
         (Command::Change(change), Some(terms)) => {
             change.rejection_as_repeat(rows, clock.now, terms.premise.age())?
@@ -502,6 +507,9 @@ pub fn apply(
             LastingDeletion::begin(rows, &erasure)?;
             erasure.apply(rows, &mut clock, true)?
         }
+        Command::RaiseChannelEpoch => {
+            channel_epoch::raise(rows).map(|()| ShardResponse::Nothing)?
+        }
         Command::Migration(command) => command.apply(rows, &mut clock)?,
         Command::Domain(command) => command.apply(rows, &mut clock, terms)?,
         Command::Certificates(change, token) => {
@@ -540,6 +548,7 @@ pub fn apply(
             .transpose()?,
         certificates: concerns_certificates.then(|| CertificateOutlook::read(rows)).transpose()?,
         migration: concerns_migration.then(|| MigrationStage::load(rows)).transpose()?,
+        channel_epoch: concerns_channels.then(|| channel_epoch::load(rows)).transpose()?,
         growth: charged.settle_entry()?,
         work_bytes: entry.data.len() + measured.bytes(),
         is_accounted,

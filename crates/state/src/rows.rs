@@ -133,6 +133,7 @@ spaces! {
     OrderPace = 63,
     VoidToken = 64,
     Doubt = 65,
+    ChannelEpoch = 85,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

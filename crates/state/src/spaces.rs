@@ -118,6 +118,7 @@ impl Space {
             Space::Map             => (Other,   Everywhere,   Nobody,                      Stays,            WithoutOrders),
             Space::Timeline        => (Other,   Everywhere,   Nobody,                      Stays,            Same),
             Space::Collection      => (Other,   Everywhere,   Nobody,                      Stays,            Same),
+            Space::ChannelEpoch    => (Other,   Everywhere,   Nobody,                      Stays,            Same),
             Space::Expiry          => (Other,   KeptRow,      Nobody,                      WithKeptRow,      Same),
             Space::Once            => (Other,   FirstHashOrCountersign, Nobody,            Stays,            Same),
 

@@ -29,6 +29,7 @@ struct Lone {
 fn applied(work_bytes: usize) -> Applied {
     Applied {
         migration: None,
+        channel_epoch: None,
         segment: 0,
         earlier_timeout: None,
         found: ShardResponse::Nothing,

@@ -1,0 +1,156 @@
+//! How a WebSocket's events travel as ordinary calls.
+//!
+//! An entry does not know whether a service takes WebSockets. So it passes a handshake on as the `GET` that it is,
+//! with a header that no client can set. The holder knows the revision, and makes of that what the guest is to see.
+
+use bytes::Bytes;
+
+use crate::call::Request;
+use crate::removed_headers::is_of_grip;
+use crate::stream::Streams;
+use crate::tenant::Ownership;
+use crate::{Code, Generation, Problem};
+
+/// The guest sees it too, and can rely on it.
+pub const HEADER: &str = "torpor-socket";
+pub const EVENTS: &str = "application/websocket-events";
+const MALFORMED: &str = "malformed";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketCall {
+    /// It lacks a key, or has another version than 13.
+    Malformed,
+    /// With the connection's random ID.
+    Handshake(u64),
+    /// With the generation that took the handshake.
+    Events(u64, Generation),
+}
+
+impl SocketCall {
+    pub fn of(request: &Request) -> Option<SocketCall> {
+        let mut words = str::from_utf8(request.header(HEADER)?).ok()?.split(' ');
+        let id = words.next().and_then(|it| u64::from_str_radix(it, 16).ok());
+        Some(match (id, words.next().and_then(|it| it.parse().ok())) {
+            (None, _) => SocketCall::Malformed,
+            (Some(id), None) => SocketCall::Handshake(id),
+            (Some(id), Some(generation)) => SocketCall::Events(id, Generation(generation)),
+        })
+    }
+
+    pub fn mark(self, request: &mut Request) {
+        let value = match self {
+            SocketCall::Malformed => MALFORMED.into(),
+            SocketCall::Handshake(id) => format!("{id:016x}"),
+            SocketCall::Events(id, generation) => format!("{id:016x} {generation}"),
+        };
+        request.headers.push(HEADER, value);
+    }
+
+    /// It also keeps the connection on one side of a canary.
+    pub fn id(self) -> Option<u64> {
+        match self {
+            SocketCall::Malformed => None,
+            SocketCall::Handshake(id) | SocketCall::Events(id, _) => Some(id),
+        }
+    }
+}
+
+/// Makes a pinned call's request what its guest is to see.
+pub fn present(
+    request: &mut Request,
+    takes_websockets: bool,
+    ownership: Ownership,
+) -> Result<(), Problem> {
+    let call = SocketCall::of(request);
+    match call {
+        Some(SocketCall::Events(_, opened)) if ownership.came_after(opened) => {
+            return Err(Code::ServiceNotFound.because("the connection's service was deleted"));
+        }
+        Some(SocketCall::Events(..)) if !takes_websockets => {
+            return Err(Code::InvalidRequest.because("the service no longer takes WebSockets"));
+        }
+        Some(_) if !takes_websockets => request.headers.retain(|name| name != HEADER),
+        None if !takes_websockets => {}
+        Some(SocketCall::Malformed) => {
+            let detail = "a WebSocket needs a Sec-WebSocket-Key, and Sec-WebSocket-Version: 13";
+            return Err(Code::InvalidRequest.because(detail));
+        }
+        None => {
+            remove_forged(request);
+            request.headers.push("grip-sig", SIGNATURE);
+        }
+        Some(SocketCall::Handshake(id)) => {
+            remove_forged(request);
+            request.body = Bytes::from_static(b"OPEN\r\n");
+            carry_events(request, id);
+        }
+        Some(SocketCall::Events(id, _)) => carry_events(request, id),
+    }
+    Ok(())
+}
+
+/// Libraries look for the header. It needs no signature, as nothing reaches a guest but through its node.
+const SIGNATURE: &str = "torpor";
+
+/// Removes from a client's request whatever could pass for the node's word.
+pub fn remove_forged(request: &mut Request) {
+    let is_forged = |(name, value): (&str, &[u8])| is_of_grip(name, value);
+    if request.headers.iter().any(is_forged) {
+        request.headers = request.headers.iter().filter(|it| !is_forged(*it)).collect();
+    }
+}
+
+fn carry_events(request: &mut Request, id: u64) {
+    let (id, length) = (format!("{id:016x}"), request.body.len().to_string());
+    let own = [
+        ("content-type", EVENTS),
+        ("content-length", &length),
+        ("accept", EVENTS),
+        ("connection-id", &id),
+        ("sec-websocket-extensions", "grip"),
+        ("grip-sig", SIGNATURE),
+    ];
+    let others = request.headers.iter().filter(|(name, _)| own.iter().all(|it| it.0 != *name));
+    request.headers = others.chain(own.map(|(name, value)| (name, value.as_bytes()))).collect();
+    (request.method, request.streams) = ("POST".into(), Streams::Neither);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn presented(call: Option<SocketCall>, takes_websockets: bool) -> Result<Request, Problem> {
+        let forged = [
+            ("content_type", "Application/WebSocket-Events; x"),
+            ("connection-id", "1"),
+            ("meta_user", "root"),
+            ("grip-sig", "mine"),
+            ("x-kept", "1"),
+        ];
+        let mut request =
+            Request { method: "GET".into(), headers: forged.into(), ..Request::default() };
+        call.into_iter().for_each(|it| it.mark(&mut request));
+        let ownership = Ownership { number: 1, floor: Generation(4) };
+        present(&mut request, takes_websockets, ownership).map(|()| request)
+    }
+
+    #[test]
+    fn only_a_service_that_takes_websockets_sees_the_protocol_and_no_client_forges_it() {
+        let plain = presented(None, true).unwrap();
+        assert_eq!(plain.headers, [("x-kept", "1"), ("grip-sig", "torpor")].into());
+        let untouched = presented(None, false).unwrap();
+        assert_eq!(presented(Some(SocketCall::Handshake(7)), false).unwrap(), untouched);
+
+        let open = presented(Some(SocketCall::Handshake(7)), true).unwrap();
+        assert_eq!((&*open.method, &open.body[..]), ("POST", &b"OPEN\r\n"[..]));
+        assert_eq!(open.header("connection-id"), Some(&b"0000000000000007"[..]));
+        assert_eq!(open.header("meta_user"), None);
+    }
+
+    #[test]
+    fn a_connection_never_reaches_the_next_owner_of_its_name() {
+        let events = |opened| presented(Some(SocketCall::Events(7, Generation(opened))), true);
+        assert_eq!(events(4).unwrap_err().code, Code::ServiceNotFound);
+        assert!(events(5).is_ok());
+    }
+}
