@@ -34,10 +34,27 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} groups lack a replica"}
       - alert: TorporLinkDown
-        expr: torpor_members_silent > on (job) group_left min by (job) (torpor_members_silent)
+        expr: >-
+          torpor_peers_unreached > 0
+          or torpor_members_silent > on (job) group_left min by (job) (torpor_members_silent)
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} hears fewer members than another node"}
+        annotations: {summary: "{{ $labels.instance }} has no link to a member that others hear"}
+      - alert: TorporNodeSick
+        expr: max_over_time(torpor_sick_disk[2m]) > 0
+        for: 5m
+        labels: {severity: warning, cause: disk}
+        annotations: {summary: "{{ $labels.instance }} is sick: its disk syncs slowly"}
+      - alert: TorporNodeSick
+        expr: max_over_time(torpor_sick_cpu[2m]) > 0
+        for: 5m
+        labels: {severity: warning, cause: cpu}
+        annotations: {summary: "{{ $labels.instance }} is sick: it waits for its processor"}
+      - alert: TorporNodeSick
+        expr: max_over_time(torpor_sick_network[2m]) > 0
+        for: 5m
+        labels: {severity: warning, cause: network}
+        annotations: {summary: "{{ $labels.instance }} is sick: its packets are lost or late"}
       - alert: TorporLeasesLapsing
         expr: increase(torpor_notes_total{note="LeaseLapsed"}[2m]) > 0
         for: 10m

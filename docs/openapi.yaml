@@ -1038,6 +1038,8 @@ components:
       properties:
         name: {$ref: "#/components/schemas/Name"}
         ready: {type: boolean}
+        sick: {enum: [disk, cpu, network, null], description: "Why it serves much worse than the other replicas, if it does or lately did"}
+        delay_ms: {type: integer, minimum: 0, description: "What its disk, its processor and its links would add to a request that it leads"}
         cells: {$ref: "#/components/schemas/Cells"}
         queued_calls: {type: integer, minimum: 0}
         wanted_components: {type: integer, minimum: 0}
@@ -1171,6 +1173,8 @@ components:
         boot: {type: [string, "null"], description: Differs after each start of its process. Null if it has not been heard.}
         groups: {type: integer, minimum: 0}
         finishing: {type: boolean, description: "It is being drained or removed, and its calls have yet to end. A drain is done once this is false and `groups` is 0."}
+        sick: {enum: [disk, cpu, network, null], description: "Why it serves much worse than the other replicas, if it does or lately did"}
+        unreached: {type: array, items: {$ref: "#/components/schemas/Name"}, description: The members that it reaches only through a third}
         disk: {enum: [short, hangs, null], description: "Why it is given no replica just now, if that is for its disk"}
         program: {oneOf: [{$ref: "#/components/schemas/ProgramStatus"}, {type: "null"}], description: Null if it is not heard}
     Group:

@@ -213,7 +213,7 @@ impl Cluster {
     }
 
     /// Gives each node a copy of its configuration in which every peer's address is a relay.
-    async fn relay_links(&mut self, network: &Network) -> Result<()> {
+    pub async fn relay_links(&mut self, network: &Network) -> Result<()> {
         let names: Vec<_> = self.nodes.iter().map(|node| node.name.clone()).collect();
         for node in &mut self.nodes {
             let path = PathBuf::from(&node.command[node.config_argument()?]);

@@ -5,6 +5,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -104,6 +105,20 @@ impl Process {
 
     pub fn thaw(&self) -> Result<()> {
         self.signal_tree(Signal::CONT).map(drop)
+    }
+
+    /// Lets the tree run only for `share` of each `period`, until the sender is dropped.
+    pub fn throttle(&self, share: Duration, period: Duration) -> Result<mpsc::Sender<()>> {
+        let (tree, (goes_on, ended)) = (self.signal_tree(Signal::CONT)?, mpsc::channel());
+        let signal = move |it| tree.iter().for_each(|each| _ = pidfd_send_signal(&each.handle, it));
+        std::thread::spawn(move || {
+            while ended.recv_timeout(share) == Err(mpsc::RecvTimeoutError::Timeout) {
+                signal(Signal::STOP);
+                std::thread::sleep(period - share);
+                signal(Signal::CONT);
+            }
+        });
+        Ok(goes_on)
     }
 
     /// Returns once the whole tree is gone, and its ports and files are free.

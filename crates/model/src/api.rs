@@ -211,6 +211,11 @@ pub struct NodeStatus {
     pub name: Name,
     /// Whether this node serves and votes in all its groups.
     pub ready: bool,
+    /// Why it serves much worse than the other replicas, if it does or lately did.
+    pub sick: Option<Sickness>,
+    /// What its disk, its processor and its links would add to a request that it leads.
+    #[serde(default)]
+    pub delay_ms: u64,
     pub cells: CellCounts,
     pub queued_calls: u64,
     /// Components that this node should have, and is fetching from its peers.
@@ -271,6 +276,31 @@ pub struct MemberStatus {
     pub disk: Option<DiskTrouble>,
     /// None if it is not heard.
     pub program: Option<crate::upgrade::ProgramStatus>,
+    pub sick: Option<Sickness>,
+    /// The members that it reaches only through a third.
+    #[serde(default)]
+    pub unreached: Vec<Name>,
+}
+
+/// What makes a node serve much worse than the other replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sickness {
+    Disk,
+    Cpu,
+    Network,
+}
+
+impl Sickness {
+    pub const ALL: [Sickness; 3] = [Sickness::Disk, Sickness::Cpu, Sickness::Network];
+
+    pub fn symptom(self) -> &'static str {
+        match self {
+            Sickness::Disk => "its disk syncs slowly",
+            Sickness::Cpu => "it waits for its processor",
+            Sickness::Network => "its packets are lost or late",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -184,7 +184,8 @@ impl Metrics {
             | Note::ShutOut
             | Note::ReplicasAwaited
             | Note::ClearedByOperator
-            | Note::SlowDiskYielded
+            | Note::FellSick
+            | Note::LinkDetoured
             | Note::MemberDead
             | Note::RepairBraked
             | Note::LeaseLapsed

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use torpor_check::history::FaultKind;
 use torpor_core::event::Event;
-use torpor_core::wire::{self, Envelope, Lane};
+use torpor_core::wire::{self, Envelope, Lane, MembershipMessage, Message};
 use torpor_model::Instant;
 use torpor_state::map::NodeId;
 
 use crate::dice::{ms, secs, us};
+use crate::faults::Loss;
 use crate::machine::Lag;
 use crate::observer::Heard;
 use crate::process::Input;
@@ -30,7 +31,10 @@ pub struct Network {
     pub inlets: BTreeMap<NodeId, Narrows>,
     /// The same for what they send.
     pub outlets: BTreeMap<NodeId, Narrows>,
+    pub losses: BTreeMap<NodeId, Loss>,
     barriers: BTreeMap<u64, (Barrier, Vec<Packet>)>,
+    /// The barriers that stop only links. All others also stop what a third node relays.
+    broken_links: BTreeSet<u64>,
     /// Who is about to be told that its link to whom broke.
     breaking: BTreeSet<(NodeId, NodeId)>,
 }
@@ -90,6 +94,14 @@ impl Network {
     pub fn stops(&self, from: NodeId, to: NodeId, lane: Lane) -> bool {
         self.barriers.values().any(|(barrier, _)| barrier.stops(from, to, lane))
     }
+
+    fn stops_relayed(&self, message: &Message, to: NodeId) -> bool {
+        let Message::Membership(MembershipMessage::RelayedFrom(from, relayed)) = message else {
+            return false;
+        };
+        let mut whole = self.barriers.iter().filter(|(id, _)| !self.broken_links.contains(id));
+        whole.any(|(_, (barrier, _))| barrier.stops(*from, to, relayed.lane))
+    }
 }
 
 impl World {
@@ -117,7 +129,9 @@ impl World {
         let passed = narrows
             .filter(|_| lane != Lane::Control)
             .fold(self.now + wait, |at, narrows| narrows.pass(packet.bytes.len() as u64, at));
-        let arrival = passed + lag + self.link_delay();
+        let loss = [from, to].iter().find_map(|node| self.network.losses.get(node).copied());
+        let repeats = loss.map_or(Duration::ZERO, |loss| loss.delay(&mut self.dice, self.now));
+        let arrival = passed + lag + repeats + self.link_delay();
         let last = self.network.last_arrivals.entry((from, to, lane)).or_default();
         *last = arrival.max(*last);
         let arrival = *last;
@@ -153,7 +167,8 @@ impl World {
             return self.lose(&packet);
         }
         let Packet { from, to, bytes, heard, .. } = packet;
-        let envelope = wire::decode(bytes).expect("a node's envelope decodes");
+        let mut envelope = wire::decode(bytes).expect("a node's envelope decodes");
+        envelope.messages.retain(|message| !self.network.stops_relayed(message, to));
         self.give(to, Input::Event(Event::Envelope { from, envelope }, Some(heard)));
     }
 
@@ -197,7 +212,14 @@ impl World {
         id
     }
 
+    /// Like [`World::raise`], but the nodes can still reach each other through a third.
+    pub fn break_links(&mut self, barrier: Barrier, span: Duration) {
+        let id = self.raise(barrier, span);
+        self.network.broken_links.insert(id);
+    }
+
     pub fn lift_all(&mut self) {
+        self.network.losses.clear();
         self.network.lags.clear();
         self.network.inlets.clear();
         self.network.outlets.clear();

@@ -43,6 +43,8 @@ pub struct Setup {
     pub evicted_percent: u32,
     pub churn: Option<Churn>,
     pub faults: Vec<Fault>,
+    /// It has no faults but sicknesses, so what nodes say of their health can be judged.
+    pub judges_health: bool,
     /// The mean time from one fault to the next.
     pub fault_gap: Duration,
     /// Short faults leave room for many rounds of harm and recovery.
@@ -189,6 +191,7 @@ impl Setup {
             evicted_percent: 10,
             churn: None,
             faults: Vec::new(),
+            judges_health: false,
             fault_gap: secs(1),
             fault_span_max: SPAN_MAX,
             duration: secs(10),
@@ -225,6 +228,7 @@ impl Setup {
             evicted_percent: 10,
             churn: dice.percent(CHURN_PERCENT).then(|| Churn::draw(dice)),
             faults: Fault::ALL.iter().copied().filter(|_| dice.percent(fault_percent)).collect(),
+            judges_health: false,
             fault_gap,
             fault_span_max,
             duration,

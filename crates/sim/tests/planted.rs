@@ -83,6 +83,9 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::KeysOfOneMoment => Scenario::Backup,
         Bug::ResumeByOneClock | Bug::FixedGenerationSkip => Scenario::Restores,
         Bug::RecoveryRevivesTokens | Bug::UncommittedOutcomes => Scenario::StaleSurvivor,
+        Bug::SickLeaderStays | Bug::SickAmongSlow | Bug::NoProbation | Bug::NoDetour => {
+            Scenario::SickNode
+        }
         Bug::TrustAfterWait => Scenario::OldVolume,
         Bug::TrustLoneDisk => Scenario::LoneDisk,
         Bug::DeafToNotices | Bug::NoRecoveryEpochFence => Scenario::ForgottenMember,

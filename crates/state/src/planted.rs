@@ -246,6 +246,14 @@ bugs! {
     RetireBeforeLeases,
     /// An order for a tenant is done once one shard has it.
     OrderInOneShard,
+    /// A sick node keeps the lead.
+    SickLeaderStays,
+    /// A node takes itself for sick however slow the others are.
+    SickAmongSlow,
+    /// A sick node returns as soon as it looks well.
+    NoProbation,
+    /// A node never seeks a peer through a third.
+    NoDetour,
     /// A suspension leaves the tenant's routes in the cache.
     SuspensionKeepsRoutes,
     /// A replica confirms a suspension, whatever the sublease holders under it know.

@@ -11,6 +11,7 @@ mod many;
 mod noisy;
 mod overload;
 mod scheduled;
+mod sick_node;
 mod stage;
 mod stalls;
 mod storm;
@@ -52,6 +53,9 @@ pub struct Options {
     /// Play only these loads of `overload` and `stalls` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     loads: Option<Vec<overload::Load>>,
+    /// Play only these sicknesses of `sick-node` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    sicknesses: Option<Vec<sick_node::Sickness>>,
     /// Take this for the capacity in `overload` and `stalls`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
@@ -108,6 +112,8 @@ enum Scenario {
     Keyed,
     /// The CPU that a forwarded call takes, against a local one. It needs ten nodes or more
     Forwarded,
+    /// Steady calls, while a leader has a slow disk, lost packets, a third of its CPU or a broken link
+    SickNode,
 }
 
 /// The number of services for which the targets are stated.
@@ -162,6 +168,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Stalls => overload::play(&setting, Ordeal::Stalls, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
+                Scenario::SickNode => sick_node::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::Wake => wake::play(&setting, &mut summary).await?,
                 Scenario::Many => many::play(&setting, &mut summary).await?,

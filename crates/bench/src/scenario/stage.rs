@@ -137,6 +137,13 @@ impl<'a> Stage<'a> {
         stream::iter(&fleet.services).map(give).buffer_unordered(PARALLEL_MAX).try_collect().await
     }
 
+    /// Returns the network that its links then pass.
+    pub async fn restart_with_relays(&mut self) -> Result<Network> {
+        let network = Network::new(self.entries.nodes.len());
+        self.cluster.relay_links(&network).await?;
+        self.restart_cold().await.map(|()| network)
+    }
+
     pub async fn restart_cold(&mut self) -> Result<()> {
         eprintln!("restarting every node with a cold page cache");
         let nodes = self.entries.nodes.len();
@@ -204,7 +211,8 @@ impl<'a> Stage<'a> {
         struck.context("injecting a fault")?;
         let Calls { mut records, samples, mut delays } = calls???;
         starvation.into_iter().for_each(|it| it.finish(&records, &mut delays));
-        records.extend(victim.faults.drain(..).map(Record::Fault));
+        let faults = self.cluster.nodes.iter_mut().flat_map(|node| node.faults.drain(..));
+        records.extend(faults.map(Record::Fault));
         let (elections, cpu) = (self.terms().await? - terms, self.cpu()?.saturating_sub(cpu));
 
         let concerns = |record: &&Record| matches!(record, Record::Change(it) if plan.services.contains_key(&it.service));

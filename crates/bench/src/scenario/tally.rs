@@ -17,6 +17,7 @@ const SUCCESS_PER_MILLE: usize = 999;
 /// One call of a phase.
 pub struct Seen {
     pub stream: usize,
+    pub entry: usize,
     /// When it was scheduled and when it ended, from the phase's start.
     pub at: Duration,
     pub end: Duration,
@@ -39,6 +40,7 @@ impl Seen {
         let refusal = answer.is_some_and(|it| it.outcome == OutcomeKind::Refusal);
         Seen {
             stream,
+            entry: call.entry as usize,
             at: sample.scheduled - start,
             end: call.end - start,
             good: *grade == Grade::Good,

@@ -49,6 +49,7 @@ mod rotation;
 mod schedules;
 mod secrets;
 mod sharing;
+mod sickness;
 mod simulator;
 mod stickiness;
 mod storage;

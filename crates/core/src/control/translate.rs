@@ -306,8 +306,8 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
     let member = |member: &Member| {
         let Member { id, name, zone, peer } = member.clone();
         let alive = io.peers.is_linked(id, io.now);
-        let ready =
-            alive && io.peers.peer_status(id, io.now).is_some_and(|peer_status| peer_status.ready);
+        let peer_status = io.peers.peer_status(id, io.now).filter(|_| alive);
+        let ready = peer_status.is_some_and(|it| it.ready);
         let (membership, groups) = (map.seats[&id].membership, groups.get(&id).map_or(0, |it| *it));
         let incarnation = io.peers.incarnation(id).map(Incarnation::name);
         // A member that nobody hears is dead, unless it is this node that is cut off.
@@ -327,12 +327,10 @@ pub(crate) fn cluster_status(map: &ClusterMap, io: &Io) -> ClusterStatus {
             groups,
             finishing,
             boot: incarnation,
-            program: io
-                .peers
-                .peer_status(id, io.now)
-                .filter(|_| alive)
-                .map(|it| (*it.program).clone()),
+            program: peer_status.map(|it| (*it.program).clone()),
             disk,
+            sick: peer_status.and_then(|it| it.sick),
+            unreached: io.names(peer_status.iter().flat_map(|it| it.unreached.clone())),
         }
     };
     let group = |group: GroupId| GroupStatus {

@@ -2,4 +2,5 @@
 
 pub(crate) mod canvass;
 pub(crate) mod gossip;
+pub(crate) mod health;
 pub(crate) mod peers;

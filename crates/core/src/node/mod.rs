@@ -2,6 +2,7 @@
 
 mod awaited;
 mod groups;
+mod health;
 mod leap;
 mod leaving;
 mod map_check;
@@ -13,7 +14,6 @@ mod signals;
 mod status;
 mod stop;
 mod switch;
-mod sync_times;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -30,11 +30,11 @@ use torpor_state::planted::Bug;
 
 use self::awaited::Overruling;
 use self::groups::{Groups, Standing};
+use self::health::Yielding;
 use self::map_check::MapCheck;
 use self::recovery::{Recovering, SHUT_OUT};
 use self::reshape::Reshape;
 pub(crate) use self::stop::Stopping;
-pub(crate) use self::sync_times::is_much_slower;
 use self::writes::Writes;
 use crate::call::{
     CallId, Cells, Client, Entry, HostCalls, Keyed, Resolver, withhold_overdue_results,
@@ -45,6 +45,7 @@ use crate::control::{Control, ControlReply, ControlRequest};
 use crate::event::{Effect, Event};
 use crate::io::{Io, Signal};
 use crate::membership::canvass::Canvass;
+use crate::membership::health::Health;
 use crate::names::Names;
 use crate::raft::Replica;
 use crate::schedule::{self, Leaps};
@@ -62,6 +63,8 @@ pub struct Node {
     /// An effect that waits for a check of the clock goes on only after the whole batch of events, as a later envelope in it may show a pause.
     is_checked_further: bool,
     writes: Writes,
+    health: Health,
+    yielding: Yielding,
     groups: Groups,
     leases: RouteLeases,
     names: Names,
@@ -107,6 +110,8 @@ impl Node {
             stirred: true,
             is_checked_further: false,
             writes: Writes::default(),
+            health: Health::default(),
+            yielding: Yielding::default(),
             groups: Groups::default(),
             leases: RouteLeases::new(now),
             names: Names::default(),
@@ -194,11 +199,7 @@ impl Node {
             }
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
-            Event::LinkBroke { peer } => {
-                io.peers.link_broke(peer, io.now);
-                self.entry.recall_from(peer, io);
-                self.end_calls_with(peer);
-            }
+            Event::LinkBroke { peer } => self.link_broke(peer),
             Event::Outrun { peer, epoch } => _ = self.admits(peer, epoch),
             Event::PeerGone { peer } => {
                 self.groups.values_mut().for_each(|group| group.replica.peer_gone(peer, io));
@@ -255,6 +256,7 @@ impl Node {
     pub fn poll(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let now = self.clock(now);
         self.set_time(now);
+        self.health.timer.poll(now);
         if now >= self.next_tick {
             // Ticks that were missed are not made up for: a frozen node has observed nothing.
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
@@ -301,7 +303,7 @@ impl Node {
         }
         self.io.peers.recovery_epoch = self.io.gossip.recovery_epoch();
         self.io.peers.load = self.cells.load();
-        self.io.peers.flush(now, effects);
+        self.io.peers.flush_by_detours(now, effects);
     }
 
     /// A hint for the next events. A cell host `rests` if it sleeps, and has ample room.
@@ -326,6 +328,7 @@ impl Node {
             self.io.unchecked_results.next_due(),
             self.io.bodies.next_due(),
             self.io.peers.clock.next_due(),
+            self.health.timer.next_due(),
         ];
         let soonest = self.next_tick.min(self.groups.next_due());
         self.io.on_machine(calls.into_iter().chain(others).fold(soonest, Instant::min)).0
@@ -368,7 +371,7 @@ impl Node {
         self.tick_recovery();
         self.tell_short_timeouts();
         self.tick_overruling();
-        self.tick_sync_times();
+        self.tick_health();
         self.io.watch_for_leaps();
         let is_catching_up = self.is_catching_up();
         let io = &mut self.io;
@@ -403,6 +406,7 @@ impl Node {
         for peer in io.peers.take_departed(io.now) {
             self.part_with(peer);
         }
+        self.tick_detours();
         self.tick_leaving();
         self.tick_stop();
         self.tick_switch();

@@ -78,7 +78,10 @@ impl Node {
                 .collect(),
             awaits: self.awaits(),
             program: self.io.upgrade.status.clone(),
-            sync_time: self.writes.syncs.announced,
+            delay: self.health.announced,
+            late: self.health.links.report.clone(),
+            sick: self.health.sickness(),
+            unreached: self.io.peers.unreached(),
             room: Some(
                 self.io.disk.room(shards).refusing_copy(lacks_room).hanging(self.writes.hangs()),
             ),
@@ -102,6 +105,8 @@ impl Node {
         NodeStatus {
             name: self.name.clone(),
             ready: self.is_ready(now),
+            sick: self.health.sickness(),
+            delay_ms: self.health.delay.as_millis() as u64,
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
             wanted_components: self.repair.wanted_count.max(self.repair.audit.owed_count()),

@@ -4,7 +4,6 @@ use torpor_state::disk::{Track, Write, Written};
 use torpor_state::map::GroupId;
 
 use super::Node;
-use super::sync_times::SyncTimes;
 use crate::event::Effect;
 use crate::tenancy::UsageSteps;
 
@@ -19,8 +18,6 @@ pub(super) struct Writes {
     ending: Vec<GroupId>,
     /// The [`Written::order`] of the latest write that was heard of.
     latest: u64,
-    /// Of [`Track::Log`].
-    pub syncs: SyncTimes,
 }
 
 impl Writes {
@@ -73,7 +70,7 @@ impl Node {
             assert_eq!(write.track(), track, "a write shows its track");
             self.writes.ticks[track as usize] = Some(0);
             if track == Track::Log {
-                self.writes.syncs.begin(self.io.now);
+                self.health.syncs.begin(self.io.now);
             }
             self.io.effects.push(Effect::Write(write));
         }
@@ -83,7 +80,7 @@ impl Node {
         self.writes.ticks[written.track as usize].take().expect("a write was in flight");
         let awaited = self.repair.awaited();
         if written.track == Track::Log {
-            self.writes.syncs.end(self.io.now);
+            self.health.syncs.end(self.io.now);
         }
         if written.track == Track::Apply {
             self.repair.written();

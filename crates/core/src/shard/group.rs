@@ -187,14 +187,16 @@ impl Group {
         Some(fit[turn.checked_rem(fit.len())?])
     }
 
-    /// The other replicas that could take over just now.
+    /// The other replicas that could take over just now. Those that are sick count only if all are.
     pub fn fit_to_lead(&self, io: &Io) -> Vec<NodeId> {
         let is_fit = |node: &&NodeId| {
             io.peers.is_responsive(**node, io.now)
                 && io.peers.peer_status(**node, io.now).is_some_and(|peer_status| peer_status.ready)
         };
         let others = io.config.map.replicas(self.id).iter().filter(|it| **it != io.config.node);
-        others.filter(is_fit).copied().collect()
+        let (sick, well): (Vec<_>, _) =
+            others.filter(is_fit).partition(|it| io.peers.is_sick(**it));
+        if well.is_empty() { sick } else { well }
     }
 
     /// `copied` has the successors of splits whose rows this node's store has.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::api::Membership;
+use torpor_model::api::{Membership, Sickness};
 use torpor_state::map::{ClusterMap, GroupId, MapVersion, NodeId};
 use torpor_state::room::Room;
 
@@ -30,6 +31,18 @@ pub enum MembershipMessage {
     ClockChecked,
     /// This pool mate of the sender has stopped beating.
     Silent(NodeId),
+    /// The sender does not reach this node, and asks the receiver to pass that on.
+    RelayTo(NodeId, Relayed),
+    RelayedFrom(NodeId, Relayed),
+}
+
+/// An envelope on a detour.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub lane: Lane,
+    /// Its sender does not hear its receiver, which is to answer through the same relay.
+    pub seeks: bool,
+    pub envelope: Bytes,
 }
 
 impl MembershipMessage {
@@ -38,6 +51,7 @@ impl MembershipMessage {
             Self::Map(_) => Lane::Log,
             // A call waits for these, and that lane's threads take calls too.
             Self::CheckClock | Self::ClockChecked => Lane::Calls,
+            Self::RelayTo(_, relayed) | Self::RelayedFrom(_, relayed) => relayed.lane,
             _ => Lane::Control,
         }
     }
@@ -66,8 +80,13 @@ pub struct PeerStatus {
     pub resting: Vec<NodeId>,
     /// The replicas that it must hear from before it votes in a group.
     pub awaits: Vec<(GroupId, NodeId)>,
-    /// What its last few syncs took together, or lately did.
-    pub sync_time: Duration,
+    /// What its disk, its processor and its links would add to a request that it leads.
+    pub delay: Duration,
+    /// The pool mates whose envelopes came late in its last tick, with the milliseconds.
+    pub late: Vec<(NodeId, u8)>,
+    pub sick: Option<Sickness>,
+    /// The members that it reaches only through a third.
+    pub unreached: Vec<NodeId>,
     pub room: Option<Room>,
     pub program: Arc<torpor_model::upgrade::ProgramStatus>,
 }

@@ -27,7 +27,7 @@ pub use self::codec::{VERSION, WireError, decode, encode, encode_apart};
 pub use self::group::{GroupMessage, Present};
 pub use self::leader::{LeaderMessage, SuccessorReport};
 pub use self::lease::{LeaseMessage, SubleaseMessage};
-pub use self::membership::{Load, MembershipMessage, PeerStatus};
+pub use self::membership::{Load, MembershipMessage, PeerStatus, Relayed};
 pub use self::raft::RaftMessage;
 pub(crate) use self::raft::conf_state;
 pub use self::recovery::RecoveryMessage;
@@ -149,7 +149,10 @@ impl Message {
                 | Message::Group(..)
                 | Message::Leader(..)
                 | Message::Membership(
-                    MembershipMessage::CheckClock | MembershipMessage::ClockChecked
+                    MembershipMessage::CheckClock
+                        | MembershipMessage::ClockChecked
+                        | MembershipMessage::RelayTo(..)
+                        | MembershipMessage::RelayedFrom(..)
                 )
         )
     }

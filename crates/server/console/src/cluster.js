@@ -8,6 +8,7 @@ import { badge, card, heading, meter, pager, remark, table } from "./widgets.js"
 
 const PAGE_ROWS = 50;
 const TONES = ["bad", "warn", "plain", "good"];
+const SYMPTOMS = { disk: "slow disk", cpu: "slow processor", network: "lost packets" };
 
 /** @typedef {{tone: Tone, state: string}} Health */
 
@@ -15,11 +16,14 @@ const TONES = ["bad", "warn", "plain", "good"];
 const byHealth = (a, b) => TONES.indexOf(a.tone) - TONES.indexOf(b.tone);
 
 /** @param {Member} member @param {boolean} answers @returns {Health} */
-function nodeHealth({ membership, ready }, answers) {
+function nodeHealth({ membership, ready, sick, unreached }, answers) {
   if (membership === "joining") return { tone: "plain", state: "Joining" };
   if (!answers)
     return { tone: "bad", state: membership === "dead" ? "Being replaced" : "No answer" };
   if (membership !== "active") return { tone: "plain", state: words(membership) };
+  if (sick) return { tone: "warn", state: `Sick: ${SYMPTOMS[sick]}` };
+  if (ready && unreached.length)
+    return { tone: "warn", state: `No link to ${unreached.join(", ")}` };
   return ready ? { tone: "good", state: "Ready" } : { tone: "warn", state: "Not ready" };
 }
 

@@ -87,6 +87,8 @@ interface Member {
   peer: string;
   alive: boolean;
   ready: boolean;
+  sick: "disk" | "cpu" | "network" | null;
+  unreached: string[];
   membership: string;
   groups: number;
 }

@@ -2,6 +2,7 @@
 
 mod aim;
 mod harm;
+mod sickness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use torpor_model::Instant;
 use torpor_state::map::NodeId;
 
 pub use self::aim::{Ambush, Moment, Topic};
+pub use self::sickness::Loss;
 use crate::dice::{ms, secs};
 use crate::disk::{Contents, Trouble};
 use crate::machine::Lag;
@@ -71,6 +73,14 @@ faults! {
     SlowDisk 4,
     /// Every disk is slow.
     SlowDisks 1,
+    /// The node's syncs are slow, but within what a lease outlasts.
+    SickDisk 2,
+    /// TCP must repeat some of the node's packets.
+    LossyNode 2,
+    /// The machine runs for a third of the time.
+    Throttle 2,
+    /// The node loses one peer, which it can still reach through a third.
+    BrokenLink 5,
     FailedSync 2,
     FullDisk 1,
     /// Something else takes every block that the store does not hold.
@@ -110,6 +120,8 @@ pub struct Faults {
     /// The operator's orders to trust all disks that are under way.
     overrulings: u32,
     copies: BTreeMap<NodeId, Contents>,
+    /// Each until then.
+    throttled: BTreeMap<NodeId, Instant>,
 }
 
 impl World {
@@ -180,6 +192,12 @@ impl World {
                 });
             }
             Fault::SlowDisk => self.machines[node].disk_lag = self.lag(secs(7), span),
+            Fault::SickDisk | Fault::LossyNode | Fault::Throttle | Fault::BrokenLink => {
+                return self.sicken(fault, node, span);
+            }
+            Fault::SlowDisks if !self.admits_sickness(fault, node, self.now + span) => {
+                return false;
+            }
             Fault::SlowDisks => {
                 let lag = self.lag(secs(1), span);
                 self.nodes().for_each(|node| self.machines[node].disk_lag = lag);
@@ -266,6 +284,7 @@ impl World {
     pub fn heal(&mut self) {
         trace!(self, "faults heal");
         self.faults.call_off_ambushes();
+        self.faults.throttled.clear();
         self.lift_all();
         self.hasten_stops();
         for node in self.nodes() {

@@ -10,7 +10,8 @@ use torpor_check::history::Record;
 use torpor_core::config::LEASE;
 use torpor_core::event::Event;
 use torpor_core::wire::{
-    CallMessage, Guard, LeaderMessage, Message, Op, Rpc, SMALL_BODY_BYTES_MAX,
+    self, CallMessage, Guard, LeaderMessage, MembershipMessage, Message, Op, Rpc,
+    SMALL_BODY_BYTES_MAX,
 };
 use torpor_model::activation::{Activation, Ending, Finished, Responded};
 use torpor_model::host_call::FromGuest;
@@ -204,6 +205,10 @@ impl World {
                 for message in &envelope.messages {
                     if let Message::Call(CallMessage::Abandon { id }) = message {
                         self.observer.abandoned.read(self.observer.call_of(*from, *id), self.now);
+                    }
+                    if let Message::Membership(MembershipMessage::RelayedFrom(from, it)) = message {
+                        let envelope = wire::decode(it.envelope.clone()).expect("a node made it");
+                        self.observe_event(node, &Event::Envelope { from: *from, envelope });
                     }
                 }
                 for (ask, command, guard) in envelope.messages.iter().filter_map(command_in) {

@@ -4,6 +4,7 @@ mod abandoned;
 mod code;
 mod effects;
 mod envelopes;
+mod health;
 mod histories;
 mod leases;
 mod lineage;
@@ -20,7 +21,7 @@ use torpor_core::code::repair::CodeEffect;
 use torpor_core::event::{Effect, RequestId};
 use torpor_core::telemetry::note::Note;
 use torpor_core::wire::{
-    BodyId, BodyMessage, CallMessage, Lane, LeaseMessage, MembershipMessage, Message,
+    self, BodyId, BodyMessage, CallMessage, Lane, LeaseMessage, MembershipMessage, Message,
     SubleaseMessage,
 };
 use torpor_model::activation::Activation;
@@ -80,6 +81,7 @@ pub struct Observer {
     pub dispatches: Vec<Dispatch>,
     pub effects: effects::Effects,
     recovery_epochs: recovery_epochs::RecoveryEpochs,
+    health: health::Health,
     pub histories: histories::Histories,
     pub lineage: lineage::Lineage,
     names: BTreeMap<NodeId, Name>,
@@ -246,6 +248,7 @@ impl World {
             }
             Effect::Code(CodeEffect::Fetch { .. }) => work.fetches += 1,
             Effect::Note { note: Note::Elected, .. } => work.elections += 1,
+            Effect::Note { note: Note::LeaseLapsed, .. } => self.observe_lapse(node),
             _ => {}
         }
     }
@@ -306,7 +309,12 @@ impl World {
             Message::Call(CallMessage::Abandon { id, .. }) => {
                 self.observer.abandoned.give_up(self.observer.call_of(from, *id), from);
             }
+            Message::Membership(MembershipMessage::RelayTo(to, relayed)) => {
+                let envelope = wire::decode(relayed.envelope.clone()).expect("its node encoded it");
+                envelope.messages.iter().for_each(|it| self.observe_message(from, *to, it));
+            }
             Message::Membership(MembershipMessage::PeerStatus(peer_status)) => {
+                self.observe_health(from, peer_status);
                 self.observe_offer(from, peer_status);
                 for &(group, term) in &peer_status.leads {
                     let first = *self.observer.leaders.entry((group, term)).or_insert(from);

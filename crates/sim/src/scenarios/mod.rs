@@ -43,6 +43,7 @@ mod rescues;
 mod revoked;
 mod rolling;
 mod schedules;
+mod sickness;
 mod sites;
 mod slowness;
 mod stores;
@@ -70,7 +71,8 @@ const ABSENTEE_SEEDS: u64 = 100;
 pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
     let mut calm = |sizes: &[u16]| Setup::calm(plan.nodes.unwrap_or_else(|| dice.pick(sizes)));
     match plan.scenario {
-        Scenario::Random => Setup::draw(dice, plan.nodes),
+        Scenario::Random => sickness::sometimes(Setup::draw(dice, plan.nodes), plan.seed),
+        Scenario::SickNode => sickness::setup(calm(&[3, 5, 5, 10])),
         Scenario::RealGuests => {
             let nodes = plan.nodes.or_else(|| Some(dice.pick(&[1, 3, 5])));
             Setup { real_guests: true, noises: 0, duration: secs(5), ..Setup::draw(dice, nodes) }
@@ -269,6 +271,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::LoneDisk => alone::play(world)?,
         Scenario::PowerCut => reboots::power_cut(world)?,
         Scenario::ForgottenAck => reboots::forgotten_ack(world)?,
+        Scenario::SickNode => sickness::play(world)?,
         Scenario::SlowLeader => slowness::slow_leader(world)?,
         Scenario::RollingRestart => rolling::restart(world)?,
         Scenario::RollingUpgrade => rolling::upgrade(world)?,

@@ -21,12 +21,27 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     };
     let waits = status.groups.iter().any(|group| !group.waits_for.is_empty());
     let advice = if waits { format!("\n{WAITING_ADVICE}") } else { String::new() };
-    let obstacles: String = obstacles(&status).iter().flat_map(|it| ["\n", it]).collect();
+    let remarks = status.members.iter().flat_map(ailments).chain(obstacles(&status));
+    let remarks: String = remarks.map(|it| format!("\n{it}")).collect();
     output::result(
         settings.json,
         &status,
-        format_args!("{members}\n{groups}{moves}{obstacles}{advice}"),
+        format_args!("{members}\n{groups}{moves}{remarks}{advice}"),
     )
+}
+
+/// What is half broken about a member, a sentence each.
+fn ailments(MemberStatus { name, sick, unreached, .. }: &MemberStatus) -> Vec<String> {
+    let sick = sick.map(|it| {
+        format!("{name} is sick: {}. It leads no group, and fails /readyz.", it.symptom())
+    });
+    let unreached = (!unreached.is_empty()).then(|| {
+        format!(
+            "{name} has no link to {}, and goes through a third node.",
+            output::names(unreached)
+        )
+    });
+    sick.into_iter().chain(unreached).collect()
 }
 
 /// What can hold up a move, a sentence each.
@@ -63,6 +78,7 @@ fn member(member: &MemberStatus) -> [String; 8] {
     let state = match (alive, ready) {
         (false, _) => "silent",
         (true, false) => "catching up",
+        (true, true) if member.sick.is_some() => "sick",
         (true, true) => "ready",
     };
     let membership = format!("{membership:?}").to_lowercase();

@@ -283,7 +283,11 @@ impl Entry {
             let given = self.at_holders.entry(holder).or_default();
             let has_cell = match holder == node {
                 true => cells.has_cell_for(&call.service.tenant, given.calls),
-                false => given.leaves_cell(load, io.now) && !self.slow_holders.contains(holder),
+                false => {
+                    given.leaves_cell(load, io.now)
+                        && !io.peers.is_sick(holder)
+                        && !self.slow_holders.contains(holder)
+                }
             };
             (has_cell, given.calls)
         };

@@ -87,6 +87,11 @@ impl Contact {
         self.hailing_since.is_some() && self.was_hailed(span, now)
     }
 
+    /// Whether it is still needed, and has answered no hail for so long.
+    pub fn has_ignored_hails(&self, span: Duration, now: Instant) -> bool {
+        now < self.needed_until && self.hailing_since.is_some_and(|since| now - since >= span)
+    }
+
     pub fn was_hailed(&self, span: Duration, now: Instant) -> bool {
         self.hailed_at.is_some_and(|at| now - at < span)
     }

@@ -12,6 +12,7 @@ mod backlog;
 mod behind;
 mod clock;
 mod contact;
+mod detours;
 mod free_checks;
 mod leaps;
 mod neighbours;
@@ -36,6 +37,7 @@ use self::behind::Behind;
 pub(crate) use self::clock::Clock;
 use self::clock::Witness;
 use self::contact::{Contact, HAIL_WAIT, NEEDED_FOR};
+use self::detours::Detours;
 use self::neighbours::neighbours;
 use self::pacing::Repeats;
 use self::reports::Reports;
@@ -96,6 +98,7 @@ pub(crate) struct Peers {
     heard_at: Instant,
     lonely_at: Instant,
     reports: Reports,
+    detours: Detours,
 }
 
 #[derive(Default)]
@@ -149,6 +152,7 @@ impl Peers {
             heard_at: Instant(0),
             lonely_at: Instant(0),
             reports: Reports::default(),
+            detours: Detours::default(),
         };
         peers.follow(&config.map);
         peers.judge_if_alone(&config.map, &BTreeSet::new());
@@ -256,7 +260,8 @@ impl Peers {
     }
 
     pub fn link_broke(&mut self, node: NodeId, now: Instant) {
-        let Some(peer) = self.peers.get_mut(&node) else { return };
+        let uses_link = !self.detours.has_relay(node);
+        let Some(peer) = self.peers.get_mut(&node).filter(|_| uses_link) else { return };
         peer.contact.is_hail_lost = true;
         if let Some(session) = &mut peer.session {
             (session.broke_at, peer.told) = (Some(now), 0);
@@ -385,7 +390,8 @@ impl Peers {
         let leaders_changed = peer_status.leads != self.peer_status.leads;
         // These can change on every tick, and may as well wait for the next beat.
         self.peer_status.map = peer_status.map;
-        self.peer_status.sync_time = peer_status.sync_time;
+        self.peer_status.delay = peer_status.delay;
+        self.peer_status.late.clone_from(&peer_status.late);
         self.peer_status.room = peer_status.room;
         self.peer_status.heard.clone_from(&peer_status.heard);
         if peer_status != self.peer_status {

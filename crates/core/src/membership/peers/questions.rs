@@ -12,7 +12,7 @@ use super::session::Session;
 use super::{Peer, Peers, SILENCE_MAX};
 use crate::call::TRANSIT_MAX;
 use crate::config::{LEASE, max_elapsed, min_elapsed};
-use crate::wire::{Load, PeerStatus};
+use crate::wire::{Load, PeerStatus, Stamp};
 
 /// A peer outside the pool would get no call, and so never say otherwise, while it seemed busy.
 const LOAD_LASTS: Duration = Duration::from_millis(500);
@@ -132,6 +132,23 @@ impl Peers {
         self.hint(node).is_some_and(|hint| hint.stopping) && self.is_present(node, now)
     }
 
+    pub fn is_sick(&self, node: NodeId) -> bool {
+        self.hint(node).is_some_and(|hint| hint.sick.is_some())
+    }
+
+    /// How much longer than the quickest an envelope took that a pool mate has `sent` then.
+    pub fn lateness_of(&self, mate: NodeId, sent: Stamp, now: Instant) -> Option<Duration> {
+        let session = self.peers.get(&mate).filter(|it| it.shares_group)?.session.as_ref()?;
+        (session.incarnation == sent.incarnation).then(|| session.earliest(now) - sent.at)
+    }
+
+    /// The same of this node's envelopes, as a pool mate last said.
+    pub fn lateness_at(&self, mate: NodeId) -> Option<Duration> {
+        let session = self.peers.get(&mate).filter(|it| it.shares_group)?.session.as_ref()?;
+        let late = session.peer_status.late.iter().find(|(node, _)| *node == self.node);
+        Some(Duration::from_millis(late.map_or(0, |(_, ms)| (*ms).into())))
+    }
+
     /// For [`PeerStatus::heard`]. It passes on no hearsay, so word of a dead member dies out.
     pub fn heard_inactive(&self, now: Instant) -> Vec<(NodeId, Option<Membership>)> {
         let heard = |node: &NodeId| Some((*node, self.peer_status(*node, now)?.carried_out));
@@ -173,7 +190,8 @@ impl Peers {
             let spare_percent = load.spare_percent.saturating_sub(faded);
             Load { free_cells: u16::MAX.into(), spare_percent, ..*load }
         };
-        (self.hint(node)?.serves.contains(&group) && self.is_responsive(node, now))
+        let is_reached = self.is_responsive(node, now) && !self.detours.bars_calls(node);
+        (self.hint(node)?.serves.contains(&group) && is_reached)
             .then(|| self.session(node).map_or(self.load, load))
     }
 

@@ -1,11 +1,29 @@
 //! What other members say of themselves and of the map.
 
 use torpor_state::map::NodeId;
+use torpor_state::planted::Bug;
 
 use crate::node::Node;
+use crate::telemetry::note::Note;
 use crate::wire::MembershipMessage;
 
 impl Node {
+    pub(in crate::node) fn link_broke(&mut self, peer: NodeId) {
+        self.io.peers.link_broke(peer, self.io.now);
+        self.entry.recall_from(peer, &mut self.io);
+        self.end_calls_with(peer);
+    }
+
+    pub(in crate::node) fn tick_detours(&mut self) {
+        if self.io.planted(Bug::NoDetour) {
+            return;
+        }
+        for peer in self.io.peers.tick_detours(&self.io.config.map, self.io.now) {
+            self.io.note(Note::LinkDetoured, None);
+            self.link_broke(peer);
+        }
+    }
+
     pub(super) fn receive_membership(&mut self, from: NodeId, message: MembershipMessage) {
         let io = &mut self.io;
         match message {
@@ -17,7 +35,13 @@ impl Node {
                 _ = io.stopping.farewells.insert(from, stopping)
             }
             MembershipMessage::CheckClock => io.send_aside(from, MembershipMessage::ClockChecked),
-            MembershipMessage::ClockChecked => {}
+            MembershipMessage::ClockChecked => io.peers.link_answered(from, io.now),
+            MembershipMessage::RelayTo(to, relayed) => io.peers.pass_on(from, to, relayed, io.now),
+            MembershipMessage::RelayedFrom(sender, relayed) => {
+                if let Some(envelope) = io.peers.unwrap((sender, from), relayed, io.now) {
+                    self.open_from_any_way(sender, envelope);
+                }
+            }
             MembershipMessage::PullMap => io.serve_map(from),
             MembershipMessage::Map(map) => io.gossip.learn(&map),
             MembershipMessage::WallClock(unix) => io.wall_clocks.set(from, unix, io.now),

@@ -16,6 +16,15 @@ use crate::wire::{Envelope, Lane, LeaderMessage, Message};
 
 impl Node {
     pub(super) fn open(&mut self, from: NodeId, envelope: Envelope) {
+        if envelope.lane == Lane::Control
+            && let Some(late) = self.io.peers.lateness_of(from, envelope.sent, self.io.now)
+        {
+            self.health.links.hear(from, late);
+        }
+        self.open_from_any_way(from, envelope);
+    }
+
+    fn open_from_any_way(&mut self, from: NodeId, envelope: Envelope) {
         if !self.admits(from, envelope.recovery_epoch) {
             return;
         }

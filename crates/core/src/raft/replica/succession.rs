@@ -14,7 +14,7 @@ use torpor_state::placement::{self, released_to};
 
 use super::{ELECTION_TICKS, Replica};
 use crate::io::Io;
-use crate::node::is_much_slower;
+use crate::membership::health::is_much_worse;
 use crate::raft::node_of;
 use crate::raft::rejoin::Rejoin;
 use crate::wire::raft::entry_from_raft;
@@ -78,10 +78,12 @@ impl Replica {
     /// Not during a move, nor to one that is to go: the first may have given up the lead for those.
     pub(super) fn yield_to_first(&mut self, io: &Io) {
         let first = io.config.map.replicas(self.group)[0];
-        let own = io.peers.peer_status(io.config.node, io.now).expect("it has one").sync_time;
-        // With a margin, so that its disk does not make it yield again.
+        let own = io.peers.peer_status(io.config.node, io.now).expect("it has one").delay;
+        // With a margin, so that it does not have to yield again.
         let is_fit = |peer_status: &PeerStatus| {
-            peer_status.ready && !is_much_slower(peer_status.sync_time * 2, own)
+            peer_status.ready
+                && peer_status.sick.is_none()
+                && !is_much_worse(peer_status.delay * 2, own)
         };
         let is_ready = io.peers.peer_status(first, io.now).is_some_and(is_fit);
         let is_due = (self.term_age.1 + 1).is_multiple_of(YIELD_TICKS)

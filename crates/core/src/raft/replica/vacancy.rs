@@ -1,4 +1,5 @@
-//! An election that waits for no silence, because the leader's process is known to have ended.
+//! An election that waits for no silence, because the leader's process is known to have ended, or the leader says
+//! that it is sick and has not handed over.
 //!
 //! The followers stand one after another, in an order that all know. It is an ordinary election with a
 //! pre-vote, which only those grant who know of the end too. So one replica's mistake deposes nobody, and

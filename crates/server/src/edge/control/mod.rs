@@ -381,6 +381,10 @@ impl ControlEdge {
             };
             return Err(Code::ShardUnavailable.because(detail));
         }
+        if let Some(sickness) = status.sick {
+            let detail = format_args!("this node is sick: {}", sickness.symptom());
+            return Err(Code::ShardUnavailable.because(detail));
+        }
         Ok(self.health())
     }
 

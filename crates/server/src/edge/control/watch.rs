@@ -6,6 +6,7 @@ use std::sync::Arc;
 use http::StatusCode;
 use http::header::ACCEPT;
 use http::request::Parts;
+use torpor_model::api::Sickness;
 
 use super::{ControlEdge, vitals};
 use crate::certificates::Orderer;
@@ -68,8 +69,19 @@ impl ControlEdge {
             Level::new("cells", status.cells.busy as usize, status.cells.total as usize),
         ]);
         let leads = status.replicas.iter().filter(|replica| replica.leads).count();
+        let is_sick = |cause| u64::from(status.sick == Some(cause));
+        let own = cluster.members.iter().find(|member| member.name == status.name);
+        let unreached = own.map_or(0, |it| it.unreached.len());
         let readings = [
             ("ready", "1 if it serves and votes in all its groups", status.ready.into()),
+            ("sick_disk", "1 if it is sick, as its disk syncs slowly", is_sick(Sickness::Disk)),
+            ("sick_cpu", "1 if it is sick, as it waits for its processor", is_sick(Sickness::Cpu)),
+            (
+                "sick_network",
+                "1 if it is sick, as its packets are late",
+                is_sick(Sickness::Network),
+            ),
+            ("peers_unreached", "Peers that it reaches only through a third", unreached as u64),
             ("components_wanted", "Components that it lacks", status.wanted_components),
             ("components_recompiled", "Compiles for no upload here", self.code.recompiled()),
             ("groups_led", "Groups that it leads", leads as u64),

@@ -236,17 +236,21 @@ fn one_cut_link_stops_no_order() {
 
 /// Each of four nodes loses one link, so every group keeps a quorum.
 #[test]
-fn known_issue_an_order_waits_while_no_replica_reaches_all_leaders() {
+fn an_order_ends_though_no_replica_has_a_link_to_all_leaders() {
     holds(4, |world, services| {
-        cut(world, NodeId(1), NodeId(2));
-        cut(world, NodeId(3), NodeId(4));
+        for (one, other) in [(1, 2), (3, 4)] {
+            let (from, to) = ([NodeId(one)].into(), [NodeId(other)].into());
+            let barrier = Barrier { from, to, both_ways: true, lane: None, holds: false };
+            world.break_links(barrier, secs(3600));
+            world.run_for(secs(5));
+        }
         let (tenant, state) = (services[0].tenant.clone(), TenantState::Suspended);
         let shard = world.map.shard_of(Hash::of_tenant(&tenant));
         let carrier = world.leader_of(shard).unwrap();
         let order = TenantRequest::Order { tenant, state, unix_ms: 0, key: None };
         let request = ControlRequest::Tenant(order);
         let answer = world.wait_on(secs(12), |it, then| it.control(carrier, request, then))?;
-        torpor_check::expect_failure("no node passes it on", || assert!(answer.is_ok()));
+        assert!(answer.is_ok(), "{answer:?}");
         Ok(())
     });
 }

@@ -1,0 +1,114 @@
+//! Comparing this node's [health](crate::membership::health) with its mates', and giving up the lead while it is sick.
+
+use std::time::Duration;
+
+use torpor_state::map::{GroupId, NodeId};
+use torpor_state::planted::Bug;
+
+use super::Node;
+use crate::membership::health::{Mates, is_much_worse};
+use crate::shard::group::Group;
+use crate::telemetry::note::Note;
+use crate::wire::PeerStatus;
+
+/// An attempt holds back proposals for up to five ticks, so they get their turn between two that fail.
+const ATTEMPT_TICKS: u32 = 7;
+/// A handover takes several envelopes in a row. Followers wait this long for one, and then elect a leader themselves.
+const HANDOVER_TICKS: u32 = 3;
+/// A disk that is quicker costs no lease.
+const OUTPACED_MIN: Duration = Duration::from_millis(125);
+
+/// The attempts to hand over the lead.
+#[derive(Default)]
+pub(super) struct Yielding {
+    attempts: usize,
+    rest_ticks: u32,
+    /// For how long this node has followed a sick leader.
+    waited_ticks: u32,
+}
+
+impl Node {
+    fn other_replicas(&self, group: GroupId) -> impl Iterator<Item = &PeerStatus> {
+        let io = &self.io;
+        let others = io.config.map.replicas(group).iter().filter(|it| **it != io.config.node);
+        others.filter_map(|it| io.peers.peer_status(*it, io.now))
+    }
+
+    fn mates(&self) -> Mates {
+        let map = &self.io.config.map;
+        let (mut delays, mut are_sick) = (Vec::new(), false);
+        for (&group, _) in self.replicas().filter(|(id, _)| map.group(**id).is_some()) {
+            let mut ready: Vec<_> =
+                self.other_replicas(group).filter(|it| it.ready).map(|it| it.delay).collect();
+            ready.sort_unstable();
+            delays.push(ready.get(map.quorum(group) - 1).copied());
+            let sick = self.other_replicas(group).filter(|it| it.sick.is_some()).count();
+            are_sick |= map.replicas(group).len() <= map.quorum(group) + sick;
+        }
+        let delays: Option<Vec<_>> = delays.into_iter().collect();
+        Mates { delay: delays.and_then(|it| it.into_iter().max()), are_sick }
+    }
+
+    /// Whether its disk is about to cost it a lease, and the calls that it holds then, while faster replicas serve.
+    pub(super) fn is_outpaced(&self) -> bool {
+        let (io, own) = (&self.io, self.health.syncs.at_least(self.io.now));
+        let has_faster = |group| {
+            let is_faster = |it: &PeerStatus| is_much_worse(own, it.delay);
+            self.other_replicas(group).any(|it| it.serves.contains(&group) && is_faster(it))
+        };
+        own >= OUTPACED_MIN
+            && self.leases.is_failing(io.now)
+            && io.config.map.groups_of(io.config.node).filter(|it| !it.is_root()).all(has_faster)
+    }
+
+    pub(super) fn tick_health(&mut self) {
+        let (mates, was_sick) = (self.mates(), self.health.sickness().is_some());
+        let io = &mut self.io;
+        self.health.links.tick(|mate| io.peers.lateness_at(mate));
+        self.health.tick(mates, io.config.planted, io.now);
+        let is_sick = self.health.sickness().is_some();
+        if is_sick != was_sick {
+            io.note(if is_sick { Note::FellSick } else { Note::WellAgain }, None);
+        }
+        if io.planted(Bug::SickLeaderStays) {
+            return;
+        }
+        self.yielding.rest_ticks = self.yielding.rest_ticks.saturating_sub(1);
+        if is_sick && self.yielding.rest_ticks == 0 {
+            self.yield_all(mates.delay.unwrap_or_default());
+        }
+        self.replace_sick_leaders();
+    }
+
+    fn replace_sick_leaders(&mut self) {
+        let (io, waited_ticks) = (&self.io, &mut self.yielding.waited_ticks);
+        let is_sick = |leader: &NodeId| *leader != io.config.node && io.peers.is_sick(*leader);
+        let sick_leader = |group: &Group| group.replica.leader().filter(is_sick);
+        let follows_any = self.groups.values().any(|group| sick_leader(group).is_some());
+        *waited_ticks = if follows_any { waited_ticks.saturating_add(1) } else { 0 };
+        if *waited_ticks > HANDOVER_TICKS {
+            for group in self.groups.values_mut() {
+                sick_leader(group).into_iter().for_each(|it| group.replica.peer_gone(it, io));
+            }
+        }
+    }
+
+    /// To the replicas that are not much worse than `usual`.
+    fn yield_all(&mut self, usual: Duration) {
+        let (io, Yielding { attempts, rest_ticks, .. }) = (&mut self.io, &mut self.yielding);
+        for (id, group) in self.groups.iter_mut().filter(|(_, group)| group.replica.leads()) {
+            let is_well = |node: &NodeId| {
+                let peer_status = io.peers.peer_status(*node, io.now);
+                peer_status.is_some_and(|it| it.sick.is_none() && !is_much_worse(it.delay, usual))
+            };
+            let well: Vec<_> = group.fit_to_lead(io).into_iter().filter(is_well).collect();
+            // Groups and attempts take turns among them.
+            if let Some(turn) = (id.0 as usize + *attempts).checked_rem(well.len()) {
+                io.note(Note::SickYielded, *id);
+                group.replica.yield_to(well[turn]);
+                *rest_ticks = ATTEMPT_TICKS;
+            }
+        }
+        *attempts += usize::from(*rest_ticks > 0);
+    }
+}
