@@ -66,9 +66,33 @@ impl<T> Cache<T> {
     pub fn insert(&mut self, digest: Digest, value: T, weight: u64) {
         assert!(weight > 0);
         let returned = self.ghost_set.remove(&digest);
-        while !self.entries.is_empty()
-            && self.probation.weight + self.proven.weight + weight > self.weight_max
-        {
+        self.make_room(weight);
+        assert!(self.entries.insert(digest, Entry { value, hits: 0, age: 0 }).is_none());
+        if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.entries.values().map(|entry| &entry.value)
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.probation.weight + self.proven.weight
+    }
+
+    /// What could be inserted with no eviction.
+    pub fn room(&self) -> u64 {
+        self.weight_max.saturating_sub(self.weight())
+    }
+
+    /// A lower bound evicts at once.
+    pub fn resize(&mut self, weight_max: u64) {
+        if std::mem::replace(&mut self.weight_max, weight_max) > weight_max {
+            self.make_room(0);
+        }
+    }
+
+    fn make_room(&mut self, weight: u64) {
+        while !self.entries.is_empty() && self.weight() + weight > self.weight_max {
             let crowded = self.probation.weight > self.weight_max / PROBATION_DIVISOR;
             if crowded || self.proven.items.is_empty() {
                 self.judge_probation();
@@ -76,13 +100,6 @@ impl<T> Cache<T> {
                 self.judge_proven();
             }
         }
-        assert!(self.entries.insert(digest, Entry { value, hits: 0, age: 0 }).is_none());
-        if returned { &mut self.proven } else { &mut self.probation }.push(digest, weight);
-    }
-
-    /// What could be inserted with no eviction.
-    pub fn room(&self) -> u64 {
-        self.weight_max.saturating_sub(self.probation.weight + self.proven.weight)
     }
 
     /// It looks through the whole cache, so it is for rare occasions.

@@ -123,6 +123,11 @@ impl Memory {
         Memory { budget_bytes, cell_bytes: 0, calls, parked, held, likely, guesses, now, waits }
     }
 
+    /// The part of the budget that no call holds or is likely to take.
+    pub fn unused_bytes(&self) -> u64 {
+        self.likely.free_of(self.budget_bytes)
+    }
+
     /// Each call may use so much without asking.
     pub fn with_cells_of(self, cell_bytes: u64) -> Memory {
         Memory { cell_bytes, ..self }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use rustix::param::page_size;
 
-use super::memories::list_own_pages;
+use super::slot::list_own_pages;
 
 /// Of a call with one memory and one stack.
 #[derive(Clone, Copy, Default)]

@@ -1,5 +1,6 @@
 //! The contents of a memory, in a file without a name that instances map copy-on-write.
 //!
+//! A service's file lies over its base's, and shows a few long runs of that in place of pages of its own.
 //! Fresh pages and fresh mappings cost more than the bytes in them. So a file can be written again
 //! for another service while idle slots go on mapping it.
 
@@ -9,16 +10,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::MemfdFlags;
-use rustix::mm::{Advice, MprotectFlags};
+use rustix::mm::Advice;
 
 use super::mapping::Mapping;
+use super::shelf::Shelved;
 
 pub(crate) struct ImageFile {
     file: File,
     view: Mapping,
-    /// These pages are those of another file, which can no longer be written.
-    shared: Option<(Arc<ImageFile>, Range<usize>)>,
+    /// It can no longer be written.
+    base: Option<Arc<ImageFile>>,
+    /// These pages are the base's. They are in order.
+    shared: Vec<Range<usize>>,
     pub(super) version: Version,
+    pub(super) shelved: Shelved,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,77 +40,106 @@ impl Version {
 }
 
 impl ImageFile {
+    /// Each takes two more mappings in every slot over the file.
+    pub const SHARED_RUNS_MAX: usize = 5;
+
     /// At least so many zeros, which take no memory until they are touched.
-    pub fn new(bytes: usize) -> std::io::Result<ImageFile> {
+    pub fn new(bytes: usize, base: Option<Arc<ImageFile>>) -> std::io::Result<ImageFile> {
+        assert!(base.as_ref().is_none_or(|it| it.base.is_none() && it.bytes() <= bytes));
         let bytes = bytes.max(1).next_multiple_of(rustix::param::page_size());
         let file = File::from(rustix::fs::memfd_create("torpor-image", MemfdFlags::CLOEXEC)?);
         file.set_len(bytes as u64)?;
         let view = Mapping::share(&file, bytes)?;
-        Ok(ImageFile { view, file, shared: None, version: Version::first() })
+        let (shared, shelved) = Default::default();
+        Ok(ImageFile { view, file, base, shared, version: Version::first(), shelved })
     }
 
-    /// Shows these pages of `other` in place of its own. Then it can neither grow nor be written.
-    pub fn sharing(
-        mut self,
-        other: &Arc<ImageFile>,
-        pages: Range<usize>,
-    ) -> std::io::Result<ImageFile> {
-        assert!(!self.shares() && !other.shares() && pages.end <= other.view.bytes());
-        if !pages.is_empty() {
-            self.view.cover(pages.clone(), &other.file, pages.start)?;
-            self.view.protect(pages.clone(), MprotectFlags::READ)?;
-            (self.shared, self.version) = (Some((other.clone(), pages)), Version::first());
+    /// From now on it shows just these `runs` of its base.
+    pub fn share(&mut self, runs: Vec<Range<usize>>) {
+        let base_bytes = self.base.as_ref().map_or(0, |it| it.bytes());
+        assert!(runs.len() <= Self::SHARED_RUNS_MAX && runs.iter().all(|it| it.end <= base_bytes));
+        assert!(runs.is_sorted_by(|first, second| first.end <= second.start));
+        if runs != self.shared {
+            self.shared = runs;
+            self.become_another();
         }
-        Ok(self)
     }
 
-    pub fn shares(&self) -> bool {
-        self.shared.is_some()
-    }
-
-    /// The most memory that it can take.
-    pub fn own_bytes(&self) -> usize {
-        self.view.bytes() - self.shared.as_ref().map_or(0, |(_, pages)| pages.len())
-    }
-
-    /// Puts an inaccessible private copy of its contents at `start`.
-    pub(super) fn map_into(&self, mapping: &mut Mapping, start: usize) -> rustix::io::Result<()> {
-        mapping.cover(start..start + self.view.bytes(), &self.file, 0)?;
-        let Some((other, pages)) = &self.shared else { return Ok(()) };
-        mapping.cover(start + pages.start..start + pages.end, &other.file, pages.start)
-    }
-
-    /// By whole pages of zeros. Its slots map too little of it, so to them it is another file.
+    /// By whole pages of zeros.
     pub fn grown_by(mut self, more_bytes: usize) -> std::io::Result<ImageFile> {
-        assert!(!self.shares());
-        let bytes = self.view.bytes() + more_bytes;
+        let bytes = self.bytes() + more_bytes;
         self.file.set_len(bytes as u64)?;
-        self.version = Version::first();
+        self.become_another();
         self.view = std::mem::replace(&mut self.view, Mapping::reserve(1)?).resize(bytes)?;
         Ok(self)
     }
 
+    /// Its slots map the wrong pages.
+    fn become_another(&mut self) {
+        self.shelved.release(self.version.file);
+        self.version = Version::first();
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.view.bytes()
+    }
+
+    pub(super) fn has_base(&self) -> bool {
+        self.base.is_some()
+    }
+
+    /// The most memory that it can take, with the slot that it keeps.
+    pub fn weight(&self) -> usize {
+        self.bytes() - self.shared.iter().map(Range::len).sum::<usize>() + self.shelved.bytes()
+    }
+
+    /// Puts an inaccessible private copy of its contents at `start`.
+    pub(super) fn map_into(&self, mapping: &mut Mapping, start: usize) -> rustix::io::Result<()> {
+        self.parts(0..self.bytes()).try_for_each(|(owner, part)| {
+            mapping.cover(start + part.start..start + part.end, &owner.file, part.start)
+        })
+    }
+
+    /// What instances see from `start` on, with zeros beyond its end.
+    pub fn read(&self, start: usize, out: &mut [u8]) {
+        let end = self.bytes().clamp(start, start + out.len());
+        for (owner, part) in self.parts(start..end) {
+            out[part.start - start..part.end - start].copy_from_slice(&owner.own()[part]);
+        }
+        out[end - start..].fill(0);
+    }
+
+    /// The range in order, each part with the file that has its pages.
+    fn parts(&self, range: Range<usize>) -> impl Iterator<Item = (&ImageFile, Range<usize>)> {
+        let base = self.base.as_deref().unwrap_or(self);
+        let ends = self.shared.iter().flat_map(move |it| [(self, it.start), (base, it.end)]);
+        let mut at = range.start;
+        ends.chain([(self, range.end)]).filter_map(move |(owner, end)| {
+            let end = end.min(range.end);
+            (at < end).then(|| (owner, std::mem::replace(&mut at, end)..end))
+        })
+    }
+
     /// It only saves faults, and older kernels lack it.
-    pub fn populate(&mut self) {
-        let _ = self.view.advise(0..self.view.bytes(), Advice::LinuxPopulateWrite);
+    pub fn populate(&mut self, pages: Range<usize>) {
+        let _ = self.view.advise(pages, Advice::LinuxPopulateWrite);
     }
 
-    pub fn contents(&self) -> &[u8] {
-        // SAFETY: only `contents_mut` changes the file.
-        unsafe { std::slice::from_raw_parts(self.view.at(0), self.view.bytes()) }
+    /// With no regard to what it shares.
+    pub fn own(&self) -> &[u8] {
+        // SAFETY: only `own_mut` changes the file.
+        unsafe { std::slice::from_raw_parts(self.view.at(0), self.bytes()) }
     }
 
-    pub fn contents_mut(&mut self) -> &mut [u8] {
-        assert!(!self.shares());
+    pub fn own_mut(&mut self) -> &mut [u8] {
         self.version.writes += 1;
         // SAFETY: a memory that is in use borrows its file, so only idle slots map this one.
-        unsafe { std::slice::from_raw_parts_mut(self.view.at(0), self.view.bytes()) }
+        unsafe { std::slice::from_raw_parts_mut(self.view.at(0), self.bytes()) }
     }
 }
 
 impl Drop for ImageFile {
-    /// Idle slots may map the file for much longer, and must not keep its pages.
     fn drop(&mut self) {
-        self.file.set_len(0).expect("it is not sealed");
+        self.shelved.release(self.version.file);
     }
 }

@@ -5,11 +5,14 @@
 //! stack, outside Wasmtime's pool, and cost nothing until they are used.
 
 mod executable;
+mod faults;
 mod footprint;
 mod image_file;
 mod mapping;
 mod memories;
 mod profile;
+mod shelf;
+mod slot;
 mod stacks;
 mod start;
 
@@ -20,6 +23,7 @@ use torpor_model::limits::MEMORY_MAX;
 use wasmtime::{Config, CustomCodeMemory, Enabled, Engine, PoolingAllocationConfig};
 
 pub(crate) use self::executable::Executable;
+pub(crate) use self::faults::Faults;
 pub(crate) use self::footprint::Footprint;
 pub(crate) use self::image_file::ImageFile;
 pub(crate) use self::mapping::{Mapping, READ_WRITE};

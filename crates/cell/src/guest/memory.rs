@@ -76,6 +76,10 @@ impl Budget {
         self.shared().memory.is_within(parts)
     }
 
+    pub fn unused_bytes(&self) -> u64 {
+        self.shared().memory.unused_bytes()
+    }
+
     pub(super) fn admit(
         &self,
         call: &Activation,

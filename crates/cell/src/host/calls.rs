@@ -107,11 +107,11 @@ impl Signals {
 
 impl Calls {
     pub fn new(settings: &Settings, router: Arc<HostCallRouter>) -> anyhow::Result<Calls> {
-        let code = CodeCache::new(settings)?;
+        let budget = Budget::new(settings.memory_bytes_max);
+        let code = CodeCache::new(settings, budget.clone())?;
         let woken = Arc::new(Woken { ids: Mutex::default(), bell: router.bell() });
         let machine =
             RealMachine::start(code.engines(), settings.wide_cells, router, code.archives())?;
-        let budget = Budget::new(settings.memory_bytes_max);
         let wide_cells = (settings.wide_cells < settings.cells)
             .then(|| torpor_fair::Budget::new(settings.wide_cells as usize));
         let host = Arc::new(Host { code, machine, budget, wide_cells, response: Mutex::default() });
@@ -234,6 +234,7 @@ impl Calls {
         let end = now();
         let cost = stopwatch.stop(end);
         *cpu += cost;
+        self.host.code.give_back_memory();
         self.scheduler.ran(end, id, cost);
         match progress {
             Poll::Ready((ending, wake)) => self.end_started(id, ending, wake, end),

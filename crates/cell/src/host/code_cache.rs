@@ -5,6 +5,7 @@
 //! it end. A tenant has only a few loads at once, so its reads cannot bury another tenant's.
 //! So has the whole host, so a storm waits where it can still be refused, and not at the disk.
 
+mod files;
 mod growth;
 
 use std::collections::HashMap;
@@ -13,22 +14,22 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
-use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
 use torpor_model::{Digest, Name};
 use torpor_packs::Reader;
-use torpor_sched::Cache;
-use torpor_split::{BaseMemory, Image, Patch, Stored};
+use torpor_sched::{Cache, LfuCache};
+use torpor_split::{BaseMemory, Image, Stored};
 use wasmtime::Engine;
 
+use self::files::{FILES_MAX, Room};
 use self::growth::Growth;
 use super::code_file::{Archives, Loader, Native, Read};
 use super::code_pages::CodePages;
-use super::images::{Base, Expanded, Service, Stem};
+use super::images::{Base, EXPANSIONS_PER_FILE, Expanded, Service, SpareRoom, Stem};
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
-use crate::guest::{Handler, Linker};
+use crate::guest::{Budget, Handler, Linker};
 use crate::parts::Needs;
 use crate::{Heap, now};
 
@@ -40,7 +41,7 @@ const DESCRIPTORS_PER_CELL: u64 = 1;
 const DESCRIPTORS_SPARE: u64 = 64 + Reader::DESCRIPTORS_MAX as u64;
 const LOADS_PER_TENANT_MAX: usize = 4;
 /// Enough to keep a disk busy. More would only wait there, or queue ahead of warm calls.
-const LOADS_MAX: usize = 2 * LOADS_PER_TENANT_MAX;
+pub(super) const LOADS_MAX: usize = 2 * LOADS_PER_TENANT_MAX;
 /// Of a host's wide cells, one in this many may wait for a load, which leaves the rest to loaded code.
 const CELLS_PER_WAITER: usize = 4;
 /// A small host can still take a burst.
@@ -70,10 +71,6 @@ enum Loaded {
     Service(Arc<Service>),
     /// A service as a load gives it to those who wait. The cache keeps only the service.
     Woken(Arc<Service>, Handler),
-    /// Keeps a service's own file in use, under the [`file_name`] of its digest.
-    File {
-        _own: Arc<Expanded>,
-    },
     Stem(Arc<Stem>),
     Engine(Handler),
 }
@@ -100,11 +97,14 @@ struct Entries {
     /// At most two for each cell.
     permits: HashMap<Name, Arc<Semaphore>>,
     loaded: Cache<Loaded>,
+    /// Services in files of their own.
+    files: LfuCache<Arc<Expanded>>,
+    room: Room,
     growth: Growth,
 }
 
 impl CodeCache {
-    pub fn new(settings: &Settings) -> anyhow::Result<CodeCache> {
+    pub fn new(settings: &Settings, guests: Budget) -> anyhow::Result<CodeCache> {
         let pages = Arc::<CodePages>::default();
         let engines = engine::of_host(
             (settings.cells, settings.wide_cells),
@@ -121,15 +121,19 @@ impl CodeCache {
             "{} cells need more than {reserved} open files: raise the hard limit of {descriptors}",
             settings.cells
         );
-        let entries_max = MAPPED_ENTRIES_MAX.min(descriptors - reserved);
+        let files_max = FILES_MAX.min((descriptors - reserved) / 2);
+        let entries_max = MAPPED_ENTRIES_MAX.min(descriptors - reserved - files_max);
         // Once there are other threads, each doubling of the descriptor table stalls for milliseconds.
-        rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), (reserved + entries_max - 1) as i32)?;
+        let highest = reserved + files_max + entries_max - 1;
+        rustix::io::fcntl_dupfd_cloexec(std::io::stdin(), highest as i32)?;
         let buffer_bytes = Loader::buffer_bytes(settings.cache_bytes_max);
-        let loaded = Cache::new(settings.cache_bytes_max - buffer_bytes);
+        let cache_bytes = settings.cache_bytes_max - buffer_bytes;
         let entries = Arc::new(Mutex::new(Entries {
             loading: HashMap::new(),
             permits: HashMap::new(),
-            loaded,
+            loaded: Cache::new(cache_bytes),
+            files: LfuCache::default(),
+            room: Room::new(cache_bytes, files_max, guests),
             growth: Growth::new(),
         }));
         tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));
@@ -164,7 +168,7 @@ impl CodeCache {
                 for needs in found.iter().rev().filter(|it| !seen.contains(*it) && has_room()) {
                     let stem = self.once(needs.base, Box::pin(self.read_stem(*needs))).await;
                     if let Some(Loaded::Stem(stem)) = stem {
-                        add_spare(stem.base.clone(), 0).await;
+                        files::add_spare(stem.base.clone(), None).await;
                         tracing::info!(event = "EngineReady", name = %needs.engine, "loaded an engine");
                     }
                 }
@@ -182,70 +186,33 @@ impl CodeCache {
         self.linkers.iter().map(|linker| linker.engine().clone()).collect()
     }
 
+    /// Each that it gives counts as one use.
     pub fn loaded(&self, digest: Digest) -> Option<Handler> {
-        let loaded = &mut self.entries().loaded;
-        let service = match loaded.get(digest)? {
+        let entries = &mut *self.entries();
+        if let Some(handler) = entries.in_own_file(digest) {
+            return Some(handler);
+        }
+        let service = match entries.loaded.get(digest)? {
             Loaded::Whole(handler) if handler.is_lost() => {
-                loaded.remove(digest);
+                entries.loaded.remove(digest);
                 return None;
             }
             Loaded::Whole(handler) => return Some(handler.clone()),
             Loaded::Service(service) => service.clone(),
             _ => return None,
         };
-        // What it uses stays in the cache, and so is counted, for as long as it is called.
-        loaded.get(file_name(digest));
-        loaded.get(service.needs.engine);
-        let Loaded::Stem(stem) = loaded.get(service.needs.base)? else { return None };
-        if let Some(patch) = &service.small_patch {
-            self.offer_file(digest, &service, patch, &stem.base);
-        }
-        Some(stem.engine.with_start(service.start(&stem.base)?))
+        let stem = entries.stem(service.needs)?;
+        let start = service.start(&stem.base)?;
+        self.count_call(entries, digest, &service, service.small_patch.as_ref(), &stem.base);
+        Some(stem.engine.with_start(start))
     }
 
     pub fn forget(&self, components: &[Digest]) {
-        let loaded = &mut self.entries().loaded;
-        components.iter().for_each(|component| loaded.remove(*component));
-    }
-
-    /// Makes the service its own file, or its base a spare one, if either is due.
-    ///
-    /// Calls go on meanwhile. If another is being made, a later call tries again.
-    fn offer_file(&self, digest: Digest, service: &Arc<Service>, patch: &Patch, base: &Arc<Base>) {
-        let is_earned = service.has_earned_file();
-        if !is_earned && (service.small_patch.is_some() || base.is_stocked()) {
-            return;
+        let Entries { loaded, files, .. } = &mut *self.entries();
+        for component in components {
+            loaded.remove(*component);
+            files.remove(*component);
         }
-        let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        if !is_earned {
-            let adding = add_spare(base.clone(), patch.end());
-            tokio::spawn(async { (adding.await, alone) });
-            return;
-        }
-        let (service, patch, base) = (service.clone(), patch.clone(), base.clone());
-        let (entries, bytes_min) = (self.entries.clone(), self.mapped_entry_bytes_min);
-        let make = move || {
-            // The next wake needs the buffer in which it lies.
-            let copy = patch.copied();
-            drop(patch);
-            Handle::current().block_on(service.expand_afresh(&copy, &base))
-        };
-        tokio::spawn(async move {
-            match spawn_blocking(make).await.expect("a panic ends the host") {
-                Ok(own) => {
-                    let bytes = bytes_min.max(own.file_bytes() as u64);
-                    let loaded = &mut entries.lock().expect("a panic ends the host").loaded;
-                    // One may have outlived its service.
-                    loaded.remove(file_name(digest));
-                    loaded.insert(file_name(digest), Loaded::File { _own: own }, bytes);
-                }
-                Err(error) => {
-                    let cause = format!("{error:#}");
-                    tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
-                }
-            }
-            drop(alone);
-        });
     }
 
     /// None if too many calls wait already. Safe to cancel.
@@ -329,7 +296,7 @@ impl CodeCache {
             Some(start) => start,
             None => Box::pin(service.expand(&image.patch, &stem.base)).await?,
         };
-        self.offer_file(name, &service, &image.patch, &stem.base);
+        self.count_call(&mut self.entries(), name, &service, Some(&image.patch), &stem.base);
         let bytes = if service.small_patch.is_some() { stored_bytes } else { 0 };
         Ok((
             Loaded::Woken(service, stem.engine.with_start(start)),
@@ -375,10 +342,11 @@ impl CodeCache {
         let engine = self.once(needs.engine, read).await;
         let Some(Loaded::Engine(engine)) = engine else { bail!("it has no engine") };
         let run = self.loader.read(needs.base, true).await?.run;
+        let spare_room = self.entries().room.spares.clone();
         let stem = spawn_blocking(move || {
             let stored = BaseMemory::decode(&run.expand()?)?;
             let engine = engine.with_tables(stored.table_elements);
-            anyhow::Ok(Stem { engine, base: Arc::new(Base::new(&stored)?) })
+            anyhow::Ok(Stem { engine, base: Arc::new(Base::new(&stored, spare_room)?) })
         });
         let stem = stem.await??;
         let bytes = stem.base.bytes().max(self.mapped_entry_bytes_min);
@@ -390,13 +358,6 @@ impl CodeCache {
     }
 }
 
-/// A wake that finds no spare makes one, and reports any failure.
-async fn add_spare(base: Arc<Base>, bytes: usize) {
-    if !base.is_stocked() {
-        let _ = spawn_blocking(move || Handle::current().block_on(base.add_spare(bytes))).await;
-    }
-}
-
 /// A host is not told when code is superseded or deleted. It only sees that the calls have stopped.
 async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Duration) {
     let rounds = |loaded: &Loaded| match loaded {
@@ -405,10 +366,20 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
     };
     loop {
         tokio::time::sleep(round).await;
-        let expired = entries.lock().expect("a panic ends the host").loaded.age(rounds);
-        if expired.is_empty() {
+        let (files, expired, spares) = {
+            let Entries { files, loaded, .. } =
+                &mut *entries.lock().expect("a panic ends the host");
+            let spares = loaded.values().filter_map(|it| match it {
+                Loaded::Stem(stem) => stem.base.surplus_spares(),
+                _ => None,
+            });
+            let spares: Vec<_> = spares.collect();
+            (files.age(ROUNDS_KEPT), loaded.age(rounds), spares)
+        };
+        if files.is_empty() && expired.is_empty() && spares.is_empty() {
             continue;
         }
+        spawn_blocking(|| drop((files, spares))).await.expect("a panic ends the host");
         for loaded in expired {
             drop(loaded);
             pages.give_back();
@@ -421,15 +392,18 @@ async fn expire(entries: Arc<Mutex<Entries>>, pages: Arc<CodePages>, round: Dura
 }
 
 impl Entries {
-    /// A service's first few expansions earn it a file, after which the page cache would be wasted on it.
+    /// What a service uses stays in the cache, and so is counted, for as long as it is called.
+    fn stem(&mut self, needs: Needs) -> Option<Arc<Stem>> {
+        self.loaded.get(needs.engine);
+        let Loaded::Stem(stem) = self.loaded.get(needs.base)? else { return None };
+        Some(stem.clone())
+    }
+
+    /// A service's first few expansions may earn it a file, after which the page cache would be wasted on it.
     fn wakes_often(&mut self, name: Digest) -> bool {
-        match self.loaded.get(name) {
-            Some(Loaded::Service(service)) => service.has_had_file(),
-            _ => self.growth.has_woken(name),
+        match self.files.misses(name) {
+            0 => self.growth.has_woken(name),
+            calls => calls >= EXPANSIONS_PER_FILE,
         }
     }
-}
-
-fn file_name(service: Digest) -> Digest {
-    Digest(service.0.map(|byte| !byte))
 }

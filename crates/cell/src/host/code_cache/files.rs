@@ -1,0 +1,148 @@
+//! Which services get a file of their own, with which a call costs no more than a hot one's.
+//!
+//! Such files and the spare ones lie in what the host's code leaves of the cache, and in the memory that its guests are not
+//! using. That memory goes back after the very turn in which guests take it. Files then keep up to half of the cache.
+
+use std::sync::{Arc, Mutex};
+
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use torpor_model::Digest;
+use torpor_sched::LfuBound;
+use torpor_split::Patch;
+
+use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Service, SpareRoom};
+
+/// Each has a descriptor and a mapping, beside its slot.
+pub(super) const FILES_MAX: u64 = 2048;
+/// New files leave one part in this many of the guests' budget unused, or each burst of calls would evict some.
+const SLACK_PARTS: u64 = 4;
+
+pub(super) struct Room {
+    cache_bytes: u64,
+    files_max: usize,
+    pub spares: Arc<SpareRoom>,
+    guests: Budget,
+    slack_bytes: u64,
+}
+
+impl Room {
+    /// No call has started yet.
+    pub fn new(cache_bytes: u64, files_max: u64, guests: Budget) -> Room {
+        let slack_bytes = guests.unused_bytes() / SLACK_PARTS;
+        let spares = Arc::new(SpareRoom::new(cache_bytes / 2));
+        Room { cache_bytes, files_max: files_max as usize, spares, guests, slack_bytes }
+    }
+
+    fn bound(&self, code_bytes: u64, borrowed_bytes: u64) -> LfuBound {
+        let own_bytes = self.cache_bytes - code_bytes.min(self.cache_bytes / 2);
+        LfuBound {
+            weight: (own_bytes + borrowed_bytes).saturating_sub(self.spares.bytes()),
+            entries: self.files_max,
+        }
+    }
+}
+
+impl CodeCache {
+    /// Evicts what no longer fits beside the guests.
+    pub fn give_back_memory(&self) {
+        self.entries().fit();
+    }
+
+    /// Counts a call of a service that has no file of its own. With its `patch` at hand, it makes
+    /// that file or a spare one, if either is due.
+    ///
+    /// Calls go on meanwhile. If another is being made, a later call tries again.
+    pub(super) fn count_call(
+        &self,
+        entries: &mut Entries,
+        name: Digest,
+        service: &Arc<Service>,
+        patch: Option<&Patch>,
+        base: &Arc<Base>,
+    ) {
+        let Some(calls_per_file) = service.calls_per_file(base) else { return };
+        let is_due = entries.files.miss(name) >= calls_per_file;
+        let Some(patch) = patch else { return };
+        let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
+        if is_due && entries.admits(name, service.file_weight()) {
+            let (entries, service) = (self.entries.clone(), service.clone());
+            let making = add_file(entries, name, service, patch.clone(), base.clone());
+            tokio::spawn(async { (making.await, alone) });
+        } else if service.small_patch.is_none() && !base.is_stocked() {
+            let adding = add_spare(base.clone(), Some(patch.clone()));
+            tokio::spawn(async { (adding.await, alone) });
+        }
+    }
+}
+
+impl Entries {
+    pub(super) fn in_own_file(&mut self, name: Digest) -> Option<Handler> {
+        let own = self.files.get(name, |own| own.weigh())?.clone();
+        match self.stem(own.service.needs).filter(|stem| Arc::ptr_eq(&stem.base, &own.base)) {
+            Some(stem) => Some(stem.engine.with_start(own)),
+            // It would keep a base that nothing counts.
+            None => self.files.remove(name).and(None),
+        }
+    }
+
+    fn admits(&self, name: Digest, weight: u64) -> bool {
+        let borrowed_bytes = self.room.guests.unused_bytes().saturating_sub(self.room.slack_bytes);
+        self.files.admits(name, weight, self.room.bound(self.loaded.weight(), borrowed_bytes))
+    }
+
+    fn fit(&mut self) {
+        let Entries { loaded, files, room, .. } = self;
+        let borrowed_bytes =
+            if files.weight() + room.spares.bytes() > 0 { room.guests.unused_bytes() } else { 0 };
+        free(files.shrink_to(room.bound(loaded.weight(), borrowed_bytes)));
+        let own_bytes = (files.weight() + room.spares.bytes()).saturating_sub(borrowed_bytes);
+        loaded.resize(room.cache_bytes - own_bytes.min(room.cache_bytes / 2));
+    }
+
+    /// It displaces what is used least, so that the slack stays.
+    fn insert_file(&mut self, name: Digest, own: Arc<Expanded>) {
+        let weight = own.weigh();
+        free(self.files.insert(name, own, weight).into_iter().collect());
+        let borrowed_bytes = self.room.guests.unused_bytes().saturating_sub(self.room.slack_bytes);
+        free(self.files.shrink_to(self.room.bound(self.loaded.weight(), borrowed_bytes)));
+        self.fit();
+    }
+}
+
+/// Giving back their pages takes milliseconds.
+fn free(files: Vec<Arc<Expanded>>) {
+    if !files.is_empty() {
+        spawn_blocking(|| drop(files));
+    }
+}
+
+async fn add_file(
+    entries: Arc<Mutex<Entries>>,
+    name: Digest,
+    service: Arc<Service>,
+    patch: Patch,
+    base: Arc<Base>,
+) {
+    let make = move || Handle::current().block_on(service.expand_afresh(&unbuffered(patch), &base));
+    match spawn_blocking(make).await.expect("a panic ends the host") {
+        Ok(own) => entries.lock().expect("a panic ends the host").insert_file(name, own),
+        Err(error) => {
+            let cause = format!("{error:#}");
+            tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
+        }
+    }
+}
+
+/// A wake that finds no spare makes one, and reports any failure.
+pub(super) async fn add_spare(base: Arc<Base>, like: Option<Patch>) {
+    if !base.is_stocked() {
+        let add = move || Handle::current().block_on(base.add_spare(like.map(unbuffered).as_ref()));
+        let _ = spawn_blocking(add).await;
+    }
+}
+
+/// The next wake needs the buffer in which it lies.
+fn unbuffered(patch: Patch) -> Patch {
+    patch.copied()
+}
