@@ -32,6 +32,11 @@ const helpers = {
       return `throws ${show(error)}`;
     }
   },
+  node: async (/** @type {string} */ name) => (await import(`node:${name}`.toString())).default,
+  /** The same numbers below a bound in every run. */
+  dice(seed = 1) {
+    return (/** @type {number} */ bound) => (seed = (seed * 48271) % 2147483647) % bound;
+  },
   bytes: (/** @type {string} */ text) => new TextEncoder().encode(text),
   hex: (/** @type {ArrayBuffer} */ buffer) => Array.from(new Uint8Array(buffer), (it) => it.toString(16).padStart(2, "0")).join(""),
   sleep: (/** @type {number} */ ms) => new Promise((resolve) => setTimeout(resolve, ms)),

@@ -11,6 +11,11 @@ source "$root/guests/tools.sh"
 prepare_clang
 prepare_npm crates/js/engine
 
+# Most of Node's modules come from this release's own library.
+node_version=$(<modules/node-version)
+node=$tools/node-$node_version/bin/node
+[[ -x $node ]] || micromamba create -qy -p "$tools/node-$node_version" -c conda-forge "nodejs=$node_version"
+
 # QuickJS is built from a copy of its crate, with our patches.
 quickjs=$tools/engine/rquickjs-sys
 manifest=$(cargo metadata --locked --format-version 1 | grep -o '[^"]*/rquickjs-sys-[^"/]*/Cargo.toml')
@@ -27,6 +32,7 @@ engine_cargo() {
     --target-dir "$tools/engine" --config "paths = ['$quickjs']" "${@:2}"
 }
 
+export MODULE_PACK=$tools/engine/modules.bin
 export CLDR_TABLES=$tools/engine/cldr.bin WEB_BUNDLE=$tools/engine/web.js RQUICKJS_SYS_NO_WASI_SDK=1
 # The first definition makes QuickJS leave every block to src/heap.rs. The others lead to src/system.rs.
 CFLAGS_wasm32_wasip2+=" -D__SANITIZE_ADDRESS__ \
@@ -38,6 +44,7 @@ npm run --silent bundle -- --alias:web-streams-polyfill="$streams" --outfile="$W
 if [[ ! -f $CLDR_TABLES || $(find cldr package.json -newer "$CLDR_TABLES") ]]; then
   node cldr/pack.js "$CLDR_TABLES"
 fi
+"$node" --no-warnings modules/pack.js "$MODULE_PACK"
 engine_cargo build
 
 if [[ ${1:-} == check ]]; then
@@ -48,5 +55,5 @@ if [[ ${1:-} == check ]]; then
 fi
 
 "$llvm/zstd" -19 --quiet --force "$tools/engine/wasm32-wasip2/release/engine.wasm" -o ../engine.wasm.zst
-find Cargo.* cldr package.json patches src web -type f | LC_ALL=C sort | xargs sha256sum >../engine.sha256
-node notices.js >../NOTICES.txt
+find Cargo.* cldr getrandom modules package.json patches src web -type f | LC_ALL=C sort | xargs sha256sum >../engine.sha256
+node notices.js "$tools/node-$node_version" >../NOTICES.txt

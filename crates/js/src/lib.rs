@@ -23,7 +23,7 @@ static ENGINE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 static PREPARER: LazyLock<Preparer> =
     LazyLock::new(|| Preparer::compile(&ENGINE).expect("it is valid"));
 
-/// `source` may import only `torpor:key-value`. `seed` is for `Math.random` in top-level code.
+/// `source` may import only the engine's own modules. `seed` is for `Math.random` in top-level code.
 /// The first call compiles the engine.
 pub fn componentize(
     source: &str,

@@ -191,7 +191,8 @@ fn a_script_that_cannot_load_is_told_why() {
     for (source, cause) in [
         ("", "It has no handler"),
         ("\nlet 1", "app.js:2"),
-        ("import 'node:fs'", "node:fs"),
+        ("import 'hono'", "cannot import hono: bundle it"),
+        ("import 'cloudflare:email'", "cloudflare:email: Torpor has no such module"),
         ("await null; throw new RangeError('as asked')", "RangeError: as asked"),
         ("const id = crypto.randomUUID()", "only a real call can take random numbers"),
         ("setTimeout(() => {})", "only a real call can set a timer"),
@@ -214,7 +215,17 @@ fn the_engine_was_built_from_these_sources() {
         names.flat_map(|name| digests(root, &name)).collect()
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("engine");
-    let sources = ["Cargo.lock", "Cargo.toml", "cldr", "package.json", "patches", "src", "web"];
+    let sources = [
+        "Cargo.lock",
+        "Cargo.toml",
+        "cldr",
+        "getrandom",
+        "modules",
+        "package.json",
+        "patches",
+        "src",
+        "web",
+    ];
     let now = BTreeSet::from_iter(sources.into_iter().flat_map(|name| digests(&root, name)));
     let then = BTreeSet::from_iter(include_str!("../engine.sha256").lines().map(String::from));
     assert!(now == then, "run crates/js/engine/build.sh, as these changed: {:#?}", &now ^ &then);

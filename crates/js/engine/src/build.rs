@@ -47,6 +47,7 @@ unsafe extern "C" fn torpor_load(source: *mut u8, length: usize) -> bool {
 extern "C" fn torpor_start() {
     let runtime = Runtime::new_with_alloc(heap::Heap).expect("there is memory");
     runtime.set_max_stack_size(STACK_BYTES);
+    runtime.set_loader(modules::Imports, modules::Imports);
     let mut questions = 0..QUESTIONS_MAX;
     runtime.set_interrupt_handler(Some(Box::new(move || {
         if questions.next().is_none() {
@@ -73,7 +74,9 @@ fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
         hashes::export,
         key_value::export,
         locales::export,
+        modules::export,
         rsa_keys::export,
+        sockets::export,
         system::export,
         text::export,
         urls::export,

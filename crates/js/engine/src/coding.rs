@@ -9,7 +9,7 @@ use crate::values::{Bytes, Closure, OrThrow, Result, closure, export};
 const STEP_BYTES: usize = 64 << 10;
 const WINDOW_BITS: u8 = 15;
 
-export!(coder(format, packs));
+export!(coder(format, packs), crc32(data, start), packer(format, level));
 
 enum Coder {
     Deflate(Compress),
@@ -18,27 +18,52 @@ enum Coder {
 }
 
 fn coder(format: String, packs: bool) -> Result<Closure> {
-    let (level, heap) = (Compression::default(), StandardAlloc::default());
-    let mut coder = match (&*format, packs) {
-        ("gzip", true) => Coder::Deflate(Compress::new_gzip(level, WINDOW_BITS)),
-        ("gzip", false) => Coder::Inflate(Decompress::new_gzip(WINDOW_BITS)),
-        ("deflate" | "deflate-raw", true) => {
-            Coder::Deflate(Compress::new(level, format == "deflate"))
-        }
-        ("deflate" | "deflate-raw", false) => Coder::Inflate(Decompress::new(format == "deflate")),
-        ("brotli", false) => Coder::Brotli(Box::new(BrotliState::new_strict(heap, heap, heap))),
-        _ => Err(format!("the format {format} is not supported"))?,
+    let mut coder = Coder::new(&format, packs, Compression::default())?;
+    let flush = |is_last| if is_last { FlushCompress::Finish } else { FlushCompress::None };
+    Ok(closure!(move |input: Bytes, is_last| OrThrow(coder.step(&input, flush(is_last)))))
+}
+
+/// Its level and the second argument of its steps are zlib's numbers.
+fn packer(format: String, level: i32) -> Result<Closure> {
+    let level = level.try_into().map_or_else(|_| Compression::default(), Compression::new);
+    let mut coder = Coder::new(&format, true, level)?;
+    let flush = |number: u8| match number {
+        0 => FlushCompress::None,
+        3 => FlushCompress::Full,
+        4 => FlushCompress::Finish,
+        _ => FlushCompress::Sync,
     };
-    Ok(closure!(move |input: Bytes, is_last| OrThrow(coder.step(&input, is_last))))
+    Ok(closure!(move |input: Bytes, number| OrThrow(coder.step(&input, flush(number)))))
+}
+
+fn crc32(data: Bytes, start: u32) -> Result<u32> {
+    let mut hasher = crc32fast::Hasher::new_with_initial(start);
+    hasher.update(&data);
+    Ok(hasher.finalize())
 }
 
 impl Coder {
+    fn new(format: &str, packs: bool, level: Compression) -> Result<Coder> {
+        let heap = StandardAlloc::default();
+        Ok(match (format, packs) {
+            ("gzip", true) => Coder::Deflate(Compress::new_gzip(level, WINDOW_BITS)),
+            ("gzip", false) => Coder::Inflate(Decompress::new_gzip(WINDOW_BITS)),
+            ("deflate" | "deflate-raw", true) => {
+                Coder::Deflate(Compress::new(level, format == "deflate"))
+            }
+            ("deflate" | "deflate-raw", false) => {
+                Coder::Inflate(Decompress::new(format == "deflate"))
+            }
+            ("brotli", false) => Coder::Brotli(Box::new(BrotliState::new_strict(heap, heap, heap))),
+            _ => Err(format!("the format {format} is not supported"))?,
+        })
+    }
+
     /// How much of the input it took, what it made, and whether the packed data has ended.
-    fn step(&mut self, input: &[u8], is_last: bool) -> Result<List<(u64, Bytes, bool)>> {
+    fn step(&mut self, input: &[u8], flush: FlushCompress) -> Result<List<(u64, Bytes, bool)>> {
         let mut output = Vec::with_capacity(STEP_BYTES);
         let (taken, has_ended) = match self {
             Coder::Deflate(coder) => {
-                let flush = if is_last { FlushCompress::Finish } else { FlushCompress::None };
                 let before = coder.total_in();
                 let status = coder.compress_vec(input, &mut output, flush)?;
                 (coder.total_in() - before, status == Status::StreamEnd)

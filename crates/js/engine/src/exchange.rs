@@ -1,4 +1,4 @@
-//! `wasi:http`, for the call itself and for `fetch`. JavaScript holds bodies and awaited answers by number.
+//! `wasi:http`, for the call itself and for `fetch`. JavaScript holds bodies, awaited answers and sockets by number.
 //!
 //! Only [`wait`] blocks.
 
@@ -14,6 +14,8 @@ use wasip2::http::types::{
 };
 use wasip2::io::poll::{Pollable, poll};
 use wasip2::io::streams::{InputStream, OutputStream, StreamError};
+use wasip2::sockets::ip_name_lookup::ResolveAddressStream;
+use wasip2::sockets::tcp::TcpSocket;
 
 use crate::values::{Bytes, Failure, Latin1, Result, export};
 
@@ -43,18 +45,20 @@ export!(
     write(handle, bytes),
 );
 
-type Handle = u32;
+pub type Handle = u32;
 type Headers = Vec<List<(String, Latin1)>>;
 
-/// A stream comes first, as it must be dropped before its body.
-enum Resource {
-    Reading(InputStream, #[expect(dead_code)] IncomingBody),
-    Writing(OutputStream, OutgoingBody),
+/// A stream comes first, as it must be dropped before its body. A socket's has none.
+pub enum Resource {
+    Reading(InputStream, #[expect(dead_code)] Option<IncomingBody>),
+    Writing(OutputStream, Option<OutgoingBody>),
     Awaited(FutureIncomingResponse),
+    Lookup(ResolveAddressStream),
+    Socket(TcpSocket),
 }
 
 thread_local! {
-    static RESOURCES: RefCell<BTreeMap<Handle, Resource>> = const { RefCell::new(BTreeMap::new()) };
+    pub static RESOURCES: RefCell<BTreeMap<Handle, Resource>> = const { RefCell::new(BTreeMap::new()) };
     static NEXT_HANDLE: Cell<Handle> = const { Cell::new(0) };
     static RESPONSE: Cell<Option<ResponseOutparam>> = const { Cell::new(None) };
 }
@@ -67,8 +71,9 @@ macro_rules! with {
         })
     };
 }
+pub(crate) use with;
 
-fn keep(resource: Resource) -> Handle {
+pub fn keep(resource: Resource) -> Handle {
     let handle = NEXT_HANDLE.replace(NEXT_HANDLE.get() + 1);
     RESOURCES.with_borrow_mut(|resources| resources.insert(handle, resource));
     handle
@@ -76,12 +81,12 @@ fn keep(resource: Resource) -> Handle {
 
 fn reading(body: std::result::Result<IncomingBody, ()>) -> Handle {
     let body = body.expect("it is taken once");
-    keep(Resource::Reading(body.stream().expect("it is taken once"), body))
+    keep(Resource::Reading(body.stream().expect("it is taken once"), Some(body)))
 }
 
 fn writing(body: std::result::Result<OutgoingBody, ()>) -> Handle {
     let body = body.expect("it is taken once");
-    keep(Resource::Writing(body.write().expect("it is taken once"), body))
+    keep(Resource::Writing(body.write().expect("it is taken once"), Some(body)))
 }
 
 fn listed(fields: Fields) -> Headers {
@@ -197,7 +202,8 @@ fn flush(handle: Handle) -> Result<()> {
 }
 
 fn finish(handle: Handle) -> Result<()> {
-    let Some(Resource::Writing(stream, body)) = RESOURCES.with_borrow_mut(|it| it.remove(&handle))
+    let Some(Resource::Writing(stream, Some(body))) =
+        RESOURCES.with_borrow_mut(|it| it.remove(&handle))
     else {
         return Err("it is closed".into());
     };
@@ -218,6 +224,8 @@ fn wait(handles: Vec<Handle>, timeout_ms: Option<f64>) -> Result<Vec<Handle>> {
             Resource::Reading(stream, _) => stream.subscribe(),
             Resource::Writing(stream, _) => stream.subscribe(),
             Resource::Awaited(awaited) => awaited.subscribe(),
+            Resource::Lookup(lookup) => lookup.subscribe(),
+            Resource::Socket(socket) => socket.subscribe(),
         }))
     };
     let mut pollables = handles.iter().map(subscribe).collect::<Result<Vec<Pollable>>>()?;

@@ -11,13 +11,15 @@ export!(
     hmac(hash, key, data),
     hmac_verify(hash, key, data, signature),
     pbkdf2(hash, password, salt, rounds, length),
+    scrypt(password, salt, log_cost, block_size, lanes, length),
 );
 
 /// Evaluates `$use` with `$Hash` as the type of the named hash.
 macro_rules! with_hash {
     ($name:expr, $Hash:ident => $use:expr) => {
         with_hash!($name, $Hash => $use;
-            "SHA-1" sha1::Sha1, "SHA-256" sha2::Sha256, "SHA-384" sha2::Sha384, "SHA-512" sha2::Sha512)
+            "MD5" md5::Md5, "SHA-1" sha1::Sha1, "SHA-224" sha2::Sha224,
+            "SHA-256" sha2::Sha256, "SHA-384" sha2::Sha384, "SHA-512" sha2::Sha512)
     };
     ($name:expr, $Hash:ident => $use:expr; $($known:literal $type:ty),*) => {
         match &*$name {
@@ -59,5 +61,19 @@ fn pbkdf2(hash: String, password: Bytes, salt: Bytes, rounds: u32, length: usize
     }
     let mut derived = vec![0; length];
     with_hash!(hash, H => pbkdf2::pbkdf2_hmac::<H>(&password, &salt, rounds, &mut derived));
+    Ok(Bytes(derived))
+}
+
+fn scrypt(
+    password: Bytes,
+    salt: Bytes,
+    log_cost: u8,
+    block_size: u32,
+    lanes: u32,
+    length: usize,
+) -> Result<Bytes> {
+    let mut derived = vec![0; length];
+    let parameters = scrypt::Params::new(log_cost, block_size, lanes)?;
+    scrypt::scrypt(&password, &salt, &parameters, &mut derived)?;
     Ok(Bytes(derived))
 }

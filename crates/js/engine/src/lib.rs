@@ -12,7 +12,9 @@ mod hashes;
 mod heap;
 mod key_value;
 mod locales;
+mod modules;
 mod rsa_keys;
+mod sockets;
 mod system;
 mod text;
 mod urls;
@@ -22,7 +24,7 @@ use std::cell::OnceCell;
 use std::mem::ManuallyDrop;
 
 use rquickjs::function::IntoArgs;
-use rquickjs::{CatchResultExt, Context, Ctx, FromJs, Function, Object, Persistent};
+use rquickjs::{CatchResultExt, CaughtError, Context, Ctx, FromJs, Function, Object, Persistent};
 use wasip2::exports::http::incoming_handler::Guest;
 use wasip2::http::types::{IncomingRequest, ResponseOutparam};
 
@@ -70,6 +72,10 @@ fn run(start: impl FnOnce(&Ctx) -> rquickjs::Result<()>) -> bool {
                 }
             }
         });
-        ran.catch(&ctx).map_err(|error| system::print(true, format!("{error}"))).is_ok()
+        let text = |error| match error {
+            CaughtError::Value(value) => value.get().unwrap_or_default(),
+            other => other.to_string(),
+        };
+        ran.catch(&ctx).map_err(|error| system::print(true, text(error))).is_ok()
     })
 }

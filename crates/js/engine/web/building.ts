@@ -1,10 +1,12 @@
 // Top-level code and warm-ups run with no host, and what they compute stays in the image. So whatever needs the host is refused.
 
+import { located } from "./lines.js";
 import { native } from "./native.js";
 
 const RANDOM: (keyof typeof native)[] = ["curve_generate", "random_bytes", "rsa_generate", "rsa_oaep", "rsa_sign"];
 const NEEDS: Record<string, (keyof typeof native)[]> = {
   "send a request": ["send"],
+  "open a connection": ["connect", "look_up", "tls"],
   "use key-value data": ["kv_delete", "kv_get", "kv_has", "kv_increment", "kv_keys", "kv_set", "kv_watch"],
   "take random numbers": RANDOM,
 };
@@ -47,7 +49,7 @@ export function beginWarmUp(): void {
 }
 
 export function tracePlace(): void {
-  native.print(false, `torpor:place ${/app\.js:\d+/.exec(`${new Error().stack}`) ?? "app.js"}`);
+  native.print(false, `torpor:place ${located(/(at |\()app\.js:\d+:\d+/.exec(`${new Error().stack}`)?.[0] ?? "app.js").replace(/^(at |\()|(?<=:\d+):\d+$/g, "")}`);
 }
 
 export function seal(): void {

@@ -1,5 +1,6 @@
 // `console`, which writes to the service's log. An object takes one line.
 
+import { located } from "./lines.js";
 import { native } from "./native.js";
 
 const DEPTH_MAX = 4;
@@ -73,8 +74,8 @@ function format(given: unknown[]): string {
   return [filled, ...rest.map((it) => inspect(it))].join(" ");
 }
 
-const log = (...given: unknown[]) => native.print(false, format(given).toWellFormed());
-const error = (...given: unknown[]) => native.print(true, format(given).toWellFormed());
+const log = (...given: unknown[]) => native.print(false, located(format(given)).toWellFormed());
+const error = (...given: unknown[]) => native.print(true, located(format(given)).toWellFormed());
 const counts = new Map<string, number>();
 const starts = new Map<string, number>();
 const timeLog = (label = "default") => log(`${label}: ${(native.elapsed() - (starts.get(label) ?? NaN)).toFixed(3)}ms`);

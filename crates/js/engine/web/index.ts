@@ -16,12 +16,15 @@ import { fetch } from "./fetch.js";
 import { FormData } from "./forms.js";
 import { Headers } from "./headers.js";
 import { Intl } from "./intl/index.js";
-import { clearTimeout, report, setInterval, setTimeout, WeakRef } from "./loop.js";
+import { clearTimeout, report, setImmediate, setInterval, setTimeout, WeakRef } from "./loop.js";
 import { Request, Response } from "./messages.js";
+import { require, startModules, stub } from "./modules.js";
 import { native } from "./native.js";
 import { performance } from "./performance.js";
+import { MessageChannel, MessageEvent, MessagePort } from "./ports.js";
 import { process } from "./process.js";
 import { FetchEvent, listening } from "./service.js";
+import * as shared from "./shared.js";
 import * as text from "./text.js";
 import { URLPattern } from "./url-pattern/index.js";
 import { URL, URLSearchParams } from "./urls.js";
@@ -31,6 +34,7 @@ export { seal, tracePlace } from "./building.js";
 export { forgetSettings, printNamesRead } from "./environment.js";
 export { open } from "./key-value.js";
 export { report, trackRejection, turn } from "./loop.js";
+export { builtin, moduleText } from "./modules.js";
 export { load, serve, warmUp } from "./service.js";
 
 const classes = {
@@ -50,6 +54,9 @@ const classes = {
   File,
   FormData,
   Headers,
+  MessageChannel,
+  MessageEvent,
+  MessagePort,
   Request,
   Response,
   SubtleCrypto,
@@ -67,6 +74,7 @@ for (const [value, Class] of Object.entries(classes)) {
 define(globalThis, {
   ...classes,
   ...listening,
+  clearImmediate: clearTimeout,
   clearInterval: clearTimeout,
   clearTimeout,
   console,
@@ -78,10 +86,15 @@ define(globalThis, {
   process,
   reportError: report,
   self: globalThis,
+  setImmediate,
   setInterval,
   setTimeout,
   structuredClone,
   WeakRef,
+  // Some packages refuse to load without it.
+  WebSocket: stub("WebSocket"),
 });
+startModules(shared);
+define(globalThis, { Buffer: require("buffer").Buffer });
 define(Math, { random: () => native.random() });
 refuseHost();

@@ -2,6 +2,7 @@
 
 import { isBuilding, isWarmingUp, refuse, rethrowRefusal } from "./building.js";
 import { console, inspect } from "./console.js";
+import { located } from "./lines.js";
 import { type Handle, native } from "./native.js";
 
 export const DELAY_MS_MAX = 2 ** 31 - 1;
@@ -15,6 +16,10 @@ interface Timer {
 
 /** The next one is last. */
 const timers: Timer[] = [];
+const ticks: (() => void)[] = [];
+const immediates = new Map<number, () => void>();
+/** Later ones wait for the next poll. */
+let lastDueImmediate = 0;
 const waiters = new Map<Handle, () => void>();
 const rejections = new Map<Promise<unknown>, unknown>();
 let ready: Handle[] = [];
@@ -53,15 +58,20 @@ export function finishUpload(upload: Promise<unknown>): void {
 /** Gives whether to go on, or throws the text of the work's failure. */
 export function turn(): boolean {
   if (typeof work === "object") {
-    throw inspect(work.error);
+    throw located(inspect(work.error)).toWellFormed();
+  }
+  if (ticks.length) {
+    runTicks();
+    return true;
   }
   rejections.forEach((reason) => report(reason));
   rejections.clear();
   weaklyHeld.length = 0;
   const timer = timers.at(-1);
   const canWait = timer || waiters.size;
+  const immediate = immediates.size && immediates.keys().next().value;
   // A warm-up runs all its timers, or calls would wait for one that its globals remember.
-  if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait)) {
+  if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait) && !(immediate && isBuilding)) {
     polledMs = -1;
     rethrowRefusal();
     return false;
@@ -70,14 +80,56 @@ export function turn(): boolean {
     wake(ready.shift()!);
   } else if (timer && timer.dueMs <= polledMs) {
     timers.pop();
-    attempt(timer.run);
+    runTask(timer.run);
+  } else if (immediate && (immediate <= lastDueImmediate || !canWait)) {
+    const run = immediates.get(immediate)!;
+    immediates.delete(immediate);
+    runTask(run);
   } else if (canWait) {
-    ready = native.wait([...waiters.keys()], timer && Math.max(0, timer.dueMs - native.elapsed()));
-    polledMs = native.elapsed();
+    ready = native.wait([...waiters.keys()], immediate ? 0 : timer && Math.max(0, timer.dueMs - native.elapsed()));
+    [polledMs, lastDueImmediate] = [native.elapsed(), lastTimerId];
   } else {
     throw "The service awaits a promise that nothing can settle.";
   }
   return true;
+}
+
+/** As in Node, its ticks come before its promises' jobs. */
+function runTask(run: () => void): void {
+  attempt(run);
+  runTicks();
+}
+
+function runTicks(): void {
+  while (ticks.length) {
+    ticks.splice(0).forEach(attempt);
+  }
+}
+
+/** It will run in the present context of `AsyncLocalStorage`. */
+function bound(callback: unknown, given: unknown[]): () => void {
+  if (typeof callback !== "function") {
+    throw new TypeError("a callback must be a function");
+  }
+  const context = native.async_context();
+  return () => {
+    const outer = native.async_context();
+    native.set_async_context(context);
+    try {
+      callback(...given);
+    } finally {
+      native.set_async_context(outer);
+    }
+  };
+}
+
+export function nextTick(callback: unknown, ...given: unknown[]): void {
+  ticks.push(bound(callback, given));
+}
+
+export function setImmediate(callback: unknown, ...given: unknown[]): number {
+  immediates.set(++lastTimerId, bound(callback, given));
+  return lastTimerId;
 }
 
 export function report(error: unknown): void {
@@ -140,9 +192,7 @@ function schedule(id: number, delayMs: number, run: () => void): void {
 }
 
 function startTimer(repeats: boolean, callback: unknown, delay: unknown, given: unknown[]): number {
-  if (typeof callback !== "function") {
-    throw new TypeError("a timer needs a function");
-  }
+  const call = bound(callback, given);
   if (isBuilding && !isWarmingUp) {
     refuse("set a timer");
   }
@@ -152,7 +202,7 @@ function startTimer(repeats: boolean, callback: unknown, delay: unknown, given: 
     if (repeats) {
       schedule(id, delayMs, run);
     }
-    callback(...given);
+    call();
   });
   return id;
 }
@@ -167,6 +217,7 @@ export function setInterval(callback: unknown, delay?: unknown, ...given: unknow
 
 export function clearTimeout(id: unknown): void {
   const at = timers.findIndex((it) => it.id === Number(id));
+  immediates.delete(Number(id));
   if (at >= 0) {
     timers.splice(at, 1);
   }

@@ -11,6 +11,8 @@ interface Native {
   aes_kw(encrypts: boolean, key: Bytes, data: Bytes): Bytes;
 
   coder(format: string, packs: boolean): (input: Bytes, isLast: boolean) => [taken: number, made: Bytes, hasEnded: boolean];
+  crc32(data: Bytes, start: number): number;
+  packer(format: string, level: number): (input: Bytes, flush: number) => [taken: number, made: Bytes, hasEnded: boolean];
 
   curve_agree(curve: string, privateKey: Bytes, publicKey: Bytes): Bytes;
   curve_export(curve: string, format: string, key: Bytes): Bytes;
@@ -36,6 +38,7 @@ interface Native {
   hmac(hash: string, key: Bytes, data: Bytes): Bytes;
   hmac_verify(hash: string, key: Bytes, data: Bytes, signature: Bytes): boolean;
   pbkdf2(hash: string, password: Bytes, salt: Bytes, rounds: number, length: number): Bytes;
+  scrypt(password: Bytes, salt: Bytes, logCost: number, blockSize: number, lanes: number, length: number): Bytes;
 
   kv_delete(store: string, keys: string[]): void;
   kv_get(store: string, keys: string[]): [string, Bytes | undefined][];
@@ -59,12 +62,30 @@ interface Native {
   round_decimal(digits: string, shift: number, position: number, increment: number, mode: string): string;
   zone_rules(name: string): (unixMs: number) => [offsetSeconds: number, isDaylight: boolean];
 
+  async_context(): Map<object, unknown> | undefined;
+  compare_bytes(one: Bytes, other: Bytes): number;
+  find_bytes(haystack: Bytes, needle: Bytes, isFirst: boolean): number | undefined;
+  has_packed(name: string): boolean;
+  is_proxy(value: unknown): boolean;
+  latin1_bytes(text: string): Bytes;
+  packed(name: string): any;
+  promise_state(value: unknown): [state: number, result: unknown] | undefined;
+  proxy_parts(value: unknown): [target: object, handler: object] | undefined;
+  set_async_context(context: unknown): void;
+
   rsa_export(key: Bytes[]): Bytes;
   rsa_generate(bits: number, exponent: Bytes): Bytes[];
   rsa_import(isPrivate: boolean, der: Bytes): Bytes[];
   rsa_oaep(encrypts: boolean, key: Bytes[], hash: string, label: Bytes, data: Bytes): Bytes;
   rsa_sign(key: Bytes[], hash: string, saltLength: number | undefined, digest: Bytes): Bytes;
   rsa_verify(key: Bytes[], hash: string, saltLength: number | undefined, digest: Bytes, signature: Bytes): boolean;
+
+  addresses(lookup: Handle): string[] | undefined;
+  connect(address: string, port: number): Handle;
+  connected(socket: Handle): [input: Handle, output: Handle] | undefined;
+  look_up(name: string): Handle;
+  shut_down(socket: Handle): void;
+  tls(name: string, trusted: string, hasPublicRoots: boolean, verifies: boolean): (received: Bytes, plain: Bytes, closes: boolean) => [sent: Bytes, said: Bytes, isReady: boolean, hasEnded: boolean];
 
   elapsed(): number;
   print(isError: boolean, text: string): void;

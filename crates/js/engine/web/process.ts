@@ -1,6 +1,7 @@
 // The small `process` that bundlers give browsers.
 
 import { env } from "./environment.js";
+import { nextTick } from "./loop.js";
 import { ignore } from "./values.js";
 
 export const process = {
@@ -10,7 +11,7 @@ export const process = {
   version: "",
   versions: {},
   cwd: () => "/",
-  nextTick: (work: (...given: unknown[]) => void, ...given: unknown[]) => queueMicrotask(() => work(...given)),
+  nextTick,
   // No event of a process ever happens.
   on: ignore,
   once: ignore,

@@ -10,6 +10,7 @@ interface Uint8Array {
 }
 
 interface Uint8ArrayConstructor {
+  fromHex(text: string): Uint8Array;
   fromBase64(text: string, options?: { alphabet: "base64url" }): Uint8Array;
 }
 

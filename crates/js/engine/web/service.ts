@@ -21,11 +21,29 @@ class Context {
 
   waitUntil = (promise: unknown): void => void this.#work.push(Promise.resolve(promise).catch(report));
 
+  constructor() {
+    current = this.waitUntil;
+  }
+
+  /** No server stands behind a service, so an exception is a 500 all the same. */
+  passThroughOnException(): void {}
+
   async [INNER](): Promise<void> {
     while (this.#work.length) {
       await this.#work.shift();
     }
+    current = undefined;
   }
+}
+
+let current: Context["waitUntil"] | undefined;
+
+/** That of the running call. */
+export function waitUntil(promise: unknown): void {
+  if (!current) {
+    throw new Error("waitUntil needs a call");
+  }
+  current(promise);
 }
 
 export class FetchEvent extends Event {}

@@ -16,7 +16,8 @@ const CASES_JS: &str = "guests/probe-js/bundled/stores.js";
 #[ignore = "needs Node, and the components that `guests/build.sh large` builds"]
 fn javascript_answers_as_node_does_or_throws() {
     let cluster = Cluster::start_with(1, &OPEN_LOOPBACK);
-    let grants = "allowed_outbound_hosts = ['http://127.0.0.1:*'], key_value_stores = ['default']";
+    let grants = "allowed_outbound_hosts = ['http://127.0.0.1:*', 'tcp://127.0.0.1:*'], \
+        key_value_stores = ['default']";
     deploy(&cluster, "js", CASES_JS, &format!("capabilities = {{ {grants} }}"));
     let url = format!("http://{}", cluster.file.nodes[0].calls);
     for (script, count) in [("compare.js", None), ("generate.js", Some("500"))] {

@@ -1,0 +1,11 @@
+async function lookup(name: string, options: any = {}): Promise<unknown> {
+  const family = Number(`${typeof options === "object" ? (options?.family ?? 0) : options}`.replace("IPv", ""));
+  const addresses: string[] = await require("internal/connection").lookUp(name);
+  const found = addresses.map((address) => ({ address, family: address.includes(":") ? 6 : 4 })).filter((it) => !family || it.family === family);
+  if (!found.length) {
+    throw Object.assign(new Error(`getaddrinfo ENOTFOUND ${name}`), { code: "ENOTFOUND" });
+  }
+  return options?.all ? found : found[0];
+}
+
+export = { lookup };

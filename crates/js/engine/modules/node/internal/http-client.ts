@@ -1,0 +1,112 @@
+// The client of `node:http` and `node:https`, on `fetch`.
+
+const EventEmitter = require("events");
+const { IncomingMessage } = require("_http_incoming");
+const { OutgoingMessage } = require("_http_outgoing");
+const { bodyPipe, fill, headersOf, socketFor, withoutFraming } = require("internal/http-server");
+const { isURL, urlToHttpOptions } = require("internal/url");
+
+/** A request with one of these would silently go another way than it asks. */
+const LACKING = ["ca", "cert", "createConnection", "key", "localAddress", "lookup", "pfx", "socketPath"];
+
+/** The node keeps the connections, so it only holds options. */
+function Agent(this: any, options: Options = {}): object {
+  const agent = this instanceof Agent ? (this as any) : Object.create(Agent.prototype);
+  EventEmitter.call(agent);
+  return Object.assign(agent, { options, keepAlive: Boolean(options.keepAlive), maxSockets: options.maxSockets ?? Infinity, requests: {}, sockets: {}, freeSockets: {} });
+}
+
+Object.assign(Object.setPrototypeOf(Agent.prototype, EventEmitter.prototype), { destroy: engine.ignore });
+
+class ClientRequest extends OutgoingMessage {
+  #abort = new engine.AbortController();
+  #timer = 0;
+
+  constructor(usualProtocol: string, ...given: any[]) {
+    super();
+    const parts = given.map((it) => (typeof it === "string" || isURL(it) ? urlToHttpOptions(new engine.URL(it)) : typeof it === "object" ? it : {}));
+    const options = Object.assign({}, ...parts);
+    const lacking = LACKING.find((name) => options[name] ?? options.agent?.options?.[name] ?? options.agent?.[name]);
+    if (lacking) {
+      engine.stub(`the option ${lacking} of node:http`)();
+    }
+    const [protocol, name] = [options.protocol ?? usualProtocol, options.hostname ?? options.host ?? "localhost"];
+    const origin = new engine.URL(`${protocol}//${name.includes(":") ? `[${name}]` : name}${options.port ? `:${options.port}` : ""}`).origin;
+    Object.assign(withoutFraming(this), { protocol, host: name, method: (options.method ?? "GET").toUpperCase(), path: options.path || "/" });
+    if (!/^\/[!-\xff]*$/.test(this.path)) {
+      throw new (require("internal/errors").codes.ERR_UNESCAPED_CHARACTERS)("Request path");
+    }
+    const { headers = {}, auth, signal, timeout } = options;
+    if (Array.isArray(headers)) {
+      headers.flat().forEach((it, at, all) => at % 2 || this.appendHeader(it, all[at + 1]));
+    } else {
+      Object.entries(headers).forEach((pair) => this.setHeader(...pair));
+    }
+    if (auth && !this.hasHeader("authorization")) {
+      this.setHeader("authorization", `Basic ${engine.utf8(auth).toBase64()}`);
+    }
+    given.filter((it) => typeof it === "function").forEach((listener) => this.once("response", listener));
+    this.socket = bodyPipe(() => this, (body: unknown) => this.#send(origin, body), (error: Error) => this.destroy(error));
+    this.socket._httpMessage = this;
+    this.socket.on("drain", () => this.emit("drain"));
+    engine.nextTick(() => this.emit("socket", this.socket));
+    const abort = () => this.destroy(new (require("internal/errors").AbortError)(undefined, { cause: signal.reason }));
+    signal?.addEventListener("abort", abort);
+    if (signal?.aborted) {
+      abort();
+    }
+    this.setTimeout(timeout);
+  }
+
+  _implicitHeader(): void {
+    this._storeHeader("\r\n", this[require("internal/http").kOutHeaders]);
+  }
+
+  /** It counts until the answer's head has come. */
+  setTimeout(delay?: number, listener: Callback = engine.ignore): this {
+    engine.clearTimeout(this.#timer);
+    this.#timer = delay ? engine.setTimeout(() => this.emit("timeout"), delay) : 0;
+    return this.once("timeout", listener);
+  }
+
+  setNoDelay(): void {}
+
+  setSocketKeepAlive(): void {}
+
+  abort(): void {
+    this.aborted = true;
+    engine.nextTick(() => this.emit("abort"));
+    this.destroy();
+  }
+
+  destroy(error?: Error): this {
+    if (!this.destroyed) {
+      this.destroyed = true;
+      this.setTimeout(0).#abort.abort();
+      const reason = error ?? (this.res ? undefined : Object.assign(new Error("socket hang up"), { code: "ECONNRESET" }));
+      engine.nextTick(() => (reason && this.emit("error", reason), this.emit("close")));
+    }
+    return this;
+  }
+
+  #send(origin: string, body: unknown): void {
+    const options = { method: this.method, headers: headersOf(this), redirect: "manual", signal: this.#abort.signal };
+    const sent = engine.fetch(origin + this.path, { ...options, body: (body as Uint8Array).length === 0 ? null : body });
+    const receive = (response: Awaited<typeof sent>) => {
+      this.res = Object.assign(fill(new IncomingMessage(socketFor(engine.ignore)), response), { req: this, statusCode: response.status, statusMessage: response.statusText });
+      this.res.on("close", () => this.destroy());
+      if (!this.setTimeout(0).emit("response", this.res)) {
+        this.res.resume();
+      }
+    };
+    void sent.then((response) => engine.nextTick(receive, response), (error) => this.destroy(error.cause ?? error));
+  }
+}
+
+/** The names that both modules have. */
+function clientFor(protocol: string): object {
+  const request = (...given: unknown[]) => new ClientRequest(protocol, ...given);
+  return { Agent, get: (...given: unknown[]) => request(...given).end(), globalAgent: Object.assign(Agent(), { protocol }), request };
+}
+
+export = { ClientRequest, clientFor };

@@ -1,0 +1,168 @@
+// A server of `node:http`. It has no socket: `cloudflare:node` gives it the call's request, by its port.
+
+const EventEmitter = require("events");
+const { Duplex } = require("stream");
+const { IncomingMessage } = require("_http_incoming");
+const { ServerResponse } = require("_http_server");
+
+type Request = InstanceType<typeof engine.Request>;
+type Response = InstanceType<typeof engine.Response>;
+
+const FIRST_FREE_PORT = 49152;
+const BODILESS = [204, 205, 304];
+const servers = new Map<number, any>();
+
+/** Packages call it without `new`. */
+function Server(this: any, ...given: unknown[]): object {
+  const server = this instanceof Server ? (this as any) : Object.create(Server.prototype);
+  EventEmitter.call(server);
+  server.options = given.find((it) => typeof it === "object") ?? {};
+  given.filter((it) => typeof it === "function").forEach((listener) => server.on("request", listener));
+  return Object.assign(server, { listening: false });
+}
+
+Object.assign(Object.setPrototypeOf(Server.prototype, EventEmitter.prototype), {
+  listen(this: any, ...given: any[]) {
+    let port = Number(given[0]?.port ?? given[0]) || 0;
+    if (servers.has(port)) {
+      const error = Object.assign(new Error(`listen EADDRINUSE: address already in use :::${port}`), { code: "EADDRINUSE", port });
+      engine.nextTick(() => this.emit("error", error));
+      return this;
+    }
+    port ||= Math.max(FIRST_FREE_PORT - 1, ...servers.keys()) + 1;
+    servers.set(port, Object.assign(this, { listening: true, port }));
+    given.filter((it) => typeof it === "function").forEach((done) => this.once("listening", done));
+    engine.nextTick(() => this.emit("listening"));
+    return this;
+  },
+  address(this: any) {
+    return this.listening ? { address: "::", family: "IPv6", port: this.port } : null;
+  },
+  close(this: any, done: Callback = engine.ignore) {
+    servers.delete(this.port);
+    engine.nextTick(() => this.once("close", done).emit("close"));
+    return Object.assign(this, { listening: false });
+  },
+  closeAllConnections: engine.ignore,
+  closeIdleConnections: engine.ignore,
+  ref: itself,
+  setTimeout: itself,
+  unref: itself,
+});
+
+function itself(this: unknown): unknown {
+  return this;
+}
+
+/** What a message takes for its socket. Only the bytes of a body are written to it. */
+function socketFor(write: (chunk: Uint8Array, done: Callback) => void): any {
+  const socket = new Duplex({ read: engine.ignore, write: (chunk: Uint8Array, _: string, done: Callback) => write(chunk, done) });
+  return Object.assign(socket.on("error", engine.ignore), { ref: itself, setKeepAlive: itself, setNoDelay: itself, setTimeout: itself, unref: itself });
+}
+
+/** Gives it the headers and the body of a request or a response. */
+function fill(message: any, source: Request | Response, more: string[] = []): any {
+  const lines = [...[...source.headers].flat(), ...more];
+  let reader: { read(): Promise<{ done: boolean; value?: Uint8Array }> } | undefined;
+  const end = () => Object.assign(message, { complete: true }).push(null);
+  message._addHeaderLines(lines, lines.length);
+  message._read = () => {
+    message._consuming = true;
+    reader ??= source.body?.getReader();
+    const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (done ? end() : value!.length ? message.push(value) : message._read());
+    return reader ? reader.read().then(pass, (error) => message.destroy(error)) : end();
+  };
+  return Object.assign(message, { complete: !source.body, httpVersion: "1.1", httpVersionMajor: 1, httpVersionMinor: 1 });
+}
+
+/** Keeps its head from the socket, and its body in one piece. */
+function withoutFraming(outgoing: any): any {
+  const { _send: send, _storeHeader: storeHeader } = outgoing;
+  return Object.assign(outgoing, {
+    _send: (...given: unknown[]) => send.apply(Object.assign(outgoing, { _headerSent: true }), given),
+    _storeHeader(...given: unknown[]) {
+      storeHeader.apply(outgoing, given);
+      outgoing.chunkedEncoding = false;
+    },
+    sendDate: false,
+  });
+}
+
+/** Without those of the connection. */
+function headersOf(outgoing: any): [string, string][] {
+  const lines: string[] = outgoing._header.split("\r\n").slice(1, -2);
+  const pairs = lines.map((line): [string, string] => [line.slice(0, line.indexOf(":")), line.slice(line.indexOf(":") + 2)]);
+  return pairs.filter(([name]) => !/^(connection|keep-alive|transfer-encoding)$/i.test(name));
+}
+
+/** The body of a message that is being written. `begin` gets it whole if it ends in the turn of its first write. */
+function bodyPipe(outgoing: () => any, begin: (body: unknown) => void, fail: Callback): any {
+  const first: Uint8Array[] = [];
+  let controller: any, resume: Callback | undefined;
+  const start = () => {
+    if (outgoing().writableEnded && !socket.writableLength) {
+      return begin(engine.joined(first));
+    }
+    const pull = () => ([resume, resume = undefined][0] as Callback | undefined)?.();
+    begin(new engine.ReadableStream({ start: (it) => void (controller = it), pull, cancel: () => void socket.destroy() }));
+    first.forEach((chunk) => chunk.length && controller.enqueue(chunk));
+    outgoing().prependOnceListener("finish", () => socket.destroyed || controller.close());
+  };
+  const socket = socketFor((chunk, done) => {
+    // Its writer may use it again, once it is done.
+    const copy = new Uint8Array(chunk);
+    if (!controller) {
+      if (first.push(copy) === 1) {
+        engine.nextTick(() => {
+          try {
+            start();
+          } catch (error) {
+            fail(error);
+          }
+        });
+      }
+      return done();
+    }
+    if (copy.length) {
+      controller.enqueue(copy);
+    }
+    return controller.desiredSize > 0 ? done() : (resume = done);
+  });
+  return socket.on("close", () => {
+    const error = socket.errored ?? Object.assign(new Error("socket hang up"), { code: "ECONNRESET" });
+    return outgoing().writableFinished && first.length ? undefined : controller ? controller.error(error) : fail(error);
+  });
+}
+
+function serve(port: number, request: Request): Promise<Response> {
+  return new Promise((resolve, reject) => {
+    const server = servers.get(port);
+    if (!server) {
+      throw new Error(`no server of node:http listens on port ${port}`);
+    }
+    const answer = (body: unknown) => {
+      const { statusCode: status, statusMessage: statusText } = response;
+      resolve(new engine.Response(BODILESS.includes(status) || request.method === "HEAD" ? null : body, { status, statusText, headers: headersOf(response) }));
+    };
+    const socket = bodyPipe(() => response, answer, reject);
+    const { protocol, pathname, search } = new engine.URL(request.url);
+    const remoteAddress = request.headers.get("x-forwarded-for")?.split(",").at(-1)!.trim();
+    Object.assign(socket, { encrypted: protocol === "https:" || undefined, localPort: port, remoteAddress, server, address: () => server.address() });
+    // Parsers tell by these two headers that there is a body.
+    const framing = request.body && !request.headers.has("content-length") ? ["transfer-encoding", "chunked"] : [];
+    const incoming = fill(new (server.options.IncomingMessage ?? IncomingMessage)(socket), request, framing);
+    Object.assign(incoming, { method: request.method, upgrade: false, url: pathname + search });
+    const response = withoutFraming(new (server.options.ServerResponse ?? ServerResponse)(incoming));
+    // Interim responses go no further.
+    Object.assign(response, { writeContinue: engine.ignore, writeEarlyHints: (_: unknown, done?: Callback) => done?.(), writeProcessing: engine.ignore });
+    response.assignSocket(socket);
+    socket.on("drain", () => response.writableNeedDrain && ((response[require("internal/http").kNeedDrain] = false), response.emit("drain")));
+    response.on("finish", () => {
+      response.detachSocket(socket);
+      engine.nextTick(() => Object.assign(response, { _closed: true, destroyed: true }).emit("close"));
+    });
+    server.emit("request", incoming, response);
+  });
+}
+
+export = { Server, bodyPipe, fill, headersOf, serve, socketFor, withoutFraming };

@@ -1,0 +1,33 @@
+// The client of `node:tls`.
+
+const { INNER } = engine;
+const { Socket, [INNER]: optionsOf } = require("net");
+
+class TLSSocket extends Socket {
+  encrypted = true;
+  authorized = false;
+  alpnProtocol = false;
+}
+
+engine.define(TLSSocket.prototype, Object.fromEntries(["getCipher", "getPeerCertificate", "getProtocol"].map((it) => [it, engine.stub(`TLSSocket.${it}`)])));
+
+function connect(...given: any[]): TLSSocket {
+  const options = optionsOf(given);
+  const plain = options.socket ?? new Socket().connect({ host: options.host, port: options.port, path: options.path });
+  const [connection, opened] = plain[INNER]?.() ?? engine.stub("TLS over anything but a socket of node:net")();
+  const socket = Object.assign(new (TLSSocket as any)(options), { remotePort: plain.remotePort, servername: options.servername });
+  given.filter((it) => typeof it === "function").forEach((listener) => socket.once("secureConnect", listener));
+  plain.on("error", (error: Error) => socket.destroy(error)).on("close", () => socket.destroy());
+  socket.on("close", () => plain.destroy());
+  const secured = opened.then(() => connection.secure(options)).then(() => {
+    socket.authorized = options.rejectUnauthorized !== false;
+    // It may add checks of the certificate, which is not shown here. Packages give one that does nothing, to drop the name's check.
+    if (options.checkServerIdentity && socket.authorized) {
+      engine.stub("the option checkServerIdentity of node:tls")();
+    }
+  });
+  socket[INNER](connection, secured, options.socket ? ["secureConnect"] : ["connect", "ready", "secureConnect"]);
+  return socket.setTimeout(options.timeout);
+}
+
+export = { TLSSocket, connect };

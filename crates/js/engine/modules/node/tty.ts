@@ -1,0 +1,1 @@
+export = { isatty: () => false };

@@ -1,0 +1,3 @@
+const { MessageChannel, MessagePort }: Options = globalThis;
+
+export = { MessageChannel, MessagePort, parentPort: null, workerData: null };

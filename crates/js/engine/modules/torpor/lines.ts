@@ -1,0 +1,1 @@
+export = { setLines: engine.setLines };
