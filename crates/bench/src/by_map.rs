@@ -20,7 +20,16 @@ const REFRESH_EVERY: Duration = Duration::from_secs(2);
 
 /// The map, as last read.
 #[derive(Clone)]
-pub struct Router(watch::Receiver<RoutingMap>);
+pub struct Router {
+    map: watch::Receiver<RoutingMap>,
+    /// If there are any, each call goes to one of these nodes that is no holder.
+    detours: Vec<usize>,
+}
+
+pub fn position(service: &ServiceId) -> u32 {
+    let hash = xxh3_64(format!("{}\0{}\0", service.tenant, service.service).as_bytes());
+    (hash >> u32::BITS) as u32
+}
 
 impl Router {
     /// Reads the map again and again, until the last copy of the router is dropped.
@@ -38,13 +47,27 @@ impl Router {
                 }
             }
         });
-        Ok(Router(router))
+        Ok(Router { map: router, detours: Vec::new() })
+    }
+
+    /// A router that makes each call take the hop, from one of these nodes.
+    pub fn through(&self, detours: &[usize]) -> Router {
+        Router { map: self.map.clone(), detours: detours.into() }
+    }
+
+    pub fn map(&self) -> RoutingMap {
+        self.map.borrow().clone()
     }
 
     /// The position's home, or else another holder, or else any node. Each is one that is not killed.
     pub fn pick(&self, position: u32, entries: &Entries) -> usize {
-        let map = self.0.borrow();
+        let map = self.map.borrow();
         let range = map.range_at(position);
+        let holds = |node: &usize| range.holders.iter().any(|it| entries.if_up(it) == Some(*node));
+        let detours = Vec::from_iter(self.detours.iter().filter(|it| !holds(it)));
+        if let Some(turn) = (position as usize).checked_rem(detours.len()) {
+            return *detours[turn];
+        }
         let others = || {
             let up: Vec<_> = range.holders.iter().filter_map(|it| entries.if_up(it)).collect();
             Some(up[(position as usize).checked_rem(up.len())?])
@@ -66,8 +89,7 @@ impl Rates {
         while let Some((_, old)) = self.recent.pop_front_if(|(at, _)| *at + WINDOW_US <= at_us) {
             self.counts.entry(old).and_modify(|count| *count -= 1);
         }
-        let hash = xxh3_64(format!("{}\0{}\0", service.tenant, service.service).as_bytes());
-        let position = (hash >> u32::BITS) as u32;
+        let position = position(service);
         self.recent.push_back((at_us, position));
         let calls = self.counts.entry(position).and_modify(|count| *count += 1).or_insert(1);
         let spread = spread(*calls, self.recent.len() as u64, members as u64);

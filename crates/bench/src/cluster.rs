@@ -115,6 +115,7 @@ pub struct Cluster {
     pub file: PathBuf,
     /// `torpor up`, if the cluster is our own.
     up: Option<Process>,
+    is_borrowed: bool,
     scratch: Option<TempDir>,
 }
 
@@ -157,6 +158,7 @@ impl Cluster {
         let mut cluster = Cluster::default();
         cluster.file = file.canonicalize()?;
         let advice = || format!("{file:?} is out of date; correct its pids, or pass --no-restart");
+        cluster.is_borrowed = true;
         cluster.adopt(description).with_context(advice)?;
         Ok(cluster)
     }
@@ -165,18 +167,9 @@ impl Cluster {
         let adopt = |(index, node): (usize, &DescribedNode)| {
             let (pid, data, command) = node.local().context("a node has no pid or command")?;
             Ok(Node {
-                index,
-                name: node.name.clone(),
-                data: data.into(),
-                command: command.into(),
-                log: data.with_added_extension("log"),
                 process: Some(Process::adopt(pid, command)?),
                 latest_pid: Arc::new(pid.into()),
-                relayed_config: None,
-                snapshot: None,
-                faults: Vec::new(),
-                cpu_of_killed: Duration::ZERO,
-                crashes: Vec::new(),
+                ..Node::new(index, node.name.clone(), data.into(), command.into())
             })
         };
         self.nodes = description.nodes.iter().enumerate().map(adopt).collect::<Result<_>>()?;
@@ -239,9 +232,9 @@ impl Cluster {
         Ok((!self.nodes.is_empty()).then_some(total))
     }
 
-    fn remove(&mut self, up: Process) -> Result<()> {
+    fn remove(&mut self) -> Result<()> {
         let killed: Vec<_> = self.nodes.iter_mut().map(Node::kill).collect();
-        up.kill()?;
+        self.up.take().map(Process::kill).transpose()?;
         killed.into_iter().collect()
     }
 
@@ -264,11 +257,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        let cleaned = match self.up.take() {
-            Some(up) => self.remove(up),
-            None if self.nodes.is_empty() => Ok(()),
-            None => self.hand_back(),
-        };
+        let is_lent = self.is_borrowed && !self.nodes.is_empty();
+        let cleaned = if is_lent { self.hand_back() } else { self.remove() };
         if let Err(error) = cleaned {
             eprintln!("error: cleaning up the cluster: {error:#}");
         }

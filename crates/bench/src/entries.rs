@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use torpor_model::Name;
@@ -22,6 +23,21 @@ pub struct Entry {
 }
 
 impl Entries {
+    /// Listeners with no name and no TLS, such as a balancer.
+    pub fn at(addresses: impl IntoIterator<Item = SocketAddr>) -> Arc<Entries> {
+        let entry = |at| Entry {
+            calls: at,
+            control: at,
+            calls_tls: None,
+            control_tls: None,
+            down: false.into(),
+        };
+        Arc::new(Entries {
+            nodes: addresses.into_iter().map(entry).collect(),
+            by_name: BTreeMap::new(),
+        })
+    }
+
     pub fn set_down(&self, node: usize, down: bool) {
         self.nodes[node].down.store(down, Ordering::Relaxed);
     }

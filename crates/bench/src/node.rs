@@ -58,6 +58,24 @@ pub struct Surroundings<'a> {
 }
 
 impl Node {
+    /// It has yet to be started.
+    pub fn new(index: usize, name: String, data: PathBuf, command: Vec<String>) -> Node {
+        Node {
+            index,
+            name,
+            log: data.with_added_extension("log"),
+            data,
+            command,
+            process: None,
+            latest_pid: Arc::default(),
+            relayed_config: None,
+            snapshot: None,
+            faults: Vec::new(),
+            cpu_of_killed: Duration::ZERO,
+            crashes: Vec::new(),
+        }
+    }
+
     /// Where the command names the configuration file.
     pub fn config_argument(&self) -> Result<usize> {
         let flag = self.command.iter().position(|argument| argument == "--config");

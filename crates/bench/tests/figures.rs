@@ -123,3 +123,18 @@ fn forwarded_compares_calls_that_entries_run_with_calls_that_they_pass_on() {
     assert_eq!(printed.matches("times a local one").count(), 2, "{printed}");
     assert!(printed.ends_with("every promise held\n"), "{printed}");
 }
+
+#[test]
+#[ignore = "needs root, six cores, ip and haproxy"]
+fn busy_machines_calls_through_haproxy_and_with_the_hop() {
+    let size = ["--nodes=2", "--services=2500", "--machines=busy", "--busy-machine"];
+    let routes = "--routes=haproxy,hop";
+    let printed = printed_by(&[&["scenario", "busy-machines", routes], &size[..]].concat());
+    for route in ["haproxy", "hop"] {
+        let line = printed.lines().find_map(|it| it.split_once(&format!("busy, {route}: ")));
+        let words = Vec::from_iter(line.unwrap_or_else(|| panic!("{printed}")).1.split(' '));
+        let [failed, calls] = [words[0], words[2]].map(|it| it.parse::<u32>().unwrap());
+        assert!(failed < calls / 2 && calls > 100, "{printed}");
+    }
+    assert!(printed.ends_with("every promise held\n"), "{printed}");
+}

@@ -20,7 +20,7 @@ use torpor_check::history::Record;
 use torpor_model::Limits;
 
 use self::instruments::{Instruments, LINGER};
-pub use self::options::{Options, up_command};
+pub use self::options::{Options, torpor_path, up_command};
 use crate::audit::Audit;
 use crate::by_map::Router;
 use crate::call::Dialect;

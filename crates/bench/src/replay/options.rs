@@ -114,12 +114,17 @@ fn domain(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
-/// `torpor up` on free ports, with this binary or else the one beside ours.
-pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
+/// This binary, or else the one beside ours.
+pub fn torpor_path(torpor: Option<&Path>) -> Result<PathBuf> {
     let beside = std::env::current_exe()?.with_file_name("torpor");
     let torpor = torpor.unwrap_or(&beside);
     ensure!(torpor.is_file(), "there is no binary {torpor:?}: build it, or pass --torpor");
-    let mut command = vec![torpor.canonicalize()?.display().to_string()];
+    Ok(torpor.canonicalize()?)
+}
+
+/// `torpor up` on free ports.
+pub fn up_command(torpor: Option<&Path>, nodes: usize) -> Result<Vec<String>> {
+    let mut command = vec![torpor_path(torpor)?.display().to_string()];
     command.extend(["up", "--port", "0", "--nodes", &nodes.to_string()].map(String::from));
     Ok(command)
 }

@@ -3,6 +3,7 @@
 //! A scenario plays phases on a cluster of its own, has every answer checked, and states each
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
+mod busy;
 mod capacity;
 mod forwarded;
 mod in_flight;
@@ -56,6 +57,18 @@ pub struct Options {
     /// Play only these sicknesses of `sick-node` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     sicknesses: Option<Vec<sick_node::Sickness>>,
+    /// Play `busy-machines` only on these [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    machines: Option<Vec<busy::Machines>>,
+    /// Play only these routes of `busy-machines` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    routes: Option<Vec<busy::Route>>,
+    /// The calls a second for each of the machines of `busy-machines`
+    #[arg(long, value_name = "CALLS_PER_S", default_value_t = 750, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    rate: u32,
+    /// Picks the changing rate and the stolen time of `busy-machines`
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
     /// Take this for the capacity in `overload` and `stalls`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
@@ -90,7 +103,7 @@ pub struct Options {
     precision: Precision,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Scenario {
     /// Every dormant service is woken from cold within one second, beside warm traffic
     Storm,
@@ -114,6 +127,8 @@ enum Scenario {
     Forwarded,
     /// Steady calls, while a leader has a slow disk, lost packets, a third of its CPU or a broken link
     SickNode,
+    /// Wakes at the peak, on machines that pay for each packet and lose their cores. It needs root, and two cores for each node and for the load
+    BusyMachines,
 }
 
 /// The number of services for which the targets are stated.
@@ -157,6 +172,9 @@ pub fn run(options: &Options) -> Result<bool> {
     std::fs::create_dir_all(folder).with_context(|| format!("making {folder:?}"))?;
     let setting = Setting { options, folder: &folder.canonicalize()? };
     let mut summary = Summary::default();
+    if options.scenarios.contains(&Scenario::BusyMachines) {
+        busy::isolate()?;
+    }
     let played = runtime::run_until_interrupted(async {
         for scenario in &options.scenarios {
             match scenario {
@@ -169,6 +187,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
                 Scenario::SickNode => sick_node::play(&setting, &mut summary).await?,
+                Scenario::BusyMachines => busy::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::Wake => wake::play(&setting, &mut summary).await?,
                 Scenario::Many => many::play(&setting, &mut summary).await?,

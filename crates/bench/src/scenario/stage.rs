@@ -10,24 +10,26 @@ use http::{Method, StatusCode};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use torpor_check::history::Record;
 use torpor_model::api::NodeStatus;
-use torpor_model::{Instant, Schedule};
+use torpor_model::{Instant, Schedule, Size};
 
 use super::tally::{Seen, Tally};
 use super::traffic::{Fleet, Phase, Stream};
 use super::{Options, Setting, Summary};
+use crate::by_map::Router;
 use crate::call::Dialect;
 use crate::changes::{Changer, PARALLEL_MAX};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Description};
 use crate::control::{Ask, Control, PATIENCE, POLL_INTERVAL};
 use crate::entries::Entries;
-use crate::figures::{self, Observed};
+use crate::figures::{self, Ms, Observed, Percentiles};
 use crate::load::{Calls, Load};
 use crate::node::Surroundings;
 use crate::plan::Plan;
+use crate::pool::Protocol;
 use crate::process::split_cores;
 use crate::relay::Network;
 use crate::trace::FaultAction;
-use crate::{clock, replay};
+use crate::{clock, floor, replay};
 
 /// Time for the senders to start and read ahead.
 pub const LEAD_TIME: Duration = Duration::from_millis(300);
@@ -42,13 +44,24 @@ pub struct Shape {
     pub cores: Option<usize>,
 }
 
+/// How a phase's calls reach the cluster.
+pub struct Way {
+    pub entries: Arc<Entries>,
+    pub protocol: Protocol,
+    /// Without it, each call goes to a random entry.
+    pub router: Option<Router>,
+}
+
 pub struct Stage<'a> {
     options: &'a Options,
     pub cluster: Cluster,
     pub entries: Arc<Entries>,
     pub control: Arc<Control>,
     token: String,
-    changer: Changer,
+    pub changer: Changer,
+    pub way: Way,
+    /// Each node's, from the next cold restart on.
+    pub memory: Option<Size>,
     node_cores: CpuSet,
     pub sender_cores: CpuSet,
     phases: u64,
@@ -92,6 +105,16 @@ impl<'a> Stage<'a> {
         let started = Cluster::reopen(up, &folder).await;
         sched_setaffinity(None, &all)?;
         let (cluster, described) = started?;
+        Ok(Stage { node_cores, ..Stage::on(options, cluster, described, sender_cores).await? })
+    }
+
+    /// For a cluster that has been started.
+    pub async fn on(
+        options: &'a Options,
+        cluster: Cluster,
+        described: Description,
+        sender_cores: CpuSet,
+    ) -> Result<Stage<'a>> {
         let entries = described.entries()?;
         let control = Arc::new(Control::new(entries.clone(), described.token.clone()));
         control.settle().await?;
@@ -100,11 +123,13 @@ impl<'a> Stage<'a> {
         Ok(Stage {
             options,
             cluster,
+            way: Way { entries: entries.clone(), protocol: options.protocol, router: None },
+            memory: options.memory,
             entries,
             control,
             token: described.token,
             changer,
-            node_cores,
+            node_cores: sched_getaffinity(None)?,
             sender_cores,
             phases: 0,
         })
@@ -147,7 +172,7 @@ impl<'a> Stage<'a> {
     pub async fn restart_cold(&mut self) -> Result<()> {
         eprintln!("restarting every node with a cold page cache");
         let nodes = self.entries.nodes.len();
-        self.cluster.nodes.iter().try_for_each(|node| node.set_memory(self.options.memory))?;
+        self.cluster.nodes.iter().try_for_each(|node| node.set_memory(self.memory))?;
         let faultless = Plan::faultless(nodes);
         let all = sched_getaffinity(None)?;
         sched_setaffinity(None, &self.node_cores)?;
@@ -175,25 +200,11 @@ impl<'a> Stage<'a> {
         (victim, faults): (usize, &[(Duration, FaultAction)]),
         summary: &mut Summary,
     ) -> Result<Played> {
-        self.phases += 1;
-        let (trace, streams) = phase.trace(self.phases, self.options.size_kb)?;
-        let plan = Arc::new(Plan::read(&trace, 0)?);
         let (terms, cpu) = (self.terms().await?, self.cpu()?);
+        let (load, streams) = self.load(phase)?;
         let starvation = self.options.precision.watch(&self.cluster.nodes);
-        let start = clock::now() + LEAD_TIME;
-        let load = Load {
-            trace,
-            plan: plan.clone(),
-            entries: self.entries.clone(),
-            dialect: Dialect::local(self.options.protocol),
-            senders: senders(phase).min(self.sender_cores.count() as usize),
-            start,
-            linger: Duration::ZERO,
-            floor: None,
-            router: None,
-        };
-        let cores = self.sender_cores;
-        let send = move || sched_setaffinity(None, &cores).map(|()| load.run());
+        let (plan, start) = (load.plan.clone(), load.start);
+        let send = self.sender(load);
         let upload = async { (self.changer.play(&plan, start).await, clock::now() - start) };
         let (victim, network) =
             (&mut self.cluster.nodes[victim], Network::new(self.entries.nodes.len()));
@@ -233,6 +244,49 @@ impl<'a> Stage<'a> {
         }
         summary.problems.extend(observed.problems.iter().map(|it| format!("{name}: {it:#}")));
         Ok(played)
+    }
+
+    /// The calls of a phase, which are about to begin, and the stream of each.
+    fn load(&mut self, phase: &Phase) -> Result<(Load, Vec<usize>)> {
+        self.phases += 1;
+        let (trace, streams) = phase.trace(self.phases, self.options.size_kb)?;
+        let load = Load {
+            plan: Arc::new(Plan::read(&trace, 0)?),
+            trace,
+            entries: self.way.entries.clone(),
+            dialect: Dialect::local(self.way.protocol),
+            senders: senders(phase).min(self.sender_cores.count() as usize),
+            start: clock::now() + LEAD_TIME,
+            linger: Duration::ZERO,
+            floor: None,
+            router: self.way.router.clone(),
+        };
+        Ok((load, streams))
+    }
+
+    fn sender(&self, load: Load) -> impl FnOnce() -> rustix::io::Result<Result<Calls>> + use<> {
+        let cores = self.sender_cores;
+        move || sched_setaffinity(None, &cores).map(|()| load.run())
+    }
+
+    /// Sends a phase's calls to forwarders. Returns the median and the 99th percentile of those from `from_s` on.
+    pub async fn play_floor(
+        &mut self,
+        phase: &Phase<'_>,
+        route: floor::Route,
+        from_s: f64,
+    ) -> Result<(f64, f64)> {
+        let entries = Entries::at(route.forwarders.iter().copied());
+        let load = Load { entries, ..self.load(phase)?.0.to_floor(route)? };
+        let counts_from = load.start + Duration::from_secs_f64(from_s);
+        let Calls { records, samples, .. } =
+            tokio::task::spawn_blocking(self.sender(load)).await???;
+        let counted = records.iter().zip(samples).filter(|it| it.1.scheduled >= counts_from);
+        let times = counted.map(|(record, sample)| match record {
+            Record::Call(call) if call.answer().is_some() => (call.end - sample.scheduled).into(),
+            _ => Ms(f64::INFINITY),
+        });
+        Percentiles::of(times).map(|it| (it.p50.0, it.p99.0)).context("the phase has no calls")
     }
 
     pub async fn metrics(&self, node: usize) -> Result<String> {

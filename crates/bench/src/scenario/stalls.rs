@@ -40,6 +40,15 @@ pub async fn play<'a>(
         "{name}, {stalls} stalls: {refused} of {calls} refused; {others} failed otherwise"
     );
     summary.target(refused == 0, text);
+    note_causes(stage, &earlier, summary).await
+}
+
+/// Those of the refusals since the `earlier` counts.
+pub async fn note_causes(
+    stage: &Stage<'_>,
+    earlier: &BTreeMap<String, u64>,
+    summary: &mut Summary,
+) -> Result<()> {
     for (cause, total) in causes(stage).await? {
         if let count @ 1.. = total - earlier.get(&cause).unwrap_or(&0) {
             summary.note(format_args!("         {count} for {cause}"));
@@ -49,7 +58,7 @@ pub async fn play<'a>(
 }
 
 /// How many calls all nodes have refused so far, for each cause.
-async fn causes(stage: &Stage<'_>) -> Result<BTreeMap<String, u64>> {
+pub async fn causes(stage: &Stage<'_>) -> Result<BTreeMap<String, u64>> {
     let mut causes = BTreeMap::new();
     for node in 0..stage.cluster.nodes.len() {
         let text = stage.metrics(node).await?;
