@@ -72,7 +72,7 @@ pub struct Bounds {
     pub calls: usize,
     /// Calls waiting for a cell. Beyond it: `overloaded`.
     pub queue_calls: usize,
-    /// How long a call waits for a cell. Beyond it: `overloaded`.
+    /// How long a call waits for a cell, however much time it has. Beyond it: `overloaded`.
     pub queue_wait: Duration,
     /// How long a call may last whose streams keep moving. Beyond it: `deadline_exceeded`.
     pub stream_time: Duration,
@@ -136,7 +136,7 @@ impl Bounds {
             hosts_short: 0,
             calls: 65_536,
             queue_calls: 16_384,
-            queue_wait: Duration::from_millis(100),
+            queue_wait: torpor_fair::WAIT_MAX,
             stream_time: TIMEOUT_MAX.0,
             unsent_body_bytes: 256 << 20,
             route_cache_bytes: 32 << 20,

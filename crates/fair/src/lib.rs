@@ -5,15 +5,18 @@
 //! | [`may_take`], [`Tally`] | How much may a tenant hold? |
 //! | [`FairQueue`] | Who goes next? |
 //! | [`Budget`], [`Permit`] | Both, for units that return when their owner is dropped |
-//! | [`Stalls`] | Is a long wait an overload? |
+//! | [`Backlog`], [`Pace`] | May a call wait, or is it refused? |
+//! | [`Stalls`] | Did a thread just not run? |
 //!
 //! Time is an argument, and no order depends on a hash. So the core, the server and the simulator use the same code.
 
+mod backlog;
 mod budget;
 mod queue;
 mod share;
 mod stalls;
 
+pub use backlog::{Backlog, Pace, SHORT_WAIT, WAIT_MAX, longest_wait};
 pub use budget::{Budget, Limit, Permit, Turn};
 pub use queue::{FairQueue, Head, Ticket};
 pub use share::{Tally, may_take};

@@ -203,6 +203,10 @@ impl<K: Clone + Eq + Hash, T> FairQueue<K, T> {
         self.oldest_of(tenant).is_some_and(|since| now - since > patience)
     }
 
+    pub fn waiting_tenants(&self) -> usize {
+        self.turns.len()
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

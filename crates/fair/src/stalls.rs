@@ -66,11 +66,6 @@ impl Stalls {
     pub fn is_catching_up(&self, now: Instant) -> bool {
         now < self.caught_up
     }
-
-    /// A wait that began at `since` does not end before this. It leaves half of the time for the work itself.
-    pub fn respite(&self, since: Instant, deadline: Instant) -> Instant {
-        self.caught_up.min(since + (deadline - since) / 2)
-    }
 }
 
 #[cfg(test)]
@@ -106,10 +101,9 @@ mod tests {
     }
 
     #[test]
-    fn stalls_add_up_and_a_wait_keeps_half_of_its_time() {
+    fn stalls_add_up() {
         assert_eq!(after_beats([0, 200]).caught_up, at(600));
-        let stalls = after_beats([0, 200, 300, 500]);
-        assert_eq!([1000, 9000].map(|it| stalls.respite(at(0), at(it))), [at(500), at(1200)]);
+        assert_eq!(after_beats([0, 200, 300, 500]).caught_up, at(1200));
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub struct ActivationLease {
     pub generation: Generation,
     /// When its node gave the order. A host that reads it much later was stalled.
     pub granted: MachineTime,
-    /// The call is refused unless its host gives it a first turn, to load or to run, before this. A stall puts that off.
+    /// The call is refused unless its host gives it a first turn, to load or to run, before this.
     pub turn_by: MachineTime,
     /// The guest may not start at or after this: its route may be stale, or its caller gone.
     pub start_by: MachineTime,
@@ -40,6 +40,13 @@ pub struct ActivationLease {
 }
 
 impl ActivationLease {
+    /// For a host that has `read` the order only now. The time that it lay unread was no wait in a line.
+    pub fn turn_by_after_read(&self, read: Instant) -> Instant {
+        let (granted, turn_by) = (self.granted.0, self.turn_by.0);
+        let half_time = granted + (self.deadline.0 - granted) / 2;
+        turn_by + (read - granted).min(half_time - turn_by)
+    }
+
     /// When its host stops a guest that has not responded, and that began at `start`.
     pub fn host_deadline(&self, start: Instant, limits: &Limits) -> Instant {
         if self.may_be_extended { start + limits.timeout.0 } else { self.deadline.0 }

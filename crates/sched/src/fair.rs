@@ -144,8 +144,8 @@ impl<T: Default> Fair<T> {
         member.served = true;
     }
 
-    pub fn ready(&self) -> impl Iterator<Item = &T> {
-        self.queue.iter().map(|(_, seat)| &self[*seat])
+    pub fn ready(&self) -> usize {
+        self.queue.len()
     }
 }
 

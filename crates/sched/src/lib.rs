@@ -9,7 +9,6 @@ mod cpu_estimate;
 mod fair;
 mod lfu;
 mod memory;
-mod queue_timeout;
 mod scheduler;
 
 pub use cache::Cache;

@@ -10,22 +10,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use torpor_fair::Stalls;
+use torpor_fair::{Backlog, Pace};
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
 use crate::cpu_estimate::{CPU_BOUND_AFTER, CpuEstimate, Rivals};
 use crate::fair::{Fair, Seat, Want};
-use crate::queue_timeout::QueueTimeout;
 
 const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 /// With more calls than this waking, a host is in a storm.
 const CALM_COLD_CALLS_MAX: u32 = 3;
-/// A host that gave turns for less than this part of a call's wait was starved of a core.
-const STARVED_PARTS: u32 = 4;
-/// Such a call waits this much longer, and is then judged again.
-const STARVED_RESPITE: Duration = Duration::from_millis(25);
 /// How far either of a service's new and CPU-bound calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = CPU_BOUND_AFTER.as_nanos() as i64;
 
@@ -43,8 +38,7 @@ pub struct Scheduler {
     tenants: Fair<Tenant>,
     /// The calls that have had no turn, by when they are refused.
     due: BTreeSet<(Instant, ActivationId)>,
-    stalls: Stalls,
-    /// The cost of all turns so far.
+    /// The cost of all turns so far. Lines move by this clock, which a stall does not advance.
     worked: Duration,
     /// The tenants that get no turn for now.
     held: BTreeMap<Name, Seat>,
@@ -56,7 +50,10 @@ pub struct Scheduler {
 
 struct Tenant {
     services: Fair<Service>,
-    queue_timeout: QueueTimeout,
+    /// Its calls that have had no turn.
+    new_calls: usize,
+    pace: Pace,
+    backlog: Backlog,
     calls_ahead: u32,
     cpu_bound_calls: u32,
     cpu_bound_services: u32,
@@ -88,11 +85,7 @@ struct Call {
     cold: bool,
     /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
-    /// What the host had worked when it arrived.
-    worked_before: Duration,
-    granted: Instant,
     used: Duration,
-    arrived: Instant,
     due: Instant,
     deadline: Instant,
 }
@@ -102,28 +95,20 @@ impl Default for Scheduler {
         let (calls, due, worked, held, cpu_bound_tenants, cold_calls, strangers) =
             Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
-        Scheduler {
-            calls,
-            tenants,
-            due,
-            stalls: Stalls::default(),
-            worked,
-            held,
-            cpu_bound_tenants,
-            cold_calls,
-            strangers,
-        }
+        Scheduler { calls, tenants, due, worked, held, cpu_bound_tenants, cold_calls, strangers }
     }
 }
 
 impl Default for Tenant {
     fn default() -> Tenant {
-        let (queue_timeout, calls_ahead, cpu_bound_calls, cpu_bound_services, strangers) =
-            Default::default();
+        let (new_calls, pace, backlog) = Default::default();
+        let (calls_ahead, cpu_bound_calls, cpu_bound_services, strangers) = Default::default();
         let services = Fair::new(SERVICES_REMEMBERED_PER_TENANT);
         Tenant {
             services,
-            queue_timeout,
+            new_calls,
+            pace,
+            backlog,
             calls_ahead,
             cpu_bound_calls,
             cpu_bound_services,
@@ -133,48 +118,39 @@ impl Default for Tenant {
 }
 
 impl Scheduler {
-    /// A call is `cold` if its code is not loaded.
+    /// A call is `cold` if its code is not loaded. Returns when its wait is over.
     pub fn arrive(
         &mut self,
         now: Instant,
         service: &ServiceId,
         lease: &ActivationLease,
         cold: bool,
-    ) {
-        self.look(lease.granted.0, now);
+    ) -> Instant {
         let tenant = self.tenants.join(&service.tenant);
-        let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
+        let Tenant { services, new_calls, pace, backlog, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
-        queue_timeout.set_busy(now.min(lease.granted.0), true);
-        let due = queue_timeout.ends(now, now, lease.turn_by.0);
-        let (used, deadline) = (Duration::ZERO, lease.deadline.0);
-        let (worked_before, granted) = (self.worked, lease.granted.0);
-        let (lane, ahead) = Default::default();
+        if *new_calls == 0 {
+            pace.restart(self.worked);
+        }
+        // Services take turns, so a call does not wait for all of a busier one's.
+        let rounds = services[service].lanes[Lane::New as usize].len() + 1;
+        let expected = pace.wait_behind((*new_calls).min(rounds * services.ready()), self.worked);
+        let turn_by = lease.turn_by_after_read(now);
+        let due = if backlog.admits(expected, turn_by - now, now) { turn_by } else { now };
+        let (lane, ahead, used) = Default::default();
         self.cold_calls += u32::from(cold);
-        let call = Call {
-            tenant,
-            service,
-            lane,
-            cold,
-            ahead,
-            worked_before,
-            granted,
-            used,
-            arrived: now,
-            due,
-            deadline,
-        };
+        let call =
+            Call { tenant, service, lane, cold, ahead, used, due, deadline: lease.deadline.0 };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
-        self.shift(now, lease.id, Some(Lane::New));
+        self.shift(lease.id, Some(Lane::New));
+        due
     }
 
     /// A call that has had a turn wants another. Does nothing if it is queued, or has left.
-    pub fn wake(&mut self, now: Instant, id: ActivationId) {
-        self.look(now, now);
+    pub fn wake(&mut self, id: ActivationId) {
         if let Some(Call { lane: None, used, .. }) = self.calls.get(&id) {
             self.shift(
-                now,
                 id,
                 Some(if *used < CPU_BOUND_AFTER { Lane::Short } else { Lane::CpuBound }),
             );
@@ -204,10 +180,7 @@ impl Scheduler {
         if let Some(refusal) = self.overdue(now) {
             return Some(refusal);
         }
-        let Some(tenant) = self.tenants.pick() else {
-            self.stalls.drained();
-            return None;
-        };
+        let tenant = self.tenants.pick()?;
         let seat = self.tenants[tenant].services.pick().expect("the tenant is queued");
         let service = &self.tenants[tenant].services[seat];
         let [new, short, cpu_bound] = service.lanes.each_ref().map(|lane| lane.front().copied());
@@ -226,59 +199,17 @@ impl Scheduler {
             }
             (None, _, cpu_bound) => cpu_bound.expect("the service is queued"),
         };
-        self.shift(now, id, None);
-        self.tenants[self.calls[&id].tenant].queue_timeout.set_busy(now, true);
+        if Some(id) == new {
+            self.tenants[tenant].pace.count(self.worked);
+        }
+        self.shift(id, None);
         Some(Decision::Run(id))
     }
 
     /// Refuses a call that has waited too long, for a host that cannot give turns just now.
     pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
-        self.look(now, now);
-        let id = loop {
-            let &(due, id) = self.due.first().filter(|(due, _)| *due <= now)?;
-            let respite = self.respite(now, id);
-            if respite <= now {
-                break id;
-            }
-            self.due.remove(&(due, id));
-            self.due.insert((respite, id));
-            self.calls.get_mut(&id).expect("it waits").due = respite;
-        };
-        let Call { tenant, arrived, .. } = self.calls[&id];
-        let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
-        if (!self.stalls.is_catching_up(now) || queue_timeout.overloaded(now))
-            && queue_timeout.ran_out(now, now - arrived)
-        {
-            for id in services.ready().flat_map(|service| &service.lanes[Lane::New as usize]) {
-                let call = self.calls.get_mut(id).expect("it is in a lane");
-                self.due.remove(&(call.due, *id));
-                call.due = queue_timeout.ends(now, call.arrived, call.due);
-                self.due.insert((call.due, *id));
-            }
-        }
+        let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
         Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
-    }
-
-    /// The host runs. If it was idle, it has had work since `wanted`.
-    fn look(&mut self, wanted: Instant, now: Instant) {
-        self.stalls.runs(
-            if self.tenants.any_ready() { wanted.min(self.stalls.ran_at()) } else { wanted },
-            now,
-        );
-    }
-
-    /// Until when a call may wait because its host did not run, unless it waits for its tenant's own load.
-    pub fn respite(&self, now: Instant, id: ActivationId) -> Instant {
-        let Call { tenant, granted, arrived, deadline, worked_before, .. } = self.calls[&id];
-        if self.tenants[tenant].queue_timeout.overloaded(now) || self.is_held(tenant) {
-            return Instant(0);
-        }
-        let respite = self.stalls.respite(granted, deadline);
-        let (waited, worked) = (now - arrived, self.worked - worked_before);
-        match waited >= STARVED_RESPITE && worked * STARVED_PARTS < waited {
-            true => respite.max((now + STARVED_RESPITE).min(granted + (deadline - granted) / 2)),
-            false => respite,
-        }
     }
 
     fn is_held(&self, tenant: Seat) -> bool {
@@ -286,9 +217,7 @@ impl Scheduler {
     }
 
     /// Ends a turn. The call gets no other until it is woken.
-    pub fn ran(&mut self, now: Instant, id: ActivationId, cost: Duration) {
-        // What the turn took beyond its cost was a stall.
-        self.stalls.runs(self.stalls.ran_at() + cost, now);
+    pub fn ran(&mut self, id: ActivationId, cost: Duration) {
         let call = self.calls.get_mut(&id).expect("it has just had a turn");
         let sign = if call.used < CPU_BOUND_AFTER { -1 } else { 1 };
         (call.used, self.worked) = (call.used + cost, self.worked + cost);
@@ -298,12 +227,12 @@ impl Scheduler {
         services.charge(service, cost);
         let lead = &mut services[service].cpu_bound_lead_ns;
         *lead = (*lead + sign * cost.as_nanos() as i64).clamp(-LEAD_NS_MAX, LEAD_NS_MAX);
-        self.requeue(now, tenant, service);
+        self.requeue(tenant, service);
     }
 
     /// The call has ended, or is no longer wanted.
     pub fn leave(&mut self, now: Instant, id: ActivationId) {
-        self.shift(now, id, None);
+        self.shift(id, None);
         let call = self.calls.remove(&id).expect("a call leaves once");
         self.cold_calls -= u32::from(call.cold);
         let Tenant { services, strangers, .. } = &mut self.tenants[call.tenant];
@@ -345,7 +274,7 @@ impl Scheduler {
     }
 
     /// Moves a call to the back of a lane, or out of all lanes.
-    fn shift(&mut self, now: Instant, id: ActivationId, to: Option<Lane>) {
+    fn shift(&mut self, id: ActivationId, to: Option<Lane>) {
         let call = self.calls.get_mut(&id).expect("it has arrived");
         let from = std::mem::replace(&mut call.lane, to);
         if from == to {
@@ -363,7 +292,9 @@ impl Scheduler {
         }
         if from == Some(Lane::New) {
             self.due.remove(&(call.due, id));
+            tenant.new_calls -= 1;
         }
+        tenant.new_calls += usize::from(to == Some(Lane::New));
         tenant.calls_ahead -= u32::from(call.ahead);
         // In a storm, a warm call would wait behind hundreds of wakes, each dearer than itself.
         let is_storm = self.cold_calls > CALM_COLD_CALLS_MAX;
@@ -378,15 +309,14 @@ impl Scheduler {
         tenant.cpu_bound_services =
             tenant.cpu_bound_services + cpu_bound.min(1) - cpu_bound_before.min(1);
         self.cpu_bound_tenants += tenant.cpu_bound_calls.min(1);
-        self.requeue(now, tenant_seat, service_seat);
+        self.requeue(tenant_seat, service_seat);
     }
 
-    fn requeue(&mut self, now: Instant, tenant: Seat, service: Seat) {
-        let Tenant { services, queue_timeout, .. } = &mut self.tenants[tenant];
+    fn requeue(&mut self, tenant: Seat, service: Seat) {
+        let services = &mut self.tenants[tenant].services;
         let [new, short, cpu_bound] =
             services[service].lanes.each_ref().map(|lane| !lane.is_empty());
         services.set_want(service, Want::of(new || short || cpu_bound, short));
-        queue_timeout.set_busy(now, services.any_ready());
         self.set_want(tenant);
     }
 

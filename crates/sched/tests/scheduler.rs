@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_fair::SHORT_WAIT;
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Generation, Instant, MachineTime, ServiceId};
 use torpor_sched::{Decision, Scheduler};
 
 const SLICE: Duration = ms(1);
-const TURN_WAIT: Duration = ms(100);
+const TURN_WAIT: Duration = ms(500);
 const DEADLINE: Duration = ms(1000);
 const QUICK: Duration = Duration::from_micros(100);
 const SPIN: Duration = Duration::MAX;
@@ -88,13 +89,13 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
                 assert!(!used.is_zero() || now < call.arrives + TURN_WAIT);
                 let (results, cost) = (&mut results[*stream], SLICE.min(call.work - *used));
                 (now, *used, results.cpu) = (now + cost, *used + cost, results.cpu + cost);
-                scheduler.ran(now, id, cost);
+                scheduler.ran(id, cost);
                 if now > call.arrives + DEADLINE {
                     results.late += 1;
                 } else if *used == call.work {
                     results.done.push(now - call.arrives);
                 } else {
-                    scheduler.wake(now, id);
+                    scheduler.wake(id);
                     continue;
                 }
                 scheduler.leave(now, id);
@@ -162,9 +163,10 @@ fn goodput_holds_at_three_times_capacity() {
 fn a_standing_queue_is_answered_quickly_and_a_burst_after_it_is_absorbed() {
     let [flood, burst] =
         run([stream("t/s", 1, 30_000, 10, QUICK), burst("t/s#", 200, 200, ms(10_200), 4 * QUICK)]);
-    // Until the first call has waited in vain, after 150 ms, the flood might be a burst.
-    let slow = |times: &[Duration]| times.iter().filter(|time| **time > ms(11)).count();
-    assert!(slow(&flood.refused) + slow(&flood.done) <= 30 * 150);
+    // The line is full after 170 ms, and has refused for long enough 400 ms later. No refusal is slow.
+    let slow = flood.done.iter().filter(|time| **time > SHORT_WAIT + SLICE).count();
+    assert!(slow <= 10 * (170 + 400 + 333), "{slow}");
+    assert!(flood.refused.last() <= Some(&SLICE) && flood.done.len() >= 99_900);
     assert_eq!(burst.done.len(), 200);
 }
 
@@ -218,10 +220,10 @@ fn first_after(loads: u64) -> Option<Decision> {
     (0..loads).for_each(|id| arrive_alone(&mut scheduler, id, true));
     for id in (0..loads).map(ActivationId) {
         assert_eq!(scheduler.decide(now), Some(Decision::Run(id)));
-        scheduler.ran(now, id, QUICK);
+        scheduler.ran(id, QUICK);
     }
     arrive_alone(&mut scheduler, 8, false);
-    (0..loads).for_each(|id| scheduler.wake(now, ActivationId(id)));
+    (0..loads).for_each(|id| scheduler.wake(ActivationId(id)));
     scheduler.decide(now)
 }
 
@@ -264,7 +266,7 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
     }
     let mut waited = Duration::ZERO;
     while let Some(Decision::Run(id @ ActivationId(8..))) = scheduler.decide(now) {
-        scheduler.ran(now, id, QUICK);
+        scheduler.ran(id, QUICK);
         scheduler.leave(now, id);
         waited += QUICK;
     }
@@ -274,16 +276,7 @@ fn a_warm_flood_keeps_the_wakes_of_a_storm_waiting_only_for_its_head_start() {
 /// A tenant sends a call each millisecond while the host is stalled. Returns how many of them are
 /// run and refused once it goes on, and when the last one is.
 fn after_stall(stall_ms: u64, work: Duration, reads_first: bool) -> (u64, u64, Duration) {
-    stall_at(Instant(0), &mut Scheduler::default(), stall_ms, work, reads_first)
-}
-
-fn stall_at(
-    start: Instant,
-    scheduler: &mut Scheduler,
-    stall_ms: u64,
-    work: Duration,
-    reads_first: bool,
-) -> (u64, u64, Duration) {
+    let (start, mut scheduler) = (Instant(0), Scheduler::default());
     let resumed = start + ms(stall_ms);
     let service = ServiceId::from_host("s.t.c", "c").unwrap();
     for at in 0..stall_ms {
@@ -303,7 +296,7 @@ fn stall_at(
     while let Some(decision) = scheduler.decide(now) {
         if let Decision::Run(id) = decision {
             (now, run) = (now + work, run + 1);
-            scheduler.ran(now, id, work);
+            scheduler.ran(id, work);
             scheduler.leave(now, id);
         }
     }
@@ -319,13 +312,16 @@ fn a_host_that_was_stalled_serves_the_calls_that_waited_for_it() {
 }
 
 #[test]
-fn a_stall_lengthens_no_wait_in_an_overload_or_near_a_deadline() {
-    // Five times the host's capacity is still there once it should have caught up.
-    let mut scheduler = Scheduler::default();
-    let (_, refused, took) = stall_at(Instant(0), &mut scheduler, 100, 5 * SLICE, false);
-    assert!(refused > 0 && took <= ms(200), "{refused} {took:?}");
-    let (run, _, took) = stall_at(Instant(0) + ms(300), &mut scheduler, 200, SLICE, false);
-    assert!(run <= 10 && took <= ms(10), "{run} {took:?}");
+fn a_storm_that_can_run_within_a_third_of_its_time_loses_no_call() {
+    let mut storm = stream("t/s#", 800, 4000, 1, 4 * QUICK);
+    storm.truncate(1200);
+    assert_eq!(run([storm])[0].done.len(), 1200);
+}
+
+#[test]
+fn a_stall_lengthens_no_wait_beyond_half_of_a_calls_time() {
+    let (_, refused, took) = after_stall(100, 10 * SLICE, false);
+    assert!(refused > 0 && took <= ms(500), "{refused} {took:?}");
     // The oldest 400 calls have less time left than they have lost.
     assert!(after_stall(950, Duration::from_micros(10), false).1 >= 400);
 }
@@ -366,7 +362,7 @@ fn a_starved_host_refuses_no_call_for_which_it_has_not_had_the_time() {
         for id in (0..count).map(ActivationId) {
             now = now + period;
             assert_eq!(scheduler.decide(now), Some(Decision::Run(id)), "{period:?}");
-            scheduler.ran(now, id, QUICK);
+            scheduler.ran(id, QUICK);
             scheduler.leave(now, id);
         }
     }

@@ -88,8 +88,7 @@ impl World {
     }
 
     pub fn want_turn(&mut self, (node, host, id): Cell) {
-        let now = self.clock(node);
-        self.cpu(node, host).scheduler.wake(now, id);
+        self.cpu(node, host).scheduler.wake(id);
         self.give_turn(node, host);
     }
 
@@ -118,12 +117,11 @@ impl World {
     }
 
     fn end_turn(&mut self, cell @ (node, host, id): Cell, cost: Duration, next: Next) {
-        let now = self.clock(node);
         let cpu = self.cpu(node, host);
         cpu.in_turn = false;
-        cpu.scheduler.ran(now, id, cost);
+        cpu.scheduler.ran(id, cost);
         match next {
-            Next::Pause(Duration::ZERO) => cpu.scheduler.wake(now, id),
+            Next::Pause(Duration::ZERO) => cpu.scheduler.wake(id),
             Next::Pause(span) => self.on_host(node, host, span, move |it| it.want_turn(cell)),
             Next::End(ending) => self.leave_cpu(cell, ending),
         }

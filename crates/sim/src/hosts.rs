@@ -261,10 +261,10 @@ mod tests {
         (world, node, service)
     }
 
-    /// The problem, if any, of a call to an idle node that takes twice the longest wait to reach its host.
+    /// The problem, if any, of a call to an idle node that takes 200 ms to reach its host.
     fn after_slow_passage(body_bytes: usize, timeout: Duration) -> Option<Code> {
         let (mut world, node, service) = one_node();
-        let passage = 2 * world.setup.bounds[0].queue_wait;
+        let passage = ms(200);
         world.hosts(node).for_each(|host| world.freeze_host(node, host, passage));
         let (body, target) = (vec![0; body_bytes].into(), "/work/1".into());
         let draft =

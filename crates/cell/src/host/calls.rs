@@ -128,10 +128,12 @@ impl Calls {
         })
     }
 
-    pub fn arrive(&mut self, activation: Box<Activation>) {
+    pub fn arrive(&mut self, mut activation: Box<Activation>) {
         assert!(self.waiting.len() + self.started.len() < self.cells, "the node overfilled a host");
         let (now, handler) = (now(), self.host.code.loaded(activation.component));
-        self.scheduler.arrive(now, &activation.service, &activation.lease, handler.is_none());
+        let Activation { service, lease, .. } = &mut *activation;
+        // Its load may wait for as long.
+        lease.turn_by = MachineTime(self.scheduler.arrive(now, service, lease, handler.is_none()));
         self.waiting.insert(activation.lease.id, (activation, now, handler));
     }
 
@@ -187,7 +189,7 @@ impl Calls {
         let until = now + batch;
         loop {
             for id in self.woken.ids.lock().expect("a panic ends the host").drain(..) {
-                self.scheduler.wake(now, id);
+                self.scheduler.wake(id);
             }
             match if may_run { self.scheduler.decide(now) } else { self.scheduler.overdue(now) } {
                 None => return false,
@@ -208,10 +210,7 @@ impl Calls {
 
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
-        if let Some((mut activation, arrived, handler)) = self.waiting.swap_remove(&id) {
-            // Its load may have to wait too.
-            activation.lease.turn_by =
-                activation.lease.turn_by.max(MachineTime(self.scheduler.respite(start, id)));
+        if let Some((activation, arrived, handler)) = self.waiting.swap_remove(&id) {
             let handler = handler.or_else(|| self.host.code.loaded(activation.component));
             let (woken, is_cancelled) = (self.woken.clone(), AtomicBool::new(false));
             let signals = Arc::new(Signals { id, woken, is_cancelled });
@@ -235,7 +234,7 @@ impl Calls {
         let cost = stopwatch.stop(end);
         *cpu += cost;
         self.host.code.give_back_memory();
-        self.scheduler.ran(end, id, cost);
+        self.scheduler.ran(id, cost);
         match progress {
             Poll::Ready((ending, wake)) => self.end_started(id, ending, wake, end),
             Poll::Pending => self.report_response(id, end),

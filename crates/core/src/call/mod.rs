@@ -21,6 +21,7 @@ mod timeouts;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_fair::longest_wait;
 use torpor_model::call::{Call, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
@@ -98,6 +99,10 @@ impl Deadline {
 
     fn at(self) -> Instant {
         self.arrived + self.timeout
+    }
+
+    fn first_quarter_ends(self) -> Instant {
+        self.arrived + self.timeout / 4
     }
 
     /// Leaves `margin` for what must follow, but takes at most a quarter of the call's time.
@@ -202,12 +207,10 @@ impl PinnedCall {
         if self.is_keyed() { self.revision().limits.outcome.0 as usize } else { BODY_BYTES_MAX }
     }
 
-    /// When a wait that began at `entered` is over. A claim that came first uses up to half of it.
-    fn waits_until(&self, entered: Instant, wait: Duration) -> Instant {
-        let claiming = (entered - self.accepted.deadline.arrived).min(wait / 2);
-        let is_claimed = matches!(self.accepted.lease, EffectLease::Claim { is_durable: true, .. });
-        let left = if is_claimed { wait - claiming } else { wait };
-        self.accepted.deadline.refuse_by().min(entered + left)
+    /// When a wait that began at `entered` is over, if that is `at_most` so long.
+    fn waits_until(&self, entered: Instant, at_most: Duration) -> Instant {
+        let deadline = self.accepted.deadline;
+        deadline.refuse_by().min(entered + longest_wait(deadline.at() - entered).min(at_most))
     }
 
     /// Its caller has more time now, and gives it `timeout` from its arrival.

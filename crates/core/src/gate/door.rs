@@ -1,17 +1,15 @@
 //! The door: the part of the gate that a driver asks before it reads a call. Each call thread has its own.
 //!
 //! ```text
-//! each answer ─┬─► waits (does a queue stand?) ─┬─► window ──► `admits`, for each new call
-//!              └─► surge (do calls pile up?) ───┘
+//! each answer ──► waits (does a queue stand?) ──► window ──► `admits`, for each new call
 //! ```
 //!
 //! A call that the core, a ledger or a cell host refuses has cost many times as much as one that is refused here.
 //! So a tenant that keeps being refused gets a *window* of open calls, until a second after its queues have gone.
 //!
-//! The door only anticipates answers. It holds back no service that was not refused lately or had no part in
-//! a surge, and no key while the refusals of a burst are all recorded.
+//! The door only anticipates answers. It holds back no service that was not refused lately,
+//! and no key while the refusals of a burst are all recorded.
 
-mod surge;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -21,7 +19,6 @@ use std::time::Duration;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::{Instant, Name, ServiceId};
 
-use self::surge::{QUEUED, Surge};
 use self::waits::Waits;
 use super::window::{MEMORY, Window};
 use crate::event::{FencedReply, Overload};
@@ -33,8 +30,6 @@ const REFUSALS_MIN: u32 = 32;
 /// and a window does harm too: it cannot tell a service's cheap calls from its dear ones, as a host can.
 const ONSET_REFUSALS: u32 = 256;
 const ONSET: Duration = Duration::from_millis(250);
-/// A tenant with fewer open calls has no part in a surge.
-const PILED_CALLS_MIN: usize = 16;
 /// The last calls of a burst have been served or refused by then.
 const BURST_LASTS: Duration = Duration::from_millis(100);
 /// A call that was expected and has not come by then was malformed, or cancelled.
@@ -49,7 +44,6 @@ pub struct Door {
     services: NameTable<ServiceId, Instant>,
     tenants: NameTable<Name, Tenant>,
     forget_at: Instant,
-    surge: Surge,
     /// The latest refusals of all tenants, and the time of the first.
     latest: (u32, Instant),
 }
@@ -69,8 +63,6 @@ struct Tenant {
 
 #[derive(Clone, Copy)]
 struct Wait {
-    /// This has no commit in it, which may be slow without a queue.
-    for_guest: Duration,
     in_all: Duration,
     /// With its guest's time.
     took: Duration,
@@ -84,7 +76,7 @@ impl Tenant {
 }
 
 impl Door {
-    pub fn admits(&mut self, call: &Call, open: impl Fn() -> usize, now: Instant) -> bool {
+    pub fn admits(&mut self, call: &Call, open: impl FnOnce() -> usize, now: Instant) -> bool {
         let held = self.held(&call.service, call.key.is_some(), now);
         if let Some(Tenant { window, expected, .. }) = held {
             expected.0 = expected.0.saturating_sub(1);
@@ -92,9 +84,6 @@ impl Door {
                 return false;
             }
             window.passed_at = now;
-        }
-        if self.surge.takes_part(&call.service, now) {
-            self.piled_up(&call.service, open(), now);
         }
         true
     }
@@ -129,7 +118,7 @@ impl Door {
         // A replay has the times of another request.
         let has_run = ledger_status != LedgerStatus::Replayed && !timing.run.is_zero();
         let in_all = took.saturating_sub(timing.run + timing.wake.unwrap_or_default());
-        let wait = has_run.then_some(Wait { for_guest: timing.queue, in_all, took });
+        let wait = has_run.then_some(Wait { in_all, took });
         match answer.overload() {
             Some(overload) => self.refused(service, overload, open(), now),
             None => self.answered(service, wait, open, now),
@@ -164,7 +153,6 @@ impl Door {
         now: Instant,
     ) {
         self.forget(now);
-        wait.into_iter().for_each(|it| self.surge.observe(it.for_guest, now));
         let Some(Tenant { waits, window, .. }) = self.tenants.get_mut(&service.tenant) else {
             return;
         };
@@ -173,19 +161,9 @@ impl Door {
             // One call makes no queue.
             Some((wait, _)) if window.is_narrowest() => waits.take_as_distance(wait.in_all),
             Some((wait, excess)) => {
-                window.cut_for_queue(excess.div_duration_f64(wait.took.max(QUEUED)), open(), now);
+                window.cut_for_queue(excess.div_duration_f64(wait.took), open(), now);
                 self.services.get_mut(service).into_iter().for_each(|at| *at = window.cut_at);
             }
-        }
-    }
-
-    fn piled_up(&mut self, service: &ServiceId, open: usize, now: Instant) {
-        if open >= PILED_CALLS_MIN
-            && let Some(tenant @ Tenant { held_since: None, .. }) =
-                self.note_overloaded(service, now)
-        {
-            tenant.window.cut_to(open as f64, now);
-            (tenant.held_since, tenant.holds_keys) = (Some(now), true);
         }
     }
 

@@ -7,7 +7,7 @@
 //! There is no window until the transit shows more of a queue than a burst makes, or until calls *surge*. Then
 //! a *trial* begins: the window is what was under way, and other calls wait. If the queue outlasts that,
 //! the gate *closes*. The window then keeps the queue short. A call whose turn would not come soon is refused at once,
-//! and one that is let wait will go.
+//! and one that is let wait will go. The gate's [`Backlog`] says how short and how soon: only in an overload are both [`QUEUE_TARGET`].
 
 mod names;
 #[cfg(test)]
@@ -18,7 +18,7 @@ mod under_way;
 
 use std::time::Duration;
 
-use torpor_fair::{FairQueue, Stalls, Tally, Tenant};
+use torpor_fair::{Backlog, FairQueue, Stalls, Tally, Tenant};
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
@@ -30,8 +30,8 @@ use self::under_way::UnderWay;
 use super::window::{MEMORY, QUEUE_TARGET, Window};
 use crate::config::TICK;
 
-/// A closed gate lets a call wait if its turn should come within this time, or twice that for a modest tenant.
-const WAIT_EXPECTED_MAX: Duration = Duration::from_millis(15);
+/// The queue that a closed gate keeps to while it is not overloaded. With a shorter one, machines that stall would idle.
+const PATIENT_TARGET: Duration = Duration::from_millis(80);
 /// However slowly turns come.
 const TURNS_MIN: usize = 4;
 /// The count of each tenant's calls is then halved, which bounds it and forgets those that have calmed down.
@@ -67,7 +67,24 @@ struct Limit {
     /// The calls that found no room.
     delayed: Tally<Tenant>,
     refused_at: Instant,
+    backlog: Backlog,
     trial: Option<Trial>,
+}
+
+impl Limit {
+    /// The queue that it keeps to.
+    fn target(&mut self, now: Instant) -> Duration {
+        if self.trial.is_some() || self.backlog.is_overloaded(now) {
+            QUEUE_TARGET
+        } else {
+            PATIENT_TARGET
+        }
+    }
+
+    fn count_refused(&mut self, calls: u32, now: Instant) {
+        self.refused_at = now;
+        self.backlog.count_refused(calls, now);
+    }
 }
 
 impl<T> Default for Forwarding<T> {
@@ -98,14 +115,14 @@ impl<T> Forwarding<T> {
     pub fn wait(&mut self, call: T, tenant: &Name, give_up: Instant, now: Instant) {
         let account =
             self.limit.as_ref().map_or(Some(tenant), |it| it.names.account(tenant)).cloned();
-        let is_excess = self.is_excess(&account);
+        let is_excess = self.is_excess(&account, now);
         if is_excess && self.is_closed() {
             return self.refuse(call, now);
         }
         // A surge may only be queueing at its holders. No result then makes room for as long as that takes.
         let is_bystander = self.limit.as_ref().is_some_and(|it| {
             it.trial.is_some()
-                && self.transits.unwanted_part().is_none()
+                && self.transits.unwanted_part(QUEUE_TARGET).is_none()
                 && !it.delayed.holds_much(&account)
         });
         let due = if is_bystander { now } else { now + TICK.min((give_up - now) / 2) };
@@ -135,7 +152,7 @@ impl<T> Forwarding<T> {
     pub fn count_unread(&mut self, calls: u32, now: Instant) {
         self.transits.count_calls(calls, now);
         self.trial().into_iter().for_each(|it| it.count_calls(calls, now));
-        self.limit.iter_mut().for_each(|limit| limit.refused_at = now);
+        self.limit.iter_mut().for_each(|limit| limit.count_refused(calls, now));
     }
 
     /// Takes the result of a call that was `sent` to a holder, also of one that was given up.
@@ -148,8 +165,9 @@ impl<T> Forwarding<T> {
     ) {
         self.stalls.beats(TICK, now);
         self.trial().into_iter().for_each(|it| it.count_result(transit, now));
+        let target = self.target(now);
         if let Some(Limit { window, trial: None, .. }) = &mut self.limit {
-            match self.transits.unwanted_part() {
+            match self.transits.unwanted_part(target) {
                 Some(_) if self.under_way.len() <= UNDER_WAY_MIN => {}
                 // Its packets have taken the place of a call that would have been served.
                 Some(_) if !was_served => window.cut_for_refusal(self.under_way.len(), now),
@@ -167,7 +185,7 @@ impl<T> Forwarding<T> {
     pub fn hear_of_call(&mut self, sent: Instant, now: Instant) {
         if now - sent < 2 * QUEUE_TARGET
             && self.trial().is_some()
-            && self.transits.unwanted_part().is_none()
+            && self.transits.unwanted_part(QUEUE_TARGET).is_none()
         {
             self.open();
         }
@@ -196,12 +214,14 @@ impl<T> Forwarding<T> {
         match limit.trial.as_mut().map(|it| it.judge(&self.transits, now)) {
             Some(Finding::Undecided) => {}
             Some(Finding::Clear) => self.open(),
-            Some(Finding::Full) => {
-                // The results of the trial have cut nothing yet.
-                let excess = self.transits.unwanted_part().unwrap_or_default();
-                limit.window.cut_to(self.under_way.len() as f64 * (1.0 - excess / 3.0), now);
+            Some(Finding::Full { is_flood }) => {
+                limit.backlog =
+                    if is_flood { Backlog::overloaded(now) } else { Backlog::default() };
                 (limit.trial, limit.refused_at) = (None, now);
-                let excess = self.waiting.remove_where(|it| it.is_excess);
+                // The results of the trial have cut nothing yet.
+                let excess = self.transits.unwanted_part(limit.target(now)).unwrap_or_default();
+                limit.window.cut_to(self.under_way.len() as f64 * (1.0 - excess / 3.0), now);
+                let excess = self.waiting.remove_where(|it| is_flood && it.is_excess);
                 self.refused.extend(excess.into_iter().map(|it| it.call));
             }
             None if now - limit.refused_at.max(limit.window.cut_at) >= OPENS_AFTER => {
@@ -212,14 +232,16 @@ impl<T> Forwarding<T> {
     }
 
     /// Counts a call that has found no room, and says whether its turn is too far off.
-    fn is_excess(&mut self, account: &Tenant) -> bool {
+    fn is_excess(&mut self, account: &Tenant, now: Instant) -> bool {
+        // Its turn should come within most of the target, or twice that for a modest tenant.
+        let patience = self.target(now) * 3 / 4;
         let Some(Limit { delayed, .. }) = &mut self.limit else { return false };
         if delayed.total() >= COUNTED_CALLS_MAX {
             delayed.halve();
         }
         delayed.add(account);
         // By Little's law, the calls under way all end within one transit.
-        let part = WAIT_EXPECTED_MAX.div_duration_f64(self.transits.latest.max(QUEUE_TARGET));
+        let part = patience.div_duration_f64(self.transits.latest.max(QUEUE_TARGET));
         let turns = ((self.under_way.len() as f64 * part) as usize).max(TURNS_MIN);
         let turns = if delayed.holds_much(account) { turns } else { 2 * turns };
         let rounds = self.waiting.len_of(account) + 1;
@@ -230,12 +252,19 @@ impl<T> Forwarding<T> {
     fn pass(&mut self, now: Instant) {
         self.under_way.add(now);
         self.transits.count_calls(1, now);
-        self.limit.iter_mut().for_each(|limit| limit.window.passed_at = now);
+        if let Some(Limit { window, backlog, .. }) = &mut self.limit {
+            window.passed_at = now;
+            backlog.count_admitted(now);
+        }
     }
 
     fn refuse(&mut self, call: T, now: Instant) {
         self.refused.push(call);
-        self.limit.iter_mut().for_each(|limit| limit.refused_at = now);
+        self.limit.iter_mut().for_each(|limit| limit.count_refused(1, now));
+    }
+
+    fn target(&mut self, now: Instant) -> Duration {
+        self.limit.as_mut().map_or(QUEUE_TARGET, |limit| limit.target(now))
     }
 
     fn is_closed(&self) -> bool {
@@ -253,9 +282,9 @@ impl<T> Forwarding<T> {
     fn begin_trial(&mut self, sign: Sign, now: Instant) {
         if self.limit.is_none() && !self.stalls.is_catching_up(now) {
             let trial = Some(Trial::new(sign, self.transits.latest, now));
-            let (mut window, names, delayed) = <(Window, _, _)>::default();
+            let (mut window, names, delayed, backlog) = <(Window, _, _, _)>::default();
             window.cut_to(self.under_way.len() as f64, now);
-            self.limit = Some(Limit { window, names, delayed, refused_at: now, trial });
+            self.limit = Some(Limit { window, names, delayed, refused_at: now, backlog, trial });
             self.trusts_until = now + MEMORY;
             self.transits.begin_round(now);
         }
@@ -268,7 +297,7 @@ impl<T> Forwarding<T> {
 
     fn steer(&mut self, Reading { queue, is_steady, is_clear, sign }: Reading, now: Instant) {
         // A closed gate itself keeps a short queue steady.
-        if is_steady && (queue > 2 * QUEUE_TARGET || self.limit.is_none()) {
+        if is_steady && (queue > 2 * self.target(now) || self.limit.is_none()) {
             self.transits.take_as_distance();
             // If it is the queue of a weak machine after all, an open gate would add to it at once.
             if !self.is_closed() {

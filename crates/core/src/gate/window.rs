@@ -5,7 +5,7 @@ use std::time::Duration;
 use torpor_model::Instant;
 
 /// A queue of this length is wanted, so that nothing idles between two batches, and busy holders spill to the others.
-pub(super) const QUEUE_TARGET: Duration = Duration::from_millis(20);
+pub(super) const QUEUE_TARGET: Duration = torpor_fair::SHORT_WAIT;
 /// A window ends this long after its last cut. By then, each answer would add a whole place.
 pub(super) const MEMORY: Duration = Duration::from_secs(1);
 /// One call passes this often, because a window may be full of other services' long calls.

@@ -22,7 +22,7 @@ use torpor_model::{Instant, MachineTime, Name, Problem, ServiceId};
 
 use super::Input;
 use super::executor::Executor;
-use super::lines::{Lines, STANDING_PARTS};
+use super::lines::Lines;
 use crate::metrics::Level;
 use crate::responses::{Place, Room};
 
@@ -79,7 +79,7 @@ struct Client {
 
 impl CallThread {
     pub fn new(index: usize, call_threads: usize, bounds: &Bounds, room: Room) -> CallThread {
-        let lines = Lines::new(QUEUED_CALLS_MAX, bounds.queue_wait / STANDING_PARTS);
+        let lines = Lines::new(QUEUED_CALLS_MAX);
         let (clients, door, hangups, task) = Default::default();
         CallThread {
             seats: Budget::new(
@@ -94,12 +94,17 @@ impl CallThread {
     pub fn may_join(&self, call: &Call, now: Instant) -> bool {
         let (State { lines, door, .. }, tenant) = (&mut *self.state(), &call.service.tenant);
         door.admits(call, || self.open_calls(tenant), now)
-            && lines.may_join(tenant, now - call.uncertainty, now)
+            && lines.may_join(tenant, (now - call.uncertainty, time(call.timeout)), now)
     }
 
-    pub fn turns_away(&self, call: (&ServiceId, bool), arrived: Instant, now: Instant) -> bool {
+    pub fn turns_away(
+        &self,
+        call: (&ServiceId, bool),
+        (arrived, timeout): (Instant, Option<Duration>),
+        now: Instant,
+    ) -> bool {
         let (State { lines, door, .. }, tenant) = (&mut *self.state(), &call.0.tenant);
-        lines.turns_away(tenant, arrived, now)
+        lines.turns_away(tenant, (arrived, time(timeout)), now)
             || !door.expects(call, || self.open_calls(tenant), now)
     }
 
@@ -222,6 +227,11 @@ impl CallThread {
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.state)
     }
+}
+
+/// The service's own `timeout` is not known here.
+fn time(timeout: Option<Duration>) -> Duration {
+    timeout.unwrap_or(Duration::MAX)
 }
 
 fn wake_task(mut state: MutexGuard<'_, State>) {

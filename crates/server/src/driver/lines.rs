@@ -1,44 +1,39 @@
 //! One thread's calls on their way to the core. Each tenant has a line, and the lines take turns.
 //!
-//! The thread's sockets are the back of the same queue, so a call's wait counts from when it reached them. The queue
-//! stands once most calls have waited too long, for no stall. Such calls of the tenants that have most are then refused.
+//! The thread's sockets are the back of the same queue, so a call's wait counts from when it reached them. While many
+//! calls are late, and for no stall, the [`Backlog`] judges those of the tenants that have most.
 
 use std::time::Duration;
 
 use torpor_core::event::RequestId;
-use torpor_fair::{FairQueue, Stalls, Tally};
+use torpor_fair::{Backlog, FairQueue, SHORT_WAIT, Stalls, Tally, longest_wait};
 use torpor_model::{Instant, Name};
 
 use crate::metrics::Level;
 
-/// A line stands once its first call has waited this part of the longest wait.
-pub(super) const STANDING_PARTS: u32 = 4;
-/// A small machine that loses its core now and then falls behind by fewer calls, and catches up by itself.
-const STANDING_CALLS_MIN: usize = 512;
-/// One late call is forgotten in each such time, unless calls are later than [`FORGIVEN_WAIT_MAX`].
-const FORGIVEN_EVERY: Duration = Duration::from_millis(1);
-const FORGIVEN_WAIT_MAX: Duration = Duration::from_millis(300);
-/// A queue stands no longer once no call has been late for this long.
+/// Fewer late calls are no queue: each may have waited for something of its own, such as a pipelined request.
+const LATE_CALLS_MIN: usize = 512;
+/// The queue has gone once no call has been late for this long.
 const CALM: Duration = Duration::from_millis(100);
 /// A busy thread comes to each of its connections in about this time.
 const PASS: Duration = Duration::from_millis(10);
 /// So a few late connections cannot keep all the prompt ones out.
 const GIVEN_WAY_PER_LATE_CALL: usize = 3;
-/// The count of late calls then begins again, which bounds it and forgets tenants that have calmed down.
+/// Fewer late calls in a row are no connection that is behind.
+const LATE_RUN_MIN: usize = 8;
+/// The count of late calls is then halved, which bounds it and forgets tenants that have calmed down.
 const LATE_CALLS_MAX: usize = 8192;
 
 pub(super) struct Lines {
     bound: usize,
-    /// A call is late if it, or the first in its line, has waited for longer.
-    patience: Duration,
     queue: FairQueue<Name, Lined>,
     /// The calls that were late since the last calm, and when the last one was.
     late: Tally<Name>,
     late_at: Instant,
-    /// By how many they outnumber those that were in time.
-    late_excess: usize,
-    /// The prompt calls that were refused, and have yet to cancel a late one.
-    given_way: usize,
+    backlog: Backlog,
+    /// When a late call was last refused, and how many prompt ones may yet give way to those.
+    refused_at: Instant,
+    giving_way: usize,
     stalls: Stalls,
     /// Because the queue stood. Whoever reports them resets it.
     pub refused: u32,
@@ -46,24 +41,13 @@ pub(super) struct Lines {
 
 struct Lined {
     id: RequestId,
-    since: Instant,
-    give_up: Instant,
+    due: Instant,
 }
 
 impl Lines {
-    pub fn new(bound: usize, patience: Duration) -> Lines {
-        let (queue, late, late_at) = Default::default();
-        Lines {
-            bound,
-            patience,
-            queue,
-            late,
-            late_at,
-            late_excess: 0,
-            given_way: 0,
-            refused: 0,
-            stalls: Stalls::default(),
-        }
+    pub fn new(bound: usize) -> Lines {
+        let (queue, late, late_at, backlog, refused_at, giving_way, stalls) = Default::default();
+        Lines { bound, queue, late, late_at, backlog, refused_at, giving_way, stalls, refused: 0 }
     }
 
     /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
@@ -74,60 +58,83 @@ impl Lines {
         );
     }
 
-    /// Ask once for each call, when its head is read.
-    pub fn may_join(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        let is_late = self.is_late(tenant, arrived, now);
-        if !is_late {
-            self.stalls.drained();
-            self.late_excess = self.late_excess.saturating_sub(1);
+    /// Ask once for each call, when its head is read. It had so much `time` when it `arrived`.
+    pub fn may_join(
+        &mut self,
+        tenant: &Name,
+        (arrived, time): (Instant, Duration),
+        now: Instant,
+    ) -> bool {
+        match self.lateness(tenant, arrived, now) {
+            Some(wait) if self.refuses_late(tenant, wait, time, now) => return false,
+            Some(_) => {}
+            None => self.stalls.drained(),
         }
-        !(is_late && self.count_late(tenant, arrived, now)) && self.has_room(tenant)
+        self.backlog.count_admitted(now);
+        self.has_room(tenant)
     }
 
     /// Whether a call that is not parsed yet is refused. Even a prompt one is, while its tenant's late ones are being refused.
     /// Or the prompt connections would keep the thread busy, and the others would never catch up.
-    pub fn turns_away(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        if self.is_late(tenant, arrived, now) {
-            return self.count_late(tenant, arrived, now);
+    pub fn turns_away(
+        &mut self,
+        tenant: &Name,
+        (arrived, time): (Instant, Duration),
+        now: Instant,
+    ) -> bool {
+        if let Some(wait) = self.lateness(tenant, arrived, now) {
+            return self.refuses_late(tenant, wait, time, now);
         }
-        let gives_way = now - self.late_at < PASS && self.refuses(tenant);
+        if self.giving_way < LATE_RUN_MIN * GIVEN_WAY_PER_LATE_CALL {
+            self.giving_way = 0;
+        }
+        let gives_way =
+            now - self.refused_at < PASS && self.giving_way > 0 && self.late.holds_much(tenant);
         if gives_way {
-            self.given_way = (self.given_way + 1) % GIVEN_WAY_PER_LATE_CALL;
-            self.late_excess -= usize::from(self.given_way == 0);
+            self.giving_way -= 1;
+            self.count_refused(now);
         }
         gives_way
     }
 
-    fn refuses(&mut self, tenant: &Name) -> bool {
-        let stands = self.late_excess > STANDING_CALLS_MIN && self.late.holds_much(tenant);
-        self.refused = self.refused.saturating_add(stands.into());
-        stands
-    }
-
-    fn is_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
+    /// The wait of a call, or of the first in its line, if that is not short.
+    fn lateness(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> Option<Duration> {
         self.look(arrived, now);
         let since = self.queue.oldest_of(tenant).map_or(arrived, |oldest| arrived.min(oldest));
-        now - since > self.patience
+        Some(now - since).filter(|wait| *wait > SHORT_WAIT)
     }
 
-    /// Returns whether the queue stands for that tenant.
-    fn count_late(&mut self, tenant: &Name, arrived: Instant, now: Instant) -> bool {
-        if now - arrived <= FORGIVEN_WAIT_MAX {
-            let period = |time: Instant| (time.0 / FORGIVEN_EVERY.as_nanos() as u64) as usize;
-            let forgiven = period(now).saturating_sub(period(self.late_at));
-            self.late_excess = self.late_excess.saturating_sub(forgiven);
-        }
-        let was_calm = self.late_excess == 0 || now - self.late_at > CALM;
-        if was_calm && self.stalls.is_catching_up(now) {
+    fn refuses_late(
+        &mut self,
+        tenant: &Name,
+        wait: Duration,
+        time: Duration,
+        now: Instant,
+    ) -> bool {
+        if now - self.refused_at > CALM && self.stalls.is_catching_up(now) {
             return false;
         }
-        if was_calm || self.late.total() >= LATE_CALLS_MAX {
-            self.late = Tally::default();
+        if now - std::mem::replace(&mut self.late_at, now) > CALM {
+            (self.late, self.giving_way) = Default::default();
+        } else if self.late.total() >= LATE_CALLS_MAX {
+            self.late.halve();
         }
-        self.late_at = now;
         self.late.add(tenant);
-        self.late_excess = if was_calm { 1 } else { LATE_CALLS_MAX.min(self.late_excess + 1) };
-        self.refuses(tenant)
+        let refuses = self.late.total() > LATE_CALLS_MIN
+            && self.late.holds_much(tenant)
+            && wait > self.backlog.patience(longest_wait(time), now);
+        if refuses {
+            self.refused_at = now;
+            self.giving_way = (self.giving_way + GIVEN_WAY_PER_LATE_CALL)
+                .min(GIVEN_WAY_PER_LATE_CALL * LATE_CALLS_MAX);
+            self.count_refused(now);
+        }
+        refuses
+    }
+
+    fn count_refused(&mut self, now: Instant) {
+        self.backlog.count_refused(1, now);
+        self.refused = self.refused.saturating_add(1);
     }
 
     fn has_room(&self, tenant: &Name) -> bool {
@@ -140,7 +147,7 @@ impl Lines {
         if !self.has_room(tenant) {
             return false;
         }
-        self.queue.push(tenant, Lined { id, since: now, give_up }, 1, now);
+        self.queue.push(tenant, Lined { id, due: now + longest_wait(give_up - now) }, 1, now);
         true
     }
 
@@ -153,7 +160,7 @@ impl Lines {
         mut each: impl FnMut(RequestId, bool),
     ) -> bool {
         self.look(now, now);
-        let is_in_time = self.is_in_time(now);
+        let is_in_time = |call: &Lined| now < call.due;
         if calls_max == 0 {
             self.queue.remove_where(|it| !is_in_time(it)).iter().for_each(|it| each(it.id, false));
         }
@@ -161,13 +168,6 @@ impl Lines {
             each(call.id, is_in_time(&call));
         }
         !self.queue.is_empty()
-    }
-
-    fn is_in_time(&self, now: Instant) -> impl Fn(&Lined) -> bool + use<> {
-        let (stalls, wait) = (self.stalls, self.patience * STANDING_PARTS);
-        move |&Lined { since, give_up, .. }| {
-            now < give_up.min(since + wait).max(stalls.respite(since, give_up))
-        }
     }
 
     pub fn level(&self, queue: &'static str) -> Level {
@@ -179,6 +179,9 @@ impl Lines {
 mod tests {
     use super::*;
 
+    /// A call with so much time may wait for `PATIENCE`.
+    const TIME: Duration = Duration::from_millis(75);
+    const SECOND: Duration = Duration::from_secs(1);
     const PATIENCE: Duration = Duration::from_millis(25);
 
     /// Joins until a call is refused, and returns how many were not.
@@ -189,13 +192,13 @@ mod tests {
 
     /// How many of a thousand calls may join that have lain `unread`.
     fn passing(lines: &mut Lines, tenant: &Name, unread: Duration, now: Instant) -> usize {
-        (0..1000).filter(|_| lines.may_join(tenant, now - unread, now)).count()
+        (0..1000).filter(|_| lines.may_join(tenant, (now - unread, TIME), now)).count()
     }
 
     #[test]
     fn a_modest_tenant_passes_a_flood_and_is_not_refused_with_it() {
         let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
-        let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(0));
+        let (mut lines, start) = (Lines::new(900), Instant(0));
         assert_eq!(flood(&mut lines, start), 800);
         assert!(lines.join(&modest, RequestId(1000), start, Instant::NEVER));
 
@@ -205,10 +208,10 @@ mod tests {
 
         assert!(lines.join(&modest, RequestId(1001), start, Instant::NEVER));
         assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE / 2), 1000);
-        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + PATIENCE), 1000);
+        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, start + SHORT_WAIT), 1000);
         let later = start + PATIENCE * 3 / 2;
-        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, later), STANDING_CALLS_MIN);
-        assert!(lines.may_join(&modest, later, later));
+        assert_eq!(passing(&mut lines, &flooder, Duration::ZERO, later), LATE_CALLS_MIN);
+        assert!(lines.may_join(&modest, (later, TIME), later));
 
         assert!(!lines.take(usize::MAX, start, |_, _| ()));
         assert_eq!(lines.queue.tenants().count(), 0);
@@ -216,7 +219,7 @@ mod tests {
 
     #[test]
     fn a_crawler_has_no_more_turns_than_each_other_tenant() {
-        let (mut lines, now) = (Lines::new(900, PATIENCE), Instant(0));
+        let (mut lines, now) = (Lines::new(900), Instant(0));
         for id in (0..500).step_by(10).chain((0..500).filter(|id| id % 10 > 0)) {
             let tenant = format!("t{}", id % 10).parse().unwrap();
             assert!(lines.join(&tenant, RequestId(id), now, Instant::NEVER));
@@ -228,7 +231,7 @@ mod tests {
 
     #[test]
     fn a_thread_that_stays_behind_refuses_calls_until_it_has_caught_up() {
-        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
+        let (mut lines, tenant) = (Lines::new(900), "flood".parse().unwrap());
         let mut now = Instant(1 << 40);
         let mut step = |unread| {
             now = now + PATIENCE / 2;
@@ -237,54 +240,57 @@ mod tests {
         // The thread has run all the time that those calls lay unread.
         assert_eq!([0; 4].map(&mut step), [1000; 4]);
         let passed = [0, 1, 2, 3, 2, 1].map(step);
-        assert_eq!(passed, [1000, 1000, STANDING_CALLS_MIN, 0, 0, 1000]);
+        assert_eq!(passed, [1000, 1000, 0, 0, 0, 1000]);
     }
 
     #[test]
     fn a_thread_that_often_falls_behind_and_catches_up_refuses_nothing() {
-        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+        let (mut lines, tenant) = (Lines::new(900), "t".parse().unwrap());
         for call in 0..5000 {
             let now = Instant(1 << 40) + Duration::from_millis(call);
             let unread = if call % 100 < 70 { Duration::ZERO } else { 2 * PATIENCE };
-            assert!(lines.may_join(&tenant, now - unread, now), "call {call}");
+            assert!(lines.may_join(&tenant, (now - unread, SECOND), now), "call {call}");
         }
     }
 
     #[test]
-    fn a_slow_thread_with_few_calls_refuses_only_once_they_are_very_late() {
-        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+    fn a_slow_thread_with_few_calls_refuses_only_those_that_have_lost_a_third_of_their_time() {
+        let (mut lines, tenant) = (Lines::new(900), "t".parse().unwrap());
         let mut now = Instant(1 << 40);
         let mut all_pass = |unread| {
             (0..3000).all(|_| {
-                now = now + FORGIVEN_EVERY * 4 / 3;
-                lines.may_join(&tenant, now - unread, now)
+                now = now + SECOND / 750;
+                lines.may_join(&tenant, (now - unread, SECOND), now)
             })
         };
-        assert!(all_pass(FORGIVEN_WAIT_MAX) && !all_pass(2 * FORGIVEN_WAIT_MAX));
+        assert!(all_pass(SECOND / 3) && !all_pass(SECOND / 2));
     }
 
     #[test]
     fn a_floods_prompt_calls_give_way_to_its_late_connections() {
         let (flooder, modest): (Name, Name) = ("flood".parse().unwrap(), "modest".parse().unwrap());
-        let (mut lines, start) = (Lines::new(900, PATIENCE), Instant(1 << 40));
+        let (mut lines, start) = (Lines::new(900), Instant(1 << 40));
         (0..8).for_each(|step| lines.look(Instant::NEVER, start + step * PATIENCE / 2));
         let now = start + 4 * PATIENCE;
-        assert_eq!(passing(&mut lines, &flooder, 2 * PATIENCE, now), STANDING_CALLS_MIN);
-        assert!(lines.turns_away(&flooder, now, now) && !lines.turns_away(&modest, now, now));
-        assert!(!lines.turns_away(&flooder, now + PASS, now + PASS));
+        assert_eq!(passing(&mut lines, &flooder, 2 * PATIENCE, now), LATE_CALLS_MIN);
+        assert!(
+            lines.turns_away(&flooder, (now, TIME), now)
+                && !lines.turns_away(&modest, (now, TIME), now)
+        );
+        assert!(!lines.turns_away(&flooder, (now + PASS, TIME), now + PASS));
     }
 
     #[test]
     fn a_few_late_calls_do_not_keep_the_prompt_ones_out() {
-        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "flood".parse().unwrap());
+        let (mut lines, tenant) = (Lines::new(900), "flood".parse().unwrap());
         let start = Instant(1 << 40);
         (0..8).for_each(|step| lines.look(Instant::NEVER, start + step * PATIENCE / 2));
         let mut now = start + 4 * PATIENCE;
         (0..8).for_each(|_| _ = passing(&mut lines, &tenant, 2 * PATIENCE, now));
         let mut refused_in_a_millisecond = || {
             now = now + Duration::from_millis(1);
-            lines.turns_away(&tenant, now - 2 * PATIENCE, now);
-            (0..100).filter(|_| lines.turns_away(&tenant, now, now)).count()
+            lines.turns_away(&tenant, (now - 2 * PATIENCE, TIME), now);
+            (0..100).filter(|_| lines.turns_away(&tenant, (now, TIME), now)).count()
         };
         let refused = [(); 300].map(|()| refused_in_a_millisecond());
         assert_eq!((refused[0], refused[299]), (100, 0));
@@ -292,7 +298,7 @@ mod tests {
 
     #[test]
     fn a_thread_that_was_stalled_refuses_neither_the_calls_in_line_nor_those_that_lay_unread() {
-        let (mut lines, tenant) = (Lines::new(900, PATIENCE), "t".parse().unwrap());
+        let (mut lines, tenant) = (Lines::new(900), "t".parse().unwrap());
         let (start, stall) = (Instant(1 << 40), 8 * PATIENCE);
         assert!(lines.join(&tenant, RequestId(0), start, start + 5 * stall));
         assert_eq!(passing(&mut lines, &tenant, stall, start + stall), 1000);

@@ -73,10 +73,10 @@ impl Inputs {
     pub fn refusal(
         &self,
         call: (&ServiceId, bool),
-        arrived: Instant,
+        (arrived, timeout): (Instant, Option<std::time::Duration>),
         now: Instant,
     ) -> Option<Problem> {
-        let refusal = self.call_thread().turns_away(call, arrived, now).then(behind);
+        let refusal = self.call_thread().turns_away(call, (arrived, timeout), now).then(behind);
         refusal.inspect(|_| workers::note_refusal(now))
     }
 

@@ -140,7 +140,7 @@ fn measure_outrun_reads(world: &mut World) -> Script {
     measure_ms(world, "of the slowest refusal after its turn", slowest, ms(10))?;
     let slowest = refused.iter().map(|call| call.end - call.start).max().unwrap_or_default();
     measure_ms(world, "of the slowest refusal while reads are behind", slowest, TURN_WAIT_MAX)?;
-    measure_ms(world, "p95 refusal while reads are behind", took(95, refused.iter()), ms(10))?;
+    measure_ms(world, "p99 refusal while reads are behind", took(99, refused.iter()), ms(10))?;
     measure_ms(world, "p99 answer while reads are behind", took(99, answered.iter()), ms(250))?;
     let wasted = 100u64.saturating_sub(answered.len() as u64 * 100 / capacity);
     measure(world, "% of the reads' capacity unused", wasted, 10)
@@ -203,11 +203,6 @@ mod tests {
             took(99, refused.iter())
         };
         let worst = (0..12).map(p99).max().unwrap();
-        torpor_check::expect_failure(
-            "the gate's trial holds calls back on a clear network",
-            || {
-                assert!(worst <= ms(10), "{worst:?}");
-            },
-        );
+        assert!(worst <= ms(10), "{worst:?}");
     }
 }

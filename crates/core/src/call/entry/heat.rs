@@ -18,8 +18,8 @@ const WINDOW: Duration = Duration::from_millis(500);
 pub(in crate::call) struct Heat {
     /// Empty until the first call.
     slots: Vec<Slot>,
-    /// When this node last refused a call of each tenant. The calls of a window bound it.
-    refused: BTreeMap<Name, Instant>,
+    /// When this node was last too full for each tenant. The calls of a window bound it.
+    full: BTreeMap<Name, Instant>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,16 +45,16 @@ impl Heat {
         slot.count
     }
 
-    pub fn note_refused_here(&mut self, tenant: &Name, now: Instant) {
-        self.refused.insert(tenant.clone(), now);
+    pub fn note_full_here(&mut self, tenant: &Name, now: Instant) {
+        self.full.insert(tenant.clone(), now);
     }
 
-    pub fn was_refused_here(&self, tenant: &Name) -> bool {
-        self.refused.contains_key(tenant)
+    pub fn was_full_here(&self, tenant: &Name) -> bool {
+        self.full.contains_key(tenant)
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.refused.retain(|_, at| now - *at < WINDOW);
+        self.full.retain(|_, at| now - *at < WINDOW);
     }
 }
 

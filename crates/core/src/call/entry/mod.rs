@@ -47,6 +47,8 @@ const HELD_MAX: Duration = Duration::from_millis(250);
 /// A call that its holder refused, or kept waiting for this long, heats its service more. So one
 /// whose calls are few and heavy spreads too.
 const STRAINED_WAIT: Duration = Duration::from_millis(25);
+/// A node whose own calls wait so long, or are refused, has no room for their tenant's further services.
+const FULL_WAIT: Duration = Duration::from_millis(50);
 const STRAINED_WEIGHT: u32 = 4;
 /// A service stays warm at this part of the calls that made it hot.
 const WARM_PARTS: u32 = 4;
@@ -120,6 +122,10 @@ fn fellow_in_stop(group: GroupId, draw: u64, io: &Io) -> Option<NodeId> {
     replicas.iter().copied().filter(stays).max_by_key(|it| Hash(draw).mix(it.0.into()))
 }
 
+fn may_run_here(call: &Call, leases: &RouteLeases, io: &Io) -> bool {
+    leases.current(io.shard_of(&call.service), io.now).is_some() && io.peers.has_witness(io.now)
+}
+
 impl Entry {
     pub fn len(&self) -> usize {
         self.unplaced.len() + self.dispatched.len()
@@ -172,6 +178,10 @@ impl Entry {
         };
         if holder == io.config.node || unplaced.has_waited_at_gate || self.gate.admits(io.now) {
             return self.dispatch(unplaced.client, unplaced.call, holder, io);
+        }
+        // A spill is not worth a wait.
+        if may_run_here(&unplaced.call, leases, io) && cells.can_run() {
+            return self.dispatch(unplaced.client, unplaced.call, io.config.node, io);
         }
         let (id, tenant) = (unplaced.client.id, unplaced.tenant());
         self.gate.wait(id, tenant, unplaced.give_up, io.now);
@@ -382,11 +392,10 @@ impl Entry {
     /// Only a service that exists gets hot, and only where it has no replica.
     fn count_heat(&mut self, dispatched: Dispatched, reply: &Reply, io: &mut Io) {
         let Dispatched { service, holder, .. } = dispatched;
-        if holder == io.config.node
-            && matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::Overloaded)
-            && reply.kind() == OutcomeKind::Refusal
-        {
-            self.heat.note_refused_here(&service.tenant, io.now);
+        let is_refused = matches!(&reply.outcome, Outcome::Problem(it) if it.code == Code::Overloaded)
+            && reply.kind() == OutcomeKind::Refusal;
+        if holder == io.config.node && (is_refused || reply.timing.queue > FULL_WAIT) {
+            self.heat.note_full_here(&service.tenant, io.now);
         }
         let (hash, map) = (Hash::of_service(&service), &io.config.map);
         if reply.generation.is_none() || map.replicas(map.shard_of(hash)).contains(&io.config.node)
@@ -397,7 +406,7 @@ impl Entry {
         let heat = self.heat.add(hash, if strained { STRAINED_WEIGHT } else { 1 }, io.now);
         let hot_calls = io.config.bounds.hot_calls;
         if heat > hot_calls / WARM_PARTS {
-            let hot = heat >= hot_calls && !self.heat.was_refused_here(&service.tenant);
+            let hot = heat >= hot_calls && !self.heat.was_full_here(&service.tenant);
             io.signal(Signal::Warm { service, hot });
         }
     }

@@ -24,6 +24,8 @@ const CEILINGS: [(Duration, u8); 3] = [
     (Duration::from_millis(10), 75),
     (Duration::from_millis(4), 50),
 ];
+/// A refusal counts as a wait of this length.
+const REFUSAL_WAIT: Duration = Duration::from_millis(100);
 const BURST_CALLS_MIN: u32 = 16;
 /// Calls that mostly sleep do not wait at all until the cells run out, and by then it is too late.
 const CROWDED_PERCENT: u64 = 66;
@@ -35,7 +37,7 @@ const AT_EASE_PERCENT: u64 = 50;
 const SINK_PERCENT_PER_TICK: u8 = 2;
 /// One call moves the mean time of an entry's own by one part in this many of the difference.
 const RUN_PARTS: u32 = 4;
-/// Half of what a host lets a call wait in an overload.
+/// A quarter of what a host lets a call wait in an overload.
 const OWN_WAIT_MAX: Duration = Duration::from_millis(5);
 /// A hop and a wake are worth it only to a replica that asks to be spared this much less, unless
 /// the first is about to refuse calls.
@@ -70,6 +72,10 @@ pub(in crate::call) struct Pressure {
 impl Pressure {
     pub fn observe(&mut self, waited: Duration) {
         (self.waited, self.calls) = (self.waited + waited, self.calls + 1);
+    }
+
+    pub fn observe_refusal(&mut self) {
+        self.observe(REFUSAL_WAIT);
     }
 
     fn ceiling(&self, calls: u32) -> u8 {

@@ -47,7 +47,6 @@ pub(in crate::call) struct Hosts {
     /// Every call asks for these two several times, so they are kept in step with `hosts`.
     any_responsive: bool,
     free_cells: usize,
-    has_news: bool,
     /// Prefixes of digests. Each call overwrites the place that its own leads to.
     recent: Vec<u64>,
     /// The last tenant that came with no more calls than there are hosts, and when.
@@ -104,7 +103,7 @@ impl Hosts {
         let hosts: Vec<_> =
             (0..bounds.hosts).map(|it| Host { cells: cells(it), ..Host::default() }).collect();
         let recent = vec![0; hosts.len() * RECENT_PER_HOST];
-        Hosts { hosts, any_responsive: false, free_cells: 0, has_news: false, recent, modest: None }
+        Hosts { hosts, any_responsive: false, free_cells: 0, recent, modest: None }
     }
 
     fn host(&mut self, id: HostId) -> &mut Host {
@@ -131,11 +130,6 @@ impl Hosts {
         self.recount();
     }
 
-    /// Whether any host has beaten or ended a call since this was last asked.
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
-    }
-
     /// A host `rests` if it sleeps, and has ample room.
     pub fn note_rests(&mut self, rests: impl Fn(HostId) -> bool, now: Instant) {
         let main = self.hosts.len().div_ceil(2);
@@ -147,7 +141,6 @@ impl Hosts {
     }
 
     pub fn beat(&mut self, id: HostId) {
-        self.has_news = true;
         if std::mem::take(&mut self.host(id).silent_ticks) >= AVOID_AFTER_TICKS {
             self.recount();
         }
@@ -247,7 +240,6 @@ impl Hosts {
 
     /// The call took this much `cpu`.
     pub fn vacate(&mut self, id: HostId, cpu: Duration, now: Instant) {
-        self.has_news = true;
         let host = self.host(id);
         host.busy -= 1;
         host.pace = host.pace.at(now);

@@ -92,7 +92,7 @@ fn flood_with(
         let (served, refused) = &mut counts[ms as usize / 500];
         for _ in 0..capacity(ms).min(line.len()) {
             let wait = line.pop_front().map(|since| Duration::from_millis(ms - since + far(ms)));
-            let wait = wait.map(|it| Wait { for_guest: it, in_all: it, took: it });
+            let wait = wait.map(|it| Wait { in_all: it, took: it });
             door.answered(&call.service, wait, || line.len() + 1, now);
             *served += 1;
         }
@@ -147,22 +147,4 @@ fn a_place_is_kept_for_an_expected_call_but_not_for_long() {
     let mut expects = |now| door.expects((&flood.service, false), || 8, now);
     assert_eq!([START; 3].map(&mut expects), [true, true, false]);
     assert!(expects(START + 2 * EXPECTED_WITHIN));
-}
-
-#[test]
-fn a_surge_of_many_services_is_held_back_before_most_have_had_an_answer() {
-    let (mut door, mut line) = (Door::default(), VecDeque::new());
-    for ms in 0..100 {
-        let now = START + Duration::from_millis(ms);
-        if let Some((service, since)) = line.pop_front() {
-            let wait = Wait { for_guest: now - since, in_all: now - since, took: now - since };
-            door.answered(&service, Some(wait), || line.len() + 1, now);
-        }
-        for number in 0..10 {
-            let call = call(&format!("s{}.t.c", (10 * ms + number) % 64), None);
-            line.extend(door.admits(&call, || line.len(), now).then_some((call.service, now)));
-        }
-        assert!(ms % 30 > 0 || door.admits(&call("quiet.t.c", None), || line.len(), now));
-        assert!(line.len() < 400, "{} after {ms} ms", line.len());
-    }
 }

@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use crate::gate::window::QUEUE_TARGET;
 
+/// Waits are first looked at after a refusal, when even the least may be nearly all queue.
+const LEAST_AT_FIRST: Duration = QUEUE_TARGET.saturating_mul(2);
 const LEAD_MAX: i8 = 8;
 
 /// Whether most of the latest answers say yes.
 #[derive(Default)]
-pub(super) struct Majority(i8);
+struct Majority(i8);
 
 impl Majority {
-    pub fn vote(&mut self, yes: bool) -> bool {
+    fn vote(&mut self, yes: bool) -> bool {
         self.0 = (self.0 + if yes { 1 } else { -1 }).clamp(0, LEAD_MAX);
         self.0 > LEAD_MAX / 2
     }
@@ -31,7 +33,7 @@ pub(super) struct Waits {
 impl Waits {
     /// If a queue stands, returns how much of this wait was unwanted.
     pub fn observe(&mut self, wait: Duration) -> Option<Duration> {
-        let least = *self.least.insert(self.least.map_or(wait, |it| it.min(wait)));
+        let least = *self.least.insert(self.least.unwrap_or(LEAST_AT_FIRST).min(wait));
         let excess = wait.saturating_sub(least.max(self.distance) + QUEUE_TARGET);
         self.long.vote(!excess.is_zero()).then_some(excess)
     }

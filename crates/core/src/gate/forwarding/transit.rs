@@ -130,9 +130,9 @@ impl Transits {
         self.surplus >= SURGE_CALLS.into()
     }
 
-    /// The part of the last round's transit that was a queue beyond the target, if any was.
-    pub fn unwanted_part(&self) -> Option<f64> {
-        let excess = self.latest.checked_sub(self.base? + QUEUE_TARGET)?;
+    /// The part of the last round's transit that was a queue beyond the `target`, if any was.
+    pub fn unwanted_part(&self, target: Duration) -> Option<f64> {
+        let excess = self.latest.checked_sub(self.base? + target)?;
         Some(excess.div_duration_f64(self.latest))
     }
 

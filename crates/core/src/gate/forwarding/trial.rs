@@ -19,7 +19,10 @@ const TICKS_MAX: u32 = 4;
 pub(super) enum Finding {
     Undecided,
     Clear,
-    Full,
+    /// It is a flood if calls come twice as fast as results.
+    Full {
+        is_flood: bool,
+    },
 }
 
 pub(super) struct Trial {
@@ -32,6 +35,7 @@ pub(super) struct Trial {
     /// Calls less results since then, and the least transit of those results.
     pile: i64,
     quickest: Option<Duration>,
+    results: i64,
     /// The pile when it was last judged.
     earlier_pile: Option<i64>,
 }
@@ -40,8 +44,18 @@ impl Trial {
     pub fn new(sign: Sign, transit: Duration, now: Instant) -> Trial {
         // A burst is over by half time.
         let counts_from = if let Sign::Flood = sign { now + TICK / 2 } else { now };
-        let (ticks, pile, quickest, earlier_pile) = Default::default();
-        Trial { sign, transit, ticks, judged_at: now, counts_from, pile, quickest, earlier_pile }
+        let (ticks, pile, quickest, results, earlier_pile) = Default::default();
+        Trial {
+            sign,
+            transit,
+            ticks,
+            judged_at: now,
+            counts_from,
+            pile,
+            quickest,
+            results,
+            earlier_pile,
+        }
     }
 
     pub fn count_calls(&mut self, calls: u32, now: Instant) {
@@ -54,7 +68,7 @@ impl Trial {
         if now >= self.counts_from {
             let (Transit::Exact(transit) | Transit::AtLeast(transit)) = transit;
             self.quickest = Some(self.quickest.map_or(transit, |it| it.min(transit)));
-            self.pile -= 1;
+            (self.pile, self.results) = (self.pile - 1, self.results + 1);
         }
     }
 
@@ -79,7 +93,7 @@ impl Trial {
             Sign::Flood => has_pile && has_risen && self.pile >= FLOOD_CALLS,
         };
         match is_full || (has_pile && piles_on) {
-            true => Finding::Full,
+            true => Finding::Full { is_flood: self.pile >= self.results },
             false if has_pile && self.ticks < TICKS_MAX => Finding::Undecided,
             false => Finding::Clear,
         }

@@ -106,8 +106,9 @@ impl Edge for CallEdge {
 
     fn refuse_early(&self, head: &Summary, arrival: ArrivalTime, now: Instant) -> Option<Reply> {
         let service = self.service_at_hand(head.authority)?;
-        let problem = self.inputs.refusal((&service, head.has_key), arrival.earliest, now)?;
         let timeout = head.timeout_ms.map(|it| Duration::from_millis(it) + arrival.uncertainty);
+        let problem =
+            self.inputs.refusal((&service, head.has_key), (arrival.earliest, timeout), now)?;
         let reply =
             account(Reply::unrecorded(problem, head.has_key), now - arrival.earliest, timeout);
         let begun = Begun::by_client(new_ids(), (head.method, head.target), None, arrival.earliest);

@@ -8,21 +8,18 @@ use torpor_fair::may_take;
 use torpor_model::activation::{Activation, ActivationId, ActivationLease};
 use torpor_model::limits::{Limits, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
-use torpor_model::{Code, Instant, Name, Problem};
+use torpor_model::{Code, Instant, Name};
 use torpor_state::planted::Bug;
 
 use super::{Admitted, Cells, LAPSED, Stage, refuse, too_late};
 use crate::call::{CallId, PinnedCall};
-use crate::config::Bounds;
+use crate::config::TICK;
 use crate::event::Effect;
 use crate::io::Io;
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 
-/// A line stands once its first call has waited this part of the longest wait. The first time, which may be a
-/// burst or a first load of code, only that part must be left.
-const STANDING_PARTS: u32 = 4;
 /// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
 const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
 
@@ -54,26 +51,16 @@ impl Cells {
         self.queue.held_by(tenant) + self.queue.len_of(tenant) + self.files.tenants.held(tenant)
     }
 
-    /// Why `pinned` is refused, if it can neither start nor wait.
-    pub fn refusal(&mut self, pinned: &PinnedCall, io: &mut Io) -> Option<Problem> {
-        let (tenant, Bounds { queue_calls, queue_wait, .. }) =
-            (pinned.accepted.tenant(), io.config.bounds);
-        let part = queue_wait / STANDING_PARTS;
-        let patience = if self.progress.stood_lately(io.now) { part } else { queue_wait - part };
-        let timeout = patience.min(pinned.accepted.deadline.refuse_by() - io.now);
-        if self.may_start(pinned) {
-            return None;
+    /// Whether a call that cannot start may wait for a cell until then.
+    fn may_wait(&mut self, tenant: &Name, until: Instant, io: &Io) -> bool {
+        let clock = io.now - Instant(0);
+        if self.queue.is_empty() {
+            self.pace.restart(clock);
         }
-        let judged_at = self.progress.judged_at(io.now);
-        if self.queue.has_room(tenant, queue_calls)
-            && !self.queue.stands(tenant, timeout, judged_at.unwrap_or_default())
-        {
-            return None;
-        }
-        self.progress.stood(io.now);
-        io.note(Note::QueueFull, None);
-        self.pressure.observe(queue_wait);
-        Some(Overload::CellQueue.into())
+        // Tenants take turns, so a call does not wait for all of a busier one's.
+        let ahead = self.queue.len().min(self.queue.len_of(tenant) * self.queue.waiting_tenants());
+        self.queue.has_room(tenant, io.config.bounds.queue_calls)
+            && self.backlog.admits(self.pace.wait_behind(ahead, clock), until - io.now, io.now)
     }
 
     pub(super) fn enter(
@@ -86,16 +73,20 @@ impl Cells {
         if pinned.files().is_some() || self.may_start(&pinned) {
             return self.start(pinned, repairs, io.now, leases, io);
         }
-        if let Some(problem) = self.refusal(&pinned, io) {
-            return refuse(pinned, problem, io);
-        }
         let id = pinned.accepted.id;
-        let due = pinned.waits_until(io.now, io.config.bounds.queue_wait);
+        // Cells run out for guests that take long, so this line leaves them most of their time.
+        let latest = pinned.accepted.deadline.first_quarter_ends().max(io.now + TICK);
+        let due = pinned.waits_until(io.now, io.config.bounds.queue_wait).min(latest);
+        if !self.may_wait(pinned.accepted.tenant(), due, io) {
+            io.note(Note::QueueFull, None);
+            self.pressure.observe_refusal();
+            return refuse(pinned, Overload::CellQueue.into(), io);
+        }
         let ticket = self.queue.push(pinned.accepted.tenant(), id, 0, io.now);
         self.jobs.insert(id, due, Admitted::new(pinned, Stage::Queued { ticket }, repairs));
     }
 
-    /// The call has waited for a cell since `entered`. What is left of its wait is its host's to use.
+    /// The call has waited for a cell since `entered`.
     pub(super) fn start(
         &mut self,
         pinned: Box<PinnedCall>,
@@ -137,9 +128,8 @@ impl Cells {
         let (generation, tenant) = (pinned.record.generation, pinned.accepted.tenant());
         let host = self.hosts.choose(pinned.component, tenant, self.queue.held_by(tenant), io.now);
         let passage = BODY_PASSAGE_PER_KIB * (pinned.accepted.call.request.body.len() >> 10) as u32;
-        let wait = io.config.bounds.queue_wait + passage;
-        let respite = self.progress.respite(pinned.accepted.deadline.arrived, deadline, io.now);
-        let turn_by = pinned.waits_until(entered, wait).max(respite);
+        let turn_by = pinned.waits_until(io.now, io.config.bounds.queue_wait) + passage;
+        let turn_by = turn_by.min(pinned.accepted.deadline.refuse_by());
         let may_be_extended = deadline < pinned.accepted.deadline.latest() || pinned.streams();
         // Only this node knows for how long a stream may last.
         let timeout = if pinned.streams() { TIMEOUT_MAX } else { revision.limits.timeout };

@@ -7,7 +7,6 @@
 mod admission;
 mod ending;
 mod files;
-mod progress;
 mod quota;
 mod reports;
 mod stream;
@@ -16,7 +15,7 @@ mod tentative;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_fair::{FairQueue, Ticket};
+use torpor_fair::{Backlog, FairQueue, Pace, Ticket};
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{CallIds, Reply, Response, Timing};
@@ -27,7 +26,6 @@ use torpor_state::planted::Bug;
 
 use self::ending::refuse;
 use self::files::FileCalls;
-use self::progress::Progress;
 use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
 use super::callers::Callers;
@@ -56,6 +54,8 @@ pub(crate) struct Cells {
     jobs: Timed<CallId, Admitted>,
     /// Each tenant holds the cells that it has, so the one with the fewest goes first.
     queue: FairQueue<torpor_model::Name, CallId>,
+    pace: Pace,
+    backlog: Backlog,
     awaiting_share: AwaitingShare,
     awaiting_code: BTreeSet<(Digest, CallId)>,
     /// One for each busy cell, and each call for files. Its call may be gone already.
@@ -69,7 +69,6 @@ pub(crate) struct Cells {
     pub unextended: BTreeSet<ActivationId>,
     files: FileCalls,
     pressure: Pressure,
-    progress: Progress,
     load: Load,
 }
 
@@ -104,6 +103,8 @@ impl Cells {
             hosts: Hosts::new(bounds),
             jobs: Timed::default(),
             queue: FairQueue::default(),
+            pace: Pace::default(),
+            backlog: Backlog::default(),
             awaiting_share: AwaitingShare::default(),
             awaiting_code: BTreeSet::new(),
             activations: Table::default(),
@@ -114,7 +115,6 @@ impl Cells {
             unextended: BTreeSet::new(),
             files: FileCalls::default(),
             pressure: Pressure::default(),
-            progress: Progress::default(),
             load: Load::default(),
         }
     }
@@ -358,24 +358,10 @@ impl Cells {
             Load { free_cells, spare_percent: self.pressure.tick(busy * 100 / total), ..self.load };
     }
 
-    /// Until when a call whose wait for a cell is over goes on waiting, because of a stall.
-    fn respite(&mut self, admitted: &Admitted, now: Instant) -> Option<Instant> {
-        let Stage::Queued { .. } = admitted.stage else { return None };
-        let deadline = admitted.pinned.accepted.deadline;
-        Some(self.progress.respite(deadline.arrived, deadline.at(), now))
-            .filter(|until| now < *until)
-    }
-
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {
-        if self.hosts.take_news() {
-            self.progress.heard(io.now, io.now);
-        }
         self.give_verdicts(io);
         while let Some((id, admitted)) = self.jobs.pop_due(io.now) {
-            if let Some(until) = admitted
-                .awaits_ledger_until(io)
-                .or(admitted.streams_until(io.now))
-                .or_else(|| self.respite(&admitted, io.now))
+            if let Some(until) = admitted.awaits_ledger_until(io).or(admitted.streams_until(io.now))
             {
                 self.jobs.insert(id, until, admitted);
                 continue;
@@ -393,7 +379,7 @@ impl Cells {
                 Stage::AwaitingCode => no_code(),
                 Stage::Queued { .. } => {
                     io.note(Note::QueueExpired, None);
-                    self.pressure.observe(io.config.bounds.queue_wait);
+                    self.pressure.observe_refusal();
                     Overload::CellWait.into()
                 }
             };
@@ -401,6 +387,7 @@ impl Cells {
         }
         while let Some((id, entered)) = self.next_in_line(self.hosts.free_cells()) {
             let Admitted { pinned, repairs, .. } = self.take(id, io).expect("it is queued");
+            self.pace.count(io.now - Instant(0));
             self.start(pinned, repairs, entered, leases, io);
         }
         self.admit_awaiting(leases, io);

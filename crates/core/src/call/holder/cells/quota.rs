@@ -11,6 +11,7 @@ use torpor_model::{Code, Name};
 use super::ending::BEING_DELETED;
 use super::{Admitted, Cells, Stage, refuse};
 use crate::call::{CallId, PinnedCall};
+use crate::config::TICK;
 use crate::io::Io;
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
@@ -62,8 +63,11 @@ impl Cells {
             return self.follow(verdict, pinned, leases, io);
         }
         io.note(Note::ShareAwaited, None);
-        let (id, place, due) =
-            (pinned.accepted.id, io.number(), pinned.waits_until(io.now, bounds.queue_wait));
+        let (id, place, due) = (
+            pinned.accepted.id,
+            io.number(),
+            pinned.waits_until(io.now, bounds.queue_wait.min(TICK)),
+        );
         self.awaiting_share.lines.entry(tenant.clone()).or_default().insert(place, id);
         self.awaiting_share.len += 1;
         self.jobs.insert(id, due, Admitted::new(pinned, Stage::AwaitingShare { place }, 0));

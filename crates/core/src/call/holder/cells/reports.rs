@@ -177,8 +177,10 @@ impl Cells {
                 return self.cut(admitted, problem, leases, io);
             }
         };
-        let refused = outcome.kind() == OutcomeKind::Refusal;
-        self.pressure.observe(if refused { io.config.bounds.queue_wait } else { waited });
+        match outcome.kind() {
+            OutcomeKind::Refusal => self.pressure.observe_refusal(),
+            _ => self.pressure.observe(waited),
+        }
         match outcome {
             Outcome::Success(response) => {
                 self.succeed(admitted.pinned, response, timing, leases, io)
