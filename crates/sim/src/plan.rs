@@ -86,6 +86,7 @@ scenarios! {
     PowerCut        "power-cut"         3 "Every machine reboots and some never return, so shards go on or name whom they wait for",
     ForgottenAck    "forgotten-ack"     5 "A rebooted node forgets an entry that its leader still counts, and cannot reach that leader",
     SlowLeader      "slow-leader"       3 "One leader's syncs are slow and it hands over; then all are slow and nobody does",
+    SlowElection    "slow-election"     3 "A leader dies or freezes while all syncs are slow, and no call at another node fails",
     SickNode        "sick-node"         3 "A leader has a slow disk, lost packets, stolen cores or a broken link, and calls elsewhere stay quick",
     KillUnderLoad   "kill-under-load"   3 "One node is killed under load, and only calls in flight on it fail",
     RollingRestart  "rolling-restart"   3 "Every node is stopped and started in turn under load, with no failed call",

@@ -6,6 +6,7 @@ use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 
 use super::Node;
+use crate::io::Io;
 use crate::membership::health::{Mates, is_much_worse};
 use crate::shard::group::Group;
 use crate::telemetry::note::Note;
@@ -17,6 +18,11 @@ const ATTEMPT_TICKS: u32 = 7;
 const HANDOVER_TICKS: u32 = 3;
 /// A disk that is quicker costs no lease.
 const OUTPACED_MIN: Duration = Duration::from_millis(125);
+/// The usual waits outlast a move on disks that are quicker.
+const SLOW_MIN: Duration = Duration::from_millis(40);
+/// One after another, from its pause to the first command of its successor.
+const SYNCS_IN_A_MOVE: u32 = 10;
+const SLOWNESS_MAX: Duration = Duration::from_secs(8);
 
 /// The attempts to hand over the lead.
 #[derive(Default)]
@@ -25,6 +31,22 @@ pub(super) struct Yielding {
     rest_ticks: u32,
     /// For how long this node has followed a sick leader.
     waited_ticks: u32,
+}
+
+impl Io {
+    /// How much longer than usual `group` may take to elect a leader or to move, by what a quorum of its
+    /// replicas says of their delay. Whatever waits for the group waits so much longer.
+    pub fn slowness(&self, group: GroupId) -> Duration {
+        let replicas = self.config.map.replicas(group).iter();
+        let mut delays: Vec<_> =
+            replicas.filter_map(|it| Some(self.peers.peer_status(*it, self.now)?.delay)).collect();
+        delays.sort_unstable();
+        // Outside its pool a node hears few statuses, and goes by its own.
+        let own = self.peers.peer_status(self.config.node, self.now).map(|it| &it.delay);
+        let delay =
+            delays.get(self.config.map.quorum(group) - 1).or(own).filter(|it| **it >= SLOW_MIN);
+        delay.map_or(Duration::ZERO, |it| (*it * SYNCS_IN_A_MOVE).min(SLOWNESS_MAX))
+    }
 }
 
 impl Node {

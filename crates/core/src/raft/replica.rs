@@ -2,6 +2,7 @@
 
 mod applying;
 mod deadlock;
+mod extensions;
 mod probes;
 #[cfg(test)]
 mod quorum_tests;
@@ -26,6 +27,7 @@ use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 
 use self::deadlock::Deadlock;
+use self::extensions::Extensions;
 pub(crate) use self::ready::Progress;
 use self::vacancy::Vacancy;
 use self::windows::Intake;
@@ -69,6 +71,7 @@ pub(crate) struct Replica {
     obstacle: Option<Note>,
     lag: Lag,
     deadlock: Deadlock,
+    extensions: Extensions,
     vacancy: Option<Vacancy>,
     pull: Option<Pull>,
     /// A pull did not fit, and none has since. Its rows were dropped, so the disk does not show that.
@@ -147,6 +150,7 @@ impl Replica {
             obstacle: None,
             lag: Lag::default(),
             deadlock: Deadlock::default(),
+            extensions: Extensions::new(io.now),
             vacancy: None,
             pull: None,
             pull_lacked_room: false,
@@ -361,7 +365,10 @@ impl Replica {
                 return self.step_append_response(message);
             }
             MessageType::MsgHeartbeat => self.hear_heartbeat(&message),
-            MessageType::MsgHeartbeatResponse => return self.step_heartbeat_response(message),
+            MessageType::MsgHeartbeatResponse => {
+                self.extensions.hear(&message, io.now);
+                return self.step_heartbeat_response(message);
+            }
             MessageType::MsgSnapshot if self.needs_rows(&message) => {
                 if self.pull.is_none() && !self.is_restoring() && !self.writer.is_staging() {
                     self.pull = Some(Pull::start(self.group, message, io));

@@ -230,7 +230,7 @@ impl Scheduler {
     pub fn command(
         &mut self,
         step: Step,
-        live: impl FnOnce(Instant) -> Option<BTreeSet<Place>>,
+        live: impl FnOnce() -> Option<BTreeSet<Place>>,
         io: &mut Io,
     ) -> Option<ScheduleCommand> {
         if io.now < self.due_at(step) {
@@ -241,7 +241,7 @@ impl Scheduler {
             Step::Advance => {
                 (self.advance_at, self.claims_coming) = (Instant::NEVER, 0);
                 let first = self.has_just_expired.then(|| self.advance(io)).flatten();
-                let next = first.or_else(|| self.expire(|| live(io.now)));
+                let next = first.or_else(|| self.expire(live));
                 let command = next.or_else(|| self.advance(io))?;
                 self.has_just_expired = matches!(command, ScheduleCommand::Expire { .. });
                 Some(command)

@@ -57,6 +57,7 @@ impl Group {
     /// What its leader waits out, or will, lasts this much longer.
     pub fn postpone(&mut self, by: Duration) {
         self.started = self.started + by;
+        self.replica.postpone_extensions(by);
         self.elected.iter_mut().for_each(|(_, at)| *at = *at + by);
         self.leader.iter_mut().for_each(|leader| leader.postpone(by));
     }
@@ -206,7 +207,7 @@ impl Group {
         }
         let confirmed = self.replica.poll(repair.awaited(), io);
         if let (Some(round), Some(leader)) = (confirmed, &mut self.leader) {
-            leader.confirmed(round, io);
+            leader.confirmed(round, self.replica.extensions_end(), io);
             if leader.has_reads_for_round() {
                 return self.poll(repair, copied, io);
             }

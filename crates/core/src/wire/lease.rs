@@ -32,6 +32,10 @@ pub enum LeaseMessage {
     GoOn { shard: GroupId, asked: Instant },
     /// Goes ahead of each renewal of a lease that lingers: the tenants that were lately deleted, each with its next owner.
     Deleted(Vec<(Name, Ownership)>),
+    /// Gets `Extension`, if the receiver votes in `shard` and gets no renewals from its leader either.
+    AskExtension { shard: GroupId, asked: Instant },
+    /// `asked` is the receiver's own stamp, returned.
+    Extension { shard: GroupId, asked: Instant },
 }
 
 impl LeaseMessage {

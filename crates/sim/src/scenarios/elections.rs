@@ -117,7 +117,5 @@ fn calls_at_the_survivors_outlast_an_election_on_slow_disks() {
         failed += calls(world).filter(|call| call.start >= since && !succeeded(call)).count();
         Ok(())
     });
-    torpor_check::expect_failure("its three syncs take longer than their leases last", || {
-        assert_eq!(failed, 0);
-    });
+    assert_eq!(failed, 0);
 }

@@ -45,6 +45,7 @@ mod rolling;
 mod schedules;
 mod sickness;
 mod sites;
+mod slow_election;
 mod slowness;
 mod stores;
 mod streams;
@@ -125,6 +126,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::ChangeAfterMove if plan.seed.is_multiple_of(2) => hot::always(calm(&[10, 12])),
         Scenario::ChangeAfterMove => hot::without(calm(&[10, 12])),
         Scenario::LeaderInMinority => calm(&[5]),
+        Scenario::SlowElection => calm(&[3, 5, 5]),
         Scenario::CutOffSuccessor => calm(&[3, 5]),
         Scenario::Replace => placement::setup(calm(&[10, 12, 21])),
         Scenario::RootDown | Scenario::CutAfterRecovery => placement::setup(calm(&[15, 20])),
@@ -271,6 +273,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::LoneDisk => alone::play(world)?,
         Scenario::PowerCut => reboots::power_cut(world)?,
         Scenario::ForgottenAck => reboots::forgotten_ack(world)?,
+        Scenario::SlowElection => slow_election::play(world)?,
         Scenario::SickNode => sickness::play(world)?,
         Scenario::SlowLeader => slowness::slow_leader(world)?,
         Scenario::RollingRestart => rolling::restart(world)?,

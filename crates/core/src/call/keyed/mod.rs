@@ -469,7 +469,7 @@ impl Keyed {
                     self.wait(call, io);
                 }
                 &Stage::Recording { since, is_unrun, .. } => {
-                    let is_overdue = io.now - since >= RECORD_FOR;
+                    let is_overdue = io.now - since >= RECORD_FOR + call.slowness(io);
                     // The client can wait no longer, but its next request can still get this outcome.
                     if is_overdue || !has_time {
                         call.reply(Reply::unrecorded(unavailable(), true), io);
@@ -540,6 +540,10 @@ impl KeyedCall {
         }
     }
 
+    fn slowness(&self, io: &Io) -> Duration {
+        io.slowness(io.config.map.shard_of(self.ledger))
+    }
+
     /// Counts the ticks, and not the time, for which its RPC has waited: a frozen node hears nobody.
     fn is_stranded(&mut self, io: &Io) -> bool {
         let leader = io.leader(io.config.map.shard_of(self.ledger));
@@ -548,8 +552,11 @@ impl KeyedCall {
         self.leaderless_ticks = count(self.leaderless_ticks, self.rpc.is_some() && !is_heard);
         let is_unanswered = self.rpc.is_some_and(|rpc| !io.rpcs.awaits_large_outcome(rpc));
         self.unanswered_ticks = count(self.unanswered_ticks, is_unanswered);
-        self.leaderless_ticks >= LEADERLESS_TICKS_MAX
-            || self.unanswered_ticks >= UNANSWERED_TICKS_MAX
+        let excess = [
+            self.leaderless_ticks.checked_sub(LEADERLESS_TICKS_MAX),
+            self.unanswered_ticks.checked_sub(UNANSWERED_TICKS_MAX),
+        ];
+        excess.into_iter().flatten().any(|ticks| TICK * ticks.into() >= self.slowness(io))
     }
 
     /// Moves the fence of its claim or its result on, as far as its route lease has lasted without a break. Returns

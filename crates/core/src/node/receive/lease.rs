@@ -56,6 +56,17 @@ impl Node {
                     self.io.send(from, LeaseMessage::GoOn { shard, asked });
                 }
             }
+            LeaseMessage::AskExtension { shard, asked } => {
+                if self.leases.lacks_renewals(shard, io.now)
+                    && !io.gossip.known().is_sealed(shard)
+                    && self
+                        .groups
+                        .get_mut(&shard)
+                        .is_some_and(|it| it.replica.extend_leases(io.now))
+                {
+                    io.send(from, LeaseMessage::Extension { shard, asked });
+                }
+            }
             LeaseMessage::Deleted(tenants) => {
                 for (tenant, next_owner) in tenants {
                     self.end_calls_of(&tenant, next_owner, false);
@@ -66,10 +77,17 @@ impl Node {
                     io.send_to_leader(from, successor, LeaderMessage::LetGo);
                 }
             }
+            // The rest of its quorum checks the clock.
+            LeaseMessage::Extension { shard, asked }
+                if from == io.config.node && io.config.map.quorum(shard) > 1 =>
+            {
+                self.leases.interim.extending.agreed(from, shard, asked)
+            }
             // A renewal must not hide a gap in its lease. Each is asked for again on the next tick.
             LeaseMessage::Grant { asked, .. }
             | LeaseMessage::ClaimsRenewed { asked, .. }
             | LeaseMessage::GoOn { asked, .. }
+            | LeaseMessage::Extension { asked, .. }
                 if !io.peers.clock.may_renew(asked) => {}
             LeaseMessage::Sublease(
                 _,
@@ -81,6 +99,9 @@ impl Node {
             }
             LeaseMessage::GoOn { shard, asked } => {
                 self.leases.interim.going_on.agreed(from, shard, asked)
+            }
+            LeaseMessage::Extension { shard, asked } => {
+                self.leases.interim.extending.agreed(from, shard, asked)
             }
             LeaseMessage::ClaimsRenewed { claims, asked } => {
                 io.claims.renewed(&claims, asked, io.now)

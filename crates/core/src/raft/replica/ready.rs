@@ -95,6 +95,7 @@ impl Replica {
                     message.index = self.committed();
                     message.reject_hint = self.held_by_linked(io);
                 }
+                MessageType::MsgHeartbeatResponse => self.extensions.report(&mut message, io.now),
                 MessageType::MsgAppend => message.reject_hint = self.announce_to,
                 _ => {}
             }

@@ -133,7 +133,7 @@ impl Leader {
             }
         } else if *claim == Some(token) {
             self.claims.open(Claim::Key(token), now);
-        } else if self.claims.is_alive(Claim::Key(token), now) {
+        } else if self.claims.is_alive(Claim::Key(token)) {
             self.claims.watch(token, requester.node);
         } else {
             let recorded = Code::LeaseLost.because("the call's holder fell silent").into();
@@ -148,8 +148,7 @@ impl Leader {
         if self.barrier.is_empty() || !self.parent_leases.have_ended(io.now) {
             return;
         }
-        let waited =
-            if io.planted(Bug::NoHolderWait) { u64::MAX } else { self.grantor.settled(io.now) };
+        let waited = if io.planted(Bug::NoHolderWait) { u64::MAX } else { self.grantor.settled() };
         // Grants lack any change after `route_index`, which has yet to be applied here.
         while let Some((index, answers)) = self.barrier.pop_settled(waited.min(self.route_index)) {
             for Answer { requester, found, .. } in answers {

@@ -19,7 +19,8 @@ use crate::wire::{Op, RpcMessage};
 /// Holds only claims renewed within one lease, so the holders' own bounds bound it.
 pub(super) struct Claims {
     /// Claims from earlier terms get one lease to find their new leader.
-    inherited_until: Instant,
+    /// None once that is over.
+    inherited_until: Option<Instant>,
     ends: BTreeMap<Claim, Instant>,
     /// Of the claims and results that take long to get here.
     fences: BTreeMap<Token, Instant>,
@@ -30,20 +31,31 @@ pub(super) struct Claims {
 impl Claims {
     pub fn new(now: Instant) -> Claims {
         let (ends, fences, watchers) = Default::default();
-        Claims { inherited_until: now + max_elapsed(LEASE), ends, fences, watchers }
+        Claims { inherited_until: Some(now + max_elapsed(LEASE)), ends, fences, watchers }
     }
 
-    pub fn is_alive(&self, claim: Claim, now: Instant) -> bool {
-        now < self.inherited_until || self.ends.get(&claim).is_some_and(|ends| now < *ends)
+    pub fn is_alive(&self, claim: Claim) -> bool {
+        self.inherited_until.is_some() || self.ends.contains_key(&claim)
+    }
+
+    /// Whether any would end, if a [clear round](super::expiry) began now.
+    pub fn awaits_round(&self, now: Instant) -> bool {
+        self.inherited_until.iter().chain(self.ends.values()).any(|ends| *ends <= now)
+    }
+
+    /// A clear round `began` then.
+    pub fn expire(&mut self, began: Instant) {
+        self.inherited_until.take_if(|until| *until <= began);
+        self.ends.retain(|_, ends| began < *ends);
     }
 
     /// The ticks whose claims are alive, or none while any may be.
-    pub fn live_ticks(&self, now: Instant) -> Option<BTreeSet<Place>> {
-        if now < self.inherited_until {
+    pub fn live_ticks(&self) -> Option<BTreeSet<Place>> {
+        if self.inherited_until.is_some() {
             return None;
         }
         let ticks = self.ends.range(Claim::Tick(Place::default())..);
-        let live = ticks.filter(|(_, ends)| now < **ends).map(|(claim, _)| match claim {
+        let live = ticks.map(|(claim, _)| match claim {
             Claim::Tick(place) => *place,
             Claim::Key(_) => unreachable!("keys come first"),
         });
@@ -56,7 +68,7 @@ impl Claims {
 
     /// Returns whether the claim was still alive.
     pub fn renew(&mut self, claim: Claim, now: Instant) -> bool {
-        let is_alive = self.is_alive(claim, now);
+        let is_alive = self.is_alive(claim);
         if is_alive {
             self.open(claim, now);
         }
@@ -95,15 +107,14 @@ impl Claims {
     }
 
     pub fn postpone(&mut self, by: Duration) {
-        self.inherited_until = self.inherited_until + by;
+        self.inherited_until.iter_mut().for_each(|until| *until = *until + by);
         self.ends.values_mut().for_each(|ends| *ends = *ends + by);
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let is_inherited = now < self.inherited_until;
+        let is_inherited = self.inherited_until.is_some();
         self.watchers
             .retain(|token, _| is_inherited || self.ends.contains_key(&Claim::Key(*token)));
-        self.ends.retain(|_, ends| now < *ends);
         self.fences.retain(|_, ends| now < *ends);
     }
 }

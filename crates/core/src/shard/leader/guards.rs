@@ -40,7 +40,7 @@ impl Leader {
                 Command::Finish(finish),
                 guard @ (Guard::Fence(valid_until) | Guard::FenceWhileActing(valid_until)),
             ) => {
-                let is_claimed = self.claims.is_alive(Claim::Key(finish.token), io.now);
+                let is_claimed = self.claims.is_alive(Claim::Key(finish.token));
                 if !(is_claimed && io.now < valid_until || io.planted(Bug::NoReceiverFence)) {
                     io.note(Note::FinishFenced, self.group);
                     let detail = "the result reached the ledger after its lease had ended";

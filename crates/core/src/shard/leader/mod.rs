@@ -9,6 +9,7 @@ mod barrier;
 mod claims;
 mod clock;
 mod demands;
+mod expiry;
 mod guards;
 mod handover;
 mod lines;
@@ -45,6 +46,7 @@ use self::barrier::Barrier;
 use self::claims::Claims;
 use self::clock::LeaderClock;
 use self::demands::Demands;
+use self::expiry::Rounds;
 use self::handover::Handover;
 use self::lines::Lines;
 pub(crate) use self::log_window::LogWindow;
@@ -111,6 +113,7 @@ pub(crate) struct Leader {
 
     /// What waits for a quorum to confirm this leader, by round. The next round has key `NEXT`.
     unconfirmed: BTreeMap<u64, Vec<Confirmable>>,
+    rounds: Rounds,
     /// Routine renewals, which share the round of the next tick's heartbeats.
     renewals: BTreeMap<NodeId, Confirmable>,
     claim_renewals: Vec<Confirmable>,
@@ -199,6 +202,7 @@ impl Leader {
             proposed: BTreeMap::new(),
             chores: BTreeSet::new(),
             unconfirmed: BTreeMap::new(),
+            rounds: Rounds::default(),
             renewals: BTreeMap::new(),
             claim_renewals: Vec::new(),
         }
@@ -313,10 +317,11 @@ impl Leader {
             .chain(std::mem::take(&mut self.claim_renewals))
             .for_each(|it| self.confirm_first(it));
         // A former leader whose disk hangs learns of no successor, so it must give its claim back first.
-        if !self.scheduler.has_inherited() || self.claims.live_ticks(io.now).is_some() {
+        if !self.scheduler.has_inherited() || self.claims.live_ticks().is_some() {
             self.tick_handover(applied, io);
         }
         self.plan(io);
+        self.ask_about_expiries(io.now);
         self.claims.tick(io.now);
         self.demands.tick(io.now);
         self.requests.tick(io.now);
@@ -356,8 +361,7 @@ impl Leader {
         self.scheduler.poll(self.term, io);
         for step in [Step::Claim, Step::Advance, Step::Record] {
             if !self.chores.contains(&Chore::Schedules(step))
-                && let Some(command) =
-                    self.scheduler.command(step, |now| self.claims.live_ticks(now), io)
+                && let Some(command) = self.scheduler.command(step, || self.claims.live_ticks(), io)
             {
                 let command = Command::Schedules(command);
                 self.start_chore(Chore::Schedules(step), &command, io);
@@ -435,13 +439,14 @@ impl Leader {
         let waiting = self.unconfirmed.remove(&NEXT);
         if waiting.is_some() || self.reads.need_round() {
             let (round, is_for_leases) = (io.number(), waiting.is_some());
+            self.rounds.0.extend(is_for_leases.then_some((round, io.now)));
             self.unconfirmed.extend(waiting.map(|waiting| (round, waiting)));
             let committed = if io.planted(Bug::ReadBeforeApply) { 0 } else { replica.committed() };
             self.reads.begin_round(round, committed, io.now);
             match io.planted(Bug::NoLeadershipCheck) {
                 false if is_for_leases => replica.confirm_leadership(round),
                 false => replica.confirm_leadership_quietly(round, io.now),
-                true => self.confirmed(round, io),
+                true => self.confirmed(round, replica.extensions_end(), io),
             }
         }
         self.acknowledge(io);
@@ -473,7 +478,8 @@ impl Leader {
     }
 
     /// A quorum took this replica for its leader after all requests up to `round` had arrived.
-    pub fn confirmed(&mut self, round: u64, io: &mut Io) {
+    pub fn confirmed(&mut self, round: u64, extensions_end: Instant, io: &mut Io) {
+        self.expire(round, extensions_end, io);
         if self.has_released() {
             self.reads = Reads::default();
             return self.unconfirmed.clear();

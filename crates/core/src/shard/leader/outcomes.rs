@@ -187,7 +187,7 @@ impl Outcomes {
 
     pub fn tick(&mut self, claims: &Claims, now: Instant) {
         while self.waits.pop_due(now).is_some() {}
-        let is_alive = |claim| claims.is_alive(Claim::Key(claim), now);
+        let is_alive = |claim| claims.is_alive(Claim::Key(claim));
         self.admitted.retain(|claim, it| now - it.at < LEASE || is_alive(*claim));
         self.reservations.end_dead(is_alive, now);
     }

@@ -29,7 +29,7 @@ impl Grantor {
 
     pub fn grant(&mut self, holder: NodeId, index: u64, now: Instant) {
         let grants = &mut self.holders.entry(holder).or_default().grants;
-        grants.retain(|(earlier, ends)| *earlier < index && now < *ends);
+        grants.retain(|(earlier, _)| *earlier < index);
         grants.push_back((index, now + max_elapsed(LEASE)));
     }
 
@@ -58,10 +58,20 @@ impl Grantor {
         }
     }
 
+    /// Whether any grant would end, if a clear round began now.
+    pub fn awaits_round(&self, now: Instant) -> bool {
+        self.holders.values().flat_map(|it| &it.grants).any(|(_, ends)| *ends <= now)
+    }
+
+    /// A round of heartbeats `began` then, in which no voter knew of an extension.
+    pub fn expire(&mut self, began: Instant) {
+        self.holders.values_mut().for_each(|it| it.grants.retain(|(_, ends)| began < *ends));
+    }
+
     /// Changes up to this index are in force on every node that may answer.
-    pub fn settled(&self, now: Instant) -> u64 {
+    pub fn settled(&self) -> u64 {
         let floor = |holder: &Holder| {
-            let (oldest, _) = holder.grants.iter().find(|(_, ends)| now < *ends)?;
+            let (oldest, _) = holder.grants.front()?;
             Some(holder.confirmed.max(*oldest))
         };
         self.holders.values().filter_map(floor).min().unwrap_or(u64::MAX)
@@ -86,13 +96,16 @@ mod tests {
         let (quick, frozen, elected) = (NodeId(1), NodeId(2), Instant(0));
         let mut grantor = Grantor::new(&[quick, frozen], elected);
         grantor.confirm(quick, 9);
-        assert_eq!(grantor.settled(elected + LEASE), 0);
+        grantor.expire(elected + LEASE);
+        assert_eq!(grantor.settled(), 0);
 
         let granted = elected + LEASE;
         grantor.grant(frozen, 5, granted);
         grantor.grant(quick, 5, granted + LEASE);
-        assert_eq!(grantor.settled(granted + LEASE), 5);
-        assert_eq!(grantor.settled(granted + max_elapsed(LEASE)), 9);
+        grantor.expire(granted + LEASE);
+        assert_eq!(grantor.settled(), 5);
+        grantor.expire(granted + max_elapsed(LEASE));
+        assert_eq!(grantor.settled(), 9);
     }
 
     #[test]
@@ -100,11 +113,11 @@ mod tests {
         let (holder, now) = (NodeId(1), Instant(0));
         let mut grantor = Grantor::new(&[holder], now);
         grantor.take_back(holder);
-        assert_eq!(grantor.settled(now), u64::MAX);
+        assert_eq!(grantor.settled(), u64::MAX);
         grantor.forget(holder);
-        assert_eq!(grantor.settled(now), u64::MAX);
+        assert_eq!(grantor.settled(), u64::MAX);
         grantor.grant(holder, 4, now);
-        assert_eq!(grantor.settled(now), 4);
+        assert_eq!(grantor.settled(), 4);
     }
 
     #[test]
@@ -114,6 +127,6 @@ mod tests {
         grantor.confirm(holder, 5);
         grantor.forget(holder);
         grantor.grant(holder, 4, now);
-        assert_eq!(grantor.settled(now), 4);
+        assert_eq!(grantor.settled(), 4);
     }
 }

@@ -13,7 +13,7 @@ use torpor_state::{GroupTime, ShardResponse};
 
 use super::RENEW_AFTER;
 use super::deletions::Deletions;
-use super::interim::{Interim, runs_short};
+use super::interim::{EXTENSION_MAX, Interim, is_overdue, runs_short};
 use super::subleases::HeldSubleases;
 use super::sublessor::Sublessor;
 use crate::config::{LEASE, max_elapsed};
@@ -61,6 +61,8 @@ struct RouteLease {
     granted_until: Instant,
     /// When that grant was asked for, and a time that the group's clock had not passed by then.
     dated: (Instant, GroupTime),
+    /// The end of the newest grant that came into use.
+    renewed_until: Option<Instant>,
     applied: u64,
     revoked: bool,
     /// The index and the end of each grant whose index is not applied yet.
@@ -128,7 +130,7 @@ impl RouteLeases {
         }
     }
 
-    /// Prolongs the leases and the claims in shards whose successors have yet to begin.
+    /// Prolongs the leases and the claims that no leader renews.
     pub fn tick_interim(&mut self, io: &mut Io) {
         let (known, config) = (io.gossip.known(), &io.config);
         for (group, lease) in &mut self.leases {
@@ -152,13 +154,25 @@ impl RouteLeases {
                         [successor.group, origin.parent].contains(group).then_some(())?;
                         self.interim.ends(successor, config)
                     });
-                    ends.min().flatten()
+                    let ends = ends.min().flatten();
+                    let shard = known.group(*group).filter(|_| lease.renewed_until.is_some());
+                    ends.max(shard.and_then(|it| self.interim.extending.ends(it, config)))
                 }
             };
             *ends = later.unwrap_or_default().max(*ends);
         }
-        io.claims.prolong(io.now, |home| self.interim.ends(known.shard_at(home), config));
+        io.claims.prolong(io.now, |home| {
+            let shard = known.shard_at(home);
+            self.interim.ends(shard, config).max(self.interim.extending.ends(shard, config))
+        });
         self.interim.ask(io);
+    }
+
+    /// Whether this replica's own renewals have lately stopped, so that other holders' may have too.
+    pub fn lacks_renewals(&self, group: GroupId, now: Instant) -> bool {
+        let until =
+            self.leases.get(&group).filter(|it| !it.revoked).and_then(|it| it.renewed_until);
+        until.is_some_and(|until| is_overdue(until, now) && now < until + EXTENSION_MAX)
     }
 
     pub fn current(&self, group: GroupId, now: Instant) -> Option<LeaseRun> {
@@ -280,6 +294,7 @@ impl RouteLease {
         self.waiting.retain(|&(index, ends)| {
             if index <= self.applied && io.now < ends {
                 self.ends = self.ends.max(Some(ends));
+                self.renewed_until = self.renewed_until.max(Some(ends));
             }
             index > self.applied && io.now < ends
         });

@@ -7,6 +7,9 @@
 //!
 //! The successor's leader may then be out of one holder's reach. No call starts under a lease that lingers, so
 //! those in flight need no leader. They *go on* for as long as a quorum of the successor answers.
+//!
+//! An election on slow disks outlasts them too. So replicas that get no renewals themselves *extend* all leases and
+//! claims of their shard. Any leader learns of that from a quorum, before it takes one for ended (`leader/expiry.rs`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,11 +24,14 @@ use crate::wire::LeaseMessage;
 
 /// What has this much left has missed a few renewals. Most handovers are over sooner.
 const LEFT_MAX: Duration = Duration::from_millis(1400);
+/// A shard that has renewed nothing for this long after a lease's end is down, and not slow.
+pub(super) const EXTENSION_MAX: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct Interim {
     pub not_begun: Canvass,
     pub going_on: Canvass,
+    pub extending: Canvass,
 }
 
 /// One question to the replicas of shards.
@@ -37,9 +43,14 @@ pub(crate) struct Canvass {
     wanted: BTreeSet<GroupId>,
 }
 
+/// Whether a lease that was last granted until `ends` has missed a few renewals.
+pub(super) fn is_overdue(ends: Instant, now: Instant) -> bool {
+    ends - now <= LEFT_MAX
+}
+
 /// Whether a lease or a claim that `ends` then is alive, and in need of this.
 pub(super) fn runs_short(ends: Instant, now: Instant) -> bool {
-    now < ends && ends - now <= LEFT_MAX
+    now < ends && is_overdue(ends, now)
 }
 
 impl Interim {
@@ -52,6 +63,7 @@ impl Interim {
         let asked = io.now;
         self.not_begun.ask(|successor| LeaseMessage::AskBegun { successor, asked }, io);
         self.going_on.ask(|shard| LeaseMessage::AskGoOn { shard, asked }, io);
+        self.extending.ask(|shard| LeaseMessage::AskExtension { shard, asked }, io);
     }
 }
 

@@ -65,13 +65,13 @@ fn calls_with_keys_keep_their_claims_over_a_handover_on_slow_disks() {
 }
 
 #[test]
-fn known_issue_a_move_on_slow_disks_leaves_keys_undecided() {
+fn a_move_on_slow_disks_leaves_no_key_undecided() {
     let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
     world.nodes().for_each(|node| world.start(node));
     resize(&mut world, ms(400), true, "/sleep/1/data").unwrap();
     let codes = calls(&world).filter_map(|it| it.answer()?.code);
     let undecided = codes.filter(|it| *it == Code::OutcomeUnavailable).count();
-    torpor_check::expect_failure("their ledger pauses for too long", || assert_eq!(undecided, 0));
+    assert_eq!(undecided, 0);
 }
 
 /// Five members join five. The `drained` ones of those are told to go at once.

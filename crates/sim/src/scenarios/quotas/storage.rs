@@ -295,9 +295,9 @@ fn small_writes_go_through_beside_reservations() {
     });
 }
 
-#[test]
-fn writes_of_calls_with_keys_leave_reserved_room_alone() {
-    let (mut world, services, quota) = with_room(0, 20, 10 * ITEM_BYTES);
+/// By how much the quota is passed.
+fn excess_of_writes_under_claims(seed: u64) -> u64 {
+    let (mut world, services, quota) = with_room(seed, 20, 10 * ITEM_BYTES);
     for service in &services {
         let (key, target) = (Some(world.new_key()), "/sleep/9000/mirror/fills-500000/data".into());
         let (body, timeout) = (vec![0; ITEM_BYTES as usize].into(), Some(secs(10)));
@@ -313,8 +313,14 @@ fn writes_of_calls_with_keys_leave_reserved_room_alone() {
         served > 0 && stored >= served * (ITEM_BYTES + 500_000),
         "a write was refused: {stored}"
     );
+    stored.saturating_sub(most)
+}
+
+#[test]
+fn writes_of_calls_with_keys_leave_reserved_room_alone() {
+    let excesses = [0, 1, 2, 3, 4, 5].map(excess_of_writes_under_claims);
     torpor_check::expect_failure("a write under a claim may take reserved room", || {
-        assert!(stored <= most, "{stored} of {quota}")
+        assert_eq!(excesses, [0; 6])
     });
 }
 
