@@ -162,6 +162,7 @@ impl Node {
             },
             service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },
             component,
+            image: None,
             limits: Limits::default(),
             variables: Default::default(),
             secrets: Default::default(),

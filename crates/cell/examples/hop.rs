@@ -72,6 +72,7 @@ fn activation(component: Digest, target: String) -> Result<Activation> {
         },
         service: ServiceId { tenant: "t".parse()?, service: "s".parse()? },
         component,
+        image: None,
         limits: Limits::default(),
         variables: Default::default(),
         secrets: Default::default(),

@@ -159,6 +159,7 @@ impl Stream {
             },
             service: ServiceId { tenant, service },
             component,
+            image: None,
             limits: Limits::default(),
             variables: Default::default(),
             secrets: Default::default(),

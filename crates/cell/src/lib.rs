@@ -30,7 +30,6 @@ pub mod stop_signals;
 mod tcp;
 mod text;
 mod thread_cache;
-mod top_level;
 mod wire;
 
 pub use appender::Appender;
@@ -39,7 +38,8 @@ pub use child::ChildCommand;
 pub use clock::now;
 pub use combining_lock::CombiningLock;
 pub use compiler::{
-    Allowance, Compiled, Compiler, CompilerConfig, Source, check_new_upload, compiler_main,
+    Allowance, Compiled, Compiler, CompilerConfig, Preparation, Source, check_new_upload,
+    compiler_main,
 };
 pub use deterministic::DeterministicRunner;
 pub use engine::{CELLS_MAX, NARROW_CELLS_PER_WIDE, cells_within, guest_bytes_within};
@@ -50,5 +50,4 @@ pub use host::{
 };
 pub use slices::{Role, ask_for_slices};
 pub use tcp::{TcpSilence, unacknowledged_bytes};
-pub use top_level::top_level_reads;
 pub use wire::{EVENT_FDS_MAX, EventFdListener};

@@ -57,6 +57,7 @@ fn with_settings_of(
         capabilities,
         schedules,
         secrets: _,
+        images: _,
         sticky_header,
         credential_headers,
         streaming,

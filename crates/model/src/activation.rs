@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Request, Response};
+use crate::preparation::ImageRef;
 use crate::{Digest, Generation, Instant, Limits, MachineTime, Problem, ServiceId};
 
 /// A cell host's place in its node's fixed set. A replacement takes the same place.
@@ -58,6 +59,8 @@ pub struct Activation {
     pub lease: ActivationLease,
     pub service: ServiceId,
     pub component: Digest,
+    /// The guest starts from this, and has only its archives from the component.
+    pub image: Option<ImageRef>,
     pub limits: Limits,
     pub variables: BTreeMap<String, String>,
     pub secrets: Secrets,
@@ -65,6 +68,13 @@ pub struct Activation {
     /// Its revision streams, which also holds for the requests that the guest makes.
     pub streaming: bool,
     pub request: Request,
+}
+
+impl Activation {
+    /// What its host must load.
+    pub fn code(&self) -> ImageRef {
+        self.image.unwrap_or(ImageRef { name: self.component, key: None })
+    }
 }
 
 /// Plain values by name. Printing them shows only the names.

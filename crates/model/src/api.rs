@@ -157,6 +157,7 @@ impl Change {
             secrets: SealedSecrets(secrets.collect::<Result<_, _>>()?),
             sticky_header: body.sticky_header.map(|name| name.to_ascii_lowercase()),
             streaming: body.streaming.unwrap_or(false),
+            images: BTreeMap::new(),
             jobs: body.jobs,
             credential_headers: body
                 .credential_headers

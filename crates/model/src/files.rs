@@ -11,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::activation::ActivationId;
 use crate::call::Request;
+use crate::preparation::{PrepareWhen, Recipe};
 use crate::removed_headers::crosses;
 use crate::text::{Invalid, quote};
 use crate::{Digest, Generation, MachineTime, Route, ServiceId};
@@ -47,8 +48,10 @@ pub enum Role {
     Listing {
         parts: Vec<(Digest, u32)>,
     },
-    /// A component whose top-level code has looked for variables.
-    Snapshot(crate::top_level::TopLevelReads),
+    /// A component whose top-level code has looked for settings.
+    Preparable(PrepareWhen),
+    /// A node has made it of such a component.
+    Image(Box<Recipe>),
 }
 
 /// A [`Role`] without its details.

@@ -158,6 +158,9 @@ pub struct Revision {
     /// The service takes jobs if its stable revision has these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jobs: Option<JobSettings>,
+    /// By component, the [images](crate::preparation) that calls run in place of its own snapshot. The shard fills it in.
+    #[serde(skip)]
+    pub images: BTreeMap<Digest, Digest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -195,12 +198,18 @@ impl Revision {
             sticky_header: None,
             credential_headers: None,
             streaming: false,
+            images: BTreeMap::new(),
             jobs: None,
         }
     }
 
     pub fn component(&self, target: &str) -> Option<Digest> {
         self.route(target).map(|route| route.component)
+    }
+
+    /// The name of what a cell host loads to run one of its components.
+    pub fn code(&self, component: Digest) -> Digest {
+        self.images.get(&component).copied().unwrap_or(component)
     }
 
     /// The route with the longest prefix of `target`, a path with an optional query.

@@ -37,7 +37,6 @@ pub mod tenant;
 mod text;
 pub mod text_file;
 mod time;
-pub mod top_level;
 pub mod upgrade;
 
 pub use cron::Cron;

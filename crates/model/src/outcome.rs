@@ -125,6 +125,7 @@ codes! {
     ShardUnavailable   "shard_unavailable"    503 Refusal   No,
     TenantSuspended    "tenant_suspended"     403 Refusal   No,
     DomainUnproven     "domain_unproven"      403 Refusal   No,
+    Preparing          "preparing"            503 Refusal   No,
 }
 
 impl Code {

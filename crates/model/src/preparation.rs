@@ -3,11 +3,13 @@
 //! A build runs that code with no setting, and notes the names that it looks for. Under a revision that sets none of
 //! those, the code would do just the same, so the build's snapshot serves it. Any other revision gets an image of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Revision;
+use crate::secret::SealedSecrets;
+use crate::{Digest, Revision, ServiceId};
 
 /// The line for code that has listed or copied the whole environment.
 const ALL: &str = "*";
@@ -21,6 +23,52 @@ pub enum PrepareWhen {
     AnyIsSet,
     /// The code has failed without its settings.
     Always,
+}
+
+/// All that an image is made from. Stored by position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recipe {
+    pub service: ServiceId,
+    pub component: Digest,
+    pub variables: BTreeMap<String, String>,
+    pub secrets: SealedSecrets,
+}
+
+/// What a cell host needs to load a prepared image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageRef {
+    pub name: Digest,
+    /// The image is sealed if its revision has any secret.
+    pub key: Option<ImageKey>,
+}
+
+/// Opens one image, and nothing else.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageKey(pub [u8; 16]);
+
+impl fmt::Debug for ImageKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ImageKey")
+    }
+}
+
+impl Recipe {
+    pub fn of(service: &ServiceId, component: Digest, revision: &Revision) -> Recipe {
+        let (variables, secrets) = (revision.variables.clone(), revision.secrets.clone());
+        Recipe { service: service.clone(), component, variables, secrets }
+    }
+
+    /// That of its image. What is hashed here is no component, so no upload has this name. Nor can a secret be guessed
+    /// from it, as only its sealed form counts.
+    pub fn name(&self) -> Digest {
+        let (ServiceId { tenant, service }, count) = (&self.service, self.variables.len() as u64);
+        let head = ["torpor image", tenant.as_str(), service.as_str()].map(str::as_bytes);
+        let count = count.to_be_bytes();
+        let mut parts = [&head[..], &[&self.component.0, &count]].concat();
+        parts.extend(self.variables.iter().flat_map(|it| [it.0.as_bytes(), it.1.as_bytes()]));
+        parts.extend(self.secrets.0.iter().flat_map(|it| [it.0.as_bytes(), it.1.bytes()]));
+        Digest::of_parts(&parts)
+    }
 }
 
 impl PrepareWhen {
@@ -40,6 +88,16 @@ impl PrepareWhen {
                 PrepareWhen::AnyIsSet
             }
             _ => self,
+        }
+    }
+
+    /// One that applies wherever either does.
+    pub fn or(self, other: PrepareWhen) -> PrepareWhen {
+        use PrepareWhen::{Always, AnyIsSet, OneIsSet};
+        match (self, other) {
+            (OneIsSet(one), OneIsSet(other)) => OneIsSet(&one | &other),
+            (Always, _) | (_, Always) => Always,
+            _ => AnyIsSet,
         }
     }
 

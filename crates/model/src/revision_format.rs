@@ -8,13 +8,14 @@
 //!
 //! Five announce the last layout: the fifth, and then a list of [`Tagged`] fields. A new field needs only a new tag.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::call::job::JobSettings;
-use crate::{Limits, Revision, Route, Size};
+use crate::{Digest, Limits, Revision, Route, Size};
 
 /// Of the longest layout, its announcements included.
 const FIELDS_MAX: usize = 16;
@@ -24,6 +25,7 @@ const FIELDS_MAX: usize = 16;
 enum Tagged {
     Outcome(Size),
     Jobs(JobSettings),
+    Images(BTreeMap<Digest, Digest>),
 }
 
 impl Tagged {
@@ -33,11 +35,13 @@ impl Tagged {
             (outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome)),
             revision.jobs.map(Tagged::Jobs),
         ];
-        all.into_iter().flatten().collect()
+        let images = (!revision.images.is_empty()).then(|| Tagged::Images(revision.images.clone()));
+        all.into_iter().chain([images]).flatten().collect()
     }
 
     fn set_in(self, revision: &mut Revision) {
         match self {
+            Tagged::Images(images) => revision.images = images,
             Tagged::Outcome(size) => revision.limits.outcome = size,
             Tagged::Jobs(settings) => revision.jobs = Some(settings),
         }
@@ -60,6 +64,7 @@ impl Serialize for Revision {
             credential_headers,
             streaming,
             jobs: _,
+            images: _,
         } = self;
         let first = (routes, limits, variables, capabilities, schedules);
         let announcement: &[Route] = &[];
@@ -129,6 +134,7 @@ impl<'de> Visitor<'de> for Layouts {
             credential_headers,
             streaming,
             jobs: None,
+            images: BTreeMap::new(),
         };
         tagged.into_iter().for_each(|field| field.set_in(&mut revision));
         Ok(revision)
@@ -144,7 +150,6 @@ pub(crate) fn next<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Digest;
 
     #[test]
     fn a_revision_that_could_not_be_written_again_is_not_read() {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::activation::Secrets;
+use crate::preparation::{ImageKey, ImageRef};
 use crate::text::{Invalid, quote};
 use crate::{CallKey, Code, Digest, Problem, ServiceId, Size};
 
@@ -32,6 +33,12 @@ pub struct Sealed(Bytes);
 /// A revision's secrets. In JSON they are only a list of names.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SealedSecrets(pub BTreeMap<String, Sealed>);
+
+impl Sealed {
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 impl SecretKey {
     pub fn seal(&self, service: &ServiceId, name: &str, value: &str) -> Result<Sealed, Invalid> {
@@ -64,6 +71,12 @@ impl SecretKey {
         let sealed =
             self.cipher().encrypt(headers, &digest.0).expect("four headers are few enough");
         *sealed.first_chunk().expect("it starts with the tag")
+    }
+
+    /// With one header, it is never the tag of anything else.
+    fn image_key(&self, image: Digest) -> ImageKey {
+        let sealed = self.cipher().encrypt(["image"], &image.0).expect("one header is few enough");
+        ImageKey(*sealed.first_chunk().expect("it starts with the tag"))
     }
 
     fn cipher(&self) -> Aes128Siv {
@@ -100,6 +113,12 @@ impl SealedSecrets {
                  or is not the one that sealed them",
             )
         })
+    }
+
+    /// For the image that was prepared with these, once `key` has opened them.
+    pub fn image(&self, name: Digest, key: Option<&SecretKey>) -> ImageRef {
+        let sealing = (!self.0.is_empty()).then(|| key.expect("it has opened the secrets"));
+        ImageRef { name, key: sealing.map(|key| key.image_key(name)) }
     }
 
     /// Whether `key` opens each.

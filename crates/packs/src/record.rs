@@ -175,6 +175,11 @@ impl Section {
 }
 
 impl Header {
+    /// Tells apart records that have the same name.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.encode())
+    }
+
     fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(HEADER_BYTES);
         out.put_slice(&MAGIC);

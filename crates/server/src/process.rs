@@ -152,13 +152,16 @@ fn serve(
     let hosts = Hosts::start(hosts_config(sizing, &files), host_events)?;
     learning::start(Arc::downgrade(&files), hosts.take_missed())?;
     let read_ahead = ReadAhead::start(files.dir())?;
-    let code = Arc::new(CodeService::new(
-        credentials.node,
-        files,
-        compiles,
-        sizing.memory.code_in_passing / 2,
-        control.handle(),
-    )?);
+    let code = Arc::new(
+        CodeService::new(
+            credentials.node,
+            files,
+            compiles,
+            sizing.memory.code_in_passing / 2,
+            control.handle(),
+        )?
+        .with_secret_key(secret_key.clone()),
+    );
     control.spawn(code.clone().watch(inputs.clone()));
     NoticeBoard::set_room_aside(&config.data);
     let notices = NoticeBoard::open(keyring.clone(), &[&config.credentials, &config.data]);

@@ -30,7 +30,7 @@ impl World {
     }
 
     pub fn fetch_code(&mut self, node: NodeId, component: Digest, from: NodeId) {
-        self.obtain(node, vec![component], from, move |stored| Event::CodeFetched {
+        self.obtain(node, (vec![component], Vec::new()), from, move |stored| Event::CodeFetched {
             component,
             synced: !stored.is_empty(),
         });
@@ -59,7 +59,9 @@ impl World {
                         runnable: Vec::new(),
                     })
                 };
-                self.obtain(node, components, from, fetched);
+                let images =
+                    if from == node { self.remakable(node, &components) } else { Vec::new() };
+                self.obtain(node, (components, images), from, fetched);
             }
             CodeEffect::BeginCollection => self.after_in(node, before, move |world| {
                 world.machines[node].disk.contents().code.claimed.clear();
@@ -126,14 +128,16 @@ impl World {
     fn obtain(
         &mut self,
         node: NodeId,
-        mut components: Vec<Digest>,
+        (mut components, remakable): (Vec<Digest>, Vec<Digest>),
         from: NodeId,
         report: impl FnOnce(Vec<Digest>) -> Event + 'static,
     ) {
         components.retain(|it| {
             let is_absent = !self.machines[node].disk.contents().code.present.contains(it);
             let code = &self.machines[from].disk.contents().code;
-            code.can_give(*it) || ((from == node || is_absent) && code.is_whole(*it))
+            code.can_give(*it)
+                || remakable.contains(it)
+                || ((from == node || is_absent) && code.is_whole(*it))
         });
         if components.is_empty() {
             let delay = self.link_delay();

@@ -65,7 +65,7 @@ impl World {
 
     pub fn arrive_on_cpu(&mut self, node: NodeId, host: HostId, activation: Activation) {
         let (arrived, id) = (self.clock(node), activation.lease.id);
-        let cold = !self.host(node, host).loaded.contains(&activation.component);
+        let cold = !self.host(node, host).loaded.contains(&activation.code().name);
         let cpu = self.cpu(node, host);
         cpu.scheduler.arrive(arrived, &activation.service, &activation.lease, cold);
         let (first_turn, wake, used, guest, cancelled) = Default::default();
@@ -136,7 +136,7 @@ impl World {
         }
         if call.first_turn.is_none() {
             call.first_turn = Some(now);
-            call.wake = self.draw_wake(node, host, call.activation.component);
+            call.wake = self.draw_wake(node, host, call.activation.code().name);
             if let Some(wake) = call.wake {
                 return (WAKE_COST, Next::Pause(wake - WAKE_COST));
             }
@@ -164,8 +164,8 @@ impl World {
     }
 
     fn start_guest(&mut self, node: NodeId, host: HostId, call: &Call) -> Result<Guest, Ending> {
-        let Activation { component, lease, request, .. } = &call.activation;
-        if call.wake.is_some() && !self.load(node, host, *component) {
+        let Activation { lease, request, .. } = &call.activation;
+        if call.wake.is_some() && !self.load(node, host, call.activation.code().name) {
             self.reach(Rare::CodeUnusable);
             return Err(Ending::CodeUnusable);
         }

@@ -167,6 +167,7 @@ impl World {
         if !host.busy.insert(activation.lease.id) || host.busy.len() > host.cells as usize {
             self.fail("CellOverbooked", format_args!("n{} gave {id:?} {activation:?}", node.0));
         }
+        self.observe_image(&activation);
         let Activation { request, .. } = &activation;
         let is_scripted =
             request.streams != Streams::Neither && self.is_stream(RequestId(call_of(request)));

@@ -53,6 +53,8 @@ rare! {
     FilesLacked,
     CodeFetchedFromPeer,
     CodeCollected,
+    /// An image was uploaded for a change.
+    RevisionPrepared,
     /// A node made native code for its new engine from its own copy.
     OwnCopyCompiled,
     /// The same from a copy that came from a node with another engine, or for a sublease before any replica.

@@ -93,6 +93,8 @@ pub struct Workload {
     pub has_domain: bool,
     /// A tenant is suspended, resumed and deleted, and its name is given out again.
     pub has_turnover: bool,
+    /// Some components read the secret in their top-level code.
+    pub prepares: bool,
     /// The operator switches to another program.
     pub switches: bool,
     /// The limits of every revision.
@@ -134,6 +136,7 @@ impl Workload {
         ahead_percent: 80,
         has_domain: false,
         has_turnover: false,
+        prepares: false,
         switches: false,
         timeout: secs(30),
         key_retention: secs(3600),
@@ -160,6 +163,7 @@ impl Workload {
             has_domain: dice.percent(30),
             has_turnover: dice.percent(15),
             switches: dice.percent(15),
+            prepares: dice.percent(40),
             timeout: dice.pick(&[secs(3), secs(8), secs(30)]),
             key_retention: dice.pick(&[secs(1), secs(3), secs(3600), secs(3600)]),
             outcome: dice.pick(&[Size(32 << 10), OUTCOME_MAX, OUTCOME_MAX]),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use torpor_model::Digest;
 use wasmtime::error::Context;
-use wasmtime::{Extern, Linker, Memory, Module, Result, StoreLimits, StoreLimitsBuilder, ensure};
+use wasmtime::{Extern, Linker, Memory, Module, ResourceLimiter, Result, ensure};
 
 use crate::memory::MEMORY_BYTES_MAX;
 
@@ -16,6 +16,7 @@ const LOG_BYTES_MAX: usize = 64 << 10;
 const RANDOM_BYTES_MAX: u64 = 1 << 20;
 /// As in a call.
 const ARCHIVE_READ_BYTES_MAX: u32 = 256 << 10;
+const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 const WRITE_BYTES_MAX: u64 = 4096;
 
 type Caller<'a> = wasmtime::Caller<'a, Host>;
@@ -45,7 +46,6 @@ pub(crate) struct Taken {
 }
 
 pub(crate) struct Host {
-    pub limits: StoreLimits,
     pub world: Arc<World>,
     pub taken: Taken,
     /// Only its end is kept, as that tells of a failure.
@@ -57,9 +57,8 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(world: Arc<World>) -> Host {
-        let limits = StoreLimitsBuilder::new().memory_size(MEMORY_BYTES_MAX).build();
         let (taken, log, is_log_cut, inputs, draws) = Default::default();
-        Host { limits, world, taken, log, is_log_cut, inputs, draws }
+        Host { world, taken, log, is_log_cut, inputs, draws }
     }
 
     pub fn begin_step(&mut self, inputs: Inputs) {
@@ -90,6 +89,21 @@ impl Host {
             Digest::of_parts(&[&seed, &self.draws.to_le_bytes()]).0
         });
         Ok(blocks.flatten().take(count as usize).map(|byte| byte ^ mask).collect())
+    }
+}
+
+impl ResourceLimiter for Host {
+    fn memory_growing(&mut self, _: usize, wanted: usize, _: Option<usize>) -> Result<bool> {
+        Ok(wanted <= MEMORY_BYTES_MAX)
+    }
+
+    /// What the system refuses is no fault of the app, so it ends the process as a failed allocation does.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> Result<()> {
+        panic!("ran out of memory: {error:#}")
+    }
+
+    fn table_growing(&mut self, _: usize, wanted: usize, _: Option<usize>) -> Result<bool> {
+        Ok(wanted <= TABLE_ELEMENTS_MAX)
     }
 }
 

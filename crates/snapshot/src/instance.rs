@@ -34,7 +34,7 @@ impl Instance {
     /// The module has an empty memory, and `contents` has whole pages.
     pub fn new(linked: &InstancePre<Host>, world: Arc<World>, contents: &[u8]) -> Result<Instance> {
         let mut store = Store::new(linked.module().engine(), Host::new(world));
-        store.limiter(|host| &mut host.limits);
+        store.limiter(|host| host);
         let instance = linked.instantiate(&mut store)?;
         let memory = instance.get_memory(&mut store, "memory").context("it exports no memory")?;
         memory.grow(&mut store, (contents.len() / PAGE_BYTES) as u64)?;

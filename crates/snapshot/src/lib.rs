@@ -16,7 +16,7 @@ mod run;
 mod stack_guard;
 
 pub use crate::memory::{main_module, with_memory};
-pub use crate::preparation::{Program, prepare_when};
+pub use crate::preparation::{Program, check_preparable, prepare_when};
 pub use crate::preparer::{Built, Prepared, Preparer};
 pub use crate::rehearsal::Rehearsal;
 pub use crate::request::WarmUp;

@@ -2,18 +2,16 @@
 //!
 //! Only a component whose code has looked for a setting has it. Components outlive releases, so another layout needs another name.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use torpor_model::preparation::PrepareWhen;
 use wasm_encoder::{ComponentSection, CustomSection};
-use wasmparser::BinaryReader;
+use wasmparser::{Parser, Payload};
 
 use crate::WarmUp;
-use crate::memory::sections;
 use crate::origin::Origin;
 
 const SECTION: &str = "torpor:preparation";
-const CUSTOM: u8 = 0;
 const DAMAGED: &str = "its section for preparing is damaged: build it again";
 
 /// What an engine runs before its snapshot.
@@ -39,21 +37,41 @@ impl Preparation {
     }
 
     pub fn of(component: &[u8]) -> Result<Preparation> {
-        let content = content(component).context("it has no section for preparing")?;
+        let [(true, content)] = contents(component)[..] else {
+            bail!(
+                "a part of this composed component reads settings in its top-level code, which \
+                 cannot run again: read them inside the handler"
+            )
+        };
         postcard::from_bytes(content).ok().context(DAMAGED)
     }
 }
 
-/// None if the component's own snapshot serves every revision.
+/// None if the component's own snapshot serves every revision. Its nested components count too.
 pub fn prepare_when(component: &[u8]) -> Result<Option<PrepareWhen>> {
-    let read = |content| postcard::from_bytes(content).ok().context(DAMAGED);
-    Ok(content(component).map(read).transpose()?.map(PrepareWhen::bounded))
+    let read = |(_, content)| postcard::from_bytes(content).ok().context(DAMAGED);
+    let all = contents(component).into_iter().map(read);
+    let all: Vec<_> = all.map(|it| it.map(PrepareWhen::bounded)).collect::<Result<_>>()?;
+    Ok(all.into_iter().reduce(|one, other| one.or(other).bounded()))
 }
 
-fn content(component: &[u8]) -> Option<&[u8]> {
-    let custom = sections(component).ok()?.into_iter().filter(|(id, _)| *id == CUSTOM);
-    custom.into_iter().find_map(|(_, content)| {
-        let mut reader = BinaryReader::new(content, 0);
-        (reader.read_string().ok()? == SECTION).then(|| &content[reader.current_position()..])
-    })
+/// What can be told with no compile.
+pub fn check_preparable(component: &[u8]) -> Result<()> {
+    Preparation::of(component).map(drop)
+}
+
+/// Of each such section, with whether it is the outermost component's own.
+fn contents(component: &[u8]) -> Vec<(bool, &[u8])> {
+    let (mut depth, mut found) = (0, Vec::new());
+    for payload in Parser::new(0).parse_all(component).map_while(Result::ok) {
+        match payload {
+            Payload::Version { .. } => depth += 1,
+            Payload::End(_) => depth -= 1,
+            Payload::CustomSection(it) if it.name() == SECTION => {
+                found.push((depth == 1, it.data()))
+            }
+            _ => {}
+        }
+    }
+    found
 }

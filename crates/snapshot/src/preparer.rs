@@ -179,7 +179,7 @@ fn inputs(now: SystemTime, seed: [u8; 32]) -> Result<Inputs> {
 fn on_large_stack<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let thread = std::thread::Builder::new().stack_size(2 * STACK_BYTES);
     std::thread::scope(|scope| {
-        let running = thread.spawn_scoped(scope, work)?;
+        let running = thread.spawn_scoped(scope, work).expect("there is memory for a thread");
         running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::{BLOCK_BYTES, Block, Blocks};
-use crate::{BaseMemory, Damaged, IMAGE_BYTES_MAX, Split, decode_front, encode};
+use crate::{BaseMemory, Damaged, IMAGE_BYTES_MAX, PAGE_BYTES, Split, Whole, decode_front, encode};
 
 const BLOCKS_PER_CHUNK: usize = 1024;
 const STEP_BYTES: usize = size_of::<u32>();
@@ -40,6 +40,23 @@ impl Image {
         assert!(base.pages <= split.pages);
         let patch = Patch::new(&split.memory.changes(&base.blocks));
         Image { pages: split.pages, globals: split.globals.clone(), patch }
+    }
+
+    /// For another memory of the upload's engine. It has `pages`, or the base's if those are more, and zeros after `data`.
+    pub fn of_memory(
+        split: &Split,
+        data: &[u8],
+        pages: u32,
+        base: &BaseMemory,
+    ) -> Result<Image, Whole> {
+        let pages = pages.max(base.pages);
+        if data.len() as u64 > IMAGE_BYTES_MAX.min(u64::from(pages) * PAGE_BYTES)
+            || split.pages_max.is_some_and(|most| u64::from(pages) > most)
+        {
+            return Err(Whole::OutOfBounds);
+        }
+        let patch = Patch::new(&Blocks::of(vec![(0, data)])?.changes(&base.blocks));
+        Ok(Image { pages, globals: split.globals.clone(), patch })
     }
 }
 

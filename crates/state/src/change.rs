@@ -22,7 +22,8 @@ use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
 use super::storage::{self, ROW_OVERHEAD_BYTES};
 use super::{
-    MissingStandings, ShardResponse, Standing, audit, code, files, key_value, rollback, secrets,
+    MissingStandings, ShardResponse, Standing, audit, code, files, images, key_value, rollback,
+    secrets,
 };
 use crate::planted::{Bug, Planted};
 
@@ -208,7 +209,31 @@ impl ChangeCommand {
         (keys + crate::size_of(made) + RECEIPT_BYTES_MAX) as u64 + 2 * ROW_OVERHEAD_BYTES
     }
 
+    /// The recipe of an image that it lacks.
+    pub(super) fn recipe(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
+        let next = self.unprepared_generation(rows, Rules::Current, Planted::default());
+        let missing = Stop::settle(next.and_then(|it| images::missing(rows, &self.service, &it)))?;
+        // Any other obstacle is for the change itself to meet, which may have been made meanwhile.
+        Ok(missing
+            .ok()
+            .flatten()
+            .map_or(ShardResponse::Nothing, |it| ShardResponse::Recipe(it.into())))
+    }
+
     fn next_generation(
+        &self,
+        rows: &impl Rows,
+        rules: Rules,
+        planted: Planted,
+    ) -> Result<GenerationRecord, Stop> {
+        let next = self.unprepared_generation(rows, rules, planted)?;
+        match images::missing(rows, &self.service, &next)? {
+            Some(_) if !planted.has(Bug::ChangeWithoutImage) => Err(images::unprepared().into()),
+            _ => Ok(next),
+        }
+    }
+
+    fn unprepared_generation(
         &self,
         rows: &impl Rows,
         rules: Rules,
@@ -261,7 +286,7 @@ impl ChangeCommand {
             {
                 rollback::keep_secrets(rows, service, release)?;
             }
-            release.revisions().try_for_each(|it| files::check_top_level(rows, service, it))?;
+            images::name_all(rows, service, release, planted)?;
         }
         let floor = if planted.has(Bug::NoGenerationFloor) {
             number

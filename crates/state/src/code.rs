@@ -89,9 +89,12 @@ fn note(
     unused_key(service, component).put(rows, &Unused { service: service.clone(), component, since })
 }
 
+/// With their images.
 fn components(record: &GenerationRecord) -> impl Iterator<Item = Digest> {
     let revisions = record.release.iter().flat_map(|release| release.revisions());
-    revisions.flat_map(|revision| &revision.routes).map(|route| route.component)
+    revisions.flat_map(|revision| {
+        revision.routes.iter().map(|route| route.component).chain(revision.images.values().copied())
+    })
 }
 
 fn before(now: GroupTime, span: Duration) -> i64 {

@@ -8,6 +8,7 @@
 use serde::Serialize;
 use torpor_model::api::Change;
 use torpor_model::domain::Host;
+use torpor_model::files::Role;
 use torpor_model::{CallKey, Name, ServiceId};
 
 use crate::certificates::{ACCOUNT_HASH, CertificateChange, Edit};
@@ -255,6 +256,11 @@ fn describe_change(ChangeCommand { service, change, .. }: &ChangeCommand) -> Des
 
 fn describe_code(command: &CodeCommand) -> Description<'_> {
     match command {
+        // It is part of a change, and some changes need no admission.
+        CodeCommand::Record { service, role: Role::Image(recipe), .. } => {
+            let cost = Cost { bytes: Some(recipe), growth: Growth::OfRequest, ..Cost::SLIGHT };
+            Description::of_service(service, Fence::None, Barrier::None, cost)
+        }
         CodeCommand::Record { service, .. } | CodeCommand::Record0_4(service, ..) => {
             let (growth, reporter) = (Growth::Admitted, Reporter::Sender);
             let cost = Cost { growth, reporter, ..Cost::SLIGHT };

@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::files::{Role, UploadKind, part_name};
-use torpor_model::top_level::TopLevelReads;
-use torpor_model::{Code, Digest, Revision, Route, ServiceId};
+use torpor_model::preparation::{PrepareWhen, Recipe};
+use torpor_model::{Code, Digest, Route, ServiceId};
 
 use super::ShardResponse;
 use super::catalog::code_key;
@@ -28,7 +28,8 @@ pub(super) enum Ties {
         parts: Vec<Digest>,
         is_whole: bool,
     },
-    Snapshot(TopLevelReads),
+    Preparable(PrepareWhen),
+    Image(Box<Recipe>),
 }
 
 type CodeRow = (ComponentFacts, Option<Ties>);
@@ -48,7 +49,8 @@ pub(super) fn tie(
 ) -> Result<Option<Ties>, Stop> {
     let (needed, mut held) = match (role, Ties::of(rows, key)?) {
         (Role::Component, _) => return Ok(None),
-        (Role::Snapshot(reads), _) => return Ok(Some(Ties::Snapshot(reads))),
+        (Role::Preparable(when), _) => return Ok(Some(Ties::Preparable(when))),
+        (Role::Image(recipe), _) => return Ok(Some(Ties::Image(recipe))),
         (Role::Part { bytes }, ties) => return Ok(ties.or(Some(Ties::Part { bytes, listings: 0 }))),
         (Role::Listing { parts }, Some(Ties::Listing { parts: held, .. })) => (parts, held),
         (Role::Listing { parts }, _) => (parts, Vec::new()),
@@ -118,27 +120,13 @@ pub(super) fn facts_for(
     let row: Option<CodeRow> = code_key(service, digest).get_extended(rows)?;
     let (facts, ties) = row.ok_or_else(|| not_uploaded(service, digest))?;
     let (code, fault) = match (&route.files, ties) {
-        (None, None | Some(Ties::Snapshot(_)))
+        (None, None | Some(Ties::Preparable(_)))
         | (Some(_), Some(Ties::Listing { is_whole: true, .. })) => return Ok(facts),
         (Some(_), Some(Ties::Listing { .. })) => (Code::ComponentNotFound, "has lost some files"),
         (Some(_), _) => (Code::InvalidComponent, "is no listing of files"),
         (None, _) => (Code::InvalidComponent, "is no component"),
     };
     Err(code.because(format_args!("{digest} {fault}")).into())
-}
-
-/// Refuses a revision that sets a name which the top-level code of one of its components has missed.
-pub(super) fn check_top_level(
-    rows: &impl Rows,
-    service: &ServiceId,
-    revision: &Revision,
-) -> Result<(), Stop> {
-    for route in &revision.routes {
-        if let Some(Ties::Snapshot(reads)) = Ties::of(rows, &code_key(service, route.component))? {
-            reads.check(revision)?;
-        }
-    }
-    Ok(())
 }
 
 /// An upload of another kind counts as absent.
@@ -148,11 +136,12 @@ pub(super) fn find_upload(
     (name, wanted): (Digest, UploadKind),
 ) -> Result<ShardResponse, DiskError> {
     let kind = match Ties::of(rows, &code_key(service, name))? {
-        None | Some(Ties::Snapshot(_)) => UploadKind::Component,
-        Some(Ties::Part { .. }) => UploadKind::Part,
-        Some(Ties::Listing { .. }) => UploadKind::Listing,
+        None | Some(Ties::Preparable(_)) => Some(UploadKind::Component),
+        Some(Ties::Part { .. }) => Some(UploadKind::Part),
+        Some(Ties::Listing { .. }) => Some(UploadKind::Listing),
+        Some(Ties::Image(_)) => None,
     };
-    match kind == wanted {
+    match kind == Some(wanted) {
         true => find(rows, service, name),
         false => Ok(ShardResponse::Rejected(not_uploaded(service, name))),
     }

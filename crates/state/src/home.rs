@@ -31,7 +31,7 @@ impl Query {
             Query::Certificates(query) => query.hash(),
             Query::Page(cursor) => cursor.start,
             Query::Upload(upload) => Hash::of_service(&upload.service),
-            Query::Growth(change) | Query::GrowthWithin(change, _) => {
+            Query::Growth(change) | Query::GrowthWithin(change, _) | Query::Recipe(change) => {
                 Hash::of_service(&change.service)
             }
             Query::Token { tenant, .. } | Query::Tenant { tenant, .. } => Hash::of_tenant(tenant),

@@ -20,6 +20,7 @@ mod expiry;
 mod files;
 mod former_callers;
 mod home;
+pub mod images;
 mod key_value;
 mod ledger;
 mod legacy;
@@ -57,6 +58,7 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
 use torpor_model::files::UploadKind;
+use torpor_model::preparation::Recipe;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::upgrade::Order;
@@ -276,6 +278,8 @@ pub enum Query {
     },
     /// To the root. Gets `Order` if that step was taken.
     Step(StepKey),
+    /// Gets `Recipe` if this change lacks an image, and otherwise `Nothing`.
+    Recipe(Box<ChangeCommand>),
 }
 
 /// What a query found, or what a command left behind.
@@ -350,6 +354,7 @@ pub enum ShardResponse {
     Deleted(LastingDeletion),
     /// The tenant's own shard knows of the deletion with this number.
     Sealable(Name, u64),
+    Recipe(Box<Recipe>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -605,6 +610,7 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         }
         Query::Growth(change) => change.growth(rows, Rules::Current)?,
         Query::GrowthWithin(change, quotas) => change.growth_within(rows, quotas)?,
+        Query::Recipe(change) => change.recipe(rows)?,
         Query::Upload(upload) => upload.query(rows)?,
         Query::Name(host) => NameRow::query(rows, host)?,
         Query::Domains { service, after, limit } => {

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use torpor_model::api::Change;
 use torpor_model::domain::Host;
+use torpor_model::files::Role;
 use torpor_model::limits::CHANGE_BYTES_MAX;
 use torpor_model::tenant::{Holdings, Quota};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId, Size};
@@ -25,6 +26,8 @@ const GENERATION_BYTES_MAX: u64 = 8 * CHANGE_BYTES_MAX as u64;
 /// and audit trail are this large, or so many of its changes are remembered by their keys.
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 const RECEIPTS_MAX: usize = 1000;
+/// The images for such changes may take it this far beyond its limit.
+const IMAGES_BYTES_MAX: u64 = 64 << 20;
 
 /// What a tenant may hold in one shard. In a log entry it follows the command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,13 @@ impl Limit {
                 }
                 write.quota_bytes = most;
                 Held::Lowered(self.refusal(&tenant))
+            }
+            Command::Code(CodeCommand::Record { facts, role: Role::Image(_), .. }) => {
+                let needed = storage::stored_by(rows, &tenant)? + facts.size_bytes;
+                match needed <= self.bytes().saturating_add(IMAGES_BYTES_MAX) {
+                    true => Held::Free,
+                    false => Held::Refused(self.refusal(&tenant)),
+                }
             }
             Command::Code(CodeCommand::Record { service, component, facts, .. }) => {
                 refuse_beyond(upload_growth(rows, service, *component, facts.size_bytes)?)

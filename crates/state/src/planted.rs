@@ -293,6 +293,10 @@ bugs! {
     EndlessChange,
     /// The receipt of an owner's key-value write lasts only as long as a guest's.
     ShortOwnersReceipt,
+    /// A revision keeps its image when its secrets change.
+    ImageKeepsOldSecret,
+    /// A change is made before its image is.
+    ChangeWithoutImage,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

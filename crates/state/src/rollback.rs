@@ -75,9 +75,9 @@ fn before_redeploy(
     Ok(before.filter(|(_, old)| current.cause == Cause::Deploy || was_promoted(old)))
 }
 
-/// Whether they differ at most in their secrets.
+/// Whether they differ at most in their secrets, and in the images that hold those.
 fn is_alike(one: &Revision, other: &Revision) -> bool {
-    *one == Revision { secrets: one.secrets.clone(), ..other.clone() }
+    *one == Revision { secrets: one.secrets.clone(), images: one.images.clone(), ..other.clone() }
 }
 
 /// Gives `release` the secrets that the service has, or that it had when it was deleted. A canary's

@@ -5,6 +5,8 @@
 
 use std::sync::{Arc, Mutex};
 
+use torpor_model::Digest;
+use torpor_model::preparation::Recipe;
 use torpor_state::disk::{Naming, Read, ReadResult, Track, Write, Written};
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::{self as state, DiskError};
@@ -125,6 +127,11 @@ impl Store {
     /// Ends what [`Read::Snapshot`] began for this reader, if anything.
     pub fn release_snapshot(&self, group: GroupId, reader: NodeId) {
         self.pins.release(group, reader);
+    }
+
+    /// What a wanted record is made from, if it is an image.
+    pub fn recipe_of(&self, wanted: Digest) -> Result<Option<Recipe>, DiskError> {
+        self.guarded(|| wanted::recipe(&self.database.view().tables, wanted))
     }
 
     /// Visits each row that names code as of now, staged rows included.

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use torpor_model::Digest;
+use torpor_model::preparation::Recipe;
 use torpor_state::disk::{Naming, Wanted};
 use torpor_state::map::GroupId;
 use torpor_state::{DiskError, Row};
@@ -90,6 +91,17 @@ pub(crate) fn list(
         }
     }
     Ok(listed)
+}
+
+/// An image has one row, in whichever group.
+pub(crate) fn recipe(tables: &Tables, wanted: Digest) -> Result<Option<Recipe>, DiskError> {
+    let keys = Keys { start: key(wanted, &[]), end: Some(key(wanted, AFTER_ROWS)) };
+    let Some(entry) = tables.rows(Name::Wanted, keys).next().transpose()? else { return Ok(None) };
+    let row = &entry.key[wanted.0.len()..];
+    let names =
+        tables.trees.keys().filter(|(name, space)| *name != Name::Wanted && *space == row[0]);
+    let value = names.filter_map(|(name, _)| tables.get(*name, row).transpose()).next();
+    value.transpose()?.map_or(Ok(None), |value| torpor_state::images::recipe_in(&value))
 }
 
 /// Staged rows too. All rows of a space name code or none does, so of most trees it reads one row.

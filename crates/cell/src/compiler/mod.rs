@@ -6,6 +6,7 @@
 
 pub(crate) mod build;
 mod direct;
+mod preparation;
 mod process;
 mod tables;
 mod translated;
@@ -25,6 +26,7 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::{Code, Problem, Size, Span};
 
 pub use self::build::check_new_upload;
+pub use self::preparation::Preparation;
 pub use self::process::compiler_main;
 use crate::child::{Child, ChildCommand, Place, Supervisor};
 use crate::{clock, now};
@@ -81,17 +83,23 @@ pub enum Source {
     Component(Bytes),
     /// Gives the engine of the uploads that have this skeleton.
     Skeleton(Bytes),
+    /// Gives the native code with which components that have this [module](torpor_snapshot::Preparer::module_of) are prepared.
+    Preparer(Bytes),
+    /// Gives a memory in place of code, without the zeros at its end.
+    Preparation(Box<Preparation>),
 }
 
 impl Source {
     pub fn bytes(&self) -> &Bytes {
-        let (Source::Component(bytes) | Source::Skeleton(bytes)) = self;
-        bytes
+        match self {
+            Source::Component(bytes) | Source::Skeleton(bytes) | Source::Preparer(bytes) => bytes,
+            Source::Preparation(preparation) => &preparation.component,
+        }
     }
 
     /// The checks that need no compiler.
     pub fn check(&self) -> Result<(), Problem> {
-        build::check_envelope(self.bytes())
+        if let Source::Preparer(_) = self { Ok(()) } else { build::check_envelope(self.bytes()) }
     }
 }
 
@@ -175,14 +183,18 @@ async fn attempt(child: &mut Child, mut job: Job, time_max: Duration) -> Option<
     let pid = child.process.id().expect("it has not been reaped");
     child.wire.queue(&job.allowance);
     child.wire.queue(&job.source);
+    let (work, time_max) = match job.source {
+        Source::Preparation(_) => ("its top-level code", time_max.min(preparation::TIME_MAX)),
+        _ => ("compiling", time_max),
+    };
     let ended = tokio::select! {
         biased;
         () = job.verdict.closed() => return None,
         verdict = child.wire.next() => match verdict {
             Ok(verdict) => Ok(verdict),
-            Err(_) => died(child, job.allowance).await,
+            Err(_) => died(child, work, job.allowance).await,
         },
-        ended = watch(pid, STALL_TIMEOUTS[job.failures], time_max) => ended,
+        ended = watch(pid, work, STALL_TIMEOUTS[job.failures], time_max) => ended,
     };
     let verdict = match ended {
         Ok(verdict) => verdict,
@@ -203,7 +215,7 @@ async fn attempt(child: &mut Child, mut job: Job, time_max: Duration) -> Option<
 type Ended = Result<Verdict, String>;
 
 /// Returns once the process has worked for `time_max`, or has stood still for too long.
-async fn watch(pid: u32, stall_timeout: Duration, time_max: Duration) -> Ended {
+async fn watch(pid: u32, work: &str, stall_timeout: Duration, time_max: Duration) -> Ended {
     let (mut worked, mut still) = (Duration::ZERO, Duration::ZERO);
     let mut before = (now(), clock::cpu_time_of(pid));
     while worked < time_max {
@@ -217,11 +229,11 @@ async fn watch(pid: u32, stall_timeout: Duration, time_max: Duration) -> Ended {
             return Err(format!("it stood still for {}", Span(still)));
         }
     }
-    let detail = format!("compiling took longer than the limit of {}", Span(time_max));
+    let detail = format!("{work} took longer than the limit of {}", Span(time_max));
     Ok(Err(Code::InvalidComponent.because(detail)))
 }
 
-async fn died(child: &mut Child, allowance: Allowance) -> Ended {
+async fn died(child: &mut Child, work: &str, allowance: Allowance) -> Ended {
     let status = child.end().await;
     // A failed allocation aborts, and so does a panic. Other signals come from outside.
     if status.signal() != Some(Signal::ABORT.as_raw()) {
@@ -229,7 +241,7 @@ async fn died(child: &mut Child, allowance: Allowance) -> Ended {
     }
     let limit = Size(allowance.memory_bytes as u64 >> 20 << 20);
     Ok(Err(Code::BodyTooLarge.because(format!(
-        "compiling this component needs more than the {limit} of memory that this node has for \
-         it, or crashes the compiler"
+        "{work} needs more than the {limit} of memory that this node has for this component, or \
+         crashes the compiler"
     ))))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustix::process::{Resource, Rlimit};
 use torpor_model::{Code, Digest, Size};
 
-use super::{Allowance, Compiled, Compiler, Source, Verdict, build, direct, trial};
+use super::{Allowance, Compiled, Compiler, Source, Verdict, build, direct, preparation, trial};
 use crate::engine::{Executable, Profile};
 use crate::guest::Linker;
 use crate::sandbox;
@@ -63,7 +63,10 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
     let profile = match source {
         Source::Skeleton(bytes) => Profile::for_engine(bytes),
         Source::Component(bytes) => Profile::for_component(bytes),
+        Source::Preparer(module) => return preparation::compile_preparer(module),
+        Source::Preparation(preparation) => return preparation.run(),
     };
+    let (bytes, is_engine) = (source.bytes(), matches!(source, Source::Skeleton(_)));
     let may_lack_stacks = || {
         let engine = wasmtime::Engine::new(&profile.config());
         engine.is_ok_and(|it| build::may_lack_stacks(&it, source.bytes()))
@@ -72,10 +75,7 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         if profile == Profile::Mapped && may_lack_stacks() { Profile::Copied } else { profile };
     // Only the memory cap can be the cause, and the node reports that for a compiler that ends.
     let linker = linker(profile, parallel).expect("there is room for one cell");
-    let (name, bytes) = match source {
-        Source::Component(bytes) => (Digest::of(bytes), bytes),
-        Source::Skeleton(bytes) => (parts::engine_name(bytes), bytes),
-    };
+    let name = if is_engine { parts::engine_name(bytes) } else { Digest::of(bytes) };
     let of_module = match (source, profile) {
         (Source::Skeleton(_), _) => Profile::for_module_of_engine(bytes),
         // A module needs none of Wasmtime's concurrency.
@@ -87,17 +87,15 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
     let whole = |built: build::Built| {
         (Executable::Component(built.component), built.handler, built.facts, profile)
     };
-    let module = direct::compile(&linker, for_module, bytes).or_else(|| match source {
-        Source::Skeleton(_) => direct::compile_engine(&linker, for_module, bytes),
-        Source::Component(_) => None,
-    });
-    let (loaded, handler, facts, profile) = match (module, source) {
+    let module = direct::compile(&linker, for_module, bytes)
+        .or_else(|| is_engine.then(|| direct::compile_engine(&linker, for_module, bytes))?);
+    let (loaded, handler, facts, profile) = match (module, is_engine) {
         (Some((module, facts)), _) => {
             let handler = for_module.link_module(&module).map_err(build::invalid)?;
             (Executable::Module(module), handler, facts, of_module)
         }
-        (None, Source::Component(_)) => whole(build::build(&linker, bytes)?),
-        (None, Source::Skeleton(_)) => whole(build::build_engine(&linker, bytes)?),
+        (None, false) => whole(build::build(&linker, bytes)?),
+        (None, true) => whole(build::build_engine(&linker, bytes)?),
     };
     let mut code = loaded.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);
@@ -107,11 +105,9 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
         return Err(Code::InvalidComponent.because(detail));
     }
     let code = Arc::new(code);
-    let cold = match source {
-        Source::Component(_) => {
-            trial::cold_functions(loaded, handler, code.clone(), facts.memory_bytes_min).await
-        }
-        Source::Skeleton(_) => None,
+    let cold = match is_engine {
+        false => trial::cold_functions(loaded, handler, code.clone(), facts.memory_bytes_min).await,
+        true => None,
     };
     Ok(Compiled {
         artifact: artifact::seal(&code, name).into(),

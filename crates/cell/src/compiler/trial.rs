@@ -99,6 +99,7 @@ fn activation([method, target, kind, body]: [&'static str; 4], memory: u64) -> O
         },
         service: ServiceId { tenant: Clone::clone(&name), service: name },
         component: Digest([0; 32]),
+        image: None,
         limits: Limits { memory: Size(memory + MEMORY_BYTES), ..Limits::default() },
         variables: Default::default(),
         secrets: Default::default(),

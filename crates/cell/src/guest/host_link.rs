@@ -311,6 +311,7 @@ mod tests {
             },
             service: ServiceId::from_host("s.t.d", "d").unwrap(),
             component: Digest::of(b""),
+            image: None,
             limits: Limits::default(),
             variables,
             secrets,

@@ -130,7 +130,7 @@ impl Calls {
 
     pub fn arrive(&mut self, mut activation: Box<Activation>) {
         assert!(self.waiting.len() + self.started.len() < self.cells, "the node overfilled a host");
-        let (now, handler) = (now(), self.host.code.loaded(activation.component));
+        let (now, handler) = (now(), self.host.code.loaded(activation.code().name));
         let Activation { service, lease, .. } = &mut *activation;
         // Its load may wait for as long.
         lease.turn_by = MachineTime(self.scheduler.arrive(now, service, lease, handler.is_none()));
@@ -211,7 +211,7 @@ impl Calls {
     /// Returns the time at its end.
     fn turn(&mut self, id: ActivationId, start: Instant) -> Instant {
         if let Some((activation, arrived, handler)) = self.waiting.swap_remove(&id) {
-            let handler = handler.or_else(|| self.host.code.loaded(activation.component));
+            let handler = handler.or_else(|| self.host.code.loaded(activation.code().name));
             let (woken, is_cancelled) = (self.woken.clone(), AtomicBool::new(false));
             let signals = Arc::new(Signals { id, woken, is_cancelled });
             // In this order it is made in its box. Otherwise its 8 KB are copied there.
@@ -326,11 +326,11 @@ async fn call(
 }
 
 async fn wake(host: &Host, activation: &Activation, signals: &Signals) -> Result<Handler, Ending> {
-    let Activation { lease, service, component, .. } = activation;
+    let (Activation { lease, service, .. }, code) = (activation, activation.code());
     let permit = pin!(async {
         tokio::select! {
             biased;
-            permit = host.code.permit(&service.tenant, *component) => permit,
+            permit = host.code.permit(&service.tenant, code.name) => permit,
             () = async { host.machine.sleep_until(lease.turn_by.0).await } => None,
         }
     });
@@ -341,6 +341,6 @@ async fn wake(host: &Host, activation: &Activation, signals: &Signals) -> Result
         return Err(Ending::TooLate);
     }
     // A load is never abandoned, or calls with short deadlines could keep large code cold for ever.
-    let load = host.code.load(*component, permit);
+    let load = host.code.load(code, permit);
     PAYER.scope(service.tenant.clone(), load).await.ok_or(Ending::CodeUnusable)
 }

@@ -16,10 +16,11 @@ use anyhow::{bail, ensure};
 use rustix::process::{Resource, Rlimit};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
+use torpor_model::preparation::ImageRef;
 use torpor_model::{Digest, Name};
 use torpor_packs::Reader;
 use torpor_sched::{Cache, LfuCache};
-use torpor_split::{BaseMemory, Image, Stored};
+use torpor_split::{BaseMemory, Stored};
 use wasmtime::Engine;
 
 use self::files::{FILES_MAX, Room};
@@ -30,7 +31,7 @@ use super::images::{Base, EXPANSIONS_PER_FILE, Expanded, Service, SpareRoom, Ste
 use super::process::Settings;
 use crate::engine::{self, Executable, Profile};
 use crate::guest::{Budget, Handler, Linker};
-use crate::parts::Needs;
+use crate::parts::{Needs, open_image};
 use crate::{Heap, now};
 
 /// With all cells busy, this keeps a host under the default `vm.max_map_count` of 65,530.
@@ -234,13 +235,14 @@ impl CodeCache {
     }
 
     /// The code, if it is usable. It must not be cancelled.
-    pub async fn load(&self, digest: Digest, permit: Permit) -> Option<Handler> {
+    pub async fn load(&self, code: ImageRef, permit: Permit) -> Option<Handler> {
+        let digest = code.name;
         let joins = self.entries().loading.contains_key(&digest);
         let _permit = permit.filter(|_| !joins);
         if let Some(handler) = self.loaded(digest) {
             return Some(handler);
         }
-        match self.together(digest, self.wake(digest)).await? {
+        match self.together(digest, self.wake(code)).await? {
             Loaded::Whole(handler) | Loaded::Woken(_, handler) => Some(handler),
             _ => None,
         }
@@ -280,16 +282,17 @@ impl CodeCache {
         Some(loaded)
     }
 
-    async fn wake(&self, name: Digest) -> Weighed {
+    async fn wake(&self, ImageRef { name, key }: ImageRef) -> Weighed {
         let again = self.entries().wakes_often(name);
         let read = self.loader.read(name, again).await?;
         let keeps = |bytes| self.entries().growth.keeps(now(), name, bytes);
         let Some(needs) = Needs::of(read.run.header()) else {
             return self.link(keeps(read.plain_bytes() as u64), read).await;
         };
-        let (stored_bytes, image) = (read.plain_bytes() as u64, Image::decode(read.run.expand()?)?);
+        let (stored_bytes, record) = (read.plain_bytes() as u64, read.run.header().digest());
+        let image = open_image(read.run.expand()?, key)?;
         let service =
-            self.known(name, needs).unwrap_or_else(|| Service::new(name, needs, &image).into());
+            self.known(name, record).unwrap_or_else(|| Service::new(record, needs, &image).into());
         let stem = self.once(needs.base, Box::pin(self.read_stem(needs))).await;
         let Some(Loaded::Stem(stem)) = stem else { bail!("it has no base") };
         let start = match service.start(&stem.base) {
@@ -304,12 +307,14 @@ impl CodeCache {
         ))
     }
 
-    /// A repair may have stored the service on another base.
-    fn known(&self, name: Digest, needs: Needs) -> Option<Arc<Service>> {
+    /// A repair may have stored the service on another base, or prepared its image again.
+    fn known(&self, name: Digest, record: Digest) -> Option<Arc<Service>> {
         let loaded = &mut self.entries().loaded;
-        loaded.get(needs.engine);
-        match loaded.get(name)? {
-            Loaded::Service(service) if service.needs == needs => return Some(service.clone()),
+        match loaded.get(name)?.clone() {
+            Loaded::Service(service) if service.record == record => {
+                loaded.get(service.needs.engine);
+                return Some(service);
+            }
             _ => loaded.remove(name),
         }
         None

@@ -33,7 +33,8 @@ const WRITES_PER_FILE: u32 = 8;
 
 pub(super) struct Service {
     pub needs: Needs,
-    name: Digest,
+    /// The digest of its record's header.
+    pub record: Digest,
     bytes: usize,
     globals: Vec<u32>,
     /// A large one is read again, which costs less than the fresh memory to keep it.
@@ -72,13 +73,13 @@ pub(super) struct Expanded {
 struct Written(Arc<Service>, Arc<Base>);
 
 impl Service {
-    pub fn new(name: Digest, needs: Needs, image: &Image) -> Service {
+    pub fn new(record: Digest, needs: Needs, image: &Image) -> Service {
         let (bytes, globals) = (image.pages as usize * PAGE_BYTES as usize, image.globals.clone());
         let patch_bytes = image.patch.plain_bytes();
         let small_patch = (patch_bytes <= COPIED_BYTES_MAX).then(|| image.patch.copied());
         // Few of a patch's pages are full, and calls write to others.
         let weight = AtomicUsize::new(3 * patch_bytes);
-        Service { needs, name, bytes, globals, small_patch, weight, in_use: Mutex::default() }
+        Service { needs, record, bytes, globals, small_patch, weight, in_use: Mutex::default() }
     }
 
     /// For one call, unless the image must be expanded first.
@@ -89,7 +90,7 @@ impl Service {
         if self.small_patch.is_some() {
             return Some(Arc::new(Written(self.clone(), base.clone())));
         }
-        let left = base.spares.take(Some(self.name))?;
+        let left = base.spares.take(Some(self.record))?;
         Some(self.with_file(left, true, base))
     }
 
@@ -192,7 +193,7 @@ impl Expanded {
 impl Drop for Expanded {
     fn drop(&mut self) {
         if let Some(spare) = self.own.take().filter(|_| self.is_spare && self.base.is_mapped) {
-            self.base.spares.keep(spare, Some(self.service.name));
+            self.base.spares.keep(spare, Some(self.service.record));
         }
     }
 }

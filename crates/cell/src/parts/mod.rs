@@ -10,6 +10,7 @@
 
 mod archives;
 mod packer;
+mod prepared;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -20,6 +21,8 @@ use torpor_split::{Base, BaseMemory, BaseNotes, Image, Recipe, Split, Stored};
 pub use torpor_split::packing_bytes;
 
 pub use self::packer::{Packed, Packer, Plan};
+pub(crate) use self::prepared::open_image;
+pub use self::prepared::preparer_record;
 use crate::Compiled;
 use crate::artifact::{HEADER_BYTES, fingerprint};
 use crate::engine::Executable;

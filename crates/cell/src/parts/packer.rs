@@ -8,12 +8,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use torpor_model::activation::ComponentFacts;
 use torpor_model::limits::MEMORY_MAX;
+use torpor_model::preparation::ImageRef;
 use torpor_model::{Digest, Name};
 use torpor_packs::{Packs, PutError, Record};
 use torpor_sched::Cache;
-use torpor_split::{Base, PAGE_BYTES, Split};
+use torpor_split::{Base, Image, PAGE_BYTES, Split};
 
+use super::prepared::image_record;
 use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
+use crate::Compiled;
 
 /// An interpreter has this much code, and one of these names. Other code wakes faster if it is whole.
 const INTERPRETER_BYTES_MIN: usize = 2_500_000;
@@ -104,6 +107,33 @@ impl Packer {
             return Ok(Plan::Whole);
         }
         let facts = ComponentFacts { size_bytes: upload.len() as u64, memory_bytes_min };
+        Ok(Plan::Packed(Packed { record, facts }))
+    }
+
+    /// The same for a memory that was `prepared` from the upload. It lies on the upload's base, and cannot be kept whole.
+    pub fn plan_image(
+        &self,
+        packs: &Packs,
+        tenant: &Name,
+        image: ImageRef,
+        upload: &[u8],
+        prepared: &Compiled,
+    ) -> Result<Plan, PutError> {
+        let Ok(split) = Split::of(upload) else { return Ok(Plan::Whole) };
+        let engine = engine_name(&split.skeleton);
+        if !packs.claim(engine) {
+            return Ok(Plan::Engine { name: engine, skeleton: split.skeleton.into() });
+        }
+        let (name, base) = self.base_for(packs, tenant, engine, &split)?;
+        // The process that says so has run the tenant's code.
+        let pages = (prepared.facts.memory_bytes_min.min(MEMORY_MAX.0) / PAGE_BYTES) as u32;
+        let Ok(made) = Image::of_memory(&split, &prepared.artifact, pages, &base.memory) else {
+            return Ok(Plan::Whole);
+        };
+        let record = image_record(image, &made, Needs { engine, base: name });
+        let size_bytes = record.bytes().len() as u64;
+        let facts =
+            ComponentFacts { size_bytes, memory_bytes_min: u64::from(made.pages) * PAGE_BYTES };
         Ok(Plan::Packed(Packed { record, facts }))
     }
 

@@ -86,6 +86,7 @@ pub fn get(component: &[u8], target: &str) -> Activation {
         },
         service: ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() },
         component: Digest::of(component),
+        image: None,
         limits: Limits { cpu: Span(10 * PATIENCE), ..Limits::default() },
         variables: BTreeMap::new(),
         secrets: Default::default(),

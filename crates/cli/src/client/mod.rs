@@ -266,6 +266,7 @@ impl Client {
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
         // All attempts have the first one's date, as they share its receipt.
         let (mut attempts, began) = (Attempts::default(), unix_seconds());
+        let mut is_preparing = false;
         let last = loop {
             let stop = match self.attempt(&ask, began).await {
                 Ok(answer) => {
@@ -278,6 +279,15 @@ impl Client {
                 }
                 Err(stop) => stop,
             };
+            // That node goes on, and each attempt waits for it for some seconds.
+            if stop.code == Some(Code::Preparing)
+                && unix_seconds() < began + UPLOAD_TIMEOUT.as_secs()
+            {
+                if !std::mem::replace(&mut is_preparing, true) {
+                    output::progress("Running the service's top-level code with its settings");
+                }
+                continue;
+            }
             attempts.failed(&stop);
             self.reached.fetch_or(stop.exit == Exit::Unknown, Relaxed);
             // A cluster that is simply not running deserves its error at once.
@@ -311,7 +321,8 @@ impl Client {
             stop = silence(server, &ask.meter), if ask.wait > REQUEST_TIMEOUT => Err(stop),
         };
         let answer = answer.and_then(|it| self.accept(server, it));
-        match answer.as_ref().is_err_and(is_transient) {
+        match answer.as_ref().is_err_and(|it| is_transient(it) && it.code != Some(Code::Preparing))
+        {
             true => _ = self.failures[place].fetch_add(1, Relaxed),
             false => self.failures[place].store(0, Relaxed),
         }

@@ -1,5 +1,7 @@
 //! Secrets reach their guest, and nothing else.
 
+mod prepared;
+
 use std::fs;
 
 use serde_json::json;
@@ -93,34 +95,6 @@ fn deploy_script(cluster: &Cluster, top: &str, answer: &str, rest: &str) -> Ran 
     let manifest = format!("name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n{rest}");
     fs::write(cluster.path("torpor.toml"), manifest).unwrap();
     cluster.cli(&["deploy", "--build"])
-}
-
-#[test]
-fn no_change_sets_a_name_that_top_level_code_has_missed() {
-    let cluster = Cluster::start(1);
-    let answer = || cluster.call(0, "js", "/").send().text().to_owned();
-    let top = "const key = globalThis.process?.env?.KEY ?? 'public default'";
-    deploy_script(&cluster, top, "key", "variables.KEY = 'set'").fails(1, "reads KEY");
-    deploy_script(&cluster, top, "key", "variables.OTHER = 'set'").ok();
-    set_secret(&cluster, &["KEY"], VALUE).fails(1, "reads KEY");
-    assert_eq!(answer(), "public default");
-
-    // Nor does a secret reach the older side of a canary, or an older generation.
-    deploy_script(&cluster, "", "process.env.KEY", "").ok();
-    cluster.change(&["rollback"]);
-    cluster.change(&["deploy", "--canary", "50"]);
-    set_secret(&cluster, &["KEY"], VALUE).fails(1, "reads KEY");
-    cluster.change(&["rollout", "100"]);
-    set_secret(&cluster, &["KEY"], VALUE).ok();
-    assert_eq!(answer(), VALUE);
-    cluster.cli(&["rollback", "--to", "1"]).fails(1, "reads KEY");
-    deploy_script(&cluster, top, "key", "").fails(1, "reads KEY");
-    deploy_script(&cluster, "const all = { ...process.env }", "all.KEY", "")
-        .fails(1, "lists all variables, and so reads KEY");
-    let warm_up = "[[build.warm_up]]\npath = '/'";
-    deploy_script(&cluster, "let kept", "kept ??= `${process.env.KEY}`", warm_up)
-        .fails(1, "reads KEY");
-    assert_eq!(answer(), VALUE);
 }
 
 #[test]

@@ -194,6 +194,11 @@ impl PinnedCall {
         self.record.release.as_ref().expect("a call has a release").revision(self.lot)
     }
 
+    /// The name of what its host must load.
+    fn code(&self) -> Digest {
+        self.revision().code(self.component)
+    }
+
     fn is_keyed(&self) -> bool {
         self.accepted.call.key.is_some()
     }

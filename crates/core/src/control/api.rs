@@ -14,6 +14,7 @@ use torpor_model::domain::{DomainSummary, Host};
 use torpor_model::files::{Role, UploadKind};
 use torpor_model::key_value::KeyValueReply;
 use torpor_model::logs::{Cursor, LogPage};
+use torpor_model::preparation::Recipe;
 use torpor_model::recovery::{RecoverBody, RecoveryPlan};
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Scope, TokenId};
@@ -84,6 +85,12 @@ pub enum ControlRequest {
         author: Option<TokenId>,
         /// How long ago its client sent it, if that says so.
         age: Option<Duration>,
+    },
+    /// `Recipe`, for a change that was rejected as [unprepared](torpor_state::images::unprepared). The driver makes that
+    /// image, uploads it with [`Role::Image`], and sends the change again.
+    Recipe {
+        service: ServiceId,
+        change: Box<Change>,
     },
     /// `Generation`: the current one.
     Service {
@@ -228,7 +235,9 @@ impl ControlRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ControlReply {
-    Stored { created: bool },
+    Stored {
+        created: bool,
+    },
     Acknowledged(Acknowledgment),
     Generation(Box<GenerationRecord>),
     History(Page<GenerationRecord>),
@@ -240,10 +249,17 @@ pub enum ControlReply {
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),
     KeyValue(KeyValueReply),
-    KeyValueQuota { bytes: u64 },
+    KeyValueQuota {
+        bytes: u64,
+    },
     Authorized,
     Scopes(BTreeSet<Scope>),
-    Component { size_bytes: u64, replicas: Vec<torpor_state::map::NodeId> },
+    Component {
+        size_bytes: u64,
+        replicas: Vec<torpor_state::map::NodeId>,
+    },
+    /// None if the change lacks no image any more.
+    Recipe(Option<Box<Recipe>>),
     Logs(LogPage),
     Calls(Box<Answer>),
     Node(NodeStatus),

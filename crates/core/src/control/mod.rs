@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::DomainSummary;
+use torpor_model::files::Role;
 use torpor_model::{Code, Executed, Generation, Instant, Name, Problem};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
 use torpor_state::{
@@ -136,7 +137,7 @@ impl Control {
         self.outwaiting.open(id, &request, io.config.planted);
         match request {
             ControlRequest::Upload { service, component, facts, role }
-                if self.admitted.contains_key(&id) =>
+                if self.admitted.contains_key(&id) || matches!(role, Role::Image(_)) =>
             {
                 let upload = Upload::start(id, service, component, (facts, role), io);
                 self.uploads.insert(id, io.now + UPLOAD_TIMEOUT, upload);
@@ -300,8 +301,11 @@ impl Control {
     fn end_upload(&mut self, id: RequestId, upload: Upload, durable: bool, io: &mut Io) {
         if durable {
             let (request, (group, op)) = upload.record(io.now);
-            let (admitted, latest) = &self.admitted[&id];
-            return self.ask(id, request, vec![(group, admitted.with_premise(op))], *latest, io);
+            let (op, latest) = match self.admitted.get(&id) {
+                Some((admitted, latest)) => (admitted.with_premise(op), *latest),
+                None => (op, Instant::NEVER),
+            };
+            return self.ask(id, request, vec![(group, op)], latest, io);
         }
         self.finish(id, Err(upload.failure(io)), io);
     }

@@ -62,6 +62,20 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             };
             (hash, Op::Command(Command::Change(change), Guard::None))
         }
+        ControlRequest::Recipe { service, change } => {
+            let (hash, receipt) = (Hash::of_service(&service), receipt(None, io));
+            let (if_generation, unix_ms, history_generations, author) = Default::default();
+            let change = ChangeCommand {
+                service,
+                change: *change,
+                receipt,
+                if_generation,
+                unix_ms,
+                history_generations,
+                author,
+            };
+            (hash, Op::Query(Query::Recipe(change.into())))
+        }
         ControlRequest::Prune { service, keep, key, author, unix_ms } => {
             let token =
                 key.map_or_else(|| io.token(), |key| Token::of_client(&key, &(&service, keep)));
@@ -208,6 +222,8 @@ pub(super) fn reply(
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
         }
+        (_, ShardResponse::Recipe(recipe)) => Ok(ControlReply::Recipe(Some(recipe))),
+        (ControlRequest::Recipe { .. }, _) => Ok(ControlReply::Recipe(None)),
         (_, ShardResponse::KeyValue(accessed)) => Ok(ControlReply::KeyValue(accessed.reply)),
         (ControlRequest::ReadKeys(_), ShardResponse::Larger { .. }) => {
             Err(Code::ResponseTooLarge.because("these values are too large for one read"))

@@ -30,10 +30,16 @@ impl CodeService {
         let code = self.clone();
         Event::Code(match effect {
             CodeEffect::Fetch { batch, components, from } => {
-                let (obtained, lacks_rest) = self.fetch_many(from, &components).await;
-                let others =
-                    components.into_iter().filter(|it| from == code.node && !obtained.contains(it));
-                let runnable = code.runnable(others.collect()).await;
+                let (mut obtained, mut lacks_rest) = self.fetch_many(from, &components).await;
+                let mut others = components;
+                others.retain(|it| from == code.node && !obtained.contains(it));
+                if !others.is_empty() {
+                    let (made, is_final) = code.make_again(others.clone(), store).await;
+                    others.retain(|it| !made.contains(it));
+                    obtained.extend(made);
+                    lacks_rest &= is_final;
+                }
+                let runnable = code.runnable(others).await;
                 CodeEvent::Fetched { batch, obtained, lacks_rest, runnable }
             }
             CodeEffect::BeginCollection => {

@@ -23,6 +23,8 @@ pub(crate) const JOB_BYTES_MIN: usize = 48 << 20;
 const BYTES_PER_COMPONENT_BYTE: usize = 28;
 /// A skeleton has no data, which costs little. The interpreters' take 33 to 39 times their size.
 const BYTES_PER_SKELETON_BYTE: usize = 44;
+/// Preparing holds a few copies of its sources, and of a memory that is about as large.
+const BYTES_PER_PREPARED_BYTE: usize = 8;
 const GROWTH: usize = 4;
 /// Borrowed memory goes back when less than one part in this many of the node's is free.
 const FREE_PARTS: usize = 8;
@@ -132,7 +134,10 @@ impl Compiles {
 fn likely_bytes(source: &Source) -> usize {
     match source {
         Source::Component(bytes) => BYTES_PER_COMPONENT_BYTE * bytes.len(),
-        Source::Skeleton(bytes) => BYTES_PER_SKELETON_BYTE * bytes.len(),
+        Source::Skeleton(bytes) | Source::Preparer(bytes) => BYTES_PER_SKELETON_BYTE * bytes.len(),
+        Source::Preparation(it) => {
+            BYTES_PER_PREPARED_BYTE * (it.component.len() + it.preparer.len())
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod compiles;
 mod fetch;
 mod files;
 mod foreign;
+mod images;
 pub(crate) mod learning;
 mod loads;
 pub(crate) mod queue;
@@ -39,6 +40,7 @@ use torpor_core::config::UPLOAD_TIMEOUT;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::activation::ComponentFacts;
 use torpor_model::files::Role;
+use torpor_model::secret::SecretKey;
 use torpor_model::{Code, Digest, Problem};
 use torpor_packs::{Marks, PutError, Reader, Record};
 use torpor_state::DiskError;
@@ -49,6 +51,7 @@ pub(crate) use self::compiles::{Compiles, JOB_BYTES_MIN};
 pub(crate) use self::files::CodeFiles;
 #[cfg(test)]
 pub(crate) use self::files::seal_whole;
+use self::images::Images;
 pub(crate) use self::read_ahead::ReadAhead;
 use self::sharing::Sharing;
 pub(crate) use self::sites::FileUpload;
@@ -98,6 +101,7 @@ pub(crate) struct CodeService {
     pub reader: Reader,
     compiles: Compiles,
     sharing: Sharing,
+    images: Images,
     pool: Pool,
     readers: Pool,
     rebuilds: Semaphore,
@@ -137,6 +141,7 @@ impl CodeService {
             reader,
             compiles,
             sharing: Sharing::new(bytes / 4)?,
+            images: Images::default(),
             pool: Pool::start("code-files", FILE_THREADS)?,
             readers: Pool::start("code-reads", READ_THREADS)?,
             searching: Default::default(),
@@ -152,11 +157,21 @@ impl CodeService {
         })
     }
 
+    /// Without it, this node prepares no revision that has a secret.
+    pub fn with_secret_key(mut self, key: Option<SecretKey>) -> CodeService {
+        self.images.secret_key = key;
+        self
+    }
+
     /// What kind of component it is, and the warnings for its uploader.
-    pub async fn inspect(&self, component: Bytes) -> (Role, Vec<&'static str>) {
+    pub async fn inspect(&self, component: Bytes) -> Result<(Role, Vec<&'static str>), Problem> {
         let inspect = move || {
-            let role = torpor_cell::top_level_reads(&component).map(Role::Snapshot);
-            (role.unwrap_or(Role::Component), torpor_cell::upload_warnings(&component))
+            let when = torpor_snapshot::prepare_when(&component);
+            let when = when.map_err(|damage| Code::InvalidComponent.because(damage))?;
+            Ok((
+                when.map_or(Role::Component, Role::Preparable),
+                torpor_cell::upload_warnings(&component),
+            ))
         };
         self.pool.run(inspect).await
     }

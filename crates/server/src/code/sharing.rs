@@ -18,7 +18,7 @@ use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
 use torpor_cell::{Compiler, Source};
 use torpor_fair::Tenant;
 use torpor_model::{Code, Digest, Name, Problem};
-use torpor_packs::{PutError, Record};
+use torpor_packs::{Packs, PutError, Record};
 use torpor_state::map::NodeId;
 
 use super::{CodeService, attempt, lock};
@@ -27,7 +27,7 @@ use crate::pool::Pool;
 /// Every replica of any of its services has an engine, so one that is in use is soon found.
 const PEERS_ASKED_MAX: usize = 8;
 /// About as long as compiling an interpreter takes.
-const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const ASKING_TIMEOUT: Duration = Duration::from_secs(5);
 /// On a busy node a compile gets a tenth of a core. Its peers are likely to be as busy.
 const MAKER_TIMEOUT: Duration = Duration::from_secs(300);
 const MAKER_CHECK_INTERVAL: Duration = Duration::from_secs(20);
@@ -59,12 +59,23 @@ impl CodeService {
         digest: Digest,
         upload: &Bytes,
     ) -> Result<Option<Packed>, Problem> {
-        let bytes = parts::packing_bytes(upload);
+        let (bytes, owner, upload) = (parts::packing_bytes(upload), tenant.clone(), upload.clone());
+        self.pack(tenant, bytes, move |packer, packs| packer.plan(packs, &owner, digest, &upload))
+            .await
+    }
+
+    /// Follows a plan, which takes `bytes` of memory.
+    pub(super) async fn pack(
+        &self,
+        tenant: &Name,
+        bytes: usize,
+        plan: impl FnOnce(&Packer, &Packs) -> Result<Plan, PutError> + Clone + Send + Sync + 'static,
+    ) -> Result<Option<Packed>, Problem> {
         let plan = async || {
-            let (packer, files) = (self.sharing.packer.clone(), self.files.clone());
-            let (tenant, upload) = (tenant.clone(), upload.clone());
+            let (packer, files, plan) =
+                (self.sharing.packer.clone(), self.files.clone(), plan.clone());
             let memory = self.compiles.claim_memory(Some(tenant.clone()), bytes).await?;
-            let plan = move || (packer.plan(&files, &tenant, digest, &upload), memory).0;
+            let plan = move || (plan(&packer, &files), memory).0;
             let must_yield = Arc::strong_count(&self.sharing.large_compiles) > 1;
             let pool = if must_yield { &self.sharing.yielding } else { &self.pool };
             pool.run(plan).await.map_err(no_room)
@@ -147,7 +158,7 @@ impl CodeService {
         Ok(!engine.is_empty() && self.store(engine).await.is_ok())
     }
 
-    async fn engine_from_peers(&self, name: Digest) -> anyhow::Result<bool> {
+    pub(super) async fn engine_from_peers(&self, name: Digest) -> anyhow::Result<bool> {
         let mut peers: Vec<_> =
             lock(&self.clients).iter().map(|(id, it)| (*id, it.clone())).collect();
         peers.sort_by_key(|(peer, _)| *peer < self.node);
@@ -199,6 +210,6 @@ fn join<Key: Eq + Hash, T: Default>(held: &Mutex<HashMap<Key, Weak<T>>>, key: Ke
     joined
 }
 
-fn no_room(error: PutError) -> Problem {
+pub(super) fn no_room(error: PutError) -> Problem {
     Code::Overloaded.because(format!("this node cannot store shared code: {error}"))
 }

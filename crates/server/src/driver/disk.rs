@@ -237,7 +237,9 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::KeyValue { access, .. } => Some(&access.service.tenant),
         Query::Upload(upload) => Some(&upload.service.tenant),
         Query::Bind(query) => Some(&query.binding.service.tenant),
-        Query::Growth(change) | Query::GrowthWithin(change, _) => Some(&change.service.tenant),
+        Query::Growth(change) | Query::GrowthWithin(change, _) | Query::Recipe(change) => {
+            Some(&change.service.tenant)
+        }
         Query::Services { tenant, .. }
         | Query::Tenant { tenant, .. }
         | Query::Challenge { tenant, .. }

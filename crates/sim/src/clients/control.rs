@@ -8,6 +8,7 @@ use torpor_model::secret::SealedSecrets;
 use torpor_model::{
     Code, Executed, Generation, GenerationRecord, Instant, MachineTime, Name, Problem, ServiceId,
 };
+use torpor_state::images::unprepared;
 use torpor_state::map::NodeId;
 use torpor_state::timing::CHANGE_WITHIN;
 
@@ -22,7 +23,9 @@ pub type ControlResult = Result<ControlReply, Problem>;
 pub struct OpenRequest {
     pub(super) request: ControlRequest,
     entry: NodeId,
-    start: Instant,
+    pub(super) start: Instant,
+    /// With the time of its arrival, by its entry's clock.
+    bearer: Option<(Bearer, MachineTime)>,
     then: Then<ControlResult>,
 }
 
@@ -46,11 +49,21 @@ impl World {
             }
             *unix_ms = self.machines[entry].clock.unix_ms(self.now);
         }
+        let bearer = bearer.map(|bearer| (bearer, MachineTime(self.clock(entry))));
+        self.send_request(OpenRequest { request, entry, start: self.now, bearer, then });
+    }
+
+    /// As a further step of the same client's request.
+    pub(super) fn send_change_again(&mut self, id: RequestId) {
+        let open = self.clients.requests.remove(&id).expect("it is open");
+        self.send_request(open);
+    }
+
+    fn send_request(&mut self, open: OpenRequest) {
         let id = RequestId(self.next_id());
-        let open = OpenRequest { request: request.clone(), entry, start: self.now, then };
+        let (mut request, entry, bearer) = (open.request.clone(), open.entry, open.bearer.clone());
         self.clients.requests.insert(id, open);
-        if let Some(bearer) = bearer {
-            let arrived = MachineTime(self.clock(entry));
+        if let Some((bearer, arrived)) = bearer {
             let expires = MachineTime(arrived.0 + CHANGE_WITHIN);
             request = ControlRequest::UnderTokenLease {
                 bearer,
@@ -63,6 +76,11 @@ impl World {
     }
 
     pub fn answer_control(&mut self, entry: NodeId, id: RequestId, result: ControlResult) {
+        if result == Err(unprepared()) {
+            return self.after(super::REACTION, move |world| {
+                world.clients.requests.contains_key(&id).then(|| world.prepare(entry, id));
+            });
+        }
         let Some(OpenRequest { request, start, then, .. }) = self.clients.requests.remove(&id)
         else {
             return self.fail("AnsweredTwice", format_args!("n{} answered {id:?}", entry.0));
@@ -163,6 +181,7 @@ impl World {
             | (Request::Backup(_), Ok(Reply::Page(_)))
             | (Request::Recover { .. }, Ok(Reply::Recovery(_)))
             | (Request::TrustDisks(_), Ok(Reply::DisksTrusted(_)))
+            | (Request::Recipe { .. }, Ok(Reply::Recipe(_)))
             | (Request::Node, Ok(Reply::Node(_)))
             | (Request::Logs { .. }, Ok(Reply::Logs(_)))
             | (Request::Calls { .. }, Ok(Reply::Calls(_)))

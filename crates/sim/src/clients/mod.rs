@@ -9,6 +9,7 @@ mod domains;
 mod doors;
 mod edge;
 mod errands;
+mod images;
 mod noise;
 mod quotas;
 mod reads;
@@ -54,6 +55,7 @@ pub struct Clients {
     /// The calls with keys, to be sent again.
     pub keyed: Vec<CallDraft>,
     pub edge: edge::Edge,
+    images: images::Images,
     doors: doors::Doors,
     /// The keys that a name's next owner has sent too. The history tells its use of them apart.
     reused_keys: BTreeSet<CallKey>,

@@ -165,7 +165,7 @@ impl World {
         }
     }
 
-    fn seal_secret(&mut self, service: &ServiceId, value: u64) -> Sealed {
+    pub(super) fn seal_secret(&mut self, service: &ServiceId, value: u64) -> Sealed {
         self.observer.secrets.insert((service.clone(), Some(value)));
         SECRET_KEY.seal(service, SECRET, &value.to_string()).expect("it is plain")
     }
@@ -195,7 +195,7 @@ impl World {
             service: service.clone(),
             component,
             facts: FACTS,
-            role: Role::Component,
+            role: self.role_of(component),
         };
         (upload, Change::Deploy { revision, percent })
     }

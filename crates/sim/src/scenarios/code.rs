@@ -47,8 +47,10 @@ pub fn collection(world: &mut World) -> Script {
         let _deleted_before = world.ask(None, &delete)?;
     }
     let kept = world.setup.bounds.iter().map(|bounds| bounds.history_generations).max();
-    // A generation with a canary has two revisions. Each names a component, and may have a listing with three parts.
-    let of_revision = if world.setup.workload.site_percent > 0 { 5 } else { 1 };
+    // A generation with a canary has two revisions. Each names a component, and may have an image, and a listing with three parts.
+    let workload = world.setup.workload;
+    let of_revision =
+        if workload.site_percent > 0 { 5 } else { 1 } + usize::from(workload.prepares);
     let named_max = 2 * of_revision * kept.expect("there is a node") as usize;
     let map = world.map.clone();
     for _ in 0..120 {

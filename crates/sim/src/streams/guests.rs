@@ -62,7 +62,7 @@ impl World {
     pub fn start_streaming_guest(&mut self, node: NodeId, host: HostId, activation: Activation) {
         let (call, id) = (call_of(&activation.request), activation.lease.id);
         let cell = (node, host, id);
-        if !self.load(node, host, activation.component) {
+        if !self.load(node, host, activation.code().name) {
             return self.end_streaming_guest(cell, Ending::CodeUnusable);
         }
         if self.clock(node) >= activation.lease.start_by.0 {

@@ -206,7 +206,8 @@ impl Progress {
     /// The next tick may be claimed already, so a new jitter counts only from the one after it.
     pub fn revise(&mut self, schedule: &Schedule, stable: &Revision) {
         self.status.schedule = schedule.clone();
-        self.due.component = stable.component(&schedule.path).expect("the revision is valid");
+        self.due.component =
+            stable.code(stable.component(&schedule.path).expect("the revision is valid"));
         self.due.timeout = stable.limits.timeout.0;
         self.due.expires_ms = self.due.due_ms + ms(schedule.grace);
     }

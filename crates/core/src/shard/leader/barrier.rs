@@ -36,9 +36,9 @@ impl Scope {
                 commands::Barrier::Tenant(tenant) => Some(Scope::Tenant(Hash::of_tenant(tenant))),
                 commands::Barrier::Shard => Some(Scope::Shard),
             },
-            Op::Query(Query::Growth(change) | Query::GrowthWithin(change, _)) => {
-                Some(one(&change.service))
-            }
+            Op::Query(
+                Query::Growth(change) | Query::GrowthWithin(change, _) | Query::Recipe(change),
+            ) => Some(one(&change.service)),
             Op::Query(Query::Generations { service, .. } | Query::Schedules { service }) => {
                 Some(one(service))
             }

@@ -218,8 +218,8 @@ impl Storage {
             it.storage_bytes
                 .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota }))
         });
-        // Its code is on the disks by now.
-        if let Command::Code(_) = command {
+        // Its code is on the disks by now. An image has not asked for room before that.
+        if matches!(command, Command::Code(_)) && !is_unchecked {
             return quota;
         }
         let disks = claim_bytes.map_or_else(|| self.allowance(tenant, reserved, io), Limit::Disks);

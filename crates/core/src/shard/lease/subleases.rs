@@ -153,8 +153,9 @@ impl HeldSubleases {
     /// No row of this node need name it.
     pub fn list_code(&self, in_use: &mut InUse) {
         let held = self.services.values().flat_map(|it| it.serving.iter().chain(&it.next));
-        for route in held.flat_map(|sublease| routes(&sublease.record)) {
-            in_use.add(route.component, route.files.is_some());
+        for Sublease { record, .. } in held {
+            routes(record).for_each(|route| in_use.add(route.component, route.files.is_some()));
+            in_use.components.extend(images(record));
         }
     }
 
@@ -216,9 +217,13 @@ fn routes(record: &Route) -> impl Iterator<Item = &torpor_model::Route> {
     record.release.iter().flat_map(|it| it.revisions()).flat_map(|revision| &revision.routes)
 }
 
+fn images(record: &Route) -> impl Iterator<Item = Digest> {
+    record.release.iter().flat_map(|it| it.revisions()).flat_map(|it| it.images.values().copied())
+}
+
 impl Sublease {
     fn components(&self) -> impl Iterator<Item = Digest> {
-        routes(&self.record).map(|route| route.component)
+        routes(&self.record).map(|route| route.component).chain(images(&self.record))
     }
 }
 

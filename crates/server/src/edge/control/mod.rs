@@ -14,6 +14,7 @@ mod logs;
 mod map;
 mod members;
 mod parse;
+mod preparing;
 mod recovery;
 mod render;
 mod requests;
@@ -280,7 +281,7 @@ impl ControlEdge {
             }
             Route::Delete(service) => change(head, &seat, service, parse::delete(head)?)?,
         };
-        let reply = self.ask_past_retirement(seat, request).await?;
+        let reply = self.ask_prepared(seat, request).await?;
         Ok(render::reply(reply, service.as_ref(), &head.method))
     }
 
@@ -363,7 +364,7 @@ impl ControlEdge {
         let bytes_max = COMPONENT_BYTES_MAX.min(self.uploads.permit_max() >> 20 << 20);
         let component = self.read(&mut seat, body, bytes_max, COMPONENT_TIME_MAX).await?;
         let seat = self.ask_for_room(seat, &service, digest, component.len()).await?;
-        let (role, warnings) = self.code.inspect(component.clone()).await;
+        let (role, warnings) = self.code.inspect(component.clone()).await?;
         let (bundle, facts) = self.code.compile(seat.tenant(), digest, component).await?;
         let request = ControlRequest::Upload { service, component: digest, facts, role };
         let reply = seat.ask(request, Some(bundle));

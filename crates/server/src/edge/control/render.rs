@@ -74,6 +74,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::KeyValue(_)
         | ControlReply::KeyValueQuota { .. }
         | ControlReply::Replicas(_)
+        | ControlReply::Recipe(_)
         | ControlReply::Seed(_)
         | ControlReply::Name(_)
         | ControlReply::Certificates(_)

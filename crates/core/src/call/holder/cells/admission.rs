@@ -126,13 +126,15 @@ impl Cells {
             return refuse(pinned, problem, io);
         }
         let (generation, tenant) = (pinned.record.generation, pinned.accepted.tenant());
-        let host = self.hosts.choose(pinned.component, tenant, self.queue.held_by(tenant), io.now);
+        let host = self.hosts.choose(pinned.code(), tenant, self.queue.held_by(tenant), io.now);
         let passage = BODY_PASSAGE_PER_KIB * (pinned.accepted.call.request.body.len() >> 10) as u32;
         let turn_by = pinned.waits_until(io.now, io.config.bounds.queue_wait) + passage;
         let turn_by = turn_by.min(pinned.accepted.deadline.refuse_by());
         let may_be_extended = deadline < pinned.accepted.deadline.latest() || pinned.streams();
         // Only this node knows for how long a stream may last.
         let timeout = if pinned.streams() { TIMEOUT_MAX } else { revision.limits.timeout };
+        let image = revision.images.get(&pinned.component);
+        let image = image.map(|name| revision.secrets.image(*name, io.config.secret_key.as_ref()));
         let run = Activation {
             lease: ActivationLease {
                 id: activation,
@@ -145,6 +147,7 @@ impl Cells {
             },
             service: pinned.accepted.call.service.clone(),
             component: pinned.component,
+            image,
             limits: Limits { timeout, ..revision.limits },
             variables: revision.variables.clone(),
             secrets,

@@ -54,9 +54,10 @@ impl PinnedCall {
 
 impl Cells {
     pub fn list_code(&self, in_use: &mut InUse) {
-        self.jobs
-            .values()
-            .for_each(|it| in_use.add(it.pinned.component, it.pinned.files().is_some()));
+        for Admitted { pinned, .. } in self.jobs.values() {
+            in_use.add(pinned.component, pinned.files().is_some());
+            in_use.components.extend(pinned.revision().images.get(&pinned.component));
+        }
     }
 
     pub fn service_running(&self, component: Digest) -> Option<&ServiceId> {

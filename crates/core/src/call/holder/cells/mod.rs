@@ -200,7 +200,7 @@ impl Cells {
             }
             Stage::Queued { ticket } => _ = self.queue.remove(pinned.accepted.tenant(), ticket),
             Stage::AwaitingCode => {
-                _ = self.awaiting_code.remove(&(pinned.component, pinned.accepted.id))
+                _ = self.awaiting_code.remove(&(pinned.code(), pinned.accepted.id))
             }
             Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
                 io.effects.push(Effect::Cancel { host, id });
@@ -219,16 +219,13 @@ impl Cells {
     fn await_code(&mut self, admitted: Admitted, io: &mut Io) {
         let Admitted { pinned, repairs, .. } = admitted;
         io.note(Note::CodeAwaited, None);
-        io.signal(Signal::CodeUnusable(
-            pinned.component,
-            io.shard_of(&pinned.accepted.call.service),
-        ));
+        io.signal(Signal::CodeUnusable(pinned.code(), io.shard_of(&pinned.accepted.call.service)));
         if repairs >= REPAIRS_MAX || self.awaiting_code.len() >= io.config.bounds.queue_calls.max(1)
         {
             return refuse(pinned, no_code(), io);
         }
         let (id, due) = (pinned.accepted.id, pinned.accepted.deadline.refuse_by());
-        self.awaiting_code.insert((pinned.component, id));
+        self.awaiting_code.insert((pinned.code(), id));
         self.jobs.insert(id, due, Admitted::new(pinned, Stage::AwaitingCode, repairs + 1));
     }
 

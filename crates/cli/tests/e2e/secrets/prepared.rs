@@ -1,0 +1,219 @@
+//! Top-level code runs with the settings of its revision, and what it makes of a secret is never stored in the clear.
+
+use std::fs;
+use std::path::Path;
+
+use bytes::Bytes;
+use serde_json::json;
+use torpor_packs::{Header, Record, list_records};
+use torpor_split::{Image, Stored};
+
+use super::{deploy_script, set_secret};
+use crate::backup::restore;
+use crate::harness::{Cluster, expect_refusals, files_under, run, wait_until};
+
+/// What it keeps is in no request, and in no row.
+const SHOUTS: &str = "const key = (globalThis.process?.env?.KEY ?? 'public default').toUpperCase()";
+
+fn answer(cluster: &Cluster, node: usize) -> String {
+    cluster.call(node, "js", "/").send().text().to_owned()
+}
+
+#[track_caller]
+fn assert_all_answer(cluster: &Cluster, expected: &str) {
+    cluster.nodes().for_each(|node| assert_eq!(answer(cluster, node), expected));
+}
+
+fn is_image(header: &Header) -> bool {
+    header.needs.len() == 2 && header.note == 0
+}
+
+fn images(cluster: &Cluster, node: usize) -> usize {
+    let folder = cluster.data(node).join("code");
+    list_records(&folder).unwrap().filter(|it| is_image(&it.header)).count()
+}
+
+/// Where each record of a file begins.
+fn records(file: &Bytes) -> impl Iterator<Item = (usize, Record)> {
+    let starts = memchr::memmem::find_iter(file, b"torpor\x01\x01");
+    starts.filter_map(|start| Some((start, Record::take(&mut file.slice(start..)).ok()?)))
+}
+
+/// Looks in each file, in each of its records once that is expanded, and in the memory of each image that opens.
+fn is_stored(folder: &Path, text: &str) -> bool {
+    let holds = |bytes: &[u8]| memchr::memmem::find(bytes, text.as_bytes()).is_some();
+    let memory = |run: Bytes| {
+        let blocks = match Image::decode(run.clone()).and_then(|it| it.patch.blocks()) {
+            Ok(blocks) => blocks,
+            Err(_) => torpor_split::BaseMemory::decode(&run).ok()?.blocks,
+        };
+        let mut memory = vec![0; blocks.end()];
+        blocks.copy_to(0, &mut memory);
+        Some(memory)
+    };
+    let record_holds = |(_, record): (usize, Record)| {
+        let (run, rest) = (record.run().unwrap_or_default(), record.rest().unwrap_or_default());
+        holds(&run) || holds(&rest) || memory(run).is_some_and(|it| holds(&it))
+    };
+    files_under(folder).into_iter().any(|path| {
+        let file = Bytes::from(fs::read(path).unwrap());
+        holds(&file) || records(&file).any(record_holds)
+    })
+}
+
+#[test]
+fn top_level_code_has_the_settings_of_each_generation() {
+    let cluster = Cluster::start(3);
+    deploy_script(&cluster, SHOUTS, "key", "variables.OTHER = 'unread'").ok();
+    assert_all_answer(&cluster, "PUBLIC DEFAULT");
+    assert_eq!(images(&cluster, 0), 0);
+    deploy_script(&cluster, SHOUTS, "key", "variables.KEY = 'variable'").ok();
+    assert_all_answer(&cluster, "VARIABLE");
+    for value in ["first", "second"] {
+        set_secret(&cluster, &["KEY"], value).ok();
+        assert_all_answer(&cluster, &value.to_uppercase());
+    }
+
+    // A secret reaches both sides of a canary, unless it comes with that.
+    let sides = |expected: [&str; 2]| {
+        let mut seen = std::collections::BTreeSet::new();
+        wait_until("both sides to answer", || {
+            seen.insert(answer(&cluster, seen.len()));
+            seen.len() == 2
+        });
+        assert_eq!(seen, expected.map(String::from).into());
+    };
+    let script = format!("{SHOUTS}; export default {{ fetch: () => new Response('new ' + key) }}");
+    fs::write(cluster.path("app.js"), script).unwrap();
+    let canary = ["deploy", "--build", "--canary", "50", "--secret", "KEY"];
+    run(cluster.command(&canary).env("KEY", "tried")).ok();
+    sides(["SECOND", "new TRIED"]);
+    set_secret(&cluster, &["KEY"], "third").ok();
+    sides(["THIRD", "new THIRD"]);
+    cluster.change(&["rollout", "100"]);
+    set_secret(&cluster, &["KEY"], "fourth").ok();
+    assert_all_answer(&cluster, "new FOURTH");
+
+    // Old code gets the present secret, or its own.
+    cluster.change(&["rollback"]);
+    assert_all_answer(&cluster, "FOURTH");
+    cluster.change(&["rollback", "--to", "3", "--with-secrets"]);
+    assert_all_answer(&cluster, "FIRST");
+    cluster.change(&["secret", "delete", "KEY"]);
+    assert_all_answer(&cluster, "VARIABLE");
+    cluster.change(&["rollback", "--to", "1"]);
+    assert_all_answer(&cluster, "PUBLIC DEFAULT");
+}
+
+#[test]
+fn a_copy_of_the_environment_and_a_warm_up_have_the_settings_too() {
+    let cluster = Cluster::start(1);
+    deploy_script(&cluster, "const all = { ...process.env }", "all.KEY", "").ok();
+    set_secret(&cluster, &["KEY"], "copied").ok();
+    assert_all_answer(&cluster, "copied");
+    let warm_up = "[[build.warm_up]]\npath = '/'";
+    let kept = "[kept ??= process.env.KEY, ++calls]";
+    deploy_script(&cluster, "let kept, calls = 0", kept, warm_up).ok();
+    set_secret(&cluster, &["KEY"], "warmed").ok();
+    assert!(answer(&cluster, 0).starts_with("warmed,") && answer(&cluster, 0) != "warmed,1");
+
+    // Calls share no pool of random bytes, and no seed.
+    let top = format!("{SHOUTS}; let pool");
+    let ids = "[pool ??= crypto.randomUUID(), Math.random()]";
+    deploy_script(&cluster, &top, ids, warm_up).ok();
+    let [one, other] = [(); 2].map(|()| answer(&cluster, 0));
+    assert!(one.split(',').zip(other.split(',')).all(|(one, other)| one != other), "{one}");
+}
+
+#[test]
+fn a_change_under_which_the_app_fails_is_refused_with_its_error() {
+    let cluster = Cluster::start(1);
+    let top = "function check(url) {
+        if (!url?.startsWith('postgres:')) throw new RangeError(`no database: ${url}`);
+        return url.length;
+    }
+    const length = check(process.env.URL)";
+    let ran = deploy_script(&cluster, top, "length", "");
+    ran.fails(1, "RangeError: no database: undefined");
+    cluster.control(0, "S/js").send().problem(404, "service_not_found");
+    run(cluster.command(&["deploy", "--secret", "URL"]).env("URL", "postgres:a")).ok();
+    assert_all_answer(&cluster, "10");
+
+    let ran = set_secret(&cluster, &["URL"], "mysql:hunter2");
+    assert!(ran.stderr.contains("at check (app.js:2") && !ran.stderr.contains("hunter2"));
+    ran.fails(1, "RangeError: no database: [secret]");
+    cluster.cli(&["secret", "delete", "URL"]).fails(1, "invalid_component");
+    assert_eq!(cluster.control(0, "S/js").send().json(200)["generation"], 1);
+    assert_all_answer(&cluster, "10");
+
+    let top = "const kept = new Uint8Array(Number(process.env.MIB ?? 0) << 20).fill(1)";
+    let sized = |mib: u32| format!("limits.memory = '32MiB'\nvariables.MIB = '{mib}'");
+    deploy_script(&cluster, top, "kept.length", &sized(30)).fails(1, "limits.memory is 32MiB");
+    deploy_script(&cluster, top, "kept.length", &sized(70)).fails(1, "holds over 64MiB");
+    assert_all_answer(&cluster, "10");
+}
+
+#[test]
+fn no_file_holds_what_was_made_of_a_secret_and_a_restored_cluster_has_it() {
+    let mut cluster = Cluster::start(3);
+    deploy_script(&cluster, SHOUTS, "key", "variables.KEY = 'a plain variable'").ok();
+    set_secret(&cluster, &["KEY"], "correct horse battery").ok();
+    // Enough for each host to keep the image expanded.
+    (0..100).for_each(|_| assert_all_answer(&cluster, "CORRECT HORSE BATTERY"));
+    cluster.cli(&["cluster", "rotate", "certificates"]).ok();
+    cluster.power_cut();
+    assert_all_answer(&cluster, "CORRECT HORSE BATTERY");
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.down();
+    for folder in ["saved", ".torpor/n1", ".torpor/n2", ".torpor/n3"] {
+        assert!(is_stored(&cluster.path(folder), "A PLAIN VARIABLE"), "the search misses {folder}");
+    }
+    for text in ["HORSE BATTERY", "horse battery"] {
+        assert!(!is_stored(&cluster.path(""), text), "{text}");
+    }
+
+    fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
+    restore(&cluster, &["--key", "old", "--nodes", "2"]).ok();
+    cluster.up(&[]);
+    assert_all_answer(&cluster, "CORRECT HORSE BATTERY");
+    set_secret(&cluster, &["KEY"], "after").ok();
+    assert_all_answer(&cluster, "AFTER");
+}
+
+#[test]
+fn an_image_that_every_replica_has_lost_is_made_again() {
+    let mut cluster = Cluster::start(3);
+    deploy_script(&cluster, SHOUTS, "key", "").ok();
+    set_secret(&cluster, &["KEY"], "kept").ok();
+    wait_until("all to have it", || cluster.nodes().all(|node| images(&cluster, node) == 1));
+    cluster.down();
+    for path in cluster.nodes().flat_map(|node| files_under(&cluster.data(node).join("code"))) {
+        let file = Bytes::from(fs::read(&path).unwrap());
+        let mut damaged = file.to_vec();
+        for (start, record) in records(&file).filter(|it| is_image(it.1.header())) {
+            damaged[start..][..record.bytes().len()].fill(0);
+        }
+        fs::write(path, damaged).unwrap();
+    }
+    assert!(cluster.nodes().all(|node| images(&cluster, node) == 0));
+    expect_refusals();
+    cluster.up(&[]);
+    for node in cluster.nodes() {
+        wait_until("the image to be made again", || {
+            let answer = cluster.call(node, "js", "/").once().unwrap();
+            assert!(answer.status == 503 || answer.text() == "KEPT");
+            answer.status == 200
+        });
+    }
+}
+
+#[test]
+fn a_tenant_with_no_room_can_still_replace_a_secret() {
+    let cluster = Cluster::start(1);
+    deploy_script(&cluster, SHOUTS, "key", "").ok();
+    let quota = json!({"storage_bytes": 1 << 20}).to_string();
+    cluster.control(0, "/v1/tenants/default").post(quota).method("PUT").send().json(201);
+    deploy_script(&cluster, SHOUTS, "key + 1", "").fails(3, "quota");
+    set_secret(&cluster, &["KEY"], "replaced").ok();
+    assert_all_answer(&cluster, "REPLACED");
+}
