@@ -1,0 +1,57 @@
+# Preparing a revision
+
+**The problem.** Top-level code ran at build time, with no environment. Nine of 31 real apps read a setting there, and two [signed sessions with a public default](bugs/top-level-code-misses-secrets.md).
+The warm-up `GET /` failed for all seven apps that render pages, as each reads `env`, sets a timer or takes a random number.
+
+## Where the code runs
+
+| Option | Verdict |
+|---|---|
+| In each call | Right, but each call pays for a whole start |
+| In the command, with the secrets at hand | The command never has the secrets that were set earlier, and the API and the console could not change one |
+| In the first call on each host | A broken app would be acknowledged, and each wake on a new host would pay |
+| In a cell host, as a call to the engine's stored native code | It needs no second compile. But that code has lost all exports but the handler, the host would have to hand out memories, and a build would need a cell host too. Not built. |
+| In a compiler process, through the library that a build uses (chosen) | One piece of code for both, which knows no language. It costs one more compile of each engine, without optimisation. |
+
+That compile is a job of its own, and its result is kept as a record that nothing needs, so collection bounds the cache. It must be a job of its own: the code is shared by all tenants, and a process that has run one tenant's app may not make it.
+
+## When it runs
+
+The design said that only code which reads no setting is prepared at build time. But importing Flask reads `LANG`, and npm's `debug` reads `DEBUG`, so nearly every real app would have been prepared at each deploy.
+The build notes the names instead. A run depends only on its inputs, so a revision that sets none of them would leave the very same memory.
+
+So a component holds a finished snapshot and the way back to its start. A second copy of the engine's data would have doubled the upload. The section has only the blocks that the app changed, as an exclusive or.
+A build that fails for want of a setting ships the memory of the failed run. The engine's bare memory would have been smaller, and a node prefers the smallest base, so one such upload would have made every later image larger.
+
+## Who decides
+
+Only `apply` knows what a change results in: a deploy inherits secrets, and a rollback searches the history.
+
+| Option | Verdict |
+|---|---|
+| The node reads the history, works the result out, and sends the images with the change | The rules would be written twice, and a racing change would need a new guard. The receipt would also differ between repeats. |
+| Commit first, prepare later, and hold the acknowledgment | A failure would leave a generation that cannot run |
+| `apply` names each image by the hash of its recipe, and rejects the change if that has no row (chosen) | A race only means another rejection. The change and its receipt stay as they were, and a rollback finds its old image by itself. |
+
+An image's row is a code row. So quorums, repair, moves, splits, backups, erasure and collection needed no new rule. The row holds the recipe, and the last source of a repair, the node itself, prepares it again.
+
+The name is that of the recipe and not of the content, as top-level code may keep the time. So two records can have one name. A host kept a service's size and globals by its name, and would have joined them with the other record's data. It now compares the records' headers.
+
+## Ten seconds
+
+No step of a change may begin ten seconds after its arrival, and receipts and erasures count on that. A first compile on a busy node takes longer. Putting the expiry off would have weakened that promise,
+so the node answers `preparing`, goes on, and a repeat joins the work.
+
+## Sealing
+
+The image is the difference from the upload's own base, compressed and then sealed with AES-GCM. Its key is derived from the cluster's and the image's name, and travels with each call as the secrets do. So a cell host never has the cluster's key.
+A key made from the secrets themselves would have needed no new field, but would let whoever has a backup test guesses of a weak password.
+
+A plain search of the files would prove nothing, as images are compressed and the secret is stored sealed anyway. The test looks for something that the app has derived, expands every record, and must find the same of a plain variable.
+
+## Times and random numbers in warm-ups
+
+We had refused random numbers, as two draws often agree on a rare event. But a rare event is no shared value. What must not stay is a byte, and the second run inverts every bit, so even one kept bit shows.
+A warm-up that keeps anything is now dropped, where it used to fail the build: a `secret set` should not be refused for an optimisation.
+
+A warm-up runs its timers to the end. Clearing them, as a call's end does, would leave `if (!timer) timer = setTimeout(flush)` waiting for ever in every call.
