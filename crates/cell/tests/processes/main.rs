@@ -11,6 +11,7 @@ mod direct;
 mod direct_p3;
 mod endings;
 mod fixture;
+mod images;
 mod lifecycle;
 mod limits;
 mod memory;

@@ -130,7 +130,7 @@ async fn keep_their_own_marks(node: &mut Node, calls: &[Activation; 3], mark: &s
 }
 
 /// Saves hashing a large component again.
-fn like(call: &Activation, path: &str) -> Activation {
+pub fn like(call: &Activation, path: &str) -> Activation {
     Activation { component: call.component, ..get(&[], path) }
 }
 
