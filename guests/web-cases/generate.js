@@ -8,6 +8,7 @@ import { seed } from "./generators/dice.js";
 import * as locales from "./generators/locales.js";
 import { parameters } from "./generators/parameters.js";
 import { programs } from "./generators/programs.js";
+import * as shortcuts from "./generators/shortcuts.js";
 import * as texts from "./generators/texts.js";
 import * as values from "./generators/values.js";
 
@@ -15,7 +16,7 @@ const ORIGIN = "http://origin.invalid";
 const [url, host, count, first = 0, ...wanted] = process.argv.slice(2);
 process.env.TZ = "UTC";
 
-for (const [name, generate] of Object.entries({ parameters, programs, ...texts, ...values, ...(wanted.length > 0 && locales) }).filter(([it]) => !wanted.length || wanted.includes(it))) {
+for (const [name, generate] of Object.entries({ parameters, programs, ...shortcuts, ...texts, ...values, ...(wanted.length > 0 && locales) }).filter(([it]) => !wanted.length || wanted.includes(it))) {
   const counts = { right: 0, throwsInBoth: 0, differs: 0 };
   for (let number = Number(first); number < Number(first) + Number(count); number++) {
     seed(`${name} ${number}`);

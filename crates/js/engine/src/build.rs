@@ -9,9 +9,9 @@ use crate::*;
 
 /// QuickJS sees only the stack in linear memory. Calls reach this shortly before the host's own limit.
 const STACK_BYTES: usize = 160 << 10;
-/// QuickJS asks whether to go on after every 10,000 jumps and calls.
+/// QuickJS asks whether to go on after every 10,000 calls and jumps back.
 const QUESTIONS_MAX: u32 = 100_000;
-/// A collection of cycles writes to every object, so a call first gets this much room.
+/// Most calls end before they have taken this much, and so need no collection of cycles.
 const UNCOLLECTED_BYTES: usize = 4 << 20;
 
 const WEB: &str = include_str!(env!("WEB_BUNDLE"));
@@ -36,10 +36,13 @@ unsafe fn reserved(start: *mut u8, length: usize) -> Vec<u8> {
 unsafe extern "C" fn torpor_load(source: *mut u8, length: usize) -> bool {
     // SAFETY: the caller has reserved it.
     let source = unsafe { reserved(source, length) };
-    run(|ctx| {
+    let is_loaded = run(|ctx| {
         let (module, evaluated) = Module::declare(ctx.clone(), "app.js", source)?.eval()?;
         call(ctx, "load", (module.namespace()?, evaluated))
-    })
+    });
+    // Warm-ups then leave the shapes of the service's own objects. The settings must stay mortal, to be forgotten.
+    heap::immortalize_names(&context());
+    is_loaded
 }
 
 /// It comes before any `torpor_reserve`, so that all services have these objects at the same addresses.
@@ -62,6 +65,8 @@ extern "C" fn torpor_start() {
     runtime.set_host_promise_rejection_tracker(Some(Box::new(|ctx, promise, reason, handled| {
         _ = call::<()>(&ctx, "trackRejection", (promise, reason, handled)).catch(&ctx);
     })));
+    // So a service's image differs less from the next one's.
+    heap::immortalize(&crate::context());
 }
 
 fn install(ctx: &Ctx) -> rquickjs::Result<Persistent<Object<'static>>> {
@@ -118,9 +123,9 @@ extern "C" fn torpor_seal() -> *const u8 {
     let context = context();
     let runtime = context.runtime();
     runtime.set_interrupt_handler(None);
-    runtime.run_gc();
+    heap::immortalize(&context);
     runtime.set_gc_threshold(runtime.memory_usage().malloc_size as usize + UNCOLLECTED_BYTES);
     system::forget_seed();
-    heap::seal();
+    heap::seal(&context);
     &raw const __stack_high
 }

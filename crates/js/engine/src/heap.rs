@@ -1,4 +1,5 @@
-//! The allocator of QuickJS and of Rust, which is shaped for snapshots.
+//! The allocator of Rust and of QuickJS's large blocks, which is shaped for snapshots. QuickJS's small blocks follow
+//! the same rules, in `patches/40-small-blocks.patch`.
 //!
 //! - Until [`seal`], whatever is freed is zeroed. So a snapshot holds only what is still in use.
 //! - After it, small blocks come from new memory. So a call does not write to holes all over the image.
@@ -9,15 +10,23 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::ptr::null_mut;
 
+use rquickjs::Context;
+use rquickjs::qjs::JSRuntime;
+
 const ALIGN: usize = 8;
 const HEADER: usize = size_of::<u32>();
 const SMALL_MAX: usize = 512 - HEADER;
 const CHUNK_BYTES: usize = 32 << 10;
+/// A snapshot has this much free, so that most calls need not ask the host for more.
+const ROOM_BYTES: usize = 1 << 20;
 
 unsafe extern "C" {
     fn malloc(size: usize) -> *mut u8;
     fn realloc(block: *mut u8, size: usize) -> *mut u8;
     fn free(block: *mut u8);
+    fn JS_Immortalize(runtime: *mut JSRuntime);
+    fn JS_ImmortalizeNames(runtime: *mut JSRuntime);
+    fn JS_Seal(runtime: *mut JSRuntime);
 }
 
 struct State {
@@ -43,7 +52,24 @@ pub struct Heap;
 #[global_allocator]
 static HEAP: Heap = Heap;
 
-pub fn seal() {
+/// Collects garbage. What is left is never freed, and reading it writes to no page. No JavaScript may be running.
+pub fn immortalize(context: &Context) {
+    // SAFETY: the runtime is alive.
+    unsafe { JS_Immortalize(context.get_runtime_ptr()) }
+}
+
+/// The same for names and prototypes alone, which lets the shapes with those be kept.
+pub fn immortalize_names(context: &Context) {
+    // SAFETY: the runtime is alive.
+    unsafe { JS_ImmortalizeNames(context.get_runtime_ptr()) }
+}
+
+pub fn seal(context: &Context) {
+    // SAFETY: the runtime is alive, and libc gets back what it has just given.
+    unsafe {
+        JS_Seal(context.get_runtime_ptr());
+        free(std::hint::black_box(malloc(ROOM_BYTES)));
+    }
     STATE.with(|state| {
         state.freed.iter().for_each(|list| list.set(null_mut()));
         state.is_sealed.set(true);

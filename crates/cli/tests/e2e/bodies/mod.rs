@@ -1,6 +1,7 @@
 //! A client gets a guest's body whole, or a failure, from every toolchain.
 
 mod after_response;
+mod heap;
 mod javascript;
 mod streamed;
 mod web;
