@@ -76,8 +76,12 @@ impl Budget {
         self.shared().memory.is_within(parts)
     }
 
-    pub fn unused_bytes(&self) -> u64 {
-        self.shared().memory.unused_bytes()
+    /// What no call holds or is likely to take, once calls that wait have been parked to leave what is `wanted`.
+    pub fn unused_bytes(&self, wanted: u64) -> u64 {
+        self.with_shared(|shared| {
+            shared.park_until(|memory| memory.unused_bytes() >= wanted);
+            shared.memory.unused_bytes()
+        })
     }
 
     pub(super) fn admit(

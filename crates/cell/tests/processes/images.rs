@@ -60,6 +60,13 @@ async fn kept_images_end_wakes_give_way_to_guests_and_go_when_their_services_fal
     assert!(mapped_images(node.pid) <= FILES_OF_A_BASE, "one call earns no file");
     settle(node, &calls).await;
 
+    // Together they hold all of the guests' memory, but touch little of it.
+    let waiting: Vec<_> = (0..40).map(|_| node.run(like(&calls[0], "/sleep/300"))).collect();
+    for _ in waiting {
+        text(node.finished().await.ending);
+    }
+    assert_eq!(round(node, &calls).await, 0, "calls that wait take no image's memory");
+
     let mut large = like(&calls[0], "/grow/370");
     (large.limits.memory, large.limits.cpu) = (Size(400 << 20), large.limits.timeout);
     text(node.call(large).await);

@@ -2,13 +2,14 @@
 //!
 //! Such files and the spare ones lie in what the host's code leaves of the cache, and in the memory that its guests are not
 //! using. That memory goes back after the very turn in which guests take it. Files then keep up to half of the cache.
+//! Calls that only wait are parked first, since they have touched little of what they hold.
 
 use std::sync::{Arc, Mutex};
 
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use torpor_model::Digest;
-use torpor_sched::LfuBound;
+use torpor_sched::{LfuBound, LfuCache};
 use torpor_split::Patch;
 
 use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Service, SpareRoom};
@@ -29,17 +30,19 @@ pub(super) struct Room {
 impl Room {
     /// No call has started yet.
     pub fn new(cache_bytes: u64, files_max: u64, guests: Budget) -> Room {
-        let slack_bytes = guests.unused_bytes() / SLACK_PARTS;
+        let slack_bytes = guests.unused_bytes(0) / SLACK_PARTS;
         let spares = Arc::new(SpareRoom::new(cache_bytes / 2));
         Room { cache_bytes, files_max: files_max as usize, spares, guests, slack_bytes }
     }
 
+    /// What files and spares may have of the cache.
+    fn own_bytes(&self, code_bytes: u64) -> u64 {
+        self.cache_bytes - code_bytes.min(self.cache_bytes / 2)
+    }
+
     fn bound(&self, code_bytes: u64, borrowed_bytes: u64) -> LfuBound {
-        let own_bytes = self.cache_bytes - code_bytes.min(self.cache_bytes / 2);
-        LfuBound {
-            weight: (own_bytes + borrowed_bytes).saturating_sub(self.spares.bytes()),
-            entries: self.files_max,
-        }
+        let bytes = self.own_bytes(code_bytes) + borrowed_bytes;
+        LfuBound { weight: bytes.saturating_sub(self.spares.bytes()), entries: self.files_max }
     }
 }
 
@@ -65,7 +68,9 @@ impl CodeCache {
         let is_due = entries.files.miss(name) >= calls_per_file;
         let Some(patch) = patch else { return };
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        if is_due && entries.admits(name, service.file_weight()) {
+        if is_due
+            && entries.files.admits(name, service.file_weight(), entries.bound_for_newcomers())
+        {
             let (entries, service) = (self.entries.clone(), service.clone());
             let making = add_file(entries, name, service, patch.clone(), base.clone());
             tokio::spawn(async { (making.await, alone) });
@@ -86,26 +91,29 @@ impl Entries {
         }
     }
 
-    fn admits(&self, name: Digest, weight: u64) -> bool {
-        let borrowed_bytes = self.room.guests.unused_bytes().saturating_sub(self.room.slack_bytes);
-        self.files.admits(name, weight, self.room.bound(self.loaded.weight(), borrowed_bytes))
+    /// Files grow only while that leaves the slack, but one may always take the place of others.
+    fn bound_for_newcomers(&self) -> LfuBound {
+        let borrowed_bytes = self.room.guests.unused_bytes(0).saturating_sub(self.room.slack_bytes);
+        let bound = self.room.bound(self.loaded.weight(), borrowed_bytes);
+        LfuBound { weight: bound.weight.max(self.files.weight()), ..bound }
     }
 
     fn fit(&mut self) {
         let Entries { loaded, files, room, .. } = self;
-        let borrowed_bytes =
-            if files.weight() + room.spares.bytes() > 0 { room.guests.unused_bytes() } else { 0 };
+        let held_bytes = |files: &LfuCache<_>| files.weight() + room.spares.bytes();
+        let borrowed_bytes = match held_bytes(files) {
+            0 => 0,
+            held => room.guests.unused_bytes(held.saturating_sub(room.own_bytes(loaded.weight()))),
+        };
         free(files.shrink_to(room.bound(loaded.weight(), borrowed_bytes)));
-        let own_bytes = (files.weight() + room.spares.bytes()).saturating_sub(borrowed_bytes);
+        let own_bytes = held_bytes(files).saturating_sub(borrowed_bytes);
         loaded.resize(room.cache_bytes - own_bytes.min(room.cache_bytes / 2));
     }
 
-    /// It displaces what is used least, so that the slack stays.
     fn insert_file(&mut self, name: Digest, own: Arc<Expanded>) {
-        let weight = own.weigh();
+        let (weight, bound) = (own.weigh(), self.bound_for_newcomers());
         free(self.files.insert(name, own, weight).into_iter().collect());
-        let borrowed_bytes = self.room.guests.unused_bytes().saturating_sub(self.room.slack_bytes);
-        free(self.files.shrink_to(self.room.bound(self.loaded.weight(), borrowed_bytes)));
+        free(self.files.shrink_to(bound));
         self.fit();
     }
 }
