@@ -42,6 +42,12 @@ impl World {
         }
     }
 
+    /// For a cluster that is restored from a backup of `old`.
+    pub fn take_over_images(&mut self, old: &World) {
+        self.setup.workload.prepares = old.setup.workload.prepares;
+        self.clients.images.recipes.clone_from(&old.clients.images.recipes);
+    }
+
     /// The change stays open meanwhile, and ends with its entry.
     pub(super) fn prepare(&mut self, entry: NodeId, id: RequestId) {
         let ControlRequest::Change { service, change, .. } =

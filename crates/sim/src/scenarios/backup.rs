@@ -211,6 +211,7 @@ pub fn with_restored(
     (new.now, new.clients.services) = (old.now, old.clients.services.clone());
     new.ids = old.ids;
     new.take_over_quotas(old);
+    new.take_over_images(old);
     std::mem::swap(&mut new.components, &mut old.components);
     let result = play(&mut new, old);
     old.trace = new.trace.take();
