@@ -184,6 +184,7 @@ impl Metrics {
             | Note::ShutOut
             | Note::ReplicasAwaited
             | Note::ClearedByOperator
+            | Note::RebootWouldWait
             | Note::FellSick
             | Note::LinkDetoured
             | Note::MemberDead

@@ -1,7 +1,7 @@
 //! The end of every run: the faults heal, and the cluster must show that it lost nothing, leaks
 //! nothing and does all its work again, each within a bound.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_core::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
@@ -226,10 +226,15 @@ impl World {
         let map = self.map.clone();
         for group in map.groups() {
             let what = format_args!("the replicas of {group} to be level");
-            let states = self.wait_for(what, RECOVERY, |world| {
-                let states = map.replicas(group).iter().map(|node| world.state_of(*node, group));
-                let states: Vec<Chunk> = states.collect::<Option<_>>()?;
-                states.iter().all(|it| it.position == states[0].position).then_some(states)
+            // While rows expire, a leader commits in each tick, and its followers reach each position later.
+            let (replicas, mut seen) = (map.replicas(group), BTreeMap::<_, BTreeMap<_, _>>::new());
+            let states: Vec<Chunk> = self.wait_for(what, RECOVERY, |world| {
+                for &node in replicas {
+                    let state = world.state_of(node, group)?;
+                    seen.entry(state.position).or_default().insert(node, state);
+                }
+                let mut level = seen.extract_if(.., |_, states| states.len() == replicas.len());
+                Some(level.next()?.1.into_values().collect())
             })?;
             if states.iter().any(|state| *state != states[0]) {
                 let detail = format_args!("{group} differs at {:?}", states[0].position);

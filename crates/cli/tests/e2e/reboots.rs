@@ -186,3 +186,18 @@ fn a_node_starts_while_its_killed_predecessor_still_holds_its_folder_and_ports()
     cluster.wait_ready(0);
     cluster.assert_hello(0..1, 1, "one");
 }
+
+#[test]
+fn a_reboot_that_would_stop_a_shard_is_warned_of_in_the_status_and_at_the_stop() {
+    let cluster = Cluster::start(3);
+    let status = || cluster.cli(&["cluster", "status"]).ok();
+    assert!(!status().contains("reboot"));
+    cluster.kill(2);
+    wait_until("the warning", || status().contains("Do not reboot n1 n2."));
+    wait_until("the second node to miss the third", || {
+        cluster.control(1, "/v1/cluster").send().json(200)["members"][2]["alive"] == false
+    });
+    process::signal(cluster.pid(1), Signal::TERM);
+    let log = || fs::read_to_string(cluster.data(1).with_extension("log")).unwrap();
+    wait_until("the stop to warn", || log().contains("RebootWouldWait"));
+}

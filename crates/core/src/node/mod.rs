@@ -245,7 +245,7 @@ impl Node {
                 self.cells.screen_output(*output).into_iter().for_each(|it| self.logs.add(it, io))
             }
             Event::Outbound { id, result } => io.signal(Signal::Answer(id, result)),
-            Event::Stop(stop) => io.stopping.advance(stop, io.now),
+            Event::Stop(stop) => self.advance_stop(stop),
             Event::Upgrade(event) => self.upgrade_event(event),
         }
         self.settle();

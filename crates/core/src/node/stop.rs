@@ -22,6 +22,7 @@ use super::Node;
 use super::leaving::Leaving;
 use crate::config::{LEASE, TICK};
 use crate::event::Stop;
+use crate::telemetry::note::Note;
 use crate::wire::MembershipMessage;
 
 /// How long an idle node waits for what needs a leader or a successor, of which there may be none.
@@ -45,7 +46,7 @@ impl Stopping {
         self.since.is_some()
     }
 
-    pub(super) fn advance(&mut self, to: Stop, now: Instant) {
+    fn advance(&mut self, to: Stop, now: Instant) {
         if self.since.is_none() {
             self.farewells.clear();
         }
@@ -59,6 +60,20 @@ impl Node {
     pub fn has_left(&self) -> bool {
         // Its last words need a moment to reach the leaders.
         self.io.stopping.given_back_at.is_some_and(|at| self.io.now - at >= TICK)
+    }
+
+    pub(super) fn advance_stop(&mut self, to: Stop) {
+        let io = &mut self.io;
+        let would_wait = |group| {
+            let replicas = io.config.map.replicas(group);
+            let silent = replicas.iter().filter(|it| !io.peers.is_linked(**it, io.now)).count();
+            // The others are then no quorum that could vouch for its disk, and too few for a roll call.
+            silent >= (replicas.len() / 2).max(1)
+        };
+        if !io.stopping.has_begun() && io.config.map.groups_of(io.config.node).any(would_wait) {
+            io.note(Note::RebootWouldWait, None);
+        }
+        io.stopping.advance(to, io.now);
     }
 
     pub(super) fn tick_stop(&mut self) {

@@ -24,6 +24,7 @@ notes! {
     ClearedByFence "rejoined after hearing from so many replicas that one old disk could hide nothing",
     ClearedByOperator "rejoined on the word of the operator, as some replicas stay away",
     ReplicasAwaited "cannot prove its disk current, and waits for replicas that `torpor cluster status` names",
+    RebootWouldWait "is stopping while replicas are silent. If its machine reboots, its shards wait for those, or for `torpor cluster trust-disks`",
     FellSick "is sick: it serves much worse than the other replicas, and `torpor cluster status` says why",
     SickYielded "hands over the lead, because it is sick",
     WellAgain "no longer counts as sick",

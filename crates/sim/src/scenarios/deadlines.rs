@@ -191,20 +191,22 @@ mod tests {
     /// Its entry reads the call late.
     #[test]
     fn a_holder_that_has_booted_since_a_call_came_starts_it_only_within_its_timeout() {
-        for (age, runs) in [(secs(7), true), (secs(15), false)] {
+        let cases = [(secs(7), true), (secs(15), false)];
+        for ((age, runs), is_keyed) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let (mut world, entry, service) = forwarding(Setup::calm(10), 0, secs(8));
             let replicas = world.map.replicas(world.shard_of(&service)).to_vec();
             let arrived = MachineTime(world.clock(entry));
             world.run_for(age - secs(5));
             replicas.iter().for_each(|node| world.cut_power(*node, ms(10)));
             world.run_for(secs(5));
-            let (id, call) =
-                world.open_call(entry, CallDraft::plain(&service), Box::new(|_, _| {}));
+            let key = is_keyed.then(|| world.new_key());
+            let draft = CallDraft { key, ..CallDraft::plain(&service) };
+            let (id, call) = world.open_call(entry, draft, Box::new(|_, _| {}));
             world.tell(entry, Event::Call { id, call, arrived });
             world.wait_for_answers().unwrap();
             world.run_for(secs(1));
             let is_run = |it: &Record| matches!(it, Record::Run(run) if run.call == id.0);
-            assert_eq!(world.history.iter().any(is_run), runs, "after {age:?}");
+            assert_eq!(world.history.iter().any(is_run), runs, "after {age:?}, keyed: {is_keyed}");
         }
     }
 

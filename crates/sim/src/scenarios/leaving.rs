@@ -48,7 +48,9 @@ pub fn stop_all(world: &mut World) -> Script {
     // By now no node offers any shard, and a guest calls another service.
     world.run_for(ms(200));
     for (caller, callee) in services.iter().zip(services.iter().rev()) {
-        let target = format!("/sleep/3000/call/{}/sleep/2500", callee.service);
+        // The caller outlives its callee's slowest wake.
+        let life_ms = (ms(3000) + WAKE_MAX).as_millis();
+        let target = format!("/sleep/{life_ms}/call/{}/sleep/2500", callee.service);
         world.call(last, CallDraft { target, ..CallDraft::plain(caller) }, Box::new(|_, _| {}));
     }
     world.wait_for_answers()?;

@@ -89,9 +89,19 @@ pub fn resize(world: &mut World) -> Script {
     measure(world, "members left", world.map.members.len() as u64, JOINS as u64)?;
 
     let by_placement = [Code::RouteUnavailable, Code::LeaseLost, Code::OutcomeUnavailable];
+    let replays_hurried = |call: &Call| {
+        let is_first = |it: &Call| {
+            (&it.service, &it.key) == (&call.service, &call.key)
+                && it.answer().is_some_and(|answer| !answer.replayed)
+        };
+        call.answer().is_some_and(|it| it.replayed)
+            && calls(world).filter(|it| is_first(it)).all(hurries)
+    };
     forbid(world, "a call failed", |call| {
         let code = call.answer().and_then(|answer| answer.code);
-        !hurries(call) && code.is_some_and(|code| by_placement.contains(&code))
+        !hurries(call)
+            && code.is_some_and(|code| by_placement.contains(&code))
+            && !replays_hurried(call)
     })?;
     measure(
         world,

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use torpor_core::code::repair::CodeEvent;
+use torpor_core::config::TICK;
 use torpor_core::config::{Collection, LEASE};
 use torpor_core::control::ControlRequest;
 use torpor_core::event::Event;
@@ -194,6 +195,8 @@ fn fill_other_disks(world: &mut World, service: &ServiceId) -> Script {
         let mut contents = world.machines[node].disk.contents();
         (contents.filled_bytes, contents.code.no_room) = (0, false);
     }
+    // A node measures its disk in one tick, and tells its peers in the next.
+    world.run_for(3 * TICK);
     Ok(())
 }
 

@@ -21,7 +21,12 @@ pub async fn run(settings: &Settings) -> anyhow::Result<()> {
     };
     let waits = status.groups.iter().any(|group| !group.waits_for.is_empty());
     let advice = if waits { format!("\n{WAITING_ADVICE}") } else { String::new() };
-    let remarks = status.members.iter().flat_map(ailments).chain(obstacles(&status));
+    let remarks = status
+        .members
+        .iter()
+        .flat_map(ailments)
+        .chain(obstacles(&status))
+        .chain(reboot_warning(&status));
     let remarks: String = remarks.map(|it| format!("\n{it}")).collect();
     output::result(
         settings.json,
@@ -42,6 +47,25 @@ fn ailments(MemberStatus { name, sick, unreached, .. }: &MemberStatus) -> Vec<St
         )
     });
     sick.into_iter().chain(unreached).collect()
+}
+
+/// Names the members whose reboot would stop a group that still works.
+fn reboot_warning(status: &ClusterStatus) -> Option<String> {
+    let silent: BTreeSet<_> =
+        status.members.iter().filter(|it| !it.alive).map(|it| &it.name).collect();
+    let at_risk = status.groups.iter().filter(|it| it.leader.is_some()).flat_map(|group| {
+        let (down, up): (Vec<_>, Vec<_>) =
+            group.replicas.iter().partition(|it| silent.contains(it));
+        if down.len() >= (group.replicas.len() / 2).max(1) { up } else { Vec::new() }
+    });
+    let at_risk = Vec::from_iter(BTreeSet::from_iter(at_risk.cloned()));
+    (!at_risk.is_empty()).then(|| {
+        format!(
+            "Do not reboot {}. Its shards would wait until the silent members return, or until you run \
+             `torpor cluster trust-disks`.",
+            output::names(&at_risk)
+        )
+    })
 }
 
 /// What can hold up a move, a sentence each.

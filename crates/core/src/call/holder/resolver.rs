@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_model::call::{Reply, Side};
+use torpor_model::call::{Reply, Side, never_started};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, Release, ServiceId};
@@ -337,8 +337,13 @@ fn pin(
         Ok(allowed) => allowed,
         Err(problem) => return accepted.reject(problem, io),
     };
+    // A call cannot be dated before this machine's boot, so the time before that comes off its own.
+    let left = timeout.min(accepted.deadline.longest).saturating_sub(accepted.before_boot);
+    if age >= left {
+        return accepted.reject(never_started(), io);
+    }
     accepted.arrival.allowed = (timeout < accepted.deadline.longest).then_some(timeout);
-    accepted.deadline = accepted.deadline.capped(timeout);
+    accepted.deadline = accepted.deadline.capped(left);
     let (id, is_forwarded) = (accepted.id, accepted.id.entry != io.config.node);
     if is_forwarded && (age > LEASE || changes.concern(&accepted.call.service, lease.group)) {
         // Its entry may have another generation's timeout from a replica. An old call can have outlasted
@@ -379,7 +384,7 @@ impl AcceptedCall {
     fn given_up_at(&self) -> Instant {
         let drift = max_elapsed(self.stamp_age) - min_elapsed(self.stamp_age);
         let span = min_elapsed(self.deadline.longest + DEADLINE_GRACE.max(drift));
-        self.earliest_arrival + span - self.before_boot
+        self.earliest_arrival + span
     }
 }
 

@@ -77,8 +77,9 @@ impl Handover {
         })
     }
 
-    fn has_lost_code(&self, node: NodeId) -> bool {
-        self.reports.get(&node).is_some_and(|(report, _)| report.has_lost_code)
+    /// One node's word is enough. It has asked all replicas, which may not know what they lack.
+    fn any_has_lost_code(&self, now: Instant) -> bool {
+        self.reports.values().any(|(report, at)| report.has_lost_code && now - *at < REPORT_LASTS)
     }
 
     fn hears_move(&self, node: NodeId, now: Instant) -> bool {
@@ -192,16 +193,15 @@ impl Leader {
         };
         handover.next_leader.take().into_iter().for_each(|node| replica.yield_to(node));
         let close = |node| handover.has(node, handover.marks[1], CLOSE_COMPONENTS, now);
-        let drops_none = !drops_replica(planned, &map);
-        let loses_nothing = |node| drops_none || !handover.has_lost_code(node);
+        let loses_nothing = !(drops_replica(planned, &map) && handover.any_has_lost_code(now));
         let caught_up = map.learners(self.group).all(close)
-            && has_quorums(planned, |node| close(node) && loses_nothing(node))
+            && has_quorums(planned, close)
+            && loses_nothing
             && !handover.any_is_copying(now);
         let code_max = if io.planted(Bug::ReleaseWithoutCode) { u64::MAX } else { 0 };
         let level = |node| handover.has(node, replica.last().index, code_max, now);
         let all_level = planned.nodes().all(|node| level(node) || !close(node));
-        let done = has_quorums(planned, |node| level(node) && loses_nothing(node))
-            && self.proposed.is_empty();
+        let done = has_quorums(planned, level) && loses_nothing && self.proposed.is_empty();
         handover.phase = match handover.phase {
             Phase::Copying { until } if now >= until && caught_up => Phase::Paused { since: now },
             Phase::Paused { since }
