@@ -194,3 +194,12 @@ Two rare states were reached once in 2,000 seeds, so a sweep of that size failed
 | The compiles of `rolling-upgrade` | The old limit of one compile for each component cannot hold for a sublease's holder that is upgraded before all replicas. It could only forward a hot service until they are, which would overload them. So those compiles have a limit of their own: one for each holder and component. Our first two counters were wrong: they took in a transfer that broke off, and a replica's own work on the same bytes. |
 | Refusals in `late-peers` | Excused in the last 30 ms, where it was 200. [None at all cannot be had](bugs/guest-starts-after-its-deadline.md). |
 | 99% of the refusals in `wake-storm` | Still 95%. It needs [a gate that can tell a surge at its holders from a full network](bugs/checkers-excused-too-much.md) without a trial. |
+
+## The scenarios' own faults, mended
+
+| Failure | Change |
+|---|---|
+| The audit wanted all replicas at one position at one instant | It compares their rows at the first position that it has seen each of them at |
+| `sites` called 17 to 39 ms after something else had freed the disks | It waits the three ticks in which a node measures its disk and tells its peers |
+| The caller of `stop-all` could end before its callee's slowest wake | It lives longer by that wake |
+| `resize` excused a hurried key's refusal, but not its replay | A replay is excused only if each first request with that key was hurried |

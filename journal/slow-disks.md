@@ -1,5 +1,7 @@
 # A leader with a slow disk
 
+[One rule for health](health.md) has replaced this one.
+
 ## The problem
 
 Followers can commit an entry without their leader's disk, but the leader applies it, and so answers, only once its own

@@ -23,3 +23,5 @@ The root's leader has no word of what other replicas hear, and yielding on its o
 `known_issue_a_drain_waits_while_the_roots_leader_misses_the_other_member_of_its_zone` is expected to fail.
 
 **Tests.** `a_leader_that_is_cut_off_from_half_of_those_that_stay_is_removed` and `a_leader_that_is_cut_off_from_a_new_replica_does_not_hold_up_a_removal` in the simulator.
+
+**Later.** [Detours](../detours.md) mended what was left, and its tests are plain ones.

@@ -16,6 +16,6 @@ That scenario first excused any refusal after 400 ms. With 150 ms each way, a gu
 
 **A sibling,** from the random seed 43003084. A holder cannot date a call before its machine's boot, so one that had waited 9 s at a frozen entry seemed 2 s old, and its guest started after its timeout of 3 s.
 The time by which it must start now leaves out the part before the boot: `a_holder_that_has_booted_since_a_call_came_starts_it_only_within_its_timeout`.
-That is open for calls with keys, as the fix's tester showed: 12 of 30 guests started 4 s late and sent a request, after `outcome_unavailable`. Nothing was tried. Taking that part off the call's own time would cover both kinds.
+That left calls with keys, as the fix's tester showed: 12 of 30 guests started 4 s late and sent a request, after `outcome_unavailable`. That part now comes off the call's own time, which covers both kinds.
 
 **Test.** `no_slow_wake_starts_a_guest_after_its_entry_has_answered_that_the_time_is_up`. The cost is `no_call_is_refused_once_its_guest_is_awake`, which is expected to fail.

@@ -32,3 +32,6 @@ The verdict comes only once the replicas are ready, which is up to a minute afte
 
 **Tests.** `neither_a_rebuild_nor_a_move_waits_for_code_that_is_lost` and `lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other` in the simulator, and
 `an_engine_whose_source_is_damaged_runs_on_a_new_member_and_the_old_one_keeps_it` with real processes.
+
+**A later fix.** A move needed only a quorum of its successor that knew of no loss. Replicas that had not noticed theirs were such a quorum, though the learner had asked them all in vain. An unrelated change of timing showed it in
+`lost_code_keeps_its_shard_on_its_nodes_and_holds_up_no_other`. One node's word now holds the move up.

@@ -16,3 +16,5 @@ is now made by the replicas of the tenant's shard too. A deploy that must count 
 **Cost.** While a shard is down, every replica repeats an open order, and each count.
 
 **Test.** `one_cut_link_stops_no_order` and `one_cut_link_holds_up_no_count`, in the simulator.
+
+**Later.** [Detours](../detours.md) mended what was left, and its tests are plain ones.

@@ -17,3 +17,5 @@ and name different groups. An entry that finds no holder now also takes one that
 A tester of the record also saw one in ten calls with keys get `outcome_unavailable` in ordinary moves, with syncs of 300 ms. It was not traced, and no fix was tried. `known_issue_a_move_on_slow_disks_leaves_keys_undecided` is expected to fail.
 
 **Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without the fix, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.
+
+**Later.** Both open cases were mended by [waits that grow with the syncs](../extensions.md#waits), and their tests are plain ones.
