@@ -803,6 +803,73 @@ paths:
           description: The only page
           content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/jobs:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    get:
+      operationId: listJobs
+      summary: List jobs, with the size and age of the backlog
+      parameters:
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/JobState"}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, with one state after another
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: sendJob
+      summary: Keep a request, for the service to run later
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewJob"}}}
+      responses:
+        "202":
+          description: Most replicas have synced it
+          content: {application/json: {schema: {$ref: "#/components/schemas/AcceptedJob"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/jobs/{job}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - {name: job, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+    get:
+      operationId: getJob
+      summary: Show a job, with its request while that is kept
+      responses:
+        "200":
+          description: The job
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelJob
+      summary: End a job that waits or is dead, and delete its request
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The job afterwards
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/jobs/{job}/retry:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - {name: job, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
+    post:
+      operationId: retryJob
+      summary: Give a dead job its attempts anew
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The job afterwards
+          content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/stores/{store}/keys:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1445,6 +1512,7 @@ components:
         variables: {$ref: "#/components/schemas/Strings"}
         capabilities: {$ref: "#/components/schemas/Capabilities"}
         schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        jobs: {$ref: "#/components/schemas/JobSettings"}
         secrets: {$ref: "#/components/schemas/Strings"}
         sticky_header: {type: string}
         credential_headers: {type: array, items: {type: string}, maxItems: 16}
@@ -1517,6 +1585,7 @@ components:
         path: {type: string}
         jitter: {$ref: "#/components/schemas/Duration"}
         grace: {$ref: "#/components/schemas/Duration"}
+        attempts: {type: integer, minimum: 1, maximum: 1000, description: "Above 1, a tick that fails becomes a job. Only a revision shows it."}
     Generation:
       description: A deletion has no release. `component` is there if the stable revision has one route.
       type: object
@@ -1556,6 +1625,7 @@ components:
         variables: {$ref: "#/components/schemas/Strings"}
         capabilities: {$ref: "#/components/schemas/Capabilities"}
         schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        jobs: {oneOf: [{$ref: "#/components/schemas/JobSettings"}, {type: "null"}]}
         secrets: {type: array, items: {type: string}, description: Their names alone}
         sticky_header: {type: [string, "null"]}
         credential_headers: {type: [array, "null"], items: {type: string}, description: Null for the default}
@@ -1601,6 +1671,77 @@ components:
               cause: {enum: [overflow, restart, removed]}
         next: {type: string}
         silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    JobSettings:
+      type: object
+      additionalProperties: false
+      properties:
+        attempts: {type: integer, minimum: 1, maximum: 1000, default: 10}
+        concurrency: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        public: {type: boolean, default: false, description: Whether any client may send one}
+        backoff: {type: string, default: 1s, description: The pause after a first failure}
+        backlog: {type: integer, minimum: 1, default: 10000000}
+    NewJob:
+      type: object
+      additionalProperties: false
+      properties:
+        method: {type: string, default: POST}
+        path: {type: string, default: /, description: With any query}
+        headers: {$ref: "#/components/schemas/Strings"}
+        body: {type: string}
+        body_base64: {type: string, description: In place of `body`}
+        delay_ms: {type: integer, minimum: 0, maximum: 2592000000}
+    AcceptedJob:
+      type: object
+      required: [id, replayed]
+      properties:
+        id: {type: string}
+        replayed: {type: boolean, description: An earlier request with the same key has made the job}
+    JobState: {enum: [waiting, running, done, dead, cancelled]}
+    Job:
+      type: object
+      required: [id, state, method, path, attempts, attempts_max, created_unix_ms, due_unix_ms, ended_unix_ms, last]
+      properties:
+        id: {type: string}
+        state: {$ref: "#/components/schemas/JobState"}
+        method: {type: string}
+        path: {type: string, description: "Without the query, and cut short"}
+        attempts: {type: integer, description: Those that have begun}
+        attempts_max: {type: integer}
+        created_unix_ms: {type: integer}
+        due_unix_ms: {type: integer, description: Of its next or its last attempt}
+        ended_unix_ms: {type: [integer, "null"]}
+        last:
+          type: [object, "null"]
+          description: How its last attempt ended, or why that could not begin
+          required: [status, code, detail, generation]
+          properties:
+            status: {type: integer}
+            code: {type: [string, "null"], description: Null if the status is the guest's}
+            detail: {type: string}
+            generation: {type: [integer, "null"]}
+        request:
+          type: object
+          description: Only from `getJob`, until the job is done or cancelled
+          required: [path]
+          properties:
+            path: {type: string}
+            body: {type: string}
+            body_base64: {type: string, description: For bytes that are not UTF-8}
+    JobPage:
+      type: object
+      required: [items, next, backlog]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Job"}}
+        next: {type: [string, "null"]}
+        backlog:
+          type: object
+          required: [waiting, due, running, dead, oldest_due_unix_ms]
+          properties:
+            waiting: {type: integer}
+            due: {type: integer, description: Those of them that wait only for their turn}
+            running: {type: integer}
+            dead: {type: integer}
+            oldest_due_unix_ms: {type: [integer, "null"]}
     ScheduleStatus:
       type: object
       required: [schedule, since, next_tick_unix_ms, fired, missed, rewinds, recent]
@@ -1655,7 +1796,7 @@ components:
         id: {$ref: "#/components/schemas/CallId"}
         unix_us: {type: integer, minimum: 0}
         node: {$ref: "#/components/schemas/Name"}
-        origin: {enum: [client, service, schedule]}
+        origin: {enum: [client, service, schedule, job]}
         caller: {oneOf: [{$ref: "#/components/schemas/CallId"}, {type: "null"}]}
         trace_id: {type: [string, "null"]}
         method: {type: string}

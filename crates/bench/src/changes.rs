@@ -13,8 +13,7 @@ use tokio::sync::Semaphore;
 use torpor_check::history::{Action, Change, ChangeResult, Record};
 use torpor_model::api::{Acknowledgment, ChangeBody};
 use torpor_model::{
-    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Limits, Name, Schedule,
-    ServiceId,
+    CallKey, Digest, Executed, Generation, GenerationRecord, Instant, Limits, Name, ServiceId,
 };
 use xxhash_rust::xxh64::xxh64;
 
@@ -164,17 +163,16 @@ impl Changer {
         Ok(generation)
     }
 
-    /// Deploys the service's first version again, with a schedule.
-    pub async fn schedule(
+    /// Deploys the service's first version again, with these settings.
+    pub async fn redeploy(
         &self,
         id: &ServiceId,
         kind: Kind,
         size_kb: u32,
-        schedule: &Schedule,
+        body: &ChangeBody,
     ) -> Result<()> {
         let (digest, _) = self.synthesize(id, kind, 1, size_kb).await?;
-        let (component, schedules) = (Some(digest), Some(vec![schedule.clone()]));
-        let body = ChangeBody { component, schedules, ..ChangeBody::default() };
+        let body = ChangeBody { component: Some(digest), ..body.clone() };
         self.change(id, Action::Deploy { version: 1 }, &body).await.map(drop)
     }
 

@@ -85,6 +85,9 @@ enum Verb {
     /// Read, change, export and import a service's key-value data
     #[command(subcommand)]
     Kv(verbs::kv::Verb),
+    /// Send, list, retry and cancel a service's background jobs
+    #[command(subcommand)]
+    Job(verbs::job::Verb),
     /// Set, delete and list a service's secrets
     #[command(subcommand)]
     Secret(verbs::secret::Verb),
@@ -142,6 +145,7 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),
         Verb::Certificate(verb) => block_on(verbs::certificate::run(verb, settings)),
         Verb::Domain(verb) => block_on(verbs::domain::run(verb, settings)),
+        Verb::Job(verb) => block_on(verbs::job::run(verb, settings)),
         Verb::Kv(verb) => block_on(verbs::kv::run(verb, settings)),
         Verb::Secret(verb) => block_on(verbs::secret::run(verb, settings)),
         Verb::Tenant(verb) => block_on(verbs::tenant::run(verb, settings)),

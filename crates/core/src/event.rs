@@ -47,6 +47,7 @@ impl RequestId {
             Origin::Client => 0,
             Origin::Service => 1,
             Origin::Schedule => 2,
+            Origin::Job => 3,
         };
         RequestId(bits << Self::ORIGIN_SHIFT | number)
     }
@@ -56,7 +57,8 @@ impl RequestId {
         match self.0 >> Self::ORIGIN_SHIFT {
             0 => Origin::Client,
             1 => Origin::Service,
-            _ => Origin::Schedule,
+            2 => Origin::Schedule,
+            _ => Origin::Job,
         }
     }
 }

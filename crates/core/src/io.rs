@@ -22,6 +22,7 @@ use crate::call::{
 use crate::config::Config;
 use crate::control::{CertificateOutlooks, ControlRequest};
 use crate::event::{Effect, FencedReply, RequestId};
+use crate::jobs::{Remains, Start, Term};
 use crate::membership::gossip::Gossip;
 use crate::membership::peers::Peers;
 use crate::node::Stopping;
@@ -69,6 +70,14 @@ pub(crate) enum Signal {
     },
     /// The entry's reply to that.
     Fired(RequestId, FencedReply),
+    /// A leader has claimed jobs.
+    StartJobs(Term, Vec<Start>),
+    /// The entry's reply to an attempt.
+    Attempted(RequestId, FencedReply),
+    /// That leader's term has ended, with attempts that are not recorded.
+    JobsOutlived(Term, Remains),
+    /// A call is to be kept as a job, by this write.
+    KeepJob(ActivationId, Box<torpor_state::Access>),
     /// A client's call has the lease of its custom domain.
     Enter(Client, Call),
     /// A guest calls another service.
@@ -130,6 +139,10 @@ pub(crate) enum Reader {
         requester: Requester,
     },
     Repair,
+    JobIndex {
+        group: GroupId,
+        term: u64,
+    },
     Due {
         group: GroupId,
         term: u64,
@@ -219,6 +232,13 @@ impl Io {
     /// A name for one command, which no other in the cluster ever has.
     pub fn token(&mut self) -> Token {
         Token { incarnation: self.config.incarnation, number: self.number() }
+    }
+
+    /// The first of so many tokens with consecutive numbers.
+    pub fn tokens(&mut self, count: u64) -> Token {
+        let first = self.token();
+        self.numbers += count;
+        first
     }
 
     pub fn shard_of(&self, service: &ServiceId) -> GroupId {

@@ -10,6 +10,7 @@ pub mod control;
 pub mod event;
 pub mod gate;
 mod io;
+mod jobs;
 mod membership;
 pub mod names;
 mod node;

@@ -14,6 +14,7 @@ use torpor_model::{CallKey, Problem, Size};
 use crate::invalid;
 
 pub(crate) const CALL_ID: HeaderName = HeaderName::from_static(header::CALL_ID);
+const DELAY_MS: HeaderName = HeaderName::from_static(header::DELAY_MS);
 pub(crate) const GENERATION: HeaderName = HeaderName::from_static(header::GENERATION);
 pub const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static(header::IDEMPOTENCY_KEY);
 pub(crate) const OUTCOME: HeaderName = HeaderName::from_static(header::OUTCOME);
@@ -98,6 +99,11 @@ pub fn end_to_end(
         headers.push(CONTENT_LENGTH.as_str(), itoa::Buffer::new().format(body_bytes).as_bytes());
     }
     headers
+}
+
+/// Only the holder knows whether a call to a service is a job, so its delay travels with it. No guest sees that.
+pub fn pass_delay(sent: &HeaderMap, passed: &mut Headers) {
+    sent.get_all(DELAY_MS).iter().for_each(|value| passed.push(header::DELAY_MS, value));
 }
 
 /// Those that may pass through Torpor, in either direction.

@@ -30,6 +30,11 @@ const RECORDED_NAMES_MAX: usize = 5 * HEADERS_MAX;
 pub fn render(reply: Reply, method: &Method) -> Answer {
     let (kind, invites_retry) = (reply.kind(), reply.invites_retry());
     let is_head = reply.ledger_status == LedgerStatus::Streaming;
+    // Every guest's response has its generation, so this one is Torpor's own.
+    let job = match (&reply.outcome, reply.generation) {
+        (Outcome::Success(own), None) => own.headers.get(header::JOB).map(HeaderValue::from_bytes),
+        _ => None,
+    };
     let mut answer = match reply.outcome {
         Outcome::Success(response) if is_head => convert_head(response, method, is_guests_own),
         Outcome::Success(response) => convert_whole(response, method, is_guests_own),
@@ -45,6 +50,9 @@ pub fn render(reply: Reply, method: &Method) -> Answer {
         headers::OUTCOME,
         HeaderValue::from_static(if is_head { header::STREAMING } else { kind.as_str() }),
     );
+    if let Some(Ok(job)) = job {
+        headers.insert(header::JOB, job);
+    }
     if let Some(generation) = reply.generation {
         headers.insert(headers::GENERATION, generation.0.into());
     }
@@ -253,6 +261,7 @@ mod tests {
             ("torpor-outcome", "refusal"),
             ("torpor-replayed", "true"),
             ("torpor-call-id", "0"),
+            ("torpor-job", "0"),
             ("torpor-revision", "mine"),
             ("server-timing", "wake;dur=1"),
             ("content-length", "999"),

@@ -40,6 +40,11 @@ pub mod header {
     pub const REPLAYED: &str = "torpor-replayed";
     pub const SCHEDULE: &str = "torpor-schedule";
     pub const TICK: &str = "torpor-tick";
+    pub const PREFER: &str = "prefer";
+    pub const DELAY_MS: &str = "torpor-delay-ms";
+    pub const JOB: &str = "torpor-job";
+    pub const ATTEMPT: &str = "torpor-attempt";
+    pub const RETRY_AFTER: &str = "retry-after";
     pub const CALLER: &str = "torpor-caller";
     pub const DEPTH: &str = "torpor-depth";
     pub const SERVER_TIMING: &str = "server-timing";
@@ -142,7 +147,18 @@ impl Request {
 
     /// For a firing, the expression of its schedule. No client's request has this header.
     pub fn schedule(&self) -> Option<&[u8]> {
-        self.header(header::SCHEDULE)
+        // A tick that has become a job keeps the header for its guest.
+        self.header(header::SCHEDULE).filter(|_| self.job().is_none())
+    }
+
+    /// For an attempt, the ID of its job. No client's request has this header.
+    pub fn job(&self) -> Option<&[u8]> {
+        self.header(header::JOB)
+    }
+
+    /// Whether it is a firing or an attempt, for whose response no client waits.
+    pub fn is_background(&self) -> bool {
+        self.schedule().is_some() || self.job().is_some()
     }
 }
 

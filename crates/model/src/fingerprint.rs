@@ -85,9 +85,6 @@ const DIGEST_HEADER: &str = "torpor-digest";
 /// A smaller body takes a few microseconds.
 const HASHED_AHEAD_BYTES_MIN: usize = 4 << 10;
 
-/// For a node without a key, as in a cluster that version 0.1.0 founded.
-const NO_KEY: SecretKey = SecretKey([0; 32]);
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
     request: Digest,
@@ -154,7 +151,7 @@ impl KeyedRequest {
     pub fn fingerprint(&self, named: Option<&[String]>, secret: Option<&SecretKey>) -> Fingerprint {
         let mut headers = self.credential_names(named);
         headers.push(self.site.clone());
-        let hash = self.hash(Some(&headers), secret.unwrap_or(&NO_KEY));
+        let hash = self.hash(Some(&headers), secret.unwrap_or(&SecretKey::NONE));
         let credentials = Some(Credentials { headers: Some(headers), hash });
         Fingerprint { request: self.request, credentials }
     }
@@ -178,7 +175,10 @@ impl KeyedRequest {
         secret: Option<&SecretKey>,
     ) -> Result<(), Problem> {
         let is_same = |Credentials { headers, hash }: &Credentials| {
-            secret.into_iter().chain([&NO_KEY]).any(|it| self.hash(headers.as_deref(), it) == *hash)
+            secret
+                .into_iter()
+                .chain([&SecretKey::NONE])
+                .any(|it| self.hash(headers.as_deref(), it) == *hash)
         };
         // Credentials come first, so that no stranger learns whether they guessed the body.
         let detail = match (&first.credentials, outcome) {

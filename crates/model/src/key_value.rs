@@ -7,6 +7,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::call::job::{JobCall, JobReply};
 use crate::text::quote;
 use crate::{Code, Problem, Size};
 
@@ -41,6 +42,8 @@ pub enum KeyValueOp {
     Swap { key: String, expected: Option<Bytes>, value: Bytes },
     /// As `Increment`, for a guest whose counters have no sign. A sum below zero is a conflict.
     IncrementUnsigned { key: String, delta: u64 },
+    /// Gets `Job`. It concerns no store, and only a node asks for it.
+    Job(JobCall),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +53,7 @@ pub enum KeyValueReply {
     Flag(bool),
     Keys { keys: Vec<String>, cursor: Option<String> },
     Counter(i64),
+    Job(Box<JobReply>),
 }
 
 /// An item of `S/stores/{store}/entries`, and a line of an export. It has its value in one of two forms.
@@ -88,6 +92,7 @@ impl KeyValueCall {
     pub fn validate(&self) -> Result<(), Problem> {
         let entries: Vec<(&str, usize)> = match &self.op {
             KeyValueOp::Open => Vec::new(),
+            KeyValueOp::Job(_) => return Err(Code::InvalidRequest.because("no store has jobs")),
             KeyValueOp::Keys { cursor } => cursor.iter().map(|it| (it.as_str(), 0)).collect(),
             KeyValueOp::Get(keys) | KeyValueOp::Delete(keys) => {
                 keys.iter().map(|key| (key.as_str(), 0)).collect()

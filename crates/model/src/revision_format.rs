@@ -26,14 +26,18 @@ enum Tagged {
     Outcome(Size),
     Jobs(JobSettings),
     Images(BTreeMap<Digest, Digest>),
+    /// Of each schedule.
+    Attempts(Vec<u32>),
 }
 
 impl Tagged {
     fn all_of(revision: &Revision) -> Vec<Tagged> {
         let Limits { memory: _, timeout: _, cpu: _, key_retention: _, outcome } = revision.limits;
+        let attempts = || revision.schedules.iter().map(|it| it.attempts);
         let all = [
             (outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome)),
             revision.jobs.map(Tagged::Jobs),
+            attempts().any(|it| it != 1).then(|| Tagged::Attempts(attempts().collect())),
         ];
         let images = (!revision.images.is_empty()).then(|| Tagged::Images(revision.images.clone()));
         all.into_iter().chain([images]).flatten().collect()
@@ -43,6 +47,9 @@ impl Tagged {
         match self {
             Tagged::Images(images) => revision.images = images,
             Tagged::Outcome(size) => revision.limits.outcome = size,
+            Tagged::Attempts(all) => {
+                revision.schedules.iter_mut().zip(all).for_each(|(it, count)| it.attempts = count)
+            }
             Tagged::Jobs(settings) => revision.jobs = Some(settings),
         }
     }

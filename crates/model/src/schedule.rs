@@ -5,15 +5,16 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::call::job::ATTEMPTS_MAX;
 use crate::limits::{SCHEDULE_DELAY_MAX, SCHEDULE_PATH_BYTES_MAX, SCHEDULES_MAX};
 use crate::text::{Invalid, quote};
 use crate::{Cron, Generation, OutcomeKind, Problem, Revision, Span};
 
 /// Within its service, `cron` and `path` together are its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Schedule {
     pub cron: Cron,
     pub path: String,
@@ -23,6 +24,36 @@ pub struct Schedule {
     /// A tick that cannot be fired within this long of its due time is missed.
     #[serde(default = "default_grace")]
     pub grace: Span,
+    /// Above one, a tick that fails becomes a job. Only a revision keeps this in a positional encoding.
+    #[serde(default = "one_attempt", skip_serializing_if = "is_one")]
+    pub attempts: u32,
+}
+
+impl Serialize for Schedule {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => Schedule::serialize(self, to),
+            false => (&self.cron, &self.path, self.jitter, self.grace).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Schedule {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Schedule, D::Error> {
+        if from.is_human_readable() {
+            return Schedule::deserialize(from);
+        }
+        let (cron, path, jitter, grace) = Deserialize::deserialize(from)?;
+        Ok(Schedule { cron, path, jitter, grace, attempts: 1 })
+    }
+}
+
+fn one_attempt() -> u32 {
+    1
+}
+
+fn is_one(attempts: &u32) -> bool {
+    *attempts == 1
 }
 
 fn no_jitter() -> Span {
@@ -35,7 +66,13 @@ fn default_grace() -> Span {
 
 impl Schedule {
     pub fn new(cron: Cron, path: impl Into<String>) -> Schedule {
-        Schedule { cron, path: path.into(), jitter: no_jitter(), grace: default_grace() }
+        Schedule {
+            cron,
+            path: path.into(),
+            jitter: no_jitter(),
+            grace: default_grace(),
+            attempts: 1,
+        }
     }
 
     pub fn is_named(&self, cron: &[u8], path: &str) -> bool {
@@ -55,6 +92,10 @@ impl Schedule {
         let (least, most) = (Span(Duration::from_secs(1)), SCHEDULE_DELAY_MAX);
         Some(if !self.path.starts_with('/') || !self.path.bytes().all(plain) {
             "needs a URL path, such as \"/tick\"".into()
+        } else if !(1..=ATTEMPTS_MAX).contains(&self.attempts) {
+            format!("needs from 1 to {ATTEMPTS_MAX} attempts")
+        } else if self.attempts > 1 && revision.jobs.is_none() {
+            "has attempts, which are jobs, so the manifest needs a table [jobs]".into()
         } else if self.path.len() > SCHEDULE_PATH_BYTES_MAX {
             format!("has a path longer than {SCHEDULE_PATH_BYTES_MAX} bytes")
         } else if revision.component(&self.path).is_none() {

@@ -41,6 +41,9 @@ impl Sealed {
 }
 
 impl SecretKey {
+    /// For a node without a key, as in a cluster that version 0.1.0 founded.
+    pub(crate) const NONE: SecretKey = SecretKey([0; 32]);
+
     pub fn seal(&self, service: &ServiceId, name: &str, value: &str) -> Result<Sealed, Invalid> {
         validate_name(name)?;
         if value.contains('\0') {
@@ -62,6 +65,16 @@ impl SecretKey {
 
     pub fn open_private_key(&self, purpose: &str, sealed: &Sealed) -> Option<Vec<u8>> {
         self.cipher().decrypt([PRIVATE_KEY, purpose], &sealed.0).ok()
+    }
+
+    /// With one header, it opens as nothing else.
+    pub(crate) fn seal_job(&self, service: &ServiceId, headers: &[u8]) -> Sealed {
+        let sealed = self.cipher().encrypt([service.to_string()], headers);
+        Sealed(sealed.expect("one header is few enough").into())
+    }
+
+    pub(crate) fn open_job(&self, service: &ServiceId, sealed: &Sealed) -> Option<Vec<u8>> {
+        self.cipher().decrypt([service.to_string()], &sealed.0).ok()
     }
 
     /// A keyed hash of a call's credentials. It differs between calls, so it links none of them.

@@ -52,6 +52,7 @@ impl World {
         self.audit_removed()?;
         self.lift_quotas()?;
         self.audit_schedules()?;
+        self.audit_jobs()?;
         let mut services = self.clients.services.clone();
         self.dice.shuffle(&mut services);
         services.iter().take(SERVICES_MAX).try_for_each(|service| self.audit_service(service))?;

@@ -157,8 +157,10 @@ impl World {
             self.fail("WrongSecret", format_args!("{service} ran {version} with {secret:?}"));
         }
         let firing = self.firing_run(node, activation);
-        let purpose = match &firing {
-            Some(Record::FiringRun(run)) => Purpose::of_firing(run),
+        let attempt = self.job_run(node, activation, nonce, &mut ending);
+        let purpose = match (&firing, attempt) {
+            (Some(Record::FiringRun(run)), _) => Purpose::of_firing(run),
+            (_, Some(attempt)) => attempt,
             _ => Purpose::Call(call_of(request)),
         };
         let silence = if goes_on(request) { Duration::ZERO } else { sleep_of(request).min(took) };
@@ -166,6 +168,9 @@ impl World {
         self.start_data_use(node, activation, &actor);
         if let Some(run) = firing {
             return (self.observe_run_start(node, activation, nonce, run), ending, took);
+        }
+        if request.job().is_some() {
+            return (self.observe_attempt_start(node, activation, nonce), ending, took);
         }
         let call = call_of(request);
         if let Some(caller) = self.observer.effects.callers.get(&call).cloned() {

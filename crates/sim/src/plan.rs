@@ -47,6 +47,7 @@ scenarios! {
     Connections     "connections"       10 "Calls are given up while their guests dial or write over TCP, and one dials what another has looked up",
     Sites           "sites"             3 "A hot site's files are switched and rolled back amid faults, and then collected, damaged and moved",
     Stores          "stores"            3 "A service's owner and its guests use the same keys, through failovers, a purge and a move",
+    Jobs            "jobs"              3 "Jobs wait through an election and a suspension, pass a backlog, lose their leader, and run while shards move",
     ThawedChange    "thawed-change"     3 "A node thaws with writes that were since made elsewhere, and whose receipts have gone",
     WakeStorm       "wake-storm"        1 "Every node restarts, and then all services are called within a second",
     CatalogGrowth   "catalog-growth"    1 "Dormant services are added, and an idle cluster does no more work",

@@ -44,6 +44,10 @@ rare! {
     /// A firing was recorded as lost with its leader.
     FiringLost,
     TickMissed,
+    /// A job ran again after a success, whose result was lost.
+    AttemptLost,
+    JobCancelled,
+    DeadJobRetried,
     StartedTooLate,
     RunCancelled,
     /// A cell host had no CPU for a call that its node had admitted.

@@ -9,6 +9,7 @@ use serde::Serialize;
 use torpor_model::api::Change;
 use torpor_model::domain::Host;
 use torpor_model::files::Role;
+use torpor_model::key_value::KeyValueOp;
 use torpor_model::{CallKey, Name, ServiceId};
 
 use crate::certificates::{ACCOUNT_HASH, CertificateChange, Edit};
@@ -180,10 +181,12 @@ impl Command {
                 cost: Cost { bytes: Some(&finish.recorded), ..Cost::SLIGHT },
             },
             Command::KeyValue(write) => {
+                // The leader frees a job's room, and so must also be the one who tells of it.
+                let is_job = matches!(write.access.call.op, KeyValueOp::Job(_));
                 let cost = Cost {
                     bytes: Some(&write.access),
                     growth: Growth::OfCall,
-                    reporter: Reporter::Sender,
+                    reporter: if is_job { Reporter::Leader } else { Reporter::Sender },
                     work: Work::Slight,
                 };
                 Description::of_service(&write.access.service, Fence::Write, Barrier::None, cost)
@@ -216,6 +219,11 @@ impl Command {
             Command::Domain(command) => describe_domain(command),
             Command::Certificates(change, _) => describe_certificate(change),
             Command::Schedules(command) => describe_schedule(command),
+            // Others than the leader visit one service at a time.
+            Command::Jobs(command) => {
+                let home = command.visits.first().map(|it| Home::Service(&it.service));
+                Description::of_upkeep(home.unwrap_or(Home::Group), Barrier::None)
+            }
             Command::Recovery(command) => describe_recovery(command),
             Command::Migration(MigrationCommand::Check(tenant, _)) => {
                 Description::of_upkeep(Home::Tenant(tenant), Barrier::None)

@@ -42,6 +42,7 @@ impl Query {
             | Query::Survey(_)
             | Query::Services { .. }
             | Query::Domains { .. }
+            | Query::JobIndex { .. }
             | Query::Due { .. } => {
                 return None;
             }

@@ -1,7 +1,6 @@
 //! A service's key-value data, in its own shard.
 //!
-//! Values lie under an *epoch*: the generation at which the data was last erased. So one step
-//! empties all stores, and sweeps then free the rows. Activations from before the epoch, or from
+//! Values lie under the epoch of their [`Account`]. Activations from before the epoch, or from
 //! before a later delete, are fenced.
 //!
 //! A deleted service keeps its data for as long as a rollback can bring it back. Only a purge
@@ -13,13 +12,14 @@ use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply, OPERATION
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
-use super::expiry::GroupClock;
+use super::data_account::Account;
+use super::expiry::{GroupClock, GroupTime};
 use super::legacy::Rules;
 use super::once::Once;
 use super::rows::{self, DiskError, Key, Row, Rows, RowsMut, Space, Stop};
 use super::storage::ROW_OVERHEAD_BYTES;
 use super::tenants::erased;
-use super::{ShardResponse, Terms, Token, WriteClaim, catalog};
+use super::{ShardResponse, Terms, Token, WriteClaim, catalog, jobs};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 
@@ -52,32 +52,8 @@ pub struct Accessed {
     pub grown_bytes: i64,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Account {
-    epoch: Generation,
-    bytes: u64,
-    /// The last delete that kept the data, if that came after the epoch.
-    deleted: Option<Generation>,
-}
-
-fn account(rows: &impl Rows, service: &ServiceId) -> Result<Account, DiskError> {
-    let stored = Key::of_service(Space::Account, service).get_extended(rows)?;
-    let ((epoch, bytes), deleted) = stored.unwrap_or_default();
-    Ok(Account { epoch, bytes, deleted })
-}
-
-impl Account {
-    fn store(self, rows: &mut impl RowsMut, service: &ServiceId) -> Result<(), DiskError> {
-        let key = Key::of_service(Space::Account, service);
-        match self.deleted {
-            Some(deleted) => key.put(rows, &(self.epoch, self.bytes, deleted)),
-            None => key.put(rows, &(self.epoch, self.bytes)),
-        }
-    }
-}
-
 pub(super) fn stored_bytes(rows: &impl Rows, service: &ServiceId) -> Result<u64, DiskError> {
-    Ok(account(rows, service)?.bytes)
+    Ok(Account::load(rows, service)?.bytes)
 }
 
 fn found(result: Result<Accessed, Problem>) -> ShardResponse {
@@ -94,6 +70,7 @@ impl Access {
         let rows = match &self.call.op {
             KeyValueOp::Set(pairs) => pairs.len() as u64,
             KeyValueOp::Delete(_) => return 0,
+            KeyValueOp::Job(call) => return jobs::growth_bytes_max(call),
             _ => 1,
         };
         crate::size_of(&self.call.op) as u64 + rows * ROW_OVERHEAD_BYTES
@@ -102,13 +79,12 @@ impl Access {
     /// The service's account, and the start of every key of the store.
     fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
         erased::check(rows, &self.service.tenant, self.generation)?;
-        let account = account(rows, &self.service)?;
+        let account = Account::load(rows, &self.service)?;
         if self.generation < account.deleted.unwrap_or(account.epoch) {
             let detail = format_args!("{} was deleted while this call ran", self.service);
             return Err(Code::ServiceNotFound.because(detail).into());
         }
-        let values = Key::of_service(Space::Values, &self.service);
-        Ok((account, values.number(account.epoch.0).name(&self.call.store)))
+        Ok((account, account.store_key(&self.service, &self.call.store)))
     }
 
     pub(super) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
@@ -117,8 +93,11 @@ impl Access {
     }
 
     fn read(&self, rows: &impl Rows) -> Result<KeyValueReply, Stop> {
-        let (_, store) = self.open(rows)?;
+        let (account, store) = self.open(rows)?;
         Ok(match &self.call.op {
+            KeyValueOp::Job(call) => {
+                KeyValueReply::Job(jobs::read(rows, (&self.service, account), call)?.into())
+            }
             KeyValueOp::Get(keys) => KeyValueReply::Values(get_all(rows, &store, keys)?),
             KeyValueOp::Exists(key) => KeyValueReply::Flag(get(rows, &store, key)?.is_some()),
             KeyValueOp::Keys { cursor } => list(rows, &store, cursor.as_deref().unwrap_or(""))?,
@@ -183,9 +162,10 @@ impl KeyValueCommand {
         terms: Option<&Terms>,
         planted: Planted,
     ) -> Result<ShardResponse, DiskError> {
-        let mut has_written = false;
-        let mut write =
-            |rows: &mut _| Stop::settle(self.write(rows)).inspect(|it| has_written = it.is_ok());
+        let (mut has_written, now) = (false, clock.now);
+        let mut write = |rows: &mut _| {
+            Stop::settle(self.write(rows, now, planted)).inspect(|it| has_written = it.is_ok())
+        };
         let tenant = Some(&self.access.service.tenant);
         let once = Once { hash: self.access.hash(), token: self.token, tenant, terms }
             .for_any_owner_if(rows, || Ok(Stop::settle(self.is_in_effect(rows))? == Ok(true)))?;
@@ -204,6 +184,9 @@ impl KeyValueCommand {
 
     fn is_in_effect(&self, rows: &impl Rows) -> Result<bool, Stop> {
         let (_, store) = self.access.open(rows)?;
+        if let KeyValueOp::Job(_) = self.access.call.op {
+            return Ok(false);
+        }
         for (key, value) in edits(rows, &store, &self.access.call.op)?.0 {
             if get(rows, &store, key)? != value {
                 return Ok(false);
@@ -213,8 +196,18 @@ impl KeyValueCommand {
     }
 
     /// Decides everything before it changes a row, so a rejected batch leaves nothing.
-    fn write(&self, rows: &mut impl RowsMut) -> Result<Accessed, Stop> {
+    fn write(
+        &self,
+        rows: &mut impl RowsMut,
+        now: GroupTime,
+        planted: Planted,
+    ) -> Result<Accessed, Stop> {
         let (account, store) = self.access.open(rows)?;
+        if let KeyValueOp::Job(call) = &self.access.call.op {
+            let data = (&self.access.service, account);
+            let reply = jobs::write(rows, data, (call, self.quota_bytes), now, planted)?;
+            return Ok(Accessed { reply: KeyValueReply::Job(reply.into()), grown_bytes: 0 });
+        }
         let (edits, reply) = edits(rows, &store, &self.access.call.op)?;
         let cost = |key: &str, value: &Option<Bytes>| {
             value.as_ref().map_or(0, |it| (key.len() + it.len()) as u64 + ROW_OVERHEAD_BYTES)
@@ -224,7 +217,7 @@ impl KeyValueCommand {
             bytes = bytes + cost(key, value) - cost(key, &get(rows, &store, key)?);
         }
         if bytes > account.bytes.max(self.quota_bytes) {
-            return Err(self.over_quota(account).into());
+            return Err(account.over_quota(&self.access.service, self.quota_bytes).into());
         }
         for (key, value) in edits {
             match value {
@@ -236,14 +229,6 @@ impl KeyValueCommand {
             Account { bytes, ..account }.store(rows, &self.access.service)?;
         }
         Ok(Accessed { reply, grown_bytes: bytes as i64 - account.bytes as i64 })
-    }
-
-    fn over_quota(&self, account: Account) -> Problem {
-        let (service, held) = (&self.access.service, Size(account.bytes));
-        Code::QuotaExceeded.because(match self.quota_bytes {
-            0 => format!("the quotas of {} leave no room for more data", service.tenant),
-            quota => format!("{service} holds {held} of data, and may hold {}", Size(quota)),
-        })
     }
 }
 
@@ -296,16 +281,16 @@ fn increment<'a>(
 
 /// Whether the service is deleted, and its stores are kept for a rollback.
 pub(super) fn is_kept(rows: &impl Rows, service: &ServiceId) -> Result<bool, DiskError> {
-    let Some(deleted) = account(rows, service)?.deleted else { return Ok(false) };
+    let Some(deleted) = Account::load(rows, service)?.deleted else { return Ok(false) };
     Ok(catalog::current(rows, service)?.is_some_and(|newest| newest.generation == deleted))
 }
 
 /// Rejects a `deed` that would put a deleted service's keys beyond the reach of a rollback.
 pub(super) fn protect(rows: &impl Rows, service: &ServiceId, deed: &str) -> Result<(), Stop> {
-    match stored_bytes(rows, service)? > 0 && is_kept(rows, service)? {
+    match stored_bytes(rows, service)? > jobs::ended_bytes(rows, service)? && is_kept(rows, service)? {
         false => Ok(()),
         true => Err(Stop::from(Code::Conflict.because(format_args!(
-            "{service} is deleted, and {deed} would erase its key-value data; first bring it back with \
+            "{service} is deleted, and {deed} would erase its key-value data or its jobs; first bring it back with \
              `torpor rollback`, or erase the data with `torpor delete --purge`"
         )))),
     }
@@ -317,7 +302,7 @@ pub(super) fn keep(
     service: &ServiceId,
     deleted: Generation,
 ) -> Result<(), DiskError> {
-    Account { deleted: Some(deleted), ..account(rows, service)? }.store(rows, service)
+    Account { deleted: Some(deleted), ..Account::load(rows, service)? }.store(rows, service)
 }
 
 /// The row of a service whose values before this epoch are to be freed. After it may come the key that
@@ -332,7 +317,7 @@ pub(super) fn erase(
     generation: Generation,
     rules: Rules,
 ) -> Result<(), DiskError> {
-    let (account, key) = (account(rows, service)?, Key::of_service(Space::Trash, service));
+    let (account, key) = (Account::load(rows, service)?, Key::of_service(Space::Trash, service));
     if account.bytes > 0 {
         let from = match key.get_extended::<Trash, Key>(rows)? {
             Some((_, from)) => from,
@@ -344,6 +329,7 @@ pub(super) fn erase(
         }
         clock.due = Some(clock.now);
     }
+    jobs::erase(rows, service)?;
     Account { epoch: generation, bytes: 0, deleted: None }.store(rows, service)
 }
 

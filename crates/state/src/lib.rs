@@ -13,6 +13,7 @@ mod change;
 mod channel_epoch;
 mod code;
 pub mod commands;
+mod data_account;
 pub mod disk;
 mod domains;
 mod entry;
@@ -21,6 +22,7 @@ mod files;
 mod former_callers;
 mod home;
 pub mod images;
+pub mod jobs;
 mod key_value;
 mod ledger;
 mod legacy;
@@ -58,6 +60,7 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
 use torpor_model::files::UploadKind;
+use torpor_model::key_value::KeyValueOp;
 use torpor_model::preparation::Recipe;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
@@ -177,6 +180,7 @@ pub enum Command {
     Certificates(Box<CertificateChange>, Token),
     Erase(Erasure),
     Migration(MigrationCommand),
+    Jobs(jobs::JobsCommand),
     RaiseChannelEpoch,
 }
 
@@ -280,6 +284,11 @@ pub enum Query {
     Step(StepKey),
     /// Gets `Recipe` if this change lacks an image, and otherwise `Nothing`.
     Recipe(Box<ChangeCommand>),
+    JobIndex {
+        from: jobs::IndexPlace,
+        until_ms: u64,
+        limit: usize,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -355,6 +364,7 @@ pub enum ShardResponse {
     /// The tenant's own shard knows of the deletion with this number.
     Sealable(Name, u64),
     Recipe(Box<Recipe>),
+    JobIndex(jobs::IndexPage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -375,6 +385,8 @@ pub struct Applied {
     pub certificates: Option<Box<CertificateOutlook>>,
     pub clock: GroupClock,
     pub schedules: Option<Box<Outlook>>,
+    /// If the entry concerned any, and for a leader's first.
+    pub jobs: Option<Box<jobs::Outlook>>,
     pub placement: Option<Box<Learned>>,
     /// For a leader's first entry: the tenants that have quotas, unless they are too many.
     pub limited: Option<BTreeSet<Hash>>,
@@ -421,7 +433,7 @@ pub fn apply(
     let rows = &mut charged;
     let mut clock = GroupClock::load(rows)?;
     clock.now = clock.now.max(time);
-    let (mut route, mut outlook) = (None, None);
+    let (mut route, mut outlook, mut jobs) = (None, None, None);
     let (mut learned, mut earlier_timeout, mut standing) = (None, None, None);
     let concerns_orders = entry.data.is_empty()
         || matches!(
@@ -491,7 +503,17 @@ pub fn apply(
         Command::Change(_) if let Some(problem) = late_repeat => ShardResponse::Rejected(problem),
         Command::Change(command) => change(command, Rules::Current)?,
         Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
-        Command::KeyValue(command) => command.apply(rows, &mut clock, terms, planted)?,
+        Command::KeyValue(command) => {
+            let found = command.apply(rows, &mut clock, terms, planted)?;
+            if let KeyValueOp::Job(_) = command.access.call.op {
+                jobs = Some(jobs::Outlook::of_service(rows, &command.access.service)?);
+            }
+            found
+        }
+        Command::Jobs(command) => {
+            jobs = Some(command.apply(rows, clock.now, planted)?);
+            ShardResponse::Nothing
+        }
         Command::Tenant(command) => command.apply(rows, &mut clock, Rules::Current, terms)?,
         Command::Standing(tenant, ordered)
             if let Some(lasting) = LastingDeletion::against(ordered, rows, &tenant)? =>
@@ -524,12 +546,17 @@ pub fn apply(
         Command::Begin(begin) => begin.apply(rows, &mut clock, record_bytes_max)?,
         Command::Finish(finish) => finish.apply(rows, &mut clock, record_bytes_max, planted)?,
         Command::Schedules(command) => {
-            outlook = Some(command.apply(rows, planted)?);
+            let found = outlook.insert(command.apply(rows, planted)?);
+            let failed = std::mem::take(&mut found.failed);
+            let failed =
+                if planted.has(planted::Bug::TickWithoutJob) { Vec::new() } else { failed };
+            jobs = jobs::ticks::retry(rows, failed, (found.reached_ms, clock.now))?;
             ShardResponse::Nothing
         }
     };
     if let Some((service, record)) = &route {
         outlook = schedules::replace(rows, service, record)?;
+        jobs = jobs::follow(rows, service, record, clock.now)?;
     }
     clock.store(rows)?;
     let (mut limited, mut segment) = (None, 0);
@@ -537,6 +564,8 @@ pub fn apply(
         roster::complete(rows)?;
         limited = QuotaAccount::owners(rows)?;
         segment = LogSegments::load(rows)?.current;
+        let first_indexed_ms = jobs::first_indexed(rows)?;
+        jobs = Some(jobs::Outlook { first_indexed_ms, ..Default::default() });
     }
     let deletes = route.as_ref().is_some_and(|(_, record)| record.release.is_none());
     let concerns_retirements = entry.data.is_empty() || closes || deletes;
@@ -563,6 +592,7 @@ pub fn apply(
         earlier_timeout,
         clock,
         schedules: outlook.map(Box::new),
+        jobs: jobs.map(Box::new),
         placement: learned,
     })
 }
@@ -623,6 +653,9 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         Query::Step(key) => key.query(rows)?,
         Query::Code { service, component } => files::find_upload(rows, service, *component)?,
         Query::Schedules { service } => schedules::statuses(rows, service)?,
+        Query::JobIndex { from, until_ms, limit } => {
+            ShardResponse::JobIndex(jobs::index_page(rows, from, *until_ms, *limit)?)
+        }
         Query::Due { from, until_ms, limit } => schedules::due(rows, *from, *until_ms, *limit)?,
     })
 }

@@ -297,6 +297,22 @@ bugs! {
     ImageKeepsOldSecret,
     /// A change is made before its image is.
     ChangeWithoutImage,
+    /// A job is due as soon as it is kept.
+    JobBeforeDelay,
+    /// A key makes another job once its first is done.
+    JobKeyEndsWithJob,
+    /// A service's jobs start however many of them run.
+    JobsUnlimited,
+    /// A job that is refused has used an attempt.
+    RefusalCostsAttempt,
+    /// An attempt whose leader fell silent is taken never to have started.
+    LostAttemptIsFree,
+    /// A new leader tries jobs again although its predecessor renews their claims.
+    RetryLiveAttempts,
+    /// A leader does not look for the jobs of a tenant that is resumed.
+    ResumptionForgetsJobs,
+    /// A tick that fails is not tried again, although its schedule has attempts.
+    TickWithoutJob,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

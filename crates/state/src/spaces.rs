@@ -138,6 +138,8 @@ impl Space {
             Space::Trash           => (Service, FirstHash,    Nobody,                      Search,           Same),
             Space::Schedule        => (Service, FirstHash,    IncludedIn(Space::Account),  Search,           DoubtFirings),
             Space::Due             => (Other,   DueService,   IncludedIn(Space::Account),  With(Space::Schedule), Same),
+            Space::JobHead         => (Service, FirstHash,    IncludedIn(Space::Account),  Search,           Same),
+            Space::JobIndex        => (Other,   LastHash,     IncludedIn(Space::Account),  With(Space::JobHead), Same),
 
             // Tenants
             Space::Tenant          => (Tenant,  FirstHash,    Nobody,                      Last,             Same),

@@ -7,6 +7,7 @@ mod busy;
 mod capacity;
 mod forwarded;
 mod in_flight;
+mod jobs;
 mod keyed;
 mod many;
 mod noisy;
@@ -69,6 +70,9 @@ pub struct Options {
     /// Picks the changing rate and the stolen time of `busy-machines`
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Play only these parts of `jobs` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    job_parts: Option<Vec<jobs::Part>>,
     /// Take this for the capacity in `overload` and `stalls`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
@@ -123,6 +127,8 @@ enum Scenario {
     Many,
     /// Calls with keys: at rising rates, with half for one service, and while a leader is killed
     Keyed,
+    /// Jobs at full speed, behind a backlog and at rest, with each one accounted for
+    Jobs,
     /// The CPU that a forwarded call takes, against a local one. It needs ten nodes or more
     Forwarded,
     /// Steady calls, while a leader has a slow disk, lost packets, a third of its CPU or a broken link
@@ -185,6 +191,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 }
                 Scenario::Stalls => overload::play(&setting, Ordeal::Stalls, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
+                Scenario::Jobs => jobs::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
                 Scenario::SickNode => sick_node::play(&setting, &mut summary).await?,
                 Scenario::BusyMachines => busy::play(&setting, &mut summary).await?,

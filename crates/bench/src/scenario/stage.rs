@@ -9,7 +9,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{Method, StatusCode};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use torpor_check::history::Record;
-use torpor_model::api::NodeStatus;
+use torpor_model::api::{ChangeBody, NodeStatus};
+use torpor_model::call::job::JobSettings;
 use torpor_model::{Instant, Schedule, Size};
 
 use super::tally::{Seen, Tally};
@@ -158,7 +159,16 @@ impl<'a> Stage<'a> {
 
     /// Makes this the only schedule of each of the services.
     pub async fn schedule(&self, fleet: &Fleet, schedule: &Schedule) -> Result<()> {
-        let give = |id| self.changer.schedule(id, fleet.kind, self.options.size_kb, schedule);
+        let schedules = Some(vec![schedule.clone()]);
+        self.redeploy(fleet, &ChangeBody { schedules, ..ChangeBody::default() }).await
+    }
+
+    pub async fn take_jobs(&self, fleet: &Fleet, settings: JobSettings) -> Result<()> {
+        self.redeploy(fleet, &ChangeBody { jobs: Some(settings), ..ChangeBody::default() }).await
+    }
+
+    async fn redeploy(&self, fleet: &Fleet, body: &ChangeBody) -> Result<()> {
+        let give = |id| self.changer.redeploy(id, fleet.kind, self.options.size_kb, body);
         stream::iter(&fleet.services).map(give).buffer_unordered(PARALLEL_MAX).try_collect().await
     }
 
@@ -302,7 +312,7 @@ impl<'a> Stage<'a> {
         Ok(self.cpu()?.saturating_sub(before) / SECONDS)
     }
 
-    fn cpu(&self) -> Result<Duration> {
+    pub fn cpu(&self) -> Result<Duration> {
         Ok(self.cluster.cpu()?.unwrap_or_default())
     }
 

@@ -38,7 +38,7 @@ pub(super) struct HostLink {
     pub is_streaming: bool,
     /// One has, so its body may outlast its answer.
     pub has_streamed_upload: AtomicBool,
-    service: ServiceId,
+    pub service: ServiceId,
     component: Digest,
     generation: Generation,
     activation: ActivationId,

@@ -13,6 +13,8 @@ use http::uri::PathAndQuery;
 use http::{HeaderMap, Method};
 use tokio::sync::oneshot;
 use torpor_http::{Answer, headers, reply, trailers};
+use torpor_model::call::header;
+use torpor_model::call::job::OWN_JOBS_HOST;
 use torpor_model::call::{LedgerStatus, Reply, Request, Scheme};
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
@@ -191,7 +193,10 @@ async fn ask(
         }
         (Some(_), Err(problem)) => return Err(ErrorCode::InternalError(Some(problem.to_string()))),
         (Some(service), Ok(timeout)) => {
-            let service: Name = service.parse().map_err(|_| ErrorCode::HttpRequestUriInvalid)?;
+            let service: Name = match host == OWN_JOBS_HOST {
+                true => link.service.service.clone(),
+                false => service.parse().map_err(|_| ErrorCode::HttpRequestUriInvalid)?,
+            };
             let timeout = timeout.into_iter().chain(options.first_byte_timeout).min();
             let call = |request| {
                 ask(HostCall::Service(ServiceCall { service: service.clone(), request, timeout }))
@@ -338,6 +343,16 @@ fn flatten(link: &HostLink, head: &Parts, body: Departure) -> Result<Request, Er
         passed.push(TRAILER.as_str(), names.as_bytes());
     }
     let mut headers = passed.build();
+    let host = head.uri.host().unwrap_or_default().trim_end_matches('.').to_ascii_lowercase();
+    if host.ends_with(SERVICE_DOMAIN) {
+        headers::pass_delay(&head.headers, &mut headers);
+    }
+    if host == OWN_JOBS_HOST {
+        headers.push(header::PREFER, "respond-async");
+        if headers.get(header::DELAY_MS).is_none() {
+            headers.push(header::DELAY_MS, "0");
+        }
+    }
     trailers::attach(&mut headers, &trailers).or(Err(upload::TRAILERS_TOO_LARGE))?;
     Ok(Request {
         method: head.method.as_str().into(),

@@ -101,6 +101,7 @@ fn key_value(call: &KeyValueCall, text: String) -> Result<Reply, HostFailure> {
         }
         Op::Increment { delta, .. } => Reply::Counter(!delta),
         Op::IncrementUnsigned { delta, .. } => Reply::Counter(delta.cast_signed()),
+        Op::Job(_) => unreachable!("no guest asks for it"),
     })
 }
 

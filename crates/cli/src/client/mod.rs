@@ -6,6 +6,7 @@ mod certificates;
 mod domains;
 mod files;
 mod http;
+mod jobs;
 mod members;
 mod meter;
 mod proxy;
@@ -261,7 +262,7 @@ impl Client {
     async fn send(&self, mut ask: Ask) -> Result<Response<Bytes>, Stop> {
         if ask.next_step.is_some() {
             let key = format!("{:032x}", rand::random::<u128>());
-            ask.headers.insert(IDEMPOTENCY_KEY, key.parse().expect("it is digits"));
+            ask.headers.entry(IDEMPOTENCY_KEY).or_insert(key.parse().expect("it is digits"));
         }
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
         // All attempts have the first one's date, as they share its receipt.

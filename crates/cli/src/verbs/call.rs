@@ -1,6 +1,6 @@
 //! `torpor call`. A call is sent once and never repeated: that is for its caller to decide.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -52,7 +52,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
-    let (service, target) = arguments.service_and_target()?;
+    let (service, target) =
+        service_and_target(arguments.service.as_deref(), arguments.path.as_deref())?;
     let mut request = arguments.request(target)?;
     let Arguments { key, timeout, naming, .. } = arguments;
     let id = naming.service(service, settings)?;
@@ -73,30 +74,41 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     report(&client::whole(answer).await.map_err(advise)?, settings, advise)
 }
 
-impl Arguments {
-    /// A lone argument is the path if it starts with a slash, which no name does.
-    fn service_and_target(&self) -> Result<(Option<Name>, PathAndQuery), Stop> {
-        let (service, path) = match (self.service.as_deref(), self.path.as_deref()) {
-            (Some(path), None) if path.starts_with('/') => (None, path),
-            (service, path) => (service, path.unwrap_or("/")),
-        };
-        let service = service.map(str::parse).transpose().map_err(|it| Exit::Usage.because(it))?;
-        match path.parse() {
-            Ok(target) if path.starts_with('/') => Ok((service, target)),
-            _ => Err(Exit::Usage.because(format_args!(
-                "the path {path:?} must start with a slash, and be percent-encoded"
-            ))),
-        }
+/// A lone argument is the path if it starts with a slash, which no name does.
+pub(super) fn service_and_target(
+    service: Option<&str>,
+    path: Option<&str>,
+) -> Result<(Option<Name>, PathAndQuery), Stop> {
+    let (service, path) = match (service, path) {
+        (Some(path), None) if path.starts_with('/') => (None, path),
+        (service, path) => (service, path.unwrap_or("/")),
+    };
+    let service = service.map(str::parse).transpose().map_err(|it| Exit::Usage.because(it))?;
+    match path.parse() {
+        Ok(target) if path.starts_with('/') => Ok((service, target)),
+        _ => Err(Exit::Usage.because(format_args!(
+            "the path {path:?} must start with a slash, and be percent-encoded"
+        ))),
     }
+}
 
+pub(super) fn body_of(
+    text: Option<String>,
+    file: Option<&Path>,
+    bytes_max: usize,
+) -> anyhow::Result<Option<Vec<u8>>> {
+    Ok(match file {
+        Some(path) if path.as_os_str() == "-" => {
+            Some(take_at_most(std::io::stdin(), bytes_max, "a body")?)
+        }
+        Some(path) => Some(read_at_most(path, bytes_max, "a body")?),
+        None => text.map(String::into_bytes),
+    })
+}
+
+impl Arguments {
     fn request(&self, target: PathAndQuery) -> anyhow::Result<Request<Bytes>> {
-        let body = match &self.body_file {
-            Some(path) if path.as_os_str() == "-" => {
-                Some(take_at_most(std::io::stdin(), BODY_BYTES_MAX, "a body")?)
-            }
-            Some(path) => Some(read_at_most(path, BODY_BYTES_MAX, "a body")?),
-            None => self.body.clone().map(String::into_bytes),
-        };
+        let body = body_of(self.body.clone(), self.body_file.as_deref(), BODY_BYTES_MAX)?;
         let usual = if body.is_some() { Method::POST } else { Method::GET };
         let mut request = Request::builder().method(self.method.clone().unwrap_or(usual));
         for (name, value) in &self.headers {
@@ -113,7 +125,7 @@ impl Arguments {
     }
 }
 
-fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
+pub(super) fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("write it as \"Name: value\"")?;
     let name: HeaderName = name.parse()?;
     match name.as_str() {

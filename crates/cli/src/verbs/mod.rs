@@ -13,6 +13,7 @@ pub mod dev;
 pub mod domain;
 pub mod history;
 pub mod internal;
+pub mod job;
 pub mod kv;
 pub mod list;
 pub mod logs;

@@ -18,8 +18,9 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     output::result(settings.json, &statuses, fmt::from_fn(|f| describe(f, &id, &statuses)))
 }
 
-pub fn summary(Schedule { cron, path, jitter, grace }: &Schedule) -> String {
-    format!("\"{cron}\" {path}, jitter {jitter}, grace {grace}")
+pub fn summary(Schedule { cron, path, jitter, grace, attempts }: &Schedule) -> String {
+    let attempts = if *attempts > 1 { format!(", attempts {attempts}") } else { String::new() };
+    format!("\"{cron}\" {path}, jitter {jitter}, grace {grace}{attempts}")
 }
 
 fn describe(f: &mut fmt::Formatter, id: &ServiceId, statuses: &[ScheduleStatus]) -> fmt::Result {

@@ -27,6 +27,7 @@ mod given_up;
 mod guests;
 mod harness;
 mod hidden_pause;
+mod jobs;
 mod key_value;
 mod keys;
 mod late_orders;

@@ -106,7 +106,7 @@ impl Described {
             "component": digest, "limits": {"cpu": "10s"}, "variables": {"a": "b"},
             "capabilities": {"key_value_stores": ["default"]}, "secrets": {"B": "c"},
             "schedules": [{"cron": "* * * * * *", "path": "/"}], "sticky_header": "x-user",
-            "credential_headers": ["x-user"],
+            "credential_headers": ["x-user"], "jobs": {"attempts": 1},
         });
         self.ok("post S/generations", deploy);
         let routes = json!([{"prefix": "/", "component": digest}]);
@@ -121,6 +121,7 @@ impl Described {
             self.send(&format!("get S/stores/{{store}}/{read}"), "");
         }
         self.ok("delete S/stores/{store}/keys/{key}", Value::Null);
+        self.use_jobs();
         self.send("put S/secrets/{secret}", "value");
         self.ok("delete S/secrets/{secret}", Value::Null);
         self.cluster.call(0, "a", "/").post("print\nline\n").send().text();
@@ -144,6 +145,17 @@ impl Described {
         self.ok("post S/prune", json!({"keep": 5}));
         self.ok("delete S", Value::Null);
         self.ok("get S/generations", Value::Null);
+    }
+
+    fn use_jobs(&mut self) {
+        let job = json!({"path": "/?a", "headers": {"a": "b"}, "body": "trap", "delay_ms": 1});
+        let id = self.ok("post S/jobs", job)["id"].take();
+        self.set("{job}", id.as_str().unwrap());
+        for change in ["post S/jobs/{job}/retry", "delete S/jobs/{job}"] {
+            wait_until("its death", || self.ok("get S/jobs/{job}", Value::Null)["state"] == "dead");
+            self.ok(change, Value::Null);
+        }
+        self.ok("get S/jobs", Value::Null);
     }
 
     fn use_files(&mut self) {

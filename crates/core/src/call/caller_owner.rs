@@ -30,17 +30,22 @@ impl Owner {
 }
 
 pub(super) fn pass(caller: &Route, request: &mut Request) {
-    let owner = Owner::of(caller);
+    pass_owner((caller.order, caller.ownership.number), request);
+}
+
+/// The same for an attempt, given the numbers of its tenant's last order and last deletion as its job was claimed.
+pub(crate) fn pass_owner((order, deletion): (u64, u64), request: &mut Request) {
+    let owner = Owner { order, deletion };
     if owner != Owner::default() {
         request.headers.push(HEADER, postcard::to_stdvec(&owner).expect("our types encode"));
     }
 }
 
-/// Refuses a guest's call to a service of another owner.
+/// Refuses a guest's call, or an attempt, to a service of another owner.
 pub(super) fn check(request: &Request, callee: &Route) -> Result<(), Problem> {
     let callee = Owner::of(callee);
     let caller = || request.header(HEADER).and_then(|it| postcard::from_bytes(it).ok());
-    if request.header(header::CALLER).is_some()
+    if (request.header(header::CALLER).is_some() || request.job().is_some())
         && callee.is_other_than(caller().unwrap_or_default())
     {
         let detail = "the tenant was deleted, and the caller and the callee have different owners";

@@ -32,10 +32,12 @@ use torpor_state::{Incarnation, Route, WriteClaim, Written, Wrote};
 use self::bodies::Parcel;
 pub(crate) use self::bodies::{Bodies, Sequel};
 pub use self::bodies::{BodyId, BodyMessage};
+pub(crate) use self::caller_owner::pass_owner;
 pub(crate) use self::entry::Client;
 pub(crate) use self::entry::Entry;
 pub(crate) use self::entry::TRANSIT_MAX;
 pub(crate) use self::holder::cells::Cells;
+use self::holder::cells::Submission;
 use self::holder::lease::EffectLease;
 pub(crate) use self::holder::lookups::{BEHIND_CALLS, BEHIND_WAIT};
 pub(crate) use self::holder::resolver::Resolver;
@@ -183,6 +185,8 @@ pub(crate) struct PinnedCall {
     inherited_claims: Box<[host_calls::InheritedClaim]>,
     written: Written,
     host_time: HostTime,
+    /// If it is to be kept as a job.
+    submission: Option<Box<Submission>>,
 }
 
 impl PinnedCall {

@@ -1,7 +1,7 @@
 //! Which calls a node must see to their end before it goes, whether it is stopped, drained or removed.
 //!
 //! Those are all that it has any part in: as their entry or their holder, under a route lease or a
-//! sublease, before or after their response, and the firings that it has claimed.
+//! sublease, before or after their response, and the firings and jobs that it has claimed.
 //!
 //! A drained node goes on as an entry, so its drain waits only for the calls that came before it gave up
 //! its last shard. A node that is being removed waits for those too. Then it refuses its clients' new
@@ -44,6 +44,7 @@ impl Node {
             || self.keyed.has_call_from_before(time, self.io.now)
             || self.cells.has_call_from_before(time)
             || self.io.former_firings.len() > 0
+            || self.attempts.len() > 0
             || leaders.any(|leader| leader.has_firings())
     }
 

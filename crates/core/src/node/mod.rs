@@ -3,6 +3,7 @@
 mod awaited;
 mod groups;
 mod health;
+mod jobs;
 mod leap;
 mod leaving;
 mod map_check;
@@ -44,6 +45,7 @@ use crate::config::{Config, TICK};
 use crate::control::{Control, ControlReply, ControlRequest};
 use crate::event::{Effect, Event};
 use crate::io::{Io, Signal};
+use crate::jobs::Attempts;
 use crate::membership::canvass::Canvass;
 use crate::membership::health::Health;
 use crate::names::Names;
@@ -76,6 +78,7 @@ pub struct Node {
     keyed: Keyed,
     cells: Cells,
     host_calls: HostCalls,
+    attempts: Attempts,
     control: Control,
     logs: Logs,
     gathering: Gathering,
@@ -121,6 +124,7 @@ impl Node {
             keyed: Keyed::default(),
             cells: Cells::new(&io.config.bounds),
             host_calls: HostCalls::default(),
+            attempts: Attempts::default(),
             control: Control::default(),
             logs: Logs::default(),
             gathering: Gathering::default(),
@@ -371,6 +375,7 @@ impl Node {
         self.tick_recovery();
         self.tell_short_timeouts();
         self.tick_overruling();
+        self.tick_attempts();
         self.tick_health();
         self.io.watch_for_leaps();
         let is_catching_up = self.is_catching_up();

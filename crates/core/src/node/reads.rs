@@ -49,6 +49,15 @@ impl Node {
                     leader.scheduler.read_ahead.page(group, page, io);
                 }
             }
+            (
+                Reader::JobIndex { group, term },
+                ReadResult::Query(ShardResponse::JobIndex(page)),
+            ) => {
+                let leader = self.groups.get_mut(&group).and_then(|group| group.leader.as_mut());
+                if let Some(leader) = leader.filter(|leader| leader.term == term) {
+                    leader.scheduler.jobs.page(page, io.now);
+                }
+            }
             (Reader::Repair, ReadResult::Wanted(wanted)) => self.repair.page(wanted, io),
             (_, result) => unreachable!("{result:?} is not what was read"),
         }

@@ -26,6 +26,9 @@ impl Node {
                     | Signal::Enter(..)
                     | Signal::Nested(..)
                     | Signal::Answer(..)
+                    | Signal::StartJobs(..)
+                    | Signal::Attempted(..)
+                    | Signal::KeepJob(..)
             );
             let (io, leases) = (&mut self.io, &self.leases);
             match signal {
@@ -56,6 +59,12 @@ impl Node {
                 Signal::Fired(id, reply) => {
                     self.own_calls.replied(id, &reply, io);
                     self.with_firing(id, |firings, io| firings.replied(id, reply, io))
+                }
+                Signal::StartJobs(term, starts) => self.start_jobs(term, starts),
+                Signal::Attempted(id, reply) => self.attempted(id, reply),
+                Signal::JobsOutlived(term, remains) => self.outlive_term(term, remains),
+                Signal::KeepJob(activation, write) => {
+                    self.host_calls.keep_job(activation, write, &mut self.cells, leases, io)
                 }
                 Signal::Enter(client, call) => {
                     self.entry.call(client, call, &self.cells, leases, io)

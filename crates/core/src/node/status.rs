@@ -1,5 +1,7 @@
 //! What a node says of itself: to its peers, to the operator, and in its metrics.
 
+use std::time::Duration;
+
 use torpor_model::Instant;
 use torpor_model::api::{ClusterStatus, NodeStatus, ReplicaStatus};
 use torpor_state::map::GroupId;
@@ -135,8 +137,15 @@ impl Node {
         status
     }
 
+    /// In the shards that it leads: the jobs that wait only for their turn, and how long the oldest has.
+    pub fn job_backlog(&self) -> (u64, Duration) {
+        let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
+        let backlogs = leaders.map(|leader| leader.scheduler.jobs.backlog(self.io.now));
+        backlogs.fold(Default::default(), |all, (due, age)| (all.0 + due, all.1.max(age)))
+    }
+
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 16] {
+    pub fn gauges(&self) -> [(&'static str, usize); 17] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
@@ -154,6 +163,7 @@ impl Node {
             ("asks", self.io.rpcs.len()),
             ("reads", self.io.reads.len()),
             ("claims", self.io.claims.len()),
+            ("attempts", self.attempts.len()),
             ("firings", firings.sum::<usize>() + self.io.former_firings.len()),
             ("leader_requests", leaders.map(|leader| leader.requests()).sum()),
         ]

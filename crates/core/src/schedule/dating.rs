@@ -1,8 +1,10 @@
-//! The time that a leader gives to changes. Schedules start from it, and it orders the audit trail.
+//! The time that a leader gives to changes and to jobs. Schedules and delays start from it, and it orders the audit trail.
 //!
 //! The clock of the node that took the request never counts by itself.
 
 use torpor_model::api::Change;
+use torpor_model::call::job::JobOp;
+use torpor_model::key_value::KeyValueOp;
 use torpor_model::{Code, Executed, Problem};
 use torpor_state::Command;
 
@@ -27,7 +29,13 @@ impl Scheduler {
         command: &mut Command,
         io: &Io,
     ) -> Result<(), Undated> {
+        let is_delayed = is_delayed_job(command);
         let (unix_ms, needs_present) = match command {
+            Command::KeyValue(it) => match &mut it.access.call.op {
+                KeyValueOp::Job(call) => (&mut call.unix_ms, is_delayed),
+                _ => return Ok(()),
+            },
+            Command::Jobs(it) => (&mut it.unix_ms, false),
             Command::Change(it) => (&mut it.unix_ms, may_start_schedule(&it.change)),
             Command::Prune(it) => (&mut it.unix_ms, false),
             Command::Tenant(it) => match it.action.unix_ms() {
@@ -55,9 +63,14 @@ impl Scheduler {
             }
             Err(_) => return Err(Undated::ForNow),
         };
-        *unix_ms = time.unix_ms();
+        *unix_ms = if is_delayed { time.no_earlier_ms(io) } else { time.unix_ms() };
         Ok(())
     }
+}
+
+fn is_delayed_job(command: &Command) -> bool {
+    matches!(command, Command::KeyValue(it) if matches!(&it.access.call.op, KeyValueOp::Job(call)
+        if matches!(&call.op, JobOp::Send(job) if job.delay_ms > 0)))
 }
 
 /// As far as can be told without the service's history.

@@ -24,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use torpor_model::Instant;
+use torpor_state::jobs;
 use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
 use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
@@ -35,7 +36,8 @@ pub(crate) use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;
 pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
 use crate::config::TICK;
-use crate::io::Io;
+use crate::io::{Io, Signal};
+use crate::jobs::Dispatcher;
 use crate::shard::leader::Requester;
 use crate::telemetry::note::Note;
 
@@ -64,6 +66,7 @@ pub(crate) enum Step {
 
 pub(crate) struct Scheduler {
     group: GroupId,
+    term: u64,
     /// As of the last applied entry.
     outlook: Outlook,
     inherited: Inherited,
@@ -97,6 +100,8 @@ pub(crate) struct Scheduler {
     pub paused: bool,
     pub firings: Firings,
     pub read_ahead: ReadAhead,
+    /// Jobs go by the same clocks and the same lease, and pause with the ticks.
+    pub jobs: Dispatcher,
 }
 
 /// The claims of earlier leaders.
@@ -121,9 +126,19 @@ enum Resuming {
 }
 
 impl Scheduler {
-    pub fn new(group: GroupId) -> Scheduler {
+    /// `indexed` is from the term's first entry.
+    pub fn new(
+        group: GroupId,
+        term: u64,
+        indexed: Option<Box<jobs::Outlook>>,
+        now: Instant,
+    ) -> Scheduler {
+        let mut jobs = Dispatcher::default();
+        indexed.into_iter().for_each(|outlook| jobs.learn(*outlook, now));
         Scheduler {
             group,
+            term,
+            jobs,
             outlook: Outlook::default(),
             // The root has no services.
             inherited: if group.is_root() { Inherited::None } else { Inherited::Unknown },
@@ -145,6 +160,12 @@ impl Scheduler {
             firings: Firings::of_leader(),
             read_ahead: ReadAhead::default(),
         }
+    }
+
+    /// A quorum has taken this node for its leader at some time after `asked`.
+    pub fn confirmed(&mut self, asked: Instant) {
+        self.firings.confirmed(asked);
+        self.jobs.confirmed(asked);
     }
 
     /// `busy` says which steps are on their way. Their end is an event, and needs no timer.
@@ -363,6 +384,9 @@ impl Scheduler {
     /// It is consumed, so no tick of a claim that is applied after this ever fires here.
     pub fn end_term(mut self, io: &mut Io) {
         former::keep(&mut self.firings, io);
+        if self.jobs.has_claims() {
+            io.signal(Signal::JobsOutlived((self.group, self.term), self.jobs.end_term()));
+        }
         if let Some(id) = self.last_claim.filter(|_| self.is_claiming) {
             former::give_back(self.group, id, io);
         }

@@ -226,6 +226,14 @@ impl WallTime {
         self.unix.as_millis() as u64
     }
 
+    /// For the start of a delay, which must not end early. Peers' readings are late by their transit, and this
+    /// node's own is not, so that counts if it agrees with them.
+    pub fn no_earlier_ms(self, io: &Io) -> u64 {
+        let own =
+            io.wall_clocks.read(io.config.node, self.at).filter(|it| *it <= self.unix + DISPUTE);
+        own.map_or(0, |it| it.as_millis() as u64).max(self.latest_ms) + 1
+    }
+
     /// How long after `unix_ms` it is `at`. That may be longer than this machine has been up.
     pub fn since(self, unix_ms: u64, at: Instant) -> Duration {
         (self.unix + (at - self.at)).saturating_sub(Duration::from_millis(unix_ms))

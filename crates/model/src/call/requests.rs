@@ -22,6 +22,7 @@ pub enum Origin {
     Client,
     Service,
     Schedule,
+    Job,
 }
 
 /// The calls that a reader asks about. What is absent matches all.

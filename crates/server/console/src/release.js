@@ -40,6 +40,7 @@ function ofRevision({
   secrets,
   capabilities,
   schedules,
+  jobs,
   sticky_header,
   credential_headers,
   streaming,
@@ -59,6 +60,12 @@ function ofRevision({
       `Schedule ${at + 1}`,
       `${it.cron} → ${it.path}, jitter ${it.jitter}, grace ${it.grace}`,
     ]),
+    [
+      "Jobs",
+      Object.entries(jobs ?? {})
+        .map((it) => it.join(" "))
+        .join(", "),
+    ],
     ["Sticky header", sticky_header ?? ""],
     ["Credential headers", credential_headers ? credential_headers.join(", ") || "(none)" : ""],
     ["Streaming", streaming ? "on" : ""],

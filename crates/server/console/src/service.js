@@ -4,6 +4,7 @@ import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { domains } from "./domains.js";
 import { date, words } from "./format.js";
+import { jobs } from "./jobs.js";
 import { REFRESH_MS, live } from "./live.js";
 import { logs } from "./logs.js";
 import { causeOf, codeOf, settingsOf } from "./release.js";
@@ -99,7 +100,7 @@ export function servicePage(visit, tenant, service) {
   /** @type {string | undefined} */
   let tenantState;
   let showState = () => {};
-  const names = h("div", {});
+  const names = h("div", { class: "stack" });
   let naming = new AbortController();
 
   /** @param {Standing} standing */
@@ -111,7 +112,12 @@ export function servicePage(visit, tenant, service) {
     // Any new generation may be a delete, or follow one.
     naming.abort();
     naming = new AbortController();
-    fill(names, domains(path, AbortSignal.any([visit.signal, naming.signal]), !current.release));
+    const signal = AbortSignal.any([visit.signal, naming.signal]);
+    fill(
+      names,
+      current.release?.stable.jobs && jobs(path, signal),
+      domains(path, signal, !current.release),
+    );
     /** @param {Acknowledgment} [made] */
     const closed = (made) => {
       const missing = made?.missing_secrets?.join(", ");

@@ -153,10 +153,28 @@ interface Revision {
   variables: Record<string, string>;
   capabilities: Record<string, string[]>;
   schedules: { cron: string; path: string; jitter: string; grace: string }[];
+  jobs: Record<string, string | number | boolean> | null;
   secrets: string[];
   sticky_header: string | null;
   credential_headers: string[] | null;
   streaming: boolean;
+}
+interface Job {
+  id: string;
+  state: string;
+  method: string;
+  path: string;
+  attempts: number;
+  attempts_max: number;
+  due_unix_ms: number;
+  ended_unix_ms: number | null;
+  last: { status: number; code: string | null; detail: string } | null;
+  request?: { path: string; body?: string; body_base64?: string };
+}
+interface JobPage extends Page<Job> {
+  backlog: Record<"waiting" | "due" | "running" | "dead", number> & {
+    oldest_due_unix_ms: number | null;
+  };
 }
 interface Acknowledgment {
   generation: number;

@@ -247,7 +247,11 @@ fn tenant_of(read: &Read) -> Option<&Name> {
         Query::Page(_) | Query::Step(_) | Query::Time | Query::Unsettled { .. } => None,
         Query::Name(_) | Query::Certificates(_) => Some(&HOST_NAMES),
         // Anybody can name a tenant in a token, and must not fill its line that way.
-        Query::Token { .. } | Query::Map | Query::Due { .. } | Query::Survey(_) => None,
+        Query::Token { .. }
+        | Query::Map
+        | Query::Due { .. }
+        | Query::JobIndex { .. }
+        | Query::Survey(_) => None,
     }
 }
 

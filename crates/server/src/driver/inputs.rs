@@ -44,6 +44,8 @@ pub(crate) struct Inspection {
     pub has_left: bool,
     /// The size of each of the core's tables.
     pub tables: Vec<(&'static str, usize)>,
+    /// How many jobs are due, and how long the oldest has been.
+    pub job_backlog: (u64, std::time::Duration),
     pub levels: Vec<Level>,
 }
 

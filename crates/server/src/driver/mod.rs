@@ -214,6 +214,7 @@ impl Driver {
                     cluster: self.node.cluster_status(),
                     has_left: self.node.has_left(),
                     tables: self.node.gauges().into(),
+                    job_backlog: self.node.job_backlog(),
                     levels: self.outputs.disk.levels(&self.bounds).into(),
                 });
                 return None;

@@ -109,6 +109,7 @@ impl Signal for (ServiceId, Record) {
         let (origin, kind) = match shown.origin {
             Origin::Client => ("client", SpanKind::Server),
             Origin::Service => ("service", SpanKind::Server),
+            Origin::Job => ("job", SpanKind::Consumer),
             Origin::Schedule => ("schedule", SpanKind::Internal),
         };
         let mut attributes = vec![

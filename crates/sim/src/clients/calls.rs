@@ -205,6 +205,7 @@ impl World {
     }
 
     pub fn answer_call(&mut self, entry: NodeId, id: RequestId, fenced: FencedReply) {
+        let Some(fenced) = self.answer_job(id, fenced) else { return };
         let id = self.clients.edge.call_of(id);
         if let Some(open) = self.clients.calls.get(&id) {
             let now = self.clock(entry);

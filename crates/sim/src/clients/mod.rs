@@ -10,6 +10,7 @@ mod doors;
 mod edge;
 mod errands;
 mod images;
+mod jobs;
 mod noise;
 mod quotas;
 mod reads;
@@ -32,6 +33,7 @@ use torpor_state::map::{Hash, NodeId};
 pub use self::calls::{CallDraft, answer_of};
 pub use self::control::ControlResult;
 pub use self::data::{KEYS, STORE, signer};
+pub use self::jobs::JobDraft;
 pub use self::noise::Stream;
 pub use self::tenants::{SECRET_KEY, act};
 use crate::world::World;
@@ -50,6 +52,7 @@ pub struct Clients {
     pub keys: BTreeMap<(ServiceId, CallKey), bool>,
     pub host_calls: crate::host_calls::HostCalls,
     pub errands: errands::Errands,
+    pub jobs: jobs::Jobs,
     /// Somebody has asked to delete these, first at this time.
     pub deleted: BTreeMap<ServiceId, torpor_model::Instant>,
     /// The calls with keys, to be sent again.
@@ -81,7 +84,7 @@ impl Clients {
     }
 
     pub fn are_idle(&self) -> bool {
-        self.calls.is_empty() && self.requests.is_empty()
+        self.calls.is_empty() && self.requests.is_empty() && self.jobs.are_idle()
     }
 
     /// The code that a node's edge holds for an upload in flight.
@@ -132,6 +135,7 @@ impl World {
     pub fn disconnect_clients(&mut self, node: NodeId) {
         self.disconnect_calls(node);
         self.disconnect_requests(node);
+        self.disconnect_jobs(node);
         self.disconnect_guests(node);
     }
 

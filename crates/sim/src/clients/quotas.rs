@@ -199,7 +199,8 @@ impl World {
             Record::FiringRun(run) => run.service == *service,
             _ => false,
         });
-        match (billed.map_or(0, |it| it.usage.calls), runs.count() as u64) {
+        let attempts = self.clients.jobs.guests.get(service).unwrap_or(&0);
+        match (billed.map_or(0, |it| it.usage.calls), runs.count() as u64 + attempts) {
             (billed, runs) if billed <= runs => Ok(()),
             counts => Err(failure("Overbilled", format_args!("{service}: {counts:?}"))),
         }

@@ -47,6 +47,9 @@ impl World {
         self.recur(ms(80), end, |world| {
             world.workload_entry().into_iter().for_each(|entry| world.call_passing_tenant(entry));
         });
+        if self.clients.jobs.settings.is_some() {
+            self.recur(ms(500), end, |world| world.make_jobs(&service()));
+        }
     }
 
     /// Repeats a request until its answer is final, or the run winds down.
@@ -123,6 +126,7 @@ impl World {
             let place = turnover.state.begin(TenantState::Active, world.now);
             turnover.state.acknowledge(place, world.now);
             (turnover.freed_keys, turnover.floor) = (keys, world.clients.acknowledged[&service()]);
+            world.clients.jobs.hand_over(&service(), turnover.floor);
             world.move_in();
         };
         self.keep_asking(status, Box::new(then));

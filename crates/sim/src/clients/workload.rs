@@ -45,6 +45,7 @@ impl World {
             self.plan_data(end);
             self.plan_quotas(end);
             self.plan_streams(end);
+            self.plan_jobs(end);
             workload.has_domain.then(|| self.plan_domain(end));
             workload.has_turnover.then(|| self.plan_turnover(end));
             workload.switches.then(|| self.plan_switch(end));
@@ -190,6 +191,7 @@ impl World {
         revision.credential_headers = self.dice.percent(30).then(|| vec![USER_HEADER.into()]);
         revision.capabilities.key_value_stores.push(super::data::STORE.into());
         self.draft_schedules(&mut revision);
+        self.draft_job_settings(&mut revision);
         self.draft_grants(service, &mut revision);
         let upload = ControlRequest::Upload {
             service: service.clone(),

@@ -2,6 +2,7 @@
 //!
 //! The observer notes when a failure was first reported: to the call's client, to a later request with
 //! its key, to a reader of its schedule, or for a callee without a key, to any of its callers' clients.
+//! An attempt at a job is given up when the next one starts.
 //! From then on no write of its guest may be taken, and no outbound request written.
 
 use std::collections::BTreeMap;
@@ -19,6 +20,8 @@ pub enum Purpose {
     Call(u64),
     /// With its schedule's expression and path, and its tick.
     Firing(ServiceId, [String; 2], u64),
+    /// Of a job, by the nonce of its run.
+    Attempt(u64),
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +71,10 @@ impl Effects {
         }
     }
 
+    pub fn give_up(&mut self, purpose: Purpose, now: Instant) {
+        self.failed.entry(purpose).or_insert(now);
+    }
+
     /// When its own call's failure was reported.
     pub fn failed_at(&self, actor: &Actor) -> Option<Instant> {
         self.failed.get(&actor.purpose).copied()
@@ -80,7 +87,7 @@ impl Effects {
                 Some(key) => self.failed_keys.get(key).is_some_and(|start| *start > actor.started),
                 None => self.callers.get(&call).is_some_and(|it| self.is_given_up(it, now)),
             },
-            Purpose::Firing(..) => false,
+            Purpose::Firing(..) | Purpose::Attempt(_) => false,
         };
         self.failed_at(actor).is_some() || (now < actor.responds && by_others())
     }

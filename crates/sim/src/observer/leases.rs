@@ -34,7 +34,7 @@ pub struct Heard(Vec<Instant>);
 /// What is known of a run's lease.
 pub(super) struct Fenced {
     holder: NodeId,
-    /// None for a firing.
+    /// None for a firing or an attempt.
     call: Option<u64>,
     /// Unless it streams.
     response_bytes: Option<usize>,
@@ -135,17 +135,27 @@ impl World {
         nonce: u64,
         mut run: Record,
     ) -> usize {
-        let service = &activation.service;
-        if self.now > self.lease_bound(holder, service) && !self.may_be_unaware(holder) {
-            self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
-        }
+        self.expect_lease(holder, &activation.service, &run);
         if let Record::Run(run) = &mut run {
             run.unwarned = self.is_unwarned(holder, run.call, activation.lease.id);
         }
         self.observe_run(holder, activation.response_bytes_max, nonce, run)
     }
 
-    /// The same for one that needs no lease to start.
+    /// The history has no record of an attempt at a job, so this returns a place beyond it.
+    pub fn observe_attempt_start(&mut self, holder: NodeId, run: &Activation, nonce: u64) -> usize {
+        self.expect_lease(holder, &run.service, run);
+        self.watch_lease(holder, run.response_bytes_max, nonce, None);
+        usize::MAX
+    }
+
+    fn expect_lease(&mut self, holder: NodeId, service: &ServiceId, run: impl std::fmt::Debug) {
+        if self.now > self.lease_bound(holder, service) && !self.may_be_unaware(holder) {
+            self.fail("RanWithoutLease", format_args!("n{} started {run:?}", holder.0));
+        }
+    }
+
+    /// The same as [`World::observe_run_start`] for one that needs no lease to start.
     pub fn observe_run(
         &mut self,
         holder: NodeId,
@@ -153,8 +163,20 @@ impl World {
         nonce: u64,
         run: Record,
     ) -> usize {
-        let is_keyed = response_bytes_max <= KEYED_BODY_BYTES_MAX;
         let call = if let Record::Run(run) = &run { Some(run.call) } else { None };
+        self.watch_lease(holder, response_bytes_max, nonce, call);
+        self.history.push(run);
+        self.history.len() - 1
+    }
+
+    fn watch_lease(
+        &mut self,
+        holder: NodeId,
+        response_bytes_max: usize,
+        nonce: u64,
+        call: Option<u64>,
+    ) {
+        let is_keyed = response_bytes_max <= KEYED_BODY_BYTES_MAX;
         let called = call.and_then(|call| self.start_of_call(call));
         let fenced = Fenced {
             holder,
@@ -168,12 +190,10 @@ impl World {
             offered_in_time: false,
         };
         self.observer.runs.insert(nonce, fenced);
-        self.history.push(run);
-        self.history.len() - 1
     }
 
     pub fn observe_run_end(&mut self, place: usize) {
-        if let Record::Run(run) = &mut self.history[place] {
+        if let Some(Record::Run(run)) = self.history.get_mut(place) {
             run.end = self.now;
         }
     }

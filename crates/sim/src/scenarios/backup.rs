@@ -37,6 +37,8 @@ const SIGNERS_MAX: usize = 60;
 pub struct Backup {
     walk: Walk,
     pub started: Instant,
+    /// When its latest page came.
+    ended: Instant,
     /// The keys whose outcomes had been reported by then.
     decided: Vec<(ServiceId, CallKey)>,
     /// The keys sent meanwhile, whose guests write those keys into their services' data.
@@ -63,7 +65,8 @@ pub fn plan(world: &mut World, span: std::time::Duration) -> Taking {
         let decided = decided.map(|(key, _)| key.clone()).collect();
         let (walk, started) = (Walk::new(world.next_id(), world.plan.planted), world.now);
         let (signers, reading, shards) = Default::default();
-        *shared.borrow_mut() = Some(Backup { walk, started, decided, signers, reading, shards });
+        *shared.borrow_mut() =
+            Some(Backup { walk, started, ended: started, decided, signers, reading, shards });
         sign(world, shared.clone());
         ask_page(world, shared);
     });
@@ -112,6 +115,7 @@ fn ask_page(world: &mut World, taking: Taking) {
             return world.after(ms(100), |world| ask_page(world, taking));
         };
         let mut backup = taking.borrow_mut().take().expect("it has begun");
+        backup.ended = world.now;
         let step = backup.walk.take(page).expect("no scenario recovers during a backup");
         let pause = if matches!(step, Step::Pause) { PAUSE } else { ms(0) };
         match step {
@@ -210,6 +214,8 @@ pub fn with_restored(
     new.observer.secrets.clone_from(&old.observer.secrets);
     (new.now, new.clients.services) = (old.now, old.clients.services.clone());
     new.ids = old.ids;
+    new.clients.jobs =
+        old.clients.jobs.restored(backup.started..backup.ended, &old.clients.deleted);
     new.take_over_quotas(old);
     new.take_over_images(old);
     std::mem::swap(&mut new.components, &mut old.components);
@@ -258,6 +264,7 @@ fn examine(new: &mut World, old: &mut World, backup: &Backup) -> Script {
         audit_signatures(new, old, backup)?;
     }
     new.lift_quotas()?;
+    new.audit_jobs()?;
     for (service, highest) in live {
         new.nodes().try_for_each(|entry| new.call_until_success(entry, &service))?;
         new.deploy(&service, None)?;

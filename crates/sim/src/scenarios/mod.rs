@@ -26,6 +26,7 @@ mod given_up;
 mod hidden_pause;
 mod hindered;
 mod hot;
+mod jobs;
 mod large_tick;
 mod leaving;
 mod load;
@@ -106,6 +107,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::Connections => hot::without(streams::setup(calm(&[10]))),
         Scenario::Sites => sites::setup(calm(&[3, 5, 10, 10])),
         Scenario::Stores => calm(&[3, 5, 10]),
+        Scenario::Jobs => placement::setup(calm(&[3, 5])),
         Scenario::ThawedChange => calm(&[3]),
         Scenario::RecoveredTenants | Scenario::RecoveredOutcomes => calm(&[10]),
         Scenario::NextOwner => calm(&[3, 5]),
@@ -287,6 +289,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::DeletedKey => outages::deleted_key(world)?,
         Scenario::DiskAfterDisk => outages::disk_after_disk(world)?,
         Scenario::MachineAfterMachine => outages::machine_after_machine(world)?,
+        Scenario::Jobs => jobs::play(world)?,
         Scenario::SlowDisks => slowness::slow_disks(world)?,
         Scenario::StalledDisk => slowness::stalled_disk(world)?,
         Scenario::ImpatientKey => slowness::impatient_key(world)?,

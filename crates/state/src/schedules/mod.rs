@@ -182,6 +182,8 @@ pub struct Outlook {
     pub withdrawn: Vec<Place>,
     /// Claimed ticks whose schedules this entry kept, as they are now.
     pub revised: Vec<Due>,
+    /// The ticks whose firings it has recorded as failed, until they are offered to the jobs.
+    pub failed: Vec<(Due, Firing)>,
     /// If this entry left no claim to expire: those that it spared.
     pub spared: Option<BTreeSet<Place>>,
     /// The first claimed tick that still lacks its outcome, and the end of all that are claimed.
@@ -328,16 +330,16 @@ impl ScheduleCommand {
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
         let (mut timeline, mut claimed, mut spared) = (Timeline::load(rows)?, Vec::new(), None);
-        let (rules, mut withdrawn) = (self.rules(), Vec::new());
+        let (rules, mut withdrawn, mut failed) = (self.rules(), Vec::new(), Vec::new());
         match self {
             ScheduleCommand::Expire { .. } if planted.has(Bug::FireInheritedClaims) => {
                 timeline.cursor = Place::default();
             }
             ScheduleCommand::Expire { up_to, except } => {
-                spared = expire(rows, up_to, &except, &timeline)?.then_some(except);
+                spared = expire(rows, up_to, &except, &timeline, &mut failed)?.then_some(except);
             }
             ScheduleCommand::Recover => {
-                expire(rows, timeline.cursor, &BTreeSet::new(), &timeline)?;
+                expire(rows, timeline.cursor, &BTreeSet::new(), &timeline, &mut failed)?;
             }
             ScheduleCommand::Claim { now_ms, until_ms, limit } if timeline.rewind.is_none() => {
                 let batch = index(rows, timeline.cursor.key_after(), until_ms, limit)?;
@@ -398,7 +400,9 @@ impl ScheduleCommand {
                 Resumption::close(rows, &mut timeline, (reached_ms, latest_ms), lead_ms, planted)?;
             }
             ScheduleCommand::Record(batch) => {
-                batch.into_iter().try_for_each(|ended| record(rows, ended, &timeline))?;
+                batch
+                    .into_iter()
+                    .try_for_each(|ended| record(rows, ended, &timeline, &mut failed))?;
             }
             ScheduleCommand::Rewind { to_ms }
             | ScheduleCommand::Rewind5 { to_ms }
@@ -413,7 +417,7 @@ impl ScheduleCommand {
             | ScheduleCommand::ClaimDue { .. }
             | ScheduleCommand::ReserveDue { .. } => {}
         }
-        Ok(Outlook { claimed, withdrawn, spared, ..timeline.store(rows)? })
+        Ok(Outlook { claimed, withdrawn, spared, failed, ..timeline.store(rows)? })
     }
 }
 
@@ -423,6 +427,7 @@ fn expire(
     up_to: Place,
     except: &BTreeSet<Place>,
     timeline: &Timeline,
+    failed: &mut Vec<(Due, Firing)>,
 ) -> Result<bool, DiskError> {
     let limit = BATCH_MAX + except.len();
     let mut claims = timeline.claims(rows, limit)?;
@@ -435,7 +440,9 @@ fn expire(
             continue;
         }
         let lost = Code::LeaseLost.because("the node that had claimed the tick fell silent");
-        progress.fire(due.failed(lost));
+        let firing = due.failed(lost);
+        failed.push((due, firing.clone()));
+        progress.fire(firing);
         progress.advance(rows, timeline)?;
     }
     Ok(is_all)
@@ -454,10 +461,17 @@ fn give_back_all(
     Ok(())
 }
 
-fn record(rows: &mut impl RowsMut, ended: Ended, timeline: &Timeline) -> Result<(), DiskError> {
+fn record(
+    rows: &mut impl RowsMut,
+    ended: Ended,
+    timeline: &Timeline,
+    failed: &mut Vec<(Due, Firing)>,
+) -> Result<(), DiskError> {
     let Some(mut progress) = Progress::at(rows, &ended.service, ended.place)? else {
         return Ok(());
     };
+    let failure = ended.firing.as_ref().filter(|it| crate::jobs::ticks::has_failed(it));
+    failed.extend(failure.map(|it| (progress.due().clone(), it.clone())));
     match ended.firing {
         Some(firing) => progress.fire(firing),
         None => _ = progress.miss(0, MissCause::TooLate),

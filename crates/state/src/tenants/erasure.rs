@@ -254,6 +254,7 @@ impl Walk<'_> {
     fn erase(&mut self, rows: &mut impl RowsMut, row: &Row) -> Result<(), DiskError> {
         match (Space::of(row.key[0]), row.key.last_chunk()) {
             (Some(Space::Schedule), _) => return crate::schedules::erase(rows, row),
+            (Some(Space::JobHead), _) => return crate::jobs::erase_head(rows, row),
             (Some(Space::Token), _) if self.leaves_traces => {
                 tokens::remember_revoked(rows, self.clock, self.tenant, tokens::id_of(row))?;
             }

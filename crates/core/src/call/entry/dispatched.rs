@@ -154,7 +154,8 @@ impl Dispatched {
         ask_after: Duration,
         io: &Io,
     ) -> Dispatched {
-        let informed = holder == io.config.node || client.id.origin() == Origin::Schedule;
+        let informed = holder == io.config.node
+            || matches!(client.id.origin(), Origin::Schedule | Origin::Job);
         let call_lease = client.gives_up_at().min(client.inherited).min(io.now + FIRST_CALL_LEASE);
         Dispatched {
             client,
@@ -340,6 +341,7 @@ impl Client {
         let id = self.id;
         match id.origin() {
             Origin::Schedule => io.signal(Signal::Fired(id, reply)),
+            Origin::Job => io.signal(Signal::Attempted(id, reply)),
             Origin::Service => io.signal(Signal::Nested(id, reply)),
             Origin::Client if self.has_head => {
                 let frame = last_frame(reply.reply, reply.valid_until);

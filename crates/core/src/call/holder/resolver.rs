@@ -15,6 +15,7 @@ use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 use torpor_state::{self as state, Route, ShardResponse};
 
+use super::cells::Submission;
 use super::lookups::Lookups;
 use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
@@ -303,7 +304,12 @@ fn pin(
     };
     let revision = release.revision(lot);
     let route = revision.route(&request.target);
+    let is_submission = match Submission::is_wanted(request, &release.stable) {
+        Ok(is_wanted) => is_wanted,
+        Err(problem) => return accepted.reject(problem, io),
+    };
     let allowed = match accepted.call.key {
+        _ if is_submission => Streams::Neither,
         Some(_) => Streams::Neither,
         None if revision.streams_on(route) => Streams::Both,
         None => Streams::Announced,
@@ -352,15 +358,20 @@ fn pin(
     } else if is_forwarded && is_short {
         io.signal(Signal::ShortTimeout(accepted.id));
     }
-    // A firing is tried again when it is refused, so it never waits long on a schedule that may be gone.
-    let is_firing = accepted.call.request.schedule().is_some();
-    let mut start_by = if is_firing { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
+    // These are tried again when they are refused, so none waits long on a schedule or a claim that may be gone.
+    let is_background = accepted.call.request.is_background();
+    let mut start_by = if is_background { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
     if is_forwarded && accepted.call.key.is_none() {
         start_by = start_by.min(accepted.given_up_at());
     }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     caller_owner::remove(&mut accepted.call.request);
     let inherited_claims = InheritedClaim::take(&mut accepted.call.request);
+    let begun = is_submission.then(|| Submission::begin(&mut accepted.call, &release.stable, io));
+    let submission = match begun.transpose() {
+        Ok(submission) => submission.map(Box::new),
+        Err(problem) => return accepted.reject(problem, io),
+    };
     let pinned = Box::new(PinnedCall {
         accepted,
         lease,
@@ -374,6 +385,7 @@ fn pin(
         inherited_claims,
         written: Default::default(),
         host_time: Default::default(),
+        submission,
     });
     io.signal(if pinned.is_keyed() { Signal::Claim(pinned) } else { Signal::Admit(pinned) });
 }

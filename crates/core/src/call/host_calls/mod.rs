@@ -29,6 +29,7 @@ use self::inherited_claim::Doubt;
 pub(super) use self::inherited_claim::InheritedClaim;
 use super::stream::Credits;
 use super::{Cells, Client, PinnedCall};
+use crate::call::holder::cells::JOBS;
 use crate::call::holder::lease::{FIRST_CALL_LEASE, Fence};
 use crate::config::{CHECK_LASTS, LEASE, TICK};
 use crate::event::{Effect, FencedReply, RequestId};
@@ -117,34 +118,55 @@ impl HostCalls {
             return;
         }
         match self.check(id, call, pinned, io) {
-            Ok(work) => {
-                let ownership = pinned.record.ownership.number;
-                let (tenant, fence) = (pinned.accepted.tenant().clone(), Instant(0));
-                self.ids.insert(id);
-                pinned.host_time.set(true, io.now);
-                self.advance(
-                    id,
-                    Pending {
-                        tenant,
-                        ownership,
-                        host,
-                        work,
-                        fence,
-                        waits: false,
-                        tried: None,
-                        has_head: false,
-                        credits: Credits::default(),
-                    },
-                    cells,
-                    leases,
-                    io,
-                );
-            }
+            Ok(work) => self.begin(id, work, cells, leases, io),
             Err(failure) => {
                 let (tenant, result) = (pinned.accepted.tenant().clone(), Err(failure));
                 io.effects.push(Effect::Answer { host, id, tenant, result });
             }
         }
+    }
+
+    /// The one host call of an activation that keeps a job. It needs no grant.
+    pub fn keep_job(
+        &mut self,
+        activation: ActivationId,
+        write: Box<Access>,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        self.begin(
+            HostCallId { activation, number: 0 },
+            Work::Write(Some(write)),
+            cells,
+            leases,
+            io,
+        );
+    }
+
+    fn begin(
+        &mut self,
+        id: HostCallId,
+        work: Work,
+        cells: &mut Cells,
+        leases: &RouteLeases,
+        io: &mut Io,
+    ) {
+        let Some((host, pinned)) = cells.running(id.activation) else { return };
+        self.ids.insert(id);
+        pinned.host_time.set(true, io.now);
+        let pending = Pending {
+            tenant: pinned.accepted.tenant().clone(),
+            ownership: pinned.record.ownership.number,
+            host,
+            work,
+            fence: Instant(0),
+            waits: false,
+            tried: None,
+            has_head: false,
+            credits: Credits::default(),
+        };
+        self.advance(id, pending, cells, leases, io);
     }
 
     /// Starts at once what has no effect.
@@ -158,7 +180,9 @@ impl HostCalls {
         let none = Resolved::default();
         let shared = self.resolved.values().next().filter(|_| io.planted(Bug::SharedLookups));
         let resolved = self.resolved.get(&id.activation).or(shared).map_or(&none, |it| &it.1);
-        pinned.revision().capabilities.check(&call, resolved).map_err(HostFailure::Denied)?;
+        if !service::is_own_job(&call, pinned) {
+            pinned.revision().capabilities.check(&call, resolved).map_err(HostFailure::Denied)?;
+        }
         self.check_bounds(id, pinned.accepted.tenant(), io)?;
         if pinned.is_tentative() && has_effect(&call) && !io.planted(Bug::ActTentatively) {
             io.signal(Signal::WantClaim(pinned.accepted.id));
@@ -395,6 +419,11 @@ impl HostCalls {
 
     pub fn answer(&mut self, id: HostCallId, result: HostResult, cells: &mut Cells, io: &mut Io) {
         let Some(pending) = self.pending.get_mut(id) else { return };
+        if pending.host == JOBS {
+            self.pending.remove(id);
+            self.ids.remove(&id);
+            return cells.job_kept(id.activation, result, io);
+        }
         if let Ok(HostReply::Addresses(addresses)) = &result
             && let Work::Outbound(outbound) = &pending.work
             && let Egress::Socket(SocketCall::Lookup(name)) = &**outbound

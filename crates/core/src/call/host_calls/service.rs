@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, Request, header};
-use torpor_model::host_call::ServiceCall;
+use torpor_model::host_call::{HostCall, ServiceCall};
 use torpor_model::limits::CALL_DEPTH_MAX;
 use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
@@ -18,6 +18,12 @@ use crate::io::Io;
 
 /// More than an entry waits past a deadline before it reports it.
 const CALLER_MARGIN: Duration = Duration::from_millis(50);
+
+/// A service needs no grant to send itself a job. With a delay, even of zero, such a call can be nothing else.
+pub(super) fn is_own_job(call: &HostCall, caller: &PinnedCall) -> bool {
+    matches!(call, HostCall::Service(it) if it.service == caller.accepted.call.service.service
+        && it.request.header(header::DELAY_MS).is_some())
+}
 
 pub(super) fn prepare(
     call: ServiceCall,
@@ -34,7 +40,9 @@ pub(super) fn prepare(
     let key = key.map(|key| CallKey::from_header(&key)).transpose();
     let key = key.map_err(|invalid| Code::InvalidRequest.because(invalid))?;
 
-    request.headers.retain(|name| name == header::TRAILER || !name.starts_with(header::PREFIX));
+    request.headers.retain(|name| {
+        [header::TRAILER, header::DELAY_MS].contains(&name) || !name.starts_with(header::PREFIX)
+    });
     pass_trace(&parent.request, &mut request);
     request.headers.push(header::CALLER, parent.service.service.as_str());
     request.headers.push(header::DEPTH, depth.to_string());

@@ -121,7 +121,7 @@ impl Node {
         }
     }
 
-    /// A guest's call and a firing get no longer a call lease than their own leases allow.
+    /// A guest's call, a firing and an attempt get no longer a call lease than their own leases allow.
     fn renew_call_lease(&mut self, id: RequestId) {
         match id.origin() {
             Origin::Client => self.entry.renew_call_lease(id, Instant::NEVER, &mut self.io),
@@ -129,6 +129,10 @@ impl Node {
                 if let Some(caller) = self.host_calls.caller_of(id) {
                     self.host_calls.refence(caller, &mut self.cells, &self.leases, &mut self.io);
                 }
+            }
+            Origin::Job => {
+                let claimed_until = self.attempt_claimed_until(id);
+                self.entry.renew_call_lease(id, claimed_until, &mut self.io);
             }
             Origin::Schedule => {
                 let mut claimed_until = Instant(0);

@@ -97,6 +97,7 @@ impl Node {
             RpcCaller::HostCall(id) => {
                 self.host_calls.answered(id, found, &mut self.cells, &self.leases, io)
             }
+            RpcCaller::Job => self.attempts_recorded(rpc),
             RpcCaller::Firing => schedule::former_recorded(rpc, io),
         }
     }

@@ -1,4 +1,4 @@
-//! The leader's timing of open claims, of keys and of ticks that an earlier leader claimed.
+//! The leader's timing of open claims, of keys, and of ticks and attempts that an earlier leader claimed.
 //!
 //! Nothing is read from disk. A key's claim that this table does not know to be alive is closed when
 //! somebody next asks about the key, and until then nobody can tell. A claim that is dead stays so.
@@ -51,15 +51,20 @@ impl Claims {
 
     /// The ticks whose claims are alive, or none while any may be.
     pub fn live_ticks(&self) -> Option<BTreeSet<Place>> {
-        if self.inherited_until.is_some() {
-            return None;
-        }
-        let ticks = self.ends.range(Claim::Tick(Place::default())..);
-        let live = ticks.map(|(claim, _)| match claim {
-            Claim::Tick(place) => *place,
-            Claim::Key(_) => unreachable!("keys come first"),
-        });
-        Some(live.collect())
+        let place = |claim| if let Claim::Tick(place) = claim { Some(place) } else { None };
+        Some(self.inherited()?.filter_map(place).collect())
+    }
+
+    /// The same for attempts.
+    pub fn live_attempts(&self) -> Option<BTreeSet<Token>> {
+        let token = |claim| if let Claim::Job(token) = claim { Some(token) } else { None };
+        Some(self.inherited()?.filter_map(token).collect())
+    }
+
+    /// The claims of earlier leaders that are alive. Keys come before them.
+    fn inherited(&self) -> Option<impl Iterator<Item = Claim>> {
+        let all = self.ends.range(Claim::Tick(Place::default())..);
+        self.inherited_until.is_none().then(|| all.map(|(claim, _)| *claim))
     }
 
     pub fn open(&mut self, claim: Claim, now: Instant) {

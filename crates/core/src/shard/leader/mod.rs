@@ -12,6 +12,7 @@ mod demands;
 mod expiry;
 mod guards;
 mod handover;
+mod jobs;
 mod lines;
 mod log_window;
 mod migration;
@@ -144,6 +145,7 @@ enum Chore {
     GiveUp,
     Vouch(NodeId, Incarnation),
     Schedules(Step),
+    Jobs,
 }
 
 enum Confirmable {
@@ -193,7 +195,7 @@ impl Leader {
             storage: Storage::new(group),
             standings: Standings::new(first.missing_standings.filter(|_| !group.is_root()), io),
             migration: migration::stage_of(first.migration.filter(|_| !group.is_root()), io),
-            scheduler: Scheduler::new(group),
+            scheduler: Scheduler::new(group, position.term, first.jobs, io.now),
             planner: group.is_root().then(Planner::default),
             handover: None,
             parent_leases: ParentLeases::new(parent_end),
@@ -331,6 +333,9 @@ impl Leader {
         self.standings.tick(self.group, io);
         self.seal_old_deletions(io);
         self.scheduler.tick(io);
+        if self.scheduler.jobs.has_services() {
+            self.set_clock_of_jobs(io);
+        }
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
         }
@@ -349,11 +354,13 @@ impl Leader {
 
     pub fn next_due(&self) -> Instant {
         let is_busy = |step| self.chores.contains(&Chore::Schedules(step));
-        self.scheduler.next_due(is_busy).min(self.resting.next_due())
+        let jobs = self.scheduler.jobs.next_due(self.chores.contains(&Chore::Jobs));
+        self.scheduler.next_due(is_busy).min(jobs).min(self.resting.next_due())
     }
 
     pub fn has_firings(&self) -> bool {
         self.scheduler.firings.has_claims()
+            || self.scheduler.jobs.has_claims()
             || self.chores.contains(&Chore::Schedules(Step::Advance))
     }
 
@@ -391,6 +398,7 @@ impl Leader {
             Command::Begin(_)
                 | Command::KeyValue(_)
                 | Command::Sweep
+                | Command::Jobs(_)
                 | Command::Finish(_)
                 | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. })
         );
@@ -412,6 +420,7 @@ impl Leader {
             self.take(requester, rpc, io);
         }
         self.run_schedules(io);
+        self.run_jobs(io);
         self.walk_old_rows(io);
         self.parent_leases.ask(self.group, replica.parent_voters.as_deref(), io);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
@@ -493,7 +502,7 @@ impl Leader {
                     if io.peers.incarnation(holder) == Some(incarnation) =>
                 {
                     if holder == io.config.node {
-                        self.scheduler.firings.confirmed(asked);
+                        self.scheduler.confirmed(asked);
                     }
                     self.grantor.grant(holder, self.route_index, io.now);
                     io.send(
@@ -562,7 +571,13 @@ impl Leader {
         }
         let (proposed_at, purpose) =
             self.proposed.remove(&position.index).expect("this leader proposed it");
-        self.scheduler.firings.confirmed(proposed_at);
+        self.scheduler.confirmed(proposed_at);
+        if let Some(outlook) = applied.jobs {
+            self.applied_jobs(*outlook, matches!(purpose, Purpose::Chore(Chore::Jobs)), io);
+        }
+        if applied.standing.is_some() && !io.planted(Bug::ResumptionForgetsJobs) {
+            self.scheduler.jobs.read_index_again();
+        }
         if let Some(outlook) = applied.schedules {
             let step = if let Purpose::Chore(Chore::Schedules(step)) = purpose {
                 Some(step)

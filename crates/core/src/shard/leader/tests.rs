@@ -41,6 +41,7 @@ fn applied(work_bytes: usize) -> Applied {
         retirements: None,
         clock: GroupClock::default(),
         schedules: None,
+        jobs: None,
         placement: None,
         limited: None,
         growth: Vec::new(),

@@ -1,4 +1,4 @@
-//! The holder's side of claims: the leases under which a key's guest or a tick's firing may act.
+//! The holder's side of claims: the leases under which a key's guest, a tick's firing or a job's attempt may act.
 //!
 //! A leader records a claim as lost only a lease after its last renewal, or after its own election. The
 //! holder counts from when it asked, so its view ends first. A claim that has run out here stays so: a
@@ -22,9 +22,11 @@ use crate::wire::LeaderMessage;
 pub enum Claim {
     Key(Token),
     Tick(Place),
+    /// Of one attempt.
+    Job(Token),
 }
 
-/// Bounded by the keyed calls and the firings that hold them.
+/// Bounded by the keyed calls, the firings and the attempts that hold them.
 #[derive(Default)]
 pub(crate) struct HeldClaims {
     /// Each with the hash that leads to its shard, through any move or split.

@@ -85,6 +85,7 @@ pub(crate) enum RpcCaller {
     Collector(GroupId),
     Account,
     Firing,
+    Job,
     MapCheck,
     Name,
     Retirement,

@@ -50,7 +50,8 @@ pub(super) fn request(
     body_bytes: usize,
     client: &Client,
 ) -> Result<Request, Problem> {
-    let (headers, scheme) = client.introduce(&head.headers, body_bytes);
+    let (mut headers, scheme) = client.introduce(&head.headers, body_bytes);
+    headers::pass_delay(&head.headers, &mut headers);
     Ok(Request {
         method: head.method.as_str().into(),
         scheme,

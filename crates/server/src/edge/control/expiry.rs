@@ -40,8 +40,10 @@ pub(super) fn age(head: &Parts) -> Result<Option<Duration>, Problem> {
 /// Refuses a change that may have outlasted the receipt of its key.
 pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
     let Some(age) = age(head)? else { return Ok(()) };
-    let retention =
-        if let Route::Store(..) = route { Token::OWNER_RETENTION } else { Token::CLIENT_RETENTION };
+    let retention = match route {
+        Route::Store(..) | Route::Jobs(..) => Token::OWNER_RETENTION,
+        _ => Token::CLIENT_RETENTION,
+    };
     if age + RETRY_TIME_MAX < retention {
         return Ok(());
     }

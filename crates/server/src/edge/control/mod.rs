@@ -10,6 +10,7 @@ mod domains;
 mod download;
 mod expiry;
 mod files;
+mod jobs;
 mod logs;
 mod map;
 mod members;
@@ -225,6 +226,9 @@ impl ControlEdge {
             }
             Route::Store(service, store, route) => {
                 return self.store((service, store, route), seat, head, body).await;
+            }
+            Route::Jobs(service, route) => {
+                return Box::pin(self.jobs((service, route), seat, head, body)).await;
             }
             Route::Domains(service, route) => {
                 return self.domains((service, route), seat, head).await;

@@ -1,5 +1,7 @@
 //! The bodies, headers and queries of control requests. A body is JSON whatever its content type.
 
+use std::borrow::Cow;
+
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::request::Parts;
 use serde::de::DeserializeOwned;
@@ -93,8 +95,16 @@ pub(super) fn page<T>(
     head: &Parts,
     cursor: impl Fn(&str) -> Option<T>,
 ) -> Result<(Option<T>, usize), Problem> {
+    page_among(form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()), cursor)
+}
+
+/// The same, for a list that has taken its own parameters out.
+pub(super) fn page_among<'a, T>(
+    parameters: impl IntoIterator<Item = (Cow<'a, str>, Cow<'a, str>)>,
+    cursor: impl Fn(&str) -> Option<T>,
+) -> Result<(Option<T>, usize), Problem> {
     let (mut after, mut limit) = (None, PAGE_ITEMS_DEFAULT);
-    for (name, value) in form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()) {
+    for (name, value) in parameters {
         match (&*name, headers::whole_number(&value)) {
             ("after", _) if value.is_empty() => after = None,
             ("after", _) => {

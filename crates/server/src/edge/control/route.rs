@@ -13,6 +13,7 @@ use torpor_state::map::Hash;
 use super::certificates::{AcmeRoute, CertificateRoute};
 use super::console::ConsoleRoute;
 use super::domains::DomainRoute;
+use super::jobs::JobRoute;
 use super::members::MemberRoute;
 use super::parse;
 use super::recovery::RecoveryRoute;
@@ -61,6 +62,7 @@ pub(super) enum Route {
     Stats(ServiceId),
     Domains(ServiceId, DomainRoute),
     Store(ServiceId, String, StoreRoute),
+    Jobs(ServiceId, JobRoute),
     SetSecret(ServiceId, String),
     DeleteSecret(ServiceId, String),
 }
@@ -91,6 +93,7 @@ impl Route {
             | Route::Generation(service, _)
             | Route::Schedules(service)
             | Route::Store(service, ..)
+            | Route::Jobs(service, _)
             | Route::Domains(service, _)
             | Route::SetSecret(service, _)
             | Route::DeleteSecret(service, _)
@@ -134,7 +137,7 @@ impl Route {
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
             Route::UploadFiles(..) | Route::DownloadFiles(..) => Scope::Deploy,
             Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
-            Route::Store(..) => Scope::Data,
+            Route::Store(..) | Route::Jobs(..) => Scope::Data,
             Route::Domains(_, DomainRoute::List) => Scope::Read,
             Route::Domains(..) => Scope::Deploy,
             Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
@@ -257,6 +260,10 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                 (_, ["domains", rest @ ..]) => {
                     let Some(route) = DomainRoute::find(method, rest)? else { return Ok(None) };
                     Route::Domains(id()?, route)
+                }
+                (_, ["jobs", rest @ ..]) => {
+                    let Some(route) = JobRoute::find(method, rest)? else { return Ok(None) };
+                    Route::Jobs(id()?, route)
                 }
                 (_, ["stores", store, rest @ ..]) => {
                     let Some(route) = StoreRoute::find(method, rest) else { return Ok(None) };

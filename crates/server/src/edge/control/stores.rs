@@ -10,7 +10,7 @@ use torpor_model::api::Page;
 use torpor_model::key_value::{
     Entry, KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
 };
-use torpor_model::{Code, Generation, Problem, ServiceId};
+use torpor_model::{CallKey, Code, Generation, Problem, Release, ServiceId};
 use torpor_state::Access;
 
 use super::{ControlEdge, JSON_TIME_MAX, parse, render};
@@ -52,8 +52,8 @@ impl StoreRoute {
     }
 }
 
-/// One that the service's present generation is granted.
-struct Store<'a> {
+/// One that the service's present generation is granted, or without a name its jobs.
+pub(super) struct Store<'a> {
     steps: Steps<'a>,
     service: ServiceId,
     generation: Generation,
@@ -99,28 +99,37 @@ impl ControlEdge {
             StoreRoute::Put(key) => KeyValueOp::Set(vec![(key, Bytes::copy_from_slice(&body))]),
             StoreRoute::Delete(key) => KeyValueOp::Delete(vec![key]),
         };
-        store.write(op, head).await?;
+        store.write(op, headers::key(&head.headers)?).await?;
         Ok(render::json(StatusCode::OK, &json!({})))
     }
 }
 
 impl<'a> Store<'a> {
-    async fn open(
+    pub async fn of_service(
         seat: ControlSeat<'a>,
         service: ServiceId,
-        name: String,
-    ) -> Result<Store<'a>, Problem> {
+    ) -> Result<(Store<'a>, Release), Problem> {
         let steps = seat.steps();
         let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
         let ControlReply::Generation(record) = reply else {
             unreachable!("{reply:?} for a service")
         };
-        let mut revisions = record.release.iter().flat_map(|release| release.revisions());
-        if !revisions.any(|it| it.capabilities.key_value_stores.contains(&name)) {
-            let detail = format!("that store is not among the key_value_stores of {service}");
+        let store = Store { steps, service, generation: record.generation, name: String::new() };
+        Ok((store, record.release.expect("a deleted service is not found")))
+    }
+
+    async fn open(
+        seat: ControlSeat<'a>,
+        service: ServiceId,
+        name: String,
+    ) -> Result<Store<'a>, Problem> {
+        let (store, release) = Store::of_service(seat, service).await?;
+        if !release.revisions().any(|it| it.capabilities.key_value_stores.contains(&name)) {
+            let detail =
+                format!("that store is not among the key_value_stores of {}", store.service);
             return Err(Code::NotFound.because(detail));
         }
-        Ok(Store { steps, service, generation: record.generation, name })
+        Ok(Store { name, ..store })
     }
 
     async fn keys(
@@ -162,15 +171,19 @@ impl<'a> Store<'a> {
         }
     }
 
-    async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {
+    pub async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {
         match self.ask(ControlRequest::ReadKeys(self.access(op)?)).await? {
             ControlReply::KeyValue(reply) => Ok(reply),
             reply => unreachable!("{reply:?} for a read"),
         }
     }
 
-    async fn write(&self, op: KeyValueOp, head: &Parts) -> Result<(), Problem> {
-        let (access, key) = (self.access(op)?, headers::key(&head.headers)?);
+    pub async fn write(
+        &self,
+        op: KeyValueOp,
+        key: Option<CallKey>,
+    ) -> Result<KeyValueReply, Problem> {
+        let access = self.access(op)?;
         let reply = self
             .steps
             .ask(ControlRequest::KeyValueQuota { tenant: self.service.tenant.clone() })
@@ -178,7 +191,10 @@ impl<'a> Store<'a> {
         let ControlReply::KeyValueQuota { bytes } = reply else {
             unreachable!("{reply:?} for a quota")
         };
-        self.ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key }).await.map(drop)
+        match self.ask(ControlRequest::WriteKeys { access, quota_bytes: bytes, key }).await? {
+            ControlReply::KeyValue(reply) => Ok(reply),
+            reply => unreachable!("{reply:?} for a write"),
+        }
     }
 
     /// An access waits for no change to be in force, but its 404 acknowledges a delete. A read of the service waits.
@@ -192,7 +208,9 @@ impl<'a> Store<'a> {
 
     fn access(&self, op: KeyValueOp) -> Result<Access, Problem> {
         let call = KeyValueCall { store: self.name.clone(), op };
-        call.validate()?;
+        if !matches!(call.op, KeyValueOp::Job(_)) {
+            call.validate()?;
+        }
         Ok(Access { service: self.service.clone(), generation: self.generation, call })
     }
 }

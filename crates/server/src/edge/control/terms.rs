@@ -5,7 +5,7 @@
 //!
 //! | Requests | A late repeat |
 //! |---|---|
-//! | Changes, prunes, quotas, tokens, domains and the steps of an upgrade | Finds the receipt of its `Idempotency-Key` |
+//! | Changes, prunes, quotas, tokens, domains, jobs and the steps of an upgrade | Finds the receipt of its `Idempotency-Key` |
 //! | Uploads | Stores the same bytes under the same digest |
 //! | Changes of members | Finds that a membership never goes back |
 //! | `trust-disks`, a recovery, new credentials | Names the boots, the plan or the credentials that it was for |
@@ -18,6 +18,7 @@ use torpor_model::Problem;
 
 use super::certificates::{AcmeRoute, CertificateRoute};
 use super::domains::DomainRoute;
+use super::jobs::JobRoute;
 use super::members::MemberRoute;
 use super::route::Route;
 use super::stores::StoreRoute;
@@ -40,6 +41,7 @@ impl Route {
                 | Route::Stats(_)
                 | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries)
                 | Route::Schedules(_)
+                | Route::Jobs(_, JobRoute::List)
                 | Route::Domains(_, DomainRoute::List)
                 | Route::Delete(_)
         )
@@ -58,6 +60,7 @@ impl Route {
             Route::Change(_)
                 | Route::SetSecret(..)
                 | Route::Store(_, _, StoreRoute::Put(_) | StoreRoute::SetEntries)
+                | Route::Jobs(_, JobRoute::Send)
                 | Route::Upload(..)
                 | Route::UploadFiles(..)
                 | Route::Prune(_)

@@ -48,7 +48,8 @@ impl ControlEdge {
             exporter,
         } = &self.watched;
         self.inputs.greet_members().await;
-        let Inspection { status, cluster, tables, mut levels, .. } = self.inputs.inspect().await;
+        let Inspection { status, cluster, tables, job_backlog, mut levels, .. } =
+            self.inputs.inspect().await;
         levels.extend(self.inputs.levels());
         levels.extend(calls.levels(["call_backlog", "call_connections", "call_connection_bytes"]));
         levels.extend(control.levels([
@@ -84,6 +85,16 @@ impl ControlEdge {
             ("peers_unreached", "Peers that it reaches only through a third", unreached as u64),
             ("components_wanted", "Components that it lacks", status.wanted_components),
             ("components_recompiled", "Compiles for no upload here", self.code.recompiled()),
+            (
+                "jobs_due",
+                "Jobs that wait only for their turn, in the shards that it leads",
+                job_backlog.0,
+            ),
+            (
+                "jobs_oldest_due_seconds",
+                "How long the oldest of those has waited",
+                job_backlog.1.as_secs(),
+            ),
             ("groups_led", "Groups that it leads", leads as u64),
             ("peers_linked", "Peers with a session", links.peers_linked() as u64),
         ];

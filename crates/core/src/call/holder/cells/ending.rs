@@ -131,7 +131,10 @@ impl Admitted {
     }
 
     fn remark(&self, line: String, io: &mut Io) {
-        let Some(activation) = self.activation() else { return };
+        let Some(activation) = self.activation().filter(|_| self.pinned.submission.is_none())
+        else {
+            return;
+        };
         let call = &self.pinned.accepted.call;
         let output = Output {
             service: call.service.clone(),
@@ -155,6 +158,9 @@ pub(super) fn refuse(pinned: Box<PinnedCall>, problem: Problem, io: &mut Io) {
 }
 
 pub(super) fn reply(pinned: &PinnedCall, outcome: Outcome, timing: Timing) -> Reply {
+    if let Some(submission) = &pinned.submission {
+        return submission.reply(outcome, timing);
+    }
     let canary =
         pinned.record.release.iter().any(|it| !std::ptr::eq(&it.stable, pinned.revision()));
     Reply {

@@ -7,6 +7,7 @@
 mod admission;
 mod ending;
 mod files;
+mod jobs;
 mod quota;
 mod reports;
 mod stream;
@@ -15,7 +16,7 @@ mod tentative;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_fair::{Backlog, FairQueue, Pace, Ticket};
+use torpor_fair::{Backlog, FairQueue, Pace, Tally, Ticket};
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::api::CellCounts;
 use torpor_model::call::{CallIds, Reply, Response, Timing};
@@ -26,6 +27,7 @@ use torpor_state::planted::Bug;
 
 use self::ending::refuse;
 use self::files::FileCalls;
+pub(in crate::call) use self::jobs::{JOBS, Submission};
 use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
 use super::callers::Callers;
@@ -68,6 +70,8 @@ pub(crate) struct Cells {
     /// Streams whose deadlines have moved in this tick, while those of their callees have not.
     pub unextended: BTreeSet<ActivationId>,
     files: FileCalls,
+    /// The calls that are being kept as jobs.
+    submissions: Tally,
     pressure: Pressure,
     load: Load,
 }
@@ -83,7 +87,7 @@ struct Admitted {
 
 enum Answer {
     Owed,
-    /// A firing's response waits for its guest's end, and with it the schedule's next tick.
+    /// The response of a firing or an attempt waits for its guest's end, and with it the next tick or attempt.
     Withheld(Box<(Response, Timing)>),
     Given,
 }
@@ -114,6 +118,7 @@ impl Cells {
             open_streams: OpenStreams::new(bounds),
             unextended: BTreeSet::new(),
             files: FileCalls::default(),
+            submissions: Tally::default(),
             pressure: Pressure::default(),
             load: Load::default(),
         }
@@ -202,6 +207,7 @@ impl Cells {
             Stage::AwaitingCode => {
                 _ = self.awaiting_code.remove(&(pinned.code(), pinned.accepted.id))
             }
+            Stage::Running { host: JOBS, activation, .. } => self.vacate_submission(activation, io),
             Stage::Running { host, activation: id, .. } if self.activations.contains_key(&id) => {
                 io.effects.push(Effect::Cancel { host, id });
                 io.signal(Signal::Cancelled(id));

@@ -55,6 +55,9 @@ impl Cells {
         if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io) {
             return refuse(pinned, problem, io);
         }
+        if pinned.submission.is_some() {
+            return self.keep_job(pinned, io);
+        }
         let waiting = self.awaiting_share.len_of(tenant);
         let verdict = quota_grant::judge(tenant, self.calls_of(tenant), waiting + 1, io);
         if !must_wait(&verdict, tenant, io)
@@ -108,6 +111,12 @@ impl Cells {
         io: &mut Io,
     ) {
         match verdict {
+            Verdict::Admit | Verdict::Unsure(None)
+                if pinned.accepted.call.request.job().is_some()
+                    && !self.has_cell_for_attempt(&pinned) =>
+            {
+                refuse(pinned, Code::Overloaded.because("the job yields to other calls"), io)
+            }
             Verdict::Admit | Verdict::Unsure(None) => self.enter(pinned, 0, leases, io),
             Verdict::Refuse(problem) | Verdict::Unsure(Some(problem)) => {
                 refuse(pinned, problem, io)

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, Ending, Finished, HostId, Responded};
-use torpor_model::call::{Response, Timing};
+use torpor_model::call::job::DETAIL_BYTES_MAX;
+use torpor_model::call::{Response, Timing, header};
 use torpor_model::host_call::FromGuest;
 use torpor_model::limits::TIMEOUT_MAX;
 use torpor_model::tenant::Usage;
@@ -91,10 +92,12 @@ impl Cells {
         let since = admitted.stream.as_ref().map_or(since, |stream| stream.moved_at.max(since));
         let response = admitted.wanted_part(it.response);
         let pinned = &mut admitted.pinned;
-        let due = if pinned.accepted.call.request.schedule().is_some() {
-            let reply = reply(pinned, Outcome::Success(response.clone()), timing);
-            let valid_until = io.peers.translate(id.entry, lease_ends, io.now);
-            id.tell(CallMessage::Responded { id: id.request, reply, valid_until }, io);
+        let due = if pinned.accepted.call.request.is_background() {
+            if pinned.accepted.call.request.schedule().is_some() {
+                let reply = reply(pinned, Outcome::Success(response.clone()), timing);
+                let valid_until = io.peers.translate(id.entry, lease_ends, io.now);
+                id.tell(CallMessage::Responded { id: id.request, reply, valid_until }, io);
+            }
             admitted.answer = Answer::Withheld(Box::new((response, timing)));
             pinned.stops_at
         } else {
@@ -204,14 +207,18 @@ impl Admitted {
             && response.body.len() <= self.pinned.response_bytes_max()
     }
 
-    /// Of a firing only the status is recorded, so the rest must not travel to its leader.
-    fn wanted_part(&self, response: Response) -> Response {
-        match self.pinned.accepted.call.request.schedule() {
-            Some(_) => {
-                Response { headers: Default::default(), body: Default::default(), ..response }
-            }
-            None => response,
+    /// Of a firing only the status is recorded, and of an attempt also why it failed. The rest must not travel to its leader.
+    fn wanted_part(&self, mut response: Response) -> Response {
+        let request = &self.pinned.accepted.call.request;
+        if request.job().is_some() && response.status >= 400 {
+            let after =
+                response.headers.get(header::RETRY_AFTER).filter(|it| it.len() <= DETAIL_BYTES_MAX);
+            response.headers = after.map(|it| (header::RETRY_AFTER, it)).into_iter().collect();
+            response.body.truncate(DETAIL_BYTES_MAX);
+        } else if request.is_background() {
+            (response.headers, response.body) = Default::default();
         }
+        response
     }
 
     /// The call's timing, with its host's part within what any call can take.

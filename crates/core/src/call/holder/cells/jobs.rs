@@ -1,0 +1,173 @@
+//! Calls that ask to be kept as jobs, and the attempts that come of them.
+//!
+//! Such a call is an activation on [`JOBS`], and so takes no cell. Its one effect is a key-value write, with a guest's
+//! fence. So a failure is reported only once the job can no longer come to be.
+
+use std::time::Duration;
+
+use torpor_model::activation::{ActivationId, HostId};
+use torpor_model::call::job::{self, JobCall, JobId, JobOp, JobReply, NewJob, Sending};
+use torpor_model::call::{Call, LedgerStatus, Reply, Request, Timing, header};
+use torpor_model::host_call::{HostFailure, HostReply, HostResult};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_model::overload::Overload;
+use torpor_model::{Code, Outcome, Problem, Revision};
+use torpor_state::Access;
+
+use super::ending::conclude;
+use super::{Admitted, Cells, Stage, refuse};
+use crate::call::PinnedCall;
+use crate::io::{Io, Signal};
+use crate::shares::OfTenant;
+
+/// Stands for the core itself. No effect names it.
+pub(in crate::call) const JOBS: HostId = HostId(HostId::FILES.0 - 1);
+/// They may be this part of the calls that any stage of a node holds.
+const CALL_PARTS: usize = 4;
+
+/// Of a call that is to be kept as a job.
+pub(in crate::call) struct Submission {
+    sending: Sending,
+    /// Until its write begins.
+    job: Option<NewJob>,
+}
+
+impl Submission {
+    /// Whether the request is to become a job of the service with this `stable` revision. One that takes no jobs
+    /// runs it at once, as a preference allows, unless it has a delay.
+    pub fn is_wanted(request: &Request, stable: &Revision) -> Result<bool, Problem> {
+        let has_delay = request.header(header::DELAY_MS).is_some();
+        match (stable.jobs, request.job().is_some()) {
+            (Some(_), true) => Ok(false),
+            (None, true) => Err(Code::NotFound.because("the present generation takes no jobs")),
+            (None, false) if !has_delay => Ok(false),
+            _ if !job::asks_for_job(request) => match has_delay {
+                true => Err(Code::InvalidRequest
+                    .because("Torpor-Delay-Ms needs the header \"Prefer: respond-async\"")),
+                false => Ok(false),
+            },
+            (Some(jobs), _) if !jobs.public && request.header(header::CALLER).is_none() => {
+                Err(Code::Forbidden.because(
+                    "the service takes jobs only from its tenant's services and tokens, \
+                     as it lacks `public = true` under [jobs]",
+                ))
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// Takes the call's key and its body. The job's row stands for the key's record, so the ledger has no part.
+    pub fn begin(call: &mut Call, stable: &Revision, io: &mut Io) -> Result<Submission, Problem> {
+        let random =
+            JobId((u128::from(io.draw()) << u64::BITS | u128::from(io.draw())).to_be_bytes());
+        let (config, margin) = (&io.config, io.config.bounds.key_margin);
+        let terms = (config.secret_key.as_ref(), config.domain.as_str(), margin);
+        let (sending, job) = Sending::begin(call, stable, random, terms)?;
+        (call.key, call.request.body) = Default::default();
+        Ok(Submission { sending, job: Some(job) })
+    }
+
+    /// No guest runs for it, so it names no generation. With a key, only a 202 is final.
+    pub(super) fn reply(&self, outcome: Outcome, timing: Timing) -> Reply {
+        let keyed = self.sending.has_key();
+        let reply = match outcome {
+            Outcome::Problem(mut problem) => {
+                if problem.code == Code::DeadlineExceeded {
+                    problem.detail = "the job was not confirmed in time, and may be kept".into();
+                }
+                Reply::unrecorded(problem, keyed)
+            }
+            outcome @ Outcome::Success(_) => Reply {
+                outcome,
+                call: None,
+                generation: None,
+                side: None,
+                ledger_status: if keyed { LedgerStatus::Recorded } else { LedgerStatus::Unkeyed },
+                timing,
+            },
+        };
+        Reply { timing: Timing { run: Duration::ZERO, host: Duration::ZERO, ..timing }, ..reply }
+    }
+}
+
+impl Cells {
+    pub(super) fn keep_job(&mut self, mut pinned: Box<PinnedCall>, io: &mut Io) {
+        let bound = io.config.bounds.calls.div_ceil(CALL_PARTS);
+        if !self.submissions.has_room(pinned.accepted.tenant(), bound) {
+            return refuse(pinned, Overload::InFlight.into(), io);
+        }
+        self.submissions.add(pinned.accepted.tenant());
+        let job = pinned.submission.as_mut().and_then(|it| it.job.take()).expect("it comes once");
+        let op = KeyValueOp::Job(JobCall { op: JobOp::Send(job.into()), unix_ms: 0 });
+        let (accepted, activation) = (&pinned.accepted, ActivationId(io.number()));
+        let access = Access {
+            service: accepted.call.service.clone(),
+            generation: pinned.record.generation,
+            call: KeyValueCall { store: String::new(), op },
+        };
+        io.signal(Signal::KeepJob(activation, access.into()));
+        let (id, deadline) = (accepted.id, accepted.deadline.at());
+        self.activations.insert(activation, (JOBS, id, pinned.payer(), accepted.call.ids));
+        let stage = Stage::Running { host: JOBS, activation, entered: io.now, since: io.now };
+        self.jobs.insert(id, deadline, Admitted::new(pinned, stage, 0));
+    }
+
+    /// Its call has left, so nothing is left of the activation.
+    pub(super) fn vacate_submission(&mut self, activation: ActivationId, io: &mut Io) {
+        let (.., (service, ..), _) =
+            self.activations.swap_remove(&activation).expect("it is there");
+        self.submissions.remove(&service.tenant);
+        io.signal(Signal::Cancelled(activation));
+    }
+
+    /// The write has its answer.
+    pub fn job_kept(&mut self, activation: ActivationId, result: HostResult, io: &mut Io) {
+        let Some(id) = self.running(activation).map(|(_, pinned)| pinned.accepted.id) else {
+            return;
+        };
+        let mut admitted = self.take(id, io).expect("just found");
+        // It has been answered, or has expired.
+        admitted.pinned.acts_until = torpor_model::Instant(0);
+        let submission = admitted.pinned.submission.as_ref().expect("it has made the write");
+        let accepted = match result {
+            Ok(HostReply::KeyValue(KeyValueReply::Job(reply))) => {
+                let JobReply::Sent(first) = *reply else { unreachable!("it has sent one") };
+                submission.sending.end(first.as_ref(), io.config.secret_key.as_ref())
+            }
+            Err(HostFailure::Problem(problem)) => Err(as_a_calls(problem)),
+            other => unreachable!("{other:?} answers no job"),
+        };
+        let timing = admitted.timing(io.now);
+        match accepted {
+            Ok(accepted) => {
+                let mut reply = submission.reply(Outcome::Success(accepted.response()), timing);
+                if accepted.replayed {
+                    reply.ledger_status = LedgerStatus::Replayed;
+                }
+                // The job is kept, whatever has become of this node's leases.
+                conclude(&admitted.pinned, reply, torpor_model::Instant::NEVER, false, io);
+            }
+            Err(problem) => self.fail(admitted.pinned, problem, timing, io),
+        }
+    }
+
+    /// An attempt waits in no queue, and passes no call that could start. It leaves a cell free for each that its
+    /// tenant has, so that tenant's callers find one too.
+    pub(super) fn has_cell_for_attempt(&self, pinned: &PinnedCall) -> bool {
+        let tenant = pinned.accepted.tenant();
+        self.has_cell_for(tenant, 0) && self.queue.held_by(tenant) < self.hosts.free_cells()
+    }
+}
+
+/// A shard knows of a delete or a suspension before that is in force, and a call may not show it so early.
+fn as_a_calls(problem: Problem) -> Problem {
+    match problem.code {
+        Code::OutcomeUnavailable => {
+            Code::LeaseLost.because("the shard did not answer in time, and the job may be kept")
+        }
+        Code::ShardUnavailable | Code::ServiceNotFound | Code::TenantSuspended => {
+            Code::RouteUnavailable.because(problem.detail)
+        }
+        _ => problem,
+    }
+}

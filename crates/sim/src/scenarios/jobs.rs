@@ -1,0 +1,164 @@
+//! What jobs promise when nothing fails, and through one failure at a time.
+
+use std::time::Duration;
+
+use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_model::api::Change;
+use torpor_model::call::job::JobSettings;
+use torpor_model::schedule::ScheduleEvent;
+use torpor_model::tenant::TenantState;
+use torpor_model::{Instant, Schedule, ServiceId, Span};
+
+use super::{measure, measure_ms};
+use crate::churn;
+use crate::clients::JobDraft;
+use crate::dice::{ms, secs};
+use crate::network::Barrier;
+use crate::schedules::add_schedule;
+use crate::world::{Script, World, failure};
+
+pub fn play(world: &mut World) -> Script {
+    let settings = JobSettings::default();
+    let backoff = Span(ms(10));
+    world.clients.jobs.settings =
+        Some(JobSettings { concurrency: 8, public: true, backoff, ..settings });
+    world.wait_until_ready()?;
+    let service = world.name_services_of("t0", 1).remove(0);
+    world.deploy(&service, None)?;
+    at_rest_and_across_an_election(world, &service)?;
+    through_a_suspension(world, &service)?;
+    behind_a_backlog(world, &service)?;
+    with_a_leader_cut_off(world, &service)?;
+    of_a_schedule(world, &service)?;
+    through_moves(world, &service)
+}
+
+/// Repeats it with a key until it is accepted. Returns its number.
+fn send(world: &mut World, draft: JobDraft) -> Script<usize> {
+    let key = Some(world.new_key());
+    let number = world.add_job(JobDraft { key, ..draft });
+    world.persist(|world| {
+        let entry = world.any_entry().expect("a node is up");
+        let sent =
+            world.wait_on(secs(35), |world, then| world.send_job(entry, number, false, then))?;
+        Ok(sent.then_some(number).ok_or(format!("job {number} is refused")))
+    })
+}
+
+/// How long after it was due its first guest starts.
+fn lateness(world: &mut World, number: usize) -> Script<Duration> {
+    let job = &world.clients.jobs.all[number];
+    let due = job.first_sent + job.draft.delay;
+    let start = |world: &mut World| Some(world.clients.jobs.all[number].runs.first()?.start);
+    let start: Script<Instant> = world.wait_for("a job", (due - world.now) + secs(20), start);
+    Ok(start.map_err(|it| failure("JobStuck", it.detail))? - due)
+}
+
+fn at_rest_and_across_an_election(world: &mut World, service: &ServiceId) -> Script {
+    let number = send(world, JobDraft { delay: secs(40), ..JobDraft::of(service, "/echo") })?;
+    let work = |world: &mut World| {
+        let before = world.observer.work;
+        world.run_for(secs(5));
+        (world.observer.work.writes + world.observer.work.reads) - (before.writes + before.reads)
+    };
+    world.run_for(secs(15));
+    let work = work(world);
+    measure(world, "reads and writes while a job waits", work, 0)?;
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    world.stop(leader, secs(3));
+    let late = lateness(world, number)?;
+    measure_ms(world, "by which a delay was late", late, ms(100))
+}
+
+fn through_a_suspension(world: &mut World, service: &ServiceId) -> Script {
+    let order = |world: &mut World, state| {
+        let (tenant, key) = (service.tenant.clone(), Some(world.new_key()));
+        let order = ControlRequest::Tenant(TenantRequest::Order { tenant, state, unix_ms: 0, key });
+        world.ask(None, &order)?.map(drop).map_err(|it| failure("NoProgress", it))
+    };
+    let number = send(world, JobDraft { delay: secs(5), ..JobDraft::of(service, "/echo") })?;
+    order(world, TenantState::Suspended)?;
+    world.run_for(secs(10));
+    let runs = world.clients.jobs.all[number].runs.len();
+    measure(world, "guests of a suspended tenant", runs as u64, 0)?;
+    order(world, TenantState::Active)?;
+    lateness(world, number).map(drop)
+}
+
+fn behind_a_backlog(world: &mut World, service: &ServiceId) -> Script {
+    let mut others = world.name_services_of("t1", 200);
+    others.retain(|it| world.shard_of(it) == world.shard_of(service));
+    world.clients.services.truncate(1);
+    world.deploy(&others[0], None)?;
+    let first = send(world, JobDraft::of(&others[0], "/echo"))?;
+    lateness(world, first)?;
+    for _ in 0..200 {
+        let (number, entry) =
+            (world.add_job(JobDraft::of(service, "/sleep/100")), world.any_entry());
+        world.send_job(entry.expect("a node is up"), number, false, Box::new(|_, _| {}));
+        world.run_for(ms(1));
+    }
+    let number = send(world, JobDraft::of(&others[0], "/echo"))?;
+    let late = lateness(world, number)?;
+    measure_ms(world, "that a job waited behind another tenant's backlog", late, ms(50))?;
+    world.audit_jobs()
+}
+
+/// Its guests go on writing. They may be tried again, but only once they can no longer act.
+fn with_a_leader_cut_off(world: &mut World, service: &ServiceId) -> Script {
+    for _ in 0..6 {
+        send(world, JobDraft::of(service, "/sleep/9000/data"))?;
+    }
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    let (from, to) = world.nodes().partition(|node| *node == leader);
+    let lane = world.dice.pick(&[None, Some(torpor_core::wire::Lane::Log)]);
+    let span = world.dice.between(secs(1), secs(6));
+    world.raise(Barrier { from, to, both_ways: true, lane, holds: false }, span);
+    world.run_for(secs(10));
+    world.audit_jobs()
+}
+
+/// A firing is always under way, so the leader's death loses one.
+fn of_a_schedule(world: &mut World, service: &ServiceId) -> Script {
+    let (upload, mut change) = world.draft_deploy(service, 100);
+    let Change::Deploy { revision, .. } = &mut change else { unreachable!("it is a deploy") };
+    let schedule = Schedule::new("* * * * * *".parse().expect("it is valid"), "/sleep/1100");
+    add_schedule(Schedule { attempts: 2, ..schedule }, revision);
+    world.deploy_draft(service, None, (upload, change))?;
+    let lead_in = world.dice.between(secs(2), secs(3));
+    world.run_for(lead_in);
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    world.stop(leader, secs(1));
+    world.run_for(secs(10));
+    let events = world.read_schedules(service)?.remove(0).recent.into_iter().rev();
+    let failed = Vec::from_iter(events.filter_map(|event| match event {
+        ScheduleEvent::Fired(it) if it.problem.is_some() => Some((it.tick_unix_ms, 2)),
+        _ => None,
+    }));
+    world.report.figures.insert("ticks that became jobs".into(), failed.len() as u64);
+    world.deploy(service, None)?;
+    match &world.clients.jobs.ticks {
+        ran if *ran == failed => Ok(()),
+        ran => Err(failure("TickLost", format_args!("{failed:?} failed, and {ran:?} ran again"))),
+    }
+}
+
+/// Nodes join, so shards move and split. No job may run a second time for that.
+fn through_moves(world: &mut World, service: &ServiceId) -> Script {
+    let (first, nodes) = (world.clients.jobs.all.len(), world.machines.0.len());
+    for round in 0..120 {
+        if round % 20 == 0 {
+            let join = churn::join(nodes + 1 + round / 20);
+            world.ask(None, &join)?.map_err(|it| failure("NoProgress", it))?;
+        }
+        send(world, JobDraft::of(service, "/sleep/700/data"))?;
+        world.run_for(ms(100));
+    }
+    world.wait_until_placed()?;
+    world.audit_jobs()?;
+    let repeated = world.clients.jobs.all[first..].iter().filter(|it| it.runs.len() != 1).count();
+    measure(world, "jobs that did not run once while shards moved", repeated as u64, 0)
+}

@@ -1,0 +1,485 @@
+//! The rows of one service's jobs.
+//!
+//! Each job has a record under its ID, a row with its request until it ends, and a row in one *lane*, which orders it.
+//! The service's *head* has each lane's length and first place, so no scan passes the rows that earlier ones deleted.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::call::job::{
+    AttemptResult, Backlog, DETAIL_BYTES_MAX, JobId, JobKey, JobRequest, JobSettings, JobState,
+    JobStatus,
+};
+use torpor_model::{GenerationRecord, ServiceId};
+
+use super::{Prospect, index};
+use crate::data_account::Account;
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use crate::storage::ROW_OVERHEAD_BYTES;
+use crate::timing::max_elapsed;
+use crate::{GroupTime, Token, catalog};
+
+/// No manifest can grant a store of this name.
+const STORE: &str = "#jobs";
+const METHOD_BYTES_MAX: usize = 16;
+const PATH_BYTES_MAX: usize = 96;
+/// A job's record and its row in a lane, apart from its path and its key.
+pub(super) const RECORD_BYTES: u64 = 2 * ROW_OVERHEAD_BYTES + 96;
+/// Its request's row, and room for the cause of a failure. So no attempt needs more room than its job was given.
+pub(super) const OPEN_BYTES: u64 = ROW_OVERHEAD_BYTES + DETAIL_BYTES_MAX as u64;
+/// A record outlives its time by up to this part of it, so that one visit drops many.
+const SWEEP_PARTS: u32 = 16;
+const SWEEP_AFTER_MIN: Duration = Duration::from_secs(1);
+
+/// Each says what its places' times are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lane {
+    /// Since when the job is due, by the wall clocks.
+    Ready,
+    /// When it will be.
+    Delayed,
+    /// None. Jobs lie in the order of their claims.
+    Running,
+    /// Its end, by the group's clock. So for all that follow.
+    Dead,
+    Done,
+    /// When its record expires.
+    DoneWithKey,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub time: u64,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Time {
+    pub unix_ms: u64,
+    pub group: GroupTime,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Job {
+    pub lane: Lane,
+    pub place: Place,
+    pub method: String,
+    pub path: String,
+    pub attempts: u32,
+    /// Those before its last retry. They do not count toward its pauses.
+    pub attempts_before: u32,
+    pub attempts_max: u32,
+    pub created_ms: u64,
+    pub due_ms: u64,
+    pub ended_ms: Option<u64>,
+    /// While it runs.
+    pub claim: Option<Token>,
+    pub last: Option<AttemptResult>,
+    pub key: Option<JobKey>,
+    pub request_bytes: u64,
+}
+
+/// A row of a lane.
+pub(super) struct Listed {
+    pub place: Place,
+    pub id: JobId,
+    pub claim: Option<Token>,
+}
+
+/// It exists while the service has any job.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Head {
+    /// None while the service takes no jobs.
+    pub settings: Option<JobSettings>,
+    /// For the records of jobs without a key.
+    retention: Duration,
+    /// So many of those are kept at most.
+    pub done_max: u64,
+    lanes: [(u64, Place); Lane::ALL.len()],
+    sequence: u64,
+    timer_ms: Option<u64>,
+    indexed_ms: Option<u64>,
+    pub ended_bytes: u64,
+}
+
+/// A service's jobs within one entry or one query. Whoever changes any must [`close`](Queue::close) it.
+pub(super) struct Queue<'a> {
+    pub service: &'a ServiceId,
+    pub time: Time,
+    pub head: Head,
+    pub account: Account,
+    bytes_before: u64,
+    store: Key,
+    /// The lanes whose first job has left. The head then has a place before their first.
+    advanced: [bool; Lane::ALL.len()],
+}
+
+impl Lane {
+    /// In the order of a listing.
+    pub const ALL: [Lane; 7] = [
+        Lane::Ready,
+        Lane::Delayed,
+        Lane::Running,
+        Lane::Dead,
+        Lane::Done,
+        Lane::DoneWithKey,
+        Lane::Cancelled,
+    ];
+    const ENDED: [Lane; 3] = [Lane::Done, Lane::DoneWithKey, Lane::Cancelled];
+
+    pub fn state(self) -> JobState {
+        match self {
+            Lane::Ready | Lane::Delayed => JobState::Waiting,
+            Lane::Running => JobState::Running,
+            Lane::Dead => JobState::Dead,
+            Lane::Done | Lane::DoneWithKey => JobState::Done,
+            Lane::Cancelled => JobState::Cancelled,
+        }
+    }
+}
+
+impl Job {
+    /// It is due at once.
+    pub fn new(request: &JobRequest, attempts_max: u32, key: Option<JobKey>, now_ms: u64) -> Job {
+        let cut = |text: &str, bytes| text[..text.floor_char_boundary(bytes)].to_owned();
+        Job {
+            lane: Lane::Ready,
+            place: Place::default(),
+            method: cut(&request.method, METHOD_BYTES_MAX),
+            path: cut(request.target.split('?').next().unwrap_or_default(), PATH_BYTES_MAX),
+            attempts: 0,
+            attempts_before: 0,
+            attempts_max,
+            created_ms: now_ms,
+            due_ms: now_ms,
+            ended_ms: None,
+            claim: None,
+            last: None,
+            key,
+            request_bytes: crate::size_of(request) as u64,
+        }
+    }
+
+    fn record_bytes(&self) -> u64 {
+        RECORD_BYTES + (self.method.len() + self.path.len() + crate::size_of(&self.key)) as u64
+    }
+
+    /// Until it ends.
+    pub fn open_bytes(&self) -> u64 {
+        self.record_bytes() + OPEN_BYTES + self.request_bytes
+    }
+
+    pub fn status(self, id: JobId) -> JobStatus {
+        JobStatus {
+            id,
+            state: self.lane.state(),
+            method: self.method,
+            path: self.path,
+            attempts: self.attempts,
+            attempts_max: self.attempts_max,
+            created_unix_ms: self.created_ms,
+            due_unix_ms: self.due_ms,
+            ended_unix_ms: self.ended_ms,
+            last: self.last,
+        }
+    }
+}
+
+impl Head {
+    pub fn load(rows: &impl Rows, service: &ServiceId) -> Result<Option<Head>, DiskError> {
+        Key::of_service(Space::JobHead, service).get(rows)
+    }
+
+    pub fn remove(self, rows: &mut impl RowsMut, service: &ServiceId) -> Result<(), DiskError> {
+        index::shift(rows, service, self.indexed_ms, None)?;
+        rows.delete(&Key::of_service(Space::JobHead, service).0)
+    }
+
+    pub fn configure(&mut self, record: Option<&GenerationRecord>) {
+        let stable = record.and_then(|it| it.release.as_ref()).map(|it| &it.stable);
+        self.settings = stable.and_then(|it| it.jobs);
+        self.retention = stable.map_or(self.retention, |it| it.limits.key_retention.0);
+    }
+
+    pub fn count(&self, lane: Lane) -> u64 {
+        self.lanes[lane as usize].0
+    }
+
+    /// Within an entry it may be too early.
+    pub fn first_time(&self, lane: Lane) -> Option<u64> {
+        let (count, first) = self.lanes[lane as usize];
+        (count > 0).then_some(first.time)
+    }
+
+    pub fn backlog(&self) -> Backlog {
+        Backlog {
+            waiting: self.count(Lane::Ready) + self.count(Lane::Delayed),
+            due: self.count(Lane::Ready),
+            running: self.count(Lane::Running),
+            dead: self.count(Lane::Dead),
+            oldest_due_unix_ms: self.first_time(Lane::Ready),
+        }
+    }
+
+    pub fn prospect(&self) -> Prospect {
+        let backlog = self.settings.map(|_| self.backlog()).unwrap_or_default();
+        Prospect {
+            due: backlog.due,
+            oldest_due_ms: backlog.oldest_due_unix_ms,
+            running: self.count(Lane::Running),
+            concurrency: self.settings.map_or(0, |it| it.concurrency.into()),
+            timer_ms: self.timer_ms,
+            ..Prospect::default()
+        }
+    }
+
+    /// When the record at this time of its lane may go.
+    fn expiry(&self, lane: Lane, time: u64) -> GroupTime {
+        match lane {
+            Lane::Done if self.count(lane) > self.done_max => GroupTime(0),
+            Lane::Done => GroupTime(time) + self.retention,
+            _ => GroupTime(time),
+        }
+    }
+
+    fn first_expiry(&self, lane: Lane) -> Option<GroupTime> {
+        Some(self.expiry(lane, self.first_time(lane)?))
+    }
+
+    /// Records expire by the group's clock, which never gains. The index is by the wall clocks, so this is a guess.
+    fn sweep_ms(&self, now: Time) -> Option<u64> {
+        let first = Lane::ENDED.into_iter().filter_map(|lane| self.first_expiry(lane)).min()?;
+        let wait = match first.0.saturating_sub(now.group.0) {
+            0 => Duration::ZERO,
+            left_ms => {
+                let slack = (self.retention / SWEEP_PARTS).max(SWEEP_AFTER_MIN);
+                max_elapsed(Duration::from_millis(left_ms)) + slack
+            }
+        };
+        Some(now.unix_ms + wait.as_millis() as u64)
+    }
+}
+
+impl<'a> Queue<'a> {
+    /// None if the service has no job.
+    pub fn open(
+        rows: &impl Rows,
+        service: &'a ServiceId,
+        time: Time,
+    ) -> Result<Option<Queue<'a>>, DiskError> {
+        let Some(head) = Head::load(rows, service)? else { return Ok(None) };
+        Ok(Some(Queue::new(service, time, head, Account::load(rows, service)?)))
+    }
+
+    pub fn open_or_begin(
+        rows: &impl Rows,
+        (service, account): (&'a ServiceId, Account),
+        time: Time,
+    ) -> Result<Queue<'a>, DiskError> {
+        let head = match Head::load(rows, service)? {
+            Some(head) => head,
+            None => {
+                let mut head = Head::default();
+                head.configure(catalog::current(rows, service)?.as_deref());
+                head
+            }
+        };
+        Ok(Queue::new(service, time, head, account))
+    }
+
+    fn new(service: &'a ServiceId, time: Time, head: Head, account: Account) -> Queue<'a> {
+        let (store, advanced) = (account.store_key(service, STORE), Default::default());
+        Queue { service, time, head, account, bytes_before: account.bytes, store, advanced }
+    }
+
+    /// Stores the head and the account, and puts the service where it belongs in the index.
+    pub fn close(mut self, rows: &mut impl RowsMut) -> Result<Prospect, DiskError> {
+        if self.account.bytes != self.bytes_before {
+            self.account.store(rows, self.service)?;
+        }
+        for lane in Lane::ALL.into_iter().filter(|it| self.advanced[*it as usize]) {
+            if let Some(first) = self.first(rows, lane, 1)?.pop() {
+                self.head.lanes[lane as usize].1 = first.place;
+            }
+        }
+        let Queue { service, time, mut head, .. } = self;
+        if head.lanes.iter().all(|(count, _)| *count == 0) {
+            return head.remove(rows, service).map(|()| Prospect::default());
+        }
+        let delay_ends_ms = head.settings.and(head.first_time(Lane::Delayed));
+        head.timer_ms = delay_ends_ms.into_iter().chain(head.sweep_ms(time)).min();
+        let prospect = head.prospect();
+        let indexed_ms = if prospect.due + prospect.running > 0 { Some(0) } else { head.timer_ms };
+        index::shift(rows, service, head.indexed_ms, indexed_ms)?;
+        Key::of_service(Space::JobHead, service).put(rows, &Head { indexed_ms, ..head })?;
+        Ok(prospect)
+    }
+
+    fn record_key(&self, id: JobId) -> Key {
+        self.store.clone().bytes(b"j").bytes(&id.0)
+    }
+
+    fn request_key(&self, id: JobId) -> Key {
+        self.store.clone().bytes(b"r").bytes(&id.0)
+    }
+
+    fn lane_key(&self, lane: Lane) -> Key {
+        self.store.clone().bytes(&[b'l', lane as u8])
+    }
+
+    fn place_key(&self, lane: Lane, place: Place) -> Key {
+        self.lane_key(lane).number(place.time).number(place.sequence)
+    }
+
+    pub fn job(&self, rows: &impl Rows, id: JobId) -> Result<Option<Job>, DiskError> {
+        self.record_key(id).get(rows)
+    }
+
+    /// Of a row in a lane.
+    pub fn listed_job(&self, rows: &impl Rows, id: JobId) -> Result<Job, DiskError> {
+        self.job(rows, id)?.ok_or_else(|| DiskError::Damaged(format!("the job {id} has no record")))
+    }
+
+    pub fn request(&self, rows: &impl Rows, id: JobId) -> Result<Option<JobRequest>, DiskError> {
+        self.request_key(id).get(rows)
+    }
+
+    pub fn first(
+        &self,
+        rows: &impl Rows,
+        lane: Lane,
+        limit: usize,
+    ) -> Result<Vec<Listed>, DiskError> {
+        self.range(rows, lane, Place::default()..=u64::MAX.into(), limit)
+    }
+
+    pub fn range(
+        &self,
+        rows: &impl Rows,
+        lane: Lane,
+        places: std::ops::RangeInclusive<Place>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, DiskError> {
+        let (count, first) = self.head.lanes[lane as usize];
+        let (start, limit) = (first.max(*places.start()), limit.min(count as usize));
+        if limit == 0 || start > *places.end() {
+            return Ok(Vec::new());
+        }
+        let (start, end) = (self.place_key(lane, start), self.place_key(lane, *places.end()));
+        let listed = |row: &rows::Row| {
+            let number =
+                |bytes: &[u8]| u64::from_be_bytes(*bytes.last_chunk().expect("it has two"));
+            let (time, sequence) = (number(&row.key[..row.key.len() - 8]), number(&row.key));
+            let (id, claim) = rows::decode(&row.value)?;
+            Ok(Listed { place: Place { time, sequence }, id, claim })
+        };
+        rows.scan(&start.0, &end.0, limit)?.iter().map(listed).collect()
+    }
+
+    /// Takes a new job, whose `lane` and `due_ms` say where it goes.
+    pub fn add(
+        &mut self,
+        rows: &mut impl RowsMut,
+        id: JobId,
+        mut job: Job,
+        request: &JobRequest,
+    ) -> Result<(), DiskError> {
+        self.account.bytes += job.open_bytes();
+        self.request_key(id).put(rows, request)?;
+        let (lane, time) = (job.lane, job.due_ms);
+        self.join(rows, id, &mut job, lane, time)
+    }
+
+    /// Stores a job, in another lane.
+    pub fn shift(
+        &mut self,
+        rows: &mut impl RowsMut,
+        (id, job): (JobId, &mut Job),
+        lane: Lane,
+        time: u64,
+    ) -> Result<(), DiskError> {
+        self.leave(rows, job.lane, job.place)?;
+        self.join(rows, id, job, lane, time)
+    }
+
+    /// Ends a job for good. Only its record stays, for a time.
+    pub fn end(
+        &mut self,
+        rows: &mut impl RowsMut,
+        (id, job): (JobId, &mut Job),
+        is_cancelled: bool,
+    ) -> Result<(), DiskError> {
+        rows.delete(&self.request_key(id).0)?;
+        self.account.bytes -= job.open_bytes() - job.record_bytes();
+        self.head.ended_bytes += job.record_bytes();
+        job.ended_ms = Some(self.time.unix_ms);
+        job.last.iter_mut().for_each(|last| last.detail.clear());
+        let (now, retention) = (self.time.group, job.key.as_ref().map(|it| it.retention));
+        let (lane, time) = match (is_cancelled, retention) {
+            (true, _) => (Lane::Cancelled, now + retention.unwrap_or(self.head.retention)),
+            (false, Some(retention)) => (Lane::DoneWithKey, now + retention),
+            (false, None) => (Lane::Done, now),
+        };
+        self.shift(rows, (id, job), lane, time.0)
+    }
+
+    /// Drops up to `limit` records of each kind whose time is over.
+    pub fn sweep(&mut self, rows: &mut impl RowsMut, limit: usize) -> Result<(), DiskError> {
+        for lane in Lane::ENDED {
+            if self.head.first_expiry(lane).is_none_or(|it| it > self.time.group) {
+                continue;
+            }
+            for Listed { place, id, .. } in self.first(rows, lane, limit)? {
+                if self.head.expiry(lane, place.time) > self.time.group {
+                    break;
+                }
+                let bytes = self.listed_job(rows, id)?.record_bytes();
+                self.account.bytes -= bytes;
+                self.head.ended_bytes -= bytes;
+                self.leave(rows, lane, place)?;
+                rows.delete(&self.record_key(id).0)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn join(
+        &mut self,
+        rows: &mut impl RowsMut,
+        id: JobId,
+        job: &mut Job,
+        lane: Lane,
+        time: u64,
+    ) -> Result<(), DiskError> {
+        self.head.sequence += 1;
+        (job.lane, job.place) = (lane, Place { time, sequence: self.head.sequence });
+        job.claim = job.claim.filter(|_| lane == Lane::Running);
+        let (count, first) = &mut self.head.lanes[lane as usize];
+        if *count == 0 || job.place < *first {
+            (*first, self.advanced[lane as usize]) = (job.place, false);
+        }
+        *count += 1;
+        self.place_key(lane, job.place).put(rows, &(id, job.claim))?;
+        self.record_key(id).put(rows, job)
+    }
+
+    fn leave(
+        &mut self,
+        rows: &mut impl RowsMut,
+        lane: Lane,
+        place: Place,
+    ) -> Result<(), DiskError> {
+        let (count, first) = &mut self.head.lanes[lane as usize];
+        *count -= 1;
+        self.advanced[lane as usize] |= *first == place;
+        rows.delete(&self.place_key(lane, place).0)
+    }
+}
+
+/// The last place of a time. No job has it.
+impl From<u64> for Place {
+    fn from(time: u64) -> Place {
+        Place { time, sequence: u64::MAX }
+    }
+}

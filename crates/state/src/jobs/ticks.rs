@@ -1,0 +1,82 @@
+//! A schedule with attempts fires like any other. The entry that records a firing as failed makes a job of its tick.
+//!
+//! So a tick that succeeds costs no more than before, and one that is lost with its node is never without its job.
+
+use torpor_model::call::job::{AttemptResult, JobId, JobRequest, is_worth_retrying};
+use torpor_model::schedule::Firing;
+use torpor_model::tenant::TenantState;
+use torpor_model::{Digest, Executed, ServiceId};
+
+use super::queue::{Job, Lane, Queue, Time};
+use super::{Outlook, Prospect, visit};
+use crate::data_account::Account;
+use crate::rows::{DiskError, RowsMut};
+use crate::schedules::Due;
+use crate::{GroupTime, Standing, catalog};
+
+/// No sender brings the quota here, so a tick becomes a job only while the service has fewer that have not ended.
+const OPEN_MAX: u64 = 10_000;
+const DONE_MIN: u64 = 100;
+
+/// `reached_ms` is the latest time that the shard's schedules have acted on.
+pub(crate) fn retry(
+    rows: &mut impl RowsMut,
+    failed: Vec<(Due, Firing)>,
+    (reached_ms, group): (u64, GroupTime),
+) -> Result<Option<Outlook>, DiskError> {
+    let mut prospects = Vec::new();
+    for (due, firing) in failed {
+        let took_us = firing.timing.map_or(0, |it| it.overhead_us + it.run_us);
+        let time = Time { unix_ms: reached_ms.max(due.due_ms + took_us / 1000), group };
+        prospects.extend(add(rows, &due, firing, time)?.map(|it| (due.service, it)));
+    }
+    Ok((!prospects.is_empty()).then_some(Outlook { prospects, first_indexed_ms: None }))
+}
+
+/// Whether another attempt could help.
+pub(crate) fn has_failed(firing: &Firing) -> bool {
+    firing.problem.is_some() || is_worth_retrying(firing.status)
+}
+
+fn add(
+    rows: &mut impl RowsMut,
+    due: &Due,
+    firing: Firing,
+    time: Time,
+) -> Result<Option<Prospect>, DiskError> {
+    let Due { service, cron, path, tick_ms, .. } = due;
+    if Standing::load(rows, &service.tenant)?.state != TenantState::Active {
+        return Ok(None);
+    }
+    let current = catalog::current(rows, service)?;
+    let schedules = current.iter().flat_map(|it| &it.release).flat_map(|it| &it.stable.schedules);
+    let mut schedules = schedules.filter(|it| it.attempts > 1);
+    let Some(schedule) = schedules.find(|it| it.is_named(cron.as_bytes(), path)) else {
+        return Ok(None);
+    };
+    let mut queue = Queue::open_or_begin(rows, (service, Account::load(rows, service)?), time)?;
+    let (id, backlog) = (id_of(due), queue.head.backlog());
+    if backlog.waiting + backlog.running + backlog.dead >= OPEN_MAX
+        || queue.job(rows, id)?.is_some()
+    {
+        return Ok(None);
+    }
+    let request = JobRequest::of_tick(service, cron, path, *tick_ms);
+    let Firing { status, problem, generation, .. } = firing;
+    let mut job = Job::new(&request, schedule.attempts, None, time.unix_ms);
+    job.attempts = u32::from(problem.as_ref().is_none_or(|it| it.executed != Executed::No));
+    job.last = Some(match &problem {
+        Some(problem) => AttemptResult::of_problem(problem, generation),
+        None => AttemptResult { status, code: None, detail: String::new(), generation },
+    });
+    let pause = visit::pause(id, &job, queue.head.settings.unwrap_or_default().backoff.0);
+    job.due_ms += pause.as_millis() as u64;
+    queue.head.done_max = queue.head.done_max.max(DONE_MIN);
+    queue.add(rows, id, Job { lane: Lane::Delayed, ..job }, &request)?;
+    queue.close(rows).map(Some)
+}
+
+fn id_of(Due { service: ServiceId { tenant, service }, cron, path, tick_ms, .. }: &Due) -> JobId {
+    let parts = [tenant.as_str(), service.as_str(), cron, path, &tick_ms.to_string()];
+    JobId(*Digest::of_parts(&parts.map(str::as_bytes)).0.first_chunk().expect("it has 32"))
+}

@@ -1,0 +1,272 @@
+//! The leader's command: for each of some services, it records the attempts that have ended, and claims the next.
+//!
+//! Both are in one entry, so a place that an attempt has left is taken again without a further commit.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use torpor_model::call::job::{AttemptResult, BACKOFF_MAX, DELAY_MAX, JobId};
+use torpor_model::tenant::TenantState;
+use torpor_model::{Code, ServiceId};
+
+use super::queue::{Job, Lane, Listed, Place, Queue, Time};
+use super::{Claimed, Outlook, Prospect};
+use crate::map::Hash;
+use crate::planted::{Bug, Planted};
+use crate::rows::{DiskError, RowsMut};
+use crate::timing::{LEASE, max_elapsed};
+use crate::{GroupTime, Standing, Token};
+
+/// The delays that one entry ends, and the records that it drops, beyond those that its claims need.
+const CHORES_MAX: usize = 1024;
+/// A visit claims no more once its requests, or those of its entry, have this size.
+const VISIT_BYTES: u64 = 512 << 10;
+const ENTRY_BYTES: u64 = 4 << 20;
+/// A job that cannot be started is tried again after this part of its age, within these bounds.
+const BLOCKED_AGE_PARTS: u64 = 8;
+const BLOCKED_MS_MIN: u64 = 1000;
+const BLOCKED_MS_MAX: u64 = 300_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobsCommand {
+    /// A quorum of the replicas' wall clocks has reached it.
+    pub unix_ms: u64,
+    pub visits: Vec<Visit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visit {
+    pub service: ServiceId,
+    pub ended: Vec<Ended>,
+    pub abandoned: Option<Abandoned>,
+    /// It claims up to one job for each.
+    pub claims: Option<Tokens>,
+}
+
+/// Tokens with consecutive numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    pub first: Token,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ended {
+    pub id: JobId,
+    /// It counts only while the job still runs under this.
+    pub claim: Token,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Done(AttemptResult),
+    Failed {
+        result: AttemptResult,
+        /// The guest has asked for this pause.
+        after: Option<Duration>,
+        /// What it has sent may take effect for another lease.
+        may_still_act: bool,
+    },
+    /// The guest says that no further attempt can help.
+    Rejected(AttemptResult),
+    /// No guest started, for a cause that any job of the service would meet.
+    Refused,
+    /// No guest started, for a cause that may be this job's alone. So it makes way for others.
+    Blocked(AttemptResult),
+}
+
+/// Claims of which no result will come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Abandoned {
+    /// Their leader's term ended before it learned which jobs it had claimed.
+    Unstarted(Tokens),
+    /// All but the present leader's `own`, and those that earlier leaders still renew.
+    Lost { own: Tokens, renewed: BTreeSet<Token> },
+}
+
+impl Tokens {
+    pub fn contain(self, token: Token) -> bool {
+        token.incarnation == self.first.incarnation
+            && token.number.checked_sub(self.first.number).is_some_and(|it| it < self.count)
+    }
+}
+
+impl JobsCommand {
+    pub(crate) fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        now: GroupTime,
+        planted: Planted,
+    ) -> Result<Outlook, DiskError> {
+        let time = Time { unix_ms: self.unix_ms, group: now };
+        let (chores, mut bytes_left) = (CHORES_MAX.div_ceil(self.visits.len().max(1)), ENTRY_BYTES);
+        let mut outlook = Outlook::default();
+        for visit in self.visits {
+            let service = visit.service.clone();
+            let prospect = visit.apply(rows, time, (chores, &mut bytes_left), planted)?;
+            outlook.prospects.push((service, prospect));
+        }
+        Ok(outlook)
+    }
+}
+
+impl Visit {
+    fn apply(
+        self,
+        rows: &mut impl RowsMut,
+        time: Time,
+        (chores, bytes_left): (usize, &mut u64),
+        planted: Planted,
+    ) -> Result<Prospect, DiskError> {
+        let standing = Standing::load(rows, &self.service.tenant)?;
+        // An erasure may have taken any of its rows.
+        let queue = match standing.state {
+            TenantState::Deleting => None,
+            _ => Queue::open(rows, &self.service, time)?,
+        };
+        let Some(mut queue) = queue else { return Ok(Prospect::default()) };
+        let sweeps = chores + self.ended.len();
+        let abandoned = self.abandoned.map(|it| it.ends(rows, &queue, planted)).transpose()?;
+        for ended in self.ended.into_iter().chain(abandoned.unwrap_or_default()) {
+            ended.record(rows, &mut queue, planted)?;
+        }
+        queue.sweep(rows, sweeps)?;
+        if standing.state != TenantState::Active {
+            // It stays in the index, which the leader reads anew once any tenant is resumed.
+            return Ok(Prospect { running: queue.close(rows)?.running, ..Prospect::default() });
+        }
+        let mut claimed = Vec::new();
+        if let Some(settings) = queue.head.settings {
+            end_delays(rows, &mut queue, chores + self.claims.map_or(0, |it| it.count as usize))?;
+            let room =
+                u64::from(settings.concurrency).saturating_sub(queue.head.count(Lane::Running));
+            if let Some(tokens) = self.claims {
+                let count = if planted.has(Bug::JobsUnlimited) {
+                    tokens.count
+                } else {
+                    tokens.count.min(room)
+                };
+                claimed = claim(rows, &mut queue, Tokens { count, ..tokens }, bytes_left)?;
+            }
+        }
+        Ok(Prospect { claimed, owner: (standing.number, standing.deletion), ..queue.close(rows)? })
+    }
+}
+
+fn end_delays(rows: &mut impl RowsMut, queue: &mut Queue, limit: usize) -> Result<(), DiskError> {
+    let over = Place::default()..=queue.time.unix_ms.into();
+    for Listed { place, id, .. } in queue.range(rows, Lane::Delayed, over, limit)? {
+        let mut job = queue.listed_job(rows, id)?;
+        queue.shift(rows, (id, &mut job), Lane::Ready, place.time)?;
+    }
+    Ok(())
+}
+
+fn claim(
+    rows: &mut impl RowsMut,
+    queue: &mut Queue,
+    Tokens { first, count }: Tokens,
+    bytes_left: &mut u64,
+) -> Result<Vec<Claimed>, DiskError> {
+    let (mut claimed, stops_at) = (Vec::new(), bytes_left.saturating_sub(VISIT_BYTES));
+    let ready = queue.first(rows, Lane::Ready, count as usize)?;
+    for (number, Listed { id, .. }) in (first.number..).zip(ready) {
+        if *bytes_left <= stops_at {
+            break;
+        }
+        let request = queue.request(rows, id)?;
+        let request =
+            request.ok_or_else(|| DiskError::Damaged(format!("the job {id} is empty")))?;
+        let (mut job, claim) = (queue.listed_job(rows, id)?, Token { number, ..first });
+        (job.claim, job.attempts) = (Some(claim), job.attempts + 1);
+        *bytes_left = bytes_left.saturating_sub(job.request_bytes);
+        queue.shift(rows, (id, &mut job), Lane::Running, 0)?;
+        claimed.push(Claimed { id, claim, attempt: job.attempts, request });
+    }
+    Ok(claimed)
+}
+
+impl Abandoned {
+    fn ends(
+        self,
+        rows: &impl RowsMut,
+        queue: &Queue,
+        planted: Planted,
+    ) -> Result<Vec<Ended>, DiskError> {
+        let verdict = |claim| match &self {
+            Abandoned::Unstarted(tokens) => tokens.contain(claim).then_some(Verdict::Refused),
+            Abandoned::Lost { own, renewed } if own.contain(claim) || renewed.contains(&claim) => {
+                None
+            }
+            Abandoned::Lost { .. } if planted.has(Bug::LostAttemptIsFree) => Some(Verdict::Refused),
+            Abandoned::Lost { .. } => {
+                let problem =
+                    Code::LeaseLost.because("the node that began the attempt fell silent");
+                let result = AttemptResult::of_problem(&problem, None);
+                Some(Verdict::Failed { result, after: None, may_still_act: true })
+            }
+        };
+        let ended =
+            |Listed { id, claim, .. }| Some(Ended { id, claim: claim?, verdict: verdict(claim?)? });
+        Ok(queue.first(rows, Lane::Running, usize::MAX)?.into_iter().filter_map(ended).collect())
+    }
+}
+
+impl Ended {
+    fn record(
+        self,
+        rows: &mut impl RowsMut,
+        queue: &mut Queue,
+        planted: Planted,
+    ) -> Result<(), DiskError> {
+        let Ended { id, claim, verdict } = self;
+        let Some(mut job) = queue.job(rows, id)?.filter(|it| it.claim == Some(claim)) else {
+            return Ok(());
+        };
+        let Time { unix_ms: now_ms, group } = queue.time;
+        let (lane, time) = match verdict {
+            Verdict::Done(result) => {
+                job.last = Some(result);
+                return queue.end(rows, (id, &mut job), false);
+            }
+            Verdict::Refused if planted.has(Bug::RefusalCostsAttempt) => {
+                (if job.attempts < job.attempts_max { Lane::Ready } else { Lane::Dead }, job.due_ms)
+            }
+            Verdict::Refused => {
+                job.attempts -= 1;
+                (Lane::Ready, job.due_ms)
+            }
+            Verdict::Blocked(result) => {
+                let pause_ms = now_ms.saturating_sub(job.created_ms) / BLOCKED_AGE_PARTS;
+                (job.attempts, job.last) = (job.attempts - 1, Some(result));
+                job.due_ms = now_ms + pause_ms.clamp(BLOCKED_MS_MIN, BLOCKED_MS_MAX);
+                (Lane::Delayed, job.due_ms)
+            }
+            Verdict::Failed { result, after, may_still_act } if job.attempts < job.attempts_max => {
+                let backoff = queue.head.settings.unwrap_or_default().backoff.0;
+                let pause = after.map_or_else(|| pause(id, &job, backoff), |it| it.min(DELAY_MAX));
+                let least = if may_still_act { max_elapsed(LEASE) } else { Duration::ZERO };
+                job.due_ms = now_ms + pause.max(least).as_millis() as u64;
+                job.last = Some(result);
+                (Lane::Delayed, job.due_ms)
+            }
+            Verdict::Failed { result, .. } | Verdict::Rejected(result) => {
+                (job.last, job.ended_ms) = (Some(result), Some(now_ms));
+                (Lane::Dead, group.0)
+            }
+        };
+        queue.shift(rows, (id, &mut job), lane, time)
+    }
+}
+
+/// It doubles with each failure, and is up to half as long again, so that jobs which failed together part.
+pub(super) fn pause(id: JobId, job: &Job, backoff: Duration) -> Duration {
+    const STEPS: u32 = 1024;
+    let failures = job.attempts - job.attempts_before;
+    let doubled =
+        backoff.saturating_mul(2u32.saturating_pow(failures.saturating_sub(1))).min(BACKOFF_MAX.0);
+    let seed = Hash(u64::from_be_bytes(*id.0.first_chunk().expect("it has 16")));
+    doubled + doubled * (seed.mix(job.attempts.into()) as u32 % STEPS) / (2 * STEPS)
+}
