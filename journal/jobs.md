@@ -1,0 +1,34 @@
+# Jobs: in the service's own data, claimed and recorded in batches
+
+## The problem
+
+A service that needed a delay or a retry had to poll by a schedule, so it was never dormant. Jobs must cost nothing while they wait, one
+service must run 10,000 a second, and a million of one tenant must not hold up another.
+
+## Decisions
+
+None of the other options was built, so these rest on reasoning and not on measurements.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where a job lies | Among its service's key-value rows, under a name that no manifest can grant | Rows of their own would each need a quota, a purge, a split, a backup and a tenant's erasure. This way only two small rows for each service do. |
+| How a leader finds work | One index row for each service. It lies at time zero while the service is busy, so it is not rewritten. | An index of jobs by due time, as for ticks, puts one service's backlog before everybody else. |
+| How a job is taken | As an activation with no cell, whose one effect is a fenced key-value write | A write from the entry would need its own route, quota and fence. With a guest's fence, a failure is told only once the job can no longer come to be. |
+| Keys | The ID is made from the key, and the job's row is its record | The ledger lies in another shard, so a key and its job could not be written in one step. |
+| Claims | One entry at a time records what has ended and claims the next. An attempt counts from its claim. | Counting from the guest's start takes a third commit, or else lets a job that kills its node run without end. |
+| A leader's end | The node goes on renewing its attempts' claims, and gives back those that it never started | Taking them all for lost would repeat jobs at each move, and use up their attempts. |
+| The clock of delays | The wall time that a quorum of replicas has reached | The group's clock loses 3%, and stands still without a leader. Over 30 days that is a day. It still ages records, which must never go early. |
+| How many start | A window of young attempts, from 16 to 1,024, that shrinks when one has waited for 10 ms. A refusal pauses only its service. | Queueing attempts for cells would put them before callers. |
+| A schedule's attempts | The firing is the first. The entry that records its failure makes the job. | Sending a job for each tick triples the commits of ticks that succeed, and a leader can still die between the claim and the send. |
+| A Worker's batch | One message | Gathering messages needs a claim that spans jobs, and a result for each. |
+
+## What it costs
+
+- A job that succeeds takes its own entry, and a share of two of the leader's.
+- It takes about 500 bytes of its service's quota beside its request, as room for the cause of a failure is set aside at once.
+- A lost attempt is tried again only after a lease, and counts although its guest may not have started.
+
+## Left open
+
+- New jobs are not slowed while a replica is far behind.
+- Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused.
