@@ -23,7 +23,7 @@ use torpor_state::map::NodeId;
 
 use super::{REACTION, SECRET_KEY};
 use crate::dice::{ms, secs};
-use crate::guests::{CALL_HEADER, sleep_of};
+use crate::guests::{CALL_HEADER, goes_on, sleep_of};
 use crate::observer::Purpose;
 use crate::rare::Rare;
 use crate::world::{Then, World};
@@ -89,7 +89,7 @@ pub struct JobRun {
     attempt: u32,
     generation: Generation,
     pub start: Instant,
-    /// It runs for at least so long, unless it is cancelled.
+    /// It gives no response for at least so long. After one, it may be cut short and still succeed.
     lasts: Duration,
     succeeds: bool,
     /// Its node's clock has stood still, so it may start after its claim.
@@ -420,7 +420,7 @@ impl World {
             attempt,
             generation: lease.generation,
             start: self.now,
-            lasts: sleep_of(request) * 9 / 10,
+            lasts: if goes_on(request) { ms(0) } else { sleep_of(request) * 9 / 10 },
             succeeds: matches!(ending, Ending::Answered(response) if response.status < 400),
             is_unaware: self.may_be_unaware(node),
         };
