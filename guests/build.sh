@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: guests/build.sh [small|large|axum]
 #   small  rebuilds the committed Rust components (needs cargo)
-#   large  builds the Python example, and the guest book and the test guests in guests/target/large
+#   large  builds the guest book and the test guests in guests/target/large
 #          (needs cargo, Node 20, Python 3, Go 1.24 and micromamba)
 #   axum   builds guests/target/axum-guest.wasm, for measurements (needs cargo)
 set -euo pipefail
@@ -67,11 +67,6 @@ build_javascript_and_go() (
 
 build_python() (
   prepare_python
-  cd "$root/examples/hello-py"
-  python_world template
-  componentize_py componentize torpor_runtime.pack -o /dev/null
-  componentize_py componentize entry -o hello.wasm
-  cat .build/*.section >>hello.wasm
   cd "$root/guests/probe-py"
   python_world 2
   componentize_py componentize echo -o "$large/echo-py.wasm"

@@ -24,14 +24,15 @@ for folder in examples/hello-js examples/notes examples/shortener/front guests/a
   (cd "$root/$folder" && npm run --silent lint)
 done
 
+mypy_flags=()
 check_python() {
   "$tools/python/bin/ruff" check --no-cache "$@"
   "$tools/python/bin/ruff" format --no-cache --check "$@"
-  MYPYPATH=$tools/bindings:$root/examples/hello-py "$tools/python/bin/mypy" --strict --follow-imports=silent \
-    --cache-dir="$tools/mypy" "$@"
+  MYPYPATH=$tools/bindings:$root/crates/python/runtime "$tools/python/bin/mypy" --strict --follow-imports=silent \
+    --python-version 3.14 --cache-dir="$tools/mypy" "${mypy_flags[@]}" "$@"
 }
 
-# lint_python FOLDER 2|3|template FILES...
+# lint_python FOLDER 2|3 FILES...
 lint_python() (
   cd "$root/$1"
   python_world "$2"
@@ -46,12 +47,17 @@ lint_python() (
 prepare_python
 "$tools/python/bin/pip" install --quiet --disable-pip-version-check -r "$root/examples/weather/requirements.txt" \
   -r "$root/examples/guestbook/python/requirements.txt" xxhash
-check_python "$root/scripts/fleet"
-for folder in examples/guestbook/python examples/weather guests/apps/helpdesk guests/apps/receipts; do
+check_python "$root/scripts/fleet" "$root/guests/apps/pioneers"
+for folder in examples/guestbook/python examples/hello-py examples/weather guests/apps/helpdesk guests/apps/receipts; do
   (cd "$root/$folder" && check_python app.py)
 done
-lint_python examples/hello-py template app.py entry.py torpor_runtime
+check_python "$root"/crates/python/{runtime,src,engine/*.py}
 lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py packages.py readable.py relay.py warm_up.py with_files.py wsgi_app.py
+(
+  # Their frameworks are installed only by the tests that build them.
+  mypy_flags=(--ignore-missing-imports --allow-untyped-decorators --allow-subclassing-any)
+  cd "$root/guests/probe-py" && check_python django_database.py flask_database.py in_fastapi.py secure.py
+)
 lint_python guests/probe-py 3 p3.py
 
 cd "$root/guests/probe-go"

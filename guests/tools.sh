@@ -85,10 +85,10 @@ world app { export wasi:http/incoming-handler@0.2.10; import wasi:cli/environmen
 prepare_python() {
   python3 -m venv "$tools/python"
   "$tools/python/bin/pip" install --quiet --disable-pip-version-check \
-    -r "$root/examples/hello-py/requirements.txt"
+    -r "$root/guests/probe-py/requirements.txt"
 }
 
-# python_world 2|3|template
+# python_world 2|3
 # Writes ./wit for that version of WASI, whose definitions its Rust crate ships.
 python_world() {
   local example=hello world='include wasi:http/proxy@0.2.12; import wasi:cli/environment@0.2.12;'
@@ -98,11 +98,10 @@ python_world() {
   local crate
   crate=$(cargo metadata --locked --format-version 1 \
     --manifest-path "$root/examples/$example/Cargo.toml" |
-    grep -o "\"manifest_path\":\"[^\"]*/wasip${1/template/2}-[^\"/]*" | cut -d'"' -f4)
+    grep -o "\"manifest_path\":\"[^\"]*/wasip$1-[^\"/]*" | cut -d'"' -f4)
   rm -rf wit && mkdir wit
   cp -r "$crate/wit/deps" wit/deps
   echo "package local:app; world app { $world }" >wit/app.wit
-  [[ $1 != template ]] || sed 's/@0\.2\.6/@0.2.12/' "$root/crates/cli/templates/python/app.wit" >wit/app.wit
 }
 
 componentize_py() {

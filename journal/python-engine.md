@@ -1,76 +1,67 @@
-# One engine for Python: experiments
+# One engine for Python
 
-**The problem.** Each Python project carries a copy of our runtime, and componentize-py compiles CPython twice in every build. JavaScript has one engine that Torpor builds.
-These experiments ask how Python's can be built from package registries alone. None of it is in the product. Times are from four cores of a machine with a load average of about 50.
+**The problem.** Each project carried a copy of our runtime, and componentize-py compiled CPython twice in every build, which took 20 to 70 s. A service took 7 to 11 MB, and none of three ordinary apps ran unmodified.
+[Experiments](python-engine-experiments.md) came first. All times are from four cores of a machine with a load average of 60 to 90.
 
 ## Where CPython comes from
 
-| Source | What we found |
+| Source | Why not, or why |
 |---|---|
-| Debian's source of 3.14 | Only unstable has it, so a pinned version would vanish. Both listed versions also gave 404. |
-| Debian's source of 3.13.5, in trixie | It builds unpatched for `wasm32-wasip2` in 90 s, and runs `json`, `decimal` and `asyncio`'s import in Wasmtime. A second build in the same folder had the same bytes. It has `connect` and `getaddrinfo`, which we did not call, and needs zlib and SQLite added. |
-| The wheel of componentize-py 0.25.1 | Its native module holds zstd frames, which a search for their magic number finds: `libpython3.14.so`, `libc.so`, its runtime, the adapter, and a tar of the library. The version is pinned, and it is the interpreter that we test today. |
-| conda-forge | It has native Pythons with their headers, and no `wasi-sdk`. |
+| Debian's source of 3.14 | Only unstable has it, so a pinned version would vanish. |
+| Debian's source of 3.13 | It builds, and we could patch it. But users would go back from 3.14, whose deferred annotations their code may rely on. |
+| Running componentize-py once, for the engine | Its snapshot differs in every run, and has 14 modules with state in their globals. Its bindings hide the C library's pollables, so `asyncio` could not wait for a socket and a body at once. |
+| **The shared libraries in componentize-py's crate, and a linker of our own** | The crate has `libpython3.14.so` and `libc.so` as plain files, and a digest pins it. |
 
-The source build takes the Clang and the wasi-libc that JavaScript's engine uses, Debian's `libclang-rt-19-dev-wasm32`, conda-forge's `lld` and `python=3.13`, and rustc's `wasm-component-ld`:
+The linker (`engine/linker`) lays the libraries out, runs their relocations, and makes every global but the stack pointer a constant. The result is one core module whose whole state is its memory, as JavaScript's is, so one library prepares both.
+It also gave us what patching the source would have: it can lead any call or import to a function of ours, and it adds the [toll on the stack](bugs/python-recursion-traps.md).
 
-```sh
-CONFIG_SITE=Tools/wasm/config.site-wasm32-wasi PKG_CONFIG=false SOURCE_DATE_EPOCH=0 ./configure \
-  --host=wasm32-unknown-wasip2 --build=x86_64-linux-gnu --with-build-python=python3.13 \
-  --disable-test-modules --without-ensurepip && make python.wasm
-```
+The runtime is not in the engine's file. It is Python in `runtime/`, compiled with the library at a machine's first build. So a fix there adds no megabytes to the history. The engine and the library take 6.1 MB.
+That first start has fixed clocks and random bytes, so every machine gets the same memory. The price is that the seed of `hash` is public.
 
-**We would start from the wheel.** The source would take users back from 3.14 to 3.13, and needs bindings of our own for `wasi:http`. It is the better way once a stable Debian has 3.14,
-as only then can we patch the interpreter, for example to make a snapshot's objects immortal.
+## Files under the C library
 
-## A deep stack
+[Before](python-files.md), 340 lines of Python replaced `open`, `stat` and their kin, and C code saw nothing. Now the C library's own imports of `wasi:filesystem` lead into the engine, and their handles are plain memory.
+So SQLite, OpenSSL's `cafile` and libpq's `sslrootcert` read the archives, and `importlib` needs no change: bytecode lies at the paths of `__pycache__`, which no folder lists.
+An archive became a hash table, as a lookup must leave nothing in the heap (see the bases). The standard streams got such handles too, which ended the stale ones of a snapshot.
 
-This needs no source. The [rewrite of the module](bugs/python-recursion-traps.md) can run once, when the engine is built.
+## The heap
 
-## `ssl`, `pbkdf2_hmac` and `scrypt`
+CPython for WASI has no pymalloc, so we install an allocator of size classes. *Freezing* makes all objects immortal, by writing their counts, and forgets the free blocks. Objects with `__del__` or a weak reference stay mortal.
+Until a call begins, freed memory is zeroed.
 
-They work as one extension module of 3.1 MB beside the wheel's interpreter. componentize-py links any `*.cpython-314-wasm32-wasi.so` that it finds.
+**A wrong guess.** We wrapped `free` only for other libraries, and every warm-up was dropped for keeping random bytes. The C library frees the buffer of `getentropy` by a direct call. The linker now replaces the function within its own library too.
 
-1. Debian's OpenSSL 3.5.9 builds unpatched in a minute. Configure it as `linux-generic32`, with `--with-rand-seed=getrandom -Os -fPIC -DNO_SYSLOG -DNO_CHMOD -DOPENSSL_NO_UNIX_SOCK`, the four `_WASI_EMULATED_` macros, and `no-` before each of
-   `shared asm threads dso engine module apps tests docs ui-console async secure-memory dgram quic dtls legacy autoload-config afalgeng posix-io cmp cms ct ts srp`.
-2. Take the headers of conda-forge's 3.14, and write `pyconfig.h` from the `_sysconfigdata` in the wheel's library.
-3. `_ssl.c` and `_hashopenssl.c` of 3.13.5 then need four changes: no check for `OPENSSL_THREADS`, one more argument to `_PyArg_UnpackKeywords`, `Py_HashBuffer` for `_Py_HashBytes`, and the constant `HAS_PHA`.
-4. Link with `wasm-ld -shared --experimental-pic`, against the wheel's `libc.so` and `libpython3.14.so`.
+## Bases for frameworks
 
-| In a call, two runs | ms | CPython 3.11, native |
+| Option | Why not, or why |
+|---|---|
+| Snapshots of frameworks, shipped or cached | A list of versions to keep up. A node that prepares a revision would need a way back to before the framework, as that reads variables too. |
+| **The same steps in the same order** | A build imports the framework first, from an archive of its own, before the heap holds anything of the project. Equal packages then leave equal bytes, and the node's rule for bases finds them. |
+
+| The Flask app of `guests/apps`, with its warm-ups | KiB of memory that differ |
+|---|---|
+| From a project with no framework | 5,674 |
+| From another project with the same Flask | 265 |
+
+Three things would have spoiled that: a listing of the project's folder in an importer's cache, the target's text in the heap, and the settings' values. So a finder with no cache serves the framework's optional imports, the target waits on the stack, and each variable is fetched and freed by itself.
+A package with a plugin for pydantic or OpenTelemetry turns the step off, as the framework must see it.
+
+A node had one base for each engine. Now an upload may name a *family*, which gets bases of its own from its second tenant on. With the first, each rare set of versions would have cost every host a base of 25 MB.
+
+## Native packages
+
+| Package | How | Not chosen |
 |---|---|---|
-| httpx over TLS to a local server, with a `tcp` grant: the first request; the second | 67, 79; 7, 11 | |
-| An unknown certificate | Refused | |
-| Loading certifi's 117 roots | 22, 16 | |
-| PyJWT with HS256 | 2, 2 | |
-| `pbkdf2_hmac`, a million rounds of SHA-256 | 968, 1,174 | 286 |
-| `scrypt`, with `n` of 32,768 | 191, 217 | 104 |
+| `ssl`, `hashlib` | OpenSSL 3.5, and the two modules of CPython 3.13 with a header of five macros. Its generator is replaced by one that asks the host each time. | Reseeding at each call: one forgotten generator repeats a handshake's key. |
+| `pbkdf2_hmac` | RustCrypto, for SHA-256 and SHA-512. A million rounds took 0.85 s, and OpenSSL's 1.32 s for SHA-224, which has the same rounds. | |
+| psycopg | libpq, and just enough of `ctypes` for psycopg's own Python binding. That fits any version of it. | `psycopg-c` and `psycopg2` are under the LGPL, which a static link would bring into every component. A driver of our own would repeat libpq. |
+| pydantic-core, jiter | Built from their source packages into the engine's crate. The resolver is held to those versions. | An engine for each version |
 
-Both hashes equal CPython's in the six bytes that we compared. Two things must be solved before this ships:
+**Found late.** pydantic-core seeds its hash tables through `get-random-u64`, past the C library, and so every FastAPI build failed for keeping random bytes.
 
-- **OpenSSL's random state goes into the snapshot.** After one `ssl.create_default_context()` at the top level, `RAND_bytes` gave the same bytes in each of three calls. So would every handshake's key.
-  Without that line they differed. Give OpenSSL a generator that asks the host each time, and renew any context's ticket keys.
-- OpenSSL does not see [the archives](python-files.md), so `cafile=` fails. Either pass such a file as `cadata`, or put the archives under the C library, which SQLite needs too.
+**Top-level random bytes stay allowed,** unlike JavaScript's. `os.environ.get("KEY", token_hex())` is common, and Python's libraries renew their pools after a fork, which each call looks like.
 
-## An app on top of a snapshot
+## ASGI
 
-The archives solve this, as a snapshot holds only where their top folders are. We built a base with Flask imported, and replaced its last archive with another project's.
-In the warm-up's host, five lines read the new top folder, dropped the importers' caches and imported the app.
-
-| The Flask app of `guests/apps` | Built whole | On a base |
-|---|---|---|
-| The build after packing, s of CPU | About 25 | 8 |
-| Cold call, ms | 12.0, 14.3, 15.1 | 5.7, 6.2, 6.4 |
-| Warm CPU, ms | 1.3, 1.3, 1.8 | 1.3, 1.4, 1.5 |
-| Disk, MB | 10.5 | 3.5 |
-| Deploy's CPU, ms | 300, 322, 290 | 1,307, 1,247, 1,198 |
-
-The two columns ran minutes apart, and the first row's 25 is a whole build less its packing. The step on a base took as long with no app, so nearly all of it is Cranelift: cache the engine's native code, and an edit should take under a second.
-We did not trace the deploy's CPU, nor why the disk is above the 1.6 MB of an earlier prototype.
-
-Still to design:
-
-- Packing needs the guest's compiler. It can be a second, throwaway instance of the same engine, whose host has a writable folder or takes the blobs as results.
-- A base's modules must be the very files of the project's packages. The stamp of the packages' archive covers all of them, so it needs one for each package.
-- Top-level code may read clocks and random numbers, which the warm-up's host refuses. The app that we tried reads neither.
-- An import that the world lacks, such as `wasi:keyvalue`, makes another engine. The one engine must import all that a node offers.
+The lifespan runs in each call. At the top level it would have no network, and opening pools is its usual job. Thread pools run their work at once, between two tasks and with the loop hidden, as Django checks for a running loop and a view may start its own.
+The loop waits in the C library's `poll`, to which the engine adds the pollables of bodies.

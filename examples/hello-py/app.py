@@ -5,7 +5,6 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 
 def app(environ: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
-    # Read inside the call: top-level code runs once, at build time.
     greeting = os.environ.get("greeting", "Hello from Torpor!")
     start_response("200 OK", [("content-type", "text/plain; charset=utf-8")])
     return [f"{greeting}\n".encode()]

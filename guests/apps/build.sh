@@ -36,8 +36,9 @@ build_javascript() {
 build_python() {
   "$torpor" new project --language python >/dev/null
   cd project
-  cp "$1" .
-  ! grep -q '^\(import jinja2\|from flask\)' app.py || cat "$root/examples/weather/requirements.txt" >>requirements.txt
+  cp "$1" app.py
+  ! grep -q '^import jinja2' app.py || echo jinja2==3.1.6 >>requirements.txt
+  ! grep -q '^from flask' app.py || cat "$root/examples/weather/requirements.txt" >>requirements.txt
   warm_up "$1"
   "$torpor" build
   cd ..
@@ -56,11 +57,14 @@ start() {
   builds+=($!)
 }
 
-# Two builds of an example bring each engine and its base.
+# start_pioneers NAME LANGUAGE SOURCE
+# Two builds of an example bring each engine and its base, and three a framework's base.
 start_pioneers() {
-  for name in "$1-a" "$1-b"; do
+  local names=("$1-a" "$1-b")
+  [[ $1 == "$2" ]] || names+=("$1-c")
+  for name in "${names[@]}"; do
     [[ ! -d $out/$name ]] || continue
-    start "$name" "$1" "$root/examples/$2"
+    start "$name" "$2" "$3"
     printf 'percent = 0\ncalls = [{ method = "GET", path = "/", status = 200, answer = "" }]\n' >"$out/$name/calls.toml"
   done
 }
@@ -75,10 +79,13 @@ for app in "${apps[@]}"; do
   if [[ -e $sources/$app/Cargo.toml ]]; then
     start "$app" rust "$sources/$app/Cargo.toml"
   elif [[ -e $sources/$app/app.py ]]; then
-    start_pioneers python hello-py/app.py
+    start_pioneers python python "$root/examples/hello-py/app.py"
+    framework=jinja2
+    ! grep -q '^from flask' "$sources/$app/app.py" || framework=flask
+    start_pioneers "python-$framework" python "$sources/pioneers/with_$framework.py"
     start "$app" python "$sources/$app/app.py"
   else
-    start_pioneers javascript hello-js/app.js
+    start_pioneers javascript javascript "$root/examples/hello-js/app.js"
     start "$app" javascript "$sources/$app"/app.js*
   fi
   cp "$sources/$app/calls.toml" "$out/$app"

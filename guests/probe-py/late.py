@@ -11,17 +11,8 @@ import random
 import time
 import zoneinfo
 from collections.abc import Callable
+from wsgiref.types import StartResponse, WSGIEnvironment
 from xml.etree import ElementTree
-
-from componentize_py_types import Ok
-from wit_world import exports
-from wit_world.imports.types import (
-    Fields,
-    IncomingRequest,
-    OutgoingBody,
-    OutgoingResponse,
-    ResponseOutparam,
-)
 
 
 def inside_a_function() -> object:
@@ -75,12 +66,6 @@ def answer(path: str) -> str:
     return "right" if got == expected else repr(got)
 
 
-class IncomingHandler(exports.IncomingHandler):
-    def handle(self, request: IncomingRequest, response_out: ResponseOutparam) -> None:
-        text = answer(request.path_with_query() or "").encode()
-        response = OutgoingResponse(Fields())
-        body = response.body()
-        ResponseOutparam.set(response_out, Ok(response))
-        with body.write() as stream:
-            stream.blocking_write_and_flush(text)
-        OutgoingBody.finish(body, None)
+def app(environ: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+    start_response("200 OK", [])
+    return [answer(environ["PATH_INFO"]).encode()]

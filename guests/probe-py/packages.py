@@ -21,8 +21,7 @@ from importlib import import_module
 NAMES = ["bottle", "bson", "dateutil.tz", "pytz", "requests", "urllib3", "webob"]
 bottle, bson, tz, pytz, requests, urllib3, webob = map(import_module, NAMES)
 unidecode = import_module("unidecode").unidecode
-# As C code opens a file.
-UNCLOSED = getattr(os.open, "__wrapped__")(__file__, os.O_RDONLY)
+UNCLOSED = os.open(__file__, os.O_RDONLY)
 
 SHARED = [datetime.now(), random.random(), os.environ.get("unset")]
 STARTED = time.monotonic()

@@ -3,13 +3,20 @@
 import os
 import pdb  # noqa: F401 (Flask's test client imports it)
 import pydoc  # noqa: F401
+from contextlib import suppress
 from importlib.util import find_spec
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 
+def can_read(path: str) -> bool:
+    with suppress(OSError), open(path):
+        return True
+    return False
+
+
 def app(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
     paths = (f"{folder}/{it}" for folder, _, names in os.walk(".") for it in names)
-    readable = sorted(it[2:] for it in paths if os.access(it, os.R_OK))
+    readable = sorted(it[2:] for it in paths if can_read(it))
     modules = filter(find_spec, ["idna.core", "idna.uts46data"])
     start_response("200 OK", [])
     return [" ".join([*readable, *modules]).encode()]

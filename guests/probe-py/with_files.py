@@ -9,6 +9,7 @@ import io
 import json
 import os
 import pkgutil
+import sqlite3
 import sys
 import urllib.request
 import zipfile
@@ -28,9 +29,6 @@ OWN = os.environ["OWN"]
 assert "https" in vars(urllib.request.build_opener())["handle_open"]
 LEFT_OPEN, SCAN = open("data/long.txt"), os.scandir("plugins")
 FIRST = LEFT_OPEN.read(3)
-with suppress(ImportError):
-    # Its native code is for another machine.
-    import_module("pydantic").BaseModel
 
 
 def at_the_end() -> object:
@@ -78,6 +76,8 @@ CHECKS: dict[str, Callable[[], object]] = {
     "private": lambda: open("data/secrets.json"),
     "key": lambda: open("data/account.json"),
     "link": lambda: open("data/outside"),
+    "in C": lambda: sqlite3.connect("data/towns").execute("SELECT * FROM t").fetchall(),
+    "own module": lambda: import_module("calendar").OWN,
     "markers": lambda: (sys.platform, *(bool(find_spec(it)) for it in ["six", "idna"])),
     "asyncio": lambda: asyncio.run(together()),
     "endless": lambda: asyncio.run(asyncio.Event().wait()),
@@ -94,6 +94,11 @@ def outcome(check: Callable[[], object]) -> str:
 @app.get("/checks")
 def check_all() -> str:
     return json.dumps({name: outcome(it) for name, it in CHECKS.items()})
+
+
+@app.get("/settings")
+def settings() -> str:
+    return f"{app.secret_key!r} {OWN} {os.environ['OWN']} {os.environ['greeting']}"
 
 
 @app.get("/")

@@ -9,9 +9,9 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer};
-use torpor_model::limits::COMPONENT_BYTES_MAX;
 use torpor_model::text_file;
-use torpor_snapshot::{Rehearsal, WarmUp, with_stack_guard};
+use torpor_python::Target;
+use torpor_snapshot::WarmUp;
 use walkdir::WalkDir;
 
 use crate::client::TOKEN_VARIABLE;
@@ -34,9 +34,11 @@ pub struct Build {
     watch: Vec<Pattern>,
     /// A JavaScript module, which the commands may write.
     script: Option<PathBuf>,
+    /// A WSGI or ASGI app of the project in `workdir`.
+    python: Option<Target>,
     #[serde(default)]
     warm_up: Vec<WarmUp>,
-    /// The `source` beside this table, which a script is made into.
+    /// The `source` beside this table, which a script or an app is made into.
     #[serde(skip)]
     source: Option<PathBuf>,
 }
@@ -74,18 +76,20 @@ fn one_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Er
 
 impl Build {
     pub fn within(self, folder: &Path, source: Option<&Path>) -> anyhow::Result<Build> {
-        if self.script.is_some() {
-            ensure!(source.is_some(), "a script needs one `source`: move it to its [routes.build]");
+        ensure!(
+            self.script.is_none() || self.python.is_none(),
+            "give `script` or `python`, not both"
+        );
+        let has_app = self.script.is_some() || self.python.is_some();
+        if has_app {
+            let app = if self.python.is_some() { "an app" } else { "a script" };
+            ensure!(source.is_some(), "{app} needs one `source`: move it to its [routes.build]");
             let is_component = source.and_then(Path::extension).is_some_and(|it| it == "wasm");
             ensure!(is_component, "the build writes `source`, so its name must end in .wasm");
         }
         ensure!(
-            self.warm_up.is_empty() || source.is_some(),
-            "a warm-up needs one `source`: move it to its [routes.build]"
-        );
-        ensure!(
-            self.warm_up.is_empty() || self.script.is_some() || !self.commands.is_empty(),
-            "no step of the build uses warm_up: it needs a `script`, or a `command` that writes `source`"
+            self.warm_up.is_empty() || has_app,
+            "no step of the build uses warm_up: it needs `script` or `python`"
         );
         // A manifest in the working directory has an empty folder, which no process can enter.
         let workdir = Path::new(".").join(folder).join(self.workdir);
@@ -93,7 +97,7 @@ impl Build {
     }
 
     /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
-    /// A wildcard matches no hidden file, and no `node_modules`.
+    /// A wildcard matches no hidden file, and no `node_modules`. A Python app adds its project's files.
     pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
         let mut found = Vec::new();
         for Pattern(pattern) in &self.watch {
@@ -104,6 +108,9 @@ impl Build {
                 parts.dedup_by(|a, b| (*a, *b) == ("**", "**"));
             }
             expand(self.workdir.clone(), &parts, &mut found);
+        }
+        if let (Some(_), Some(source)) = (&self.python, &self.source) {
+            found.extend(torpor_python::watched(&self.workdir, source));
         }
         found.into_iter()
     }
@@ -126,13 +133,10 @@ impl Build {
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
         }
         let Some(source) = &self.source else { return Ok(()) };
-        if self.script.is_none() && !self.commands.is_empty() {
-            guard_stack(source)?;
-        }
-        let (component, log) = match &self.script {
-            Some(script) => self.componentize(script).await?,
-            None if self.warm_up.is_empty() => return Ok(()),
-            None => self.warm_up(source).await?,
+        let (component, log) = match (&self.script, &self.python) {
+            (Some(script), _) => self.componentize(script).await?,
+            (_, Some(target)) => self.import(target, source, secrets).await?,
+            (None, None) => return Ok(()),
         };
         log.lines().for_each(output::progress);
         std::fs::write(source, component)
@@ -149,23 +153,28 @@ impl Build {
         built.map(|it| (it.component, it.log)).with_context(|| script.display().to_string())
     }
 
-    async fn warm_up(&self, source: &Path) -> anyhow::Result<(Vec<u8>, String)> {
-        output::progress(format_args!("Warming up {}", source.display()));
-        let bytes = read_at_most(source, COMPONENT_BYTES_MAX, "a component")?;
-        let requests = self.warm_up.clone();
-        let warm_up = move || Rehearsal::new(&bytes)?.warm_up(&requests);
-        tokio::task::spawn_blocking(warm_up).await?.context("the warm-up failed")
+    async fn import(
+        &self,
+        target: &Target,
+        source: &Path,
+        secrets: &[String],
+    ) -> anyhow::Result<(Vec<u8>, String)> {
+        let (folder, target, output) = (self.workdir.clone(), target.clone(), source.to_owned());
+        let (warm_ups, mut hidden) = (self.warm_up.clone(), secrets.to_vec());
+        hidden.extend([TOKEN_VARIABLE, LOGIN_VARIABLE].map(String::from));
+        let build = move || {
+            let build = torpor_python::Build {
+                folder: &folder,
+                target: &target,
+                output: &output,
+                warm_ups: &warm_ups,
+                hidden_variables: &hidden,
+                progress: &|line| output::progress(line),
+            };
+            build.run(SystemTime::now(), rand::random())
+        };
+        tokio::task::spawn_blocking(build).await?.map(|it| (it.component, it.log))
     }
-}
-
-/// For a component that holds CPython. Later steps say what is wrong with a source that cannot be read.
-fn guard_stack(source: &Path) -> anyhow::Result<()> {
-    let Ok(bytes) = read_at_most(source, COMPONENT_BYTES_MAX, "a component") else { return Ok(()) };
-    let shown = source.display();
-    let Some(guarded) = with_stack_guard(&bytes).with_context(|| shown.to_string())? else {
-        return Ok(());
-    };
-    std::fs::write(source, guarded).with_context(|| format!("cannot write {shown}"))
 }
 
 /// The crate `glob` would walk every package's folder, several times a second.

@@ -97,13 +97,29 @@ impl Instance {
         Ok(self)
     }
 
+    /// The export gives the address of its result's address and length.
+    pub fn ask(&mut self, export: &str, bytes: &[u8]) -> Result<Vec<u8>> {
+        let place = self.pass(export, bytes, Inputs::default())?;
+        let mut words = [[0; 4]; 2];
+        self.memory.read(&self.store, place as usize, words.as_flattened_mut())?;
+        let [start, length] = words.map(|it| u32::from_le_bytes(it) as usize);
+        Ok(self
+            .memory()
+            .get(start..start + length)
+            .context("its result lies outside its memory")?
+            .into())
+    }
+
     fn give(&mut self, export: &str, bytes: &[u8], inputs: Inputs) -> Result<()> {
+        ensure!(self.pass(export, bytes, inputs)? != 0, "{}", self.log().trim_end());
+        Ok(())
+    }
+
+    fn pass(&mut self, export: &str, bytes: &[u8], inputs: Inputs) -> Result<u32> {
         let length = u32::try_from(bytes.len())?;
         let start: u32 = self.step("torpor_reserve", Inputs::default(), length)?;
         self.memory.write(&mut self.store, start as usize, bytes)?;
-        let is_done: u32 = self.step(export, inputs, (start, length))?;
-        ensure!(is_done != 0, "{}", self.log().trim_end());
-        Ok(())
+        self.step(export, inputs, (start, length))
     }
 
     fn step<P: WasmParams, R: WasmResults>(

@@ -9,15 +9,10 @@ mod memory;
 mod origin;
 mod preparation;
 mod preparer;
-mod probe;
-mod rehearsal;
 mod request;
 mod run;
-mod stack_guard;
 
 pub use crate::memory::{main_module, with_memory};
 pub use crate::preparation::{Program, check_preparable, prepare_when};
 pub use crate::preparer::{Built, Prepared, Preparer};
-pub use crate::rehearsal::Rehearsal;
 pub use crate::request::WarmUp;
-pub use crate::stack_guard::with_stack_guard;

@@ -6,13 +6,13 @@ use anyhow::{Context, bail};
 use wasm_encoder::{ConstExpr, DataSection, Encode, MemorySection, MemoryType, Section, SectionId};
 use wasmparser::{BinaryReader, DataKind, Operator, Parser, Payload};
 
-pub(crate) const PREAMBLE_BYTES: usize = 8;
+const PREAMBLE_BYTES: usize = 8;
 pub(crate) const PAGE_BYTES: usize = 64 << 10;
 /// Blocks of zeros are left out.
 pub(crate) const BLOCK_BYTES: usize = 1 << 10;
 /// The most that a service may start with.
 pub(crate) const MEMORY_BYTES_MAX: usize = 1 << 30;
-pub(crate) const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
+const MODULE: u8 = wasm_encoder::ComponentSectionId::CoreModule as u8;
 
 /// Each one's ID and content.
 pub(crate) fn sections(binary: &[u8]) -> anyhow::Result<Vec<(u8, &[u8])>> {
@@ -95,7 +95,7 @@ pub(crate) fn memory_of(component: &[u8]) -> anyhow::Result<Vec<u8>> {
     Ok(memory)
 }
 
-pub(crate) fn type_of(memory: &[u8]) -> MemoryType {
+fn type_of(memory: &[u8]) -> MemoryType {
     let minimum = memory.len().div_ceil(PAGE_BYTES) as u64;
     MemoryType { minimum, maximum: None, memory64: false, shared: false, page_size_log2: None }
 }

@@ -109,6 +109,17 @@ impl Preparer {
         })
     }
 
+    /// A function that calls an export of the engine's own with some bytes, each time on a fresh instance.
+    pub fn asker(
+        &self,
+        component: &[u8],
+    ) -> Result<impl Fn(&str, &[u8]) -> Result<Vec<u8>> + Sync> {
+        let (memory, world) = (memory_of(component)?, world(component, Vec::new()));
+        Ok(move |export: &str, given: &[u8]| {
+            on_large_stack(|| Instance::new(&self.0, world.clone(), &memory)?.ask(export, given))
+        })
+    }
+
     /// Runs the program with no settings. `seed` is for the insecure random numbers of top-level code.
     pub fn build(
         &self,

@@ -2,7 +2,9 @@
 //!
 //! What they hold is the guest's business. Python has its files there.
 
-use crate::sections::{CUSTOM, read_section, sections};
+use wasm_encoder::{ComponentSection, CustomSection};
+
+use crate::sections::{custom_content, sections};
 
 /// A guest can read this many, and a base holds no more.
 pub const ARCHIVES_MAX: usize = 8;
@@ -15,10 +17,12 @@ pub fn archives(component: &[u8]) -> impl Iterator<Item = &[u8]> {
     all.filter_map(|section| content(section.bytes)).take(ARCHIVES_MAX)
 }
 
+/// Adds one after those that the component has.
+pub fn add_archive(component: &mut Vec<u8>, content: &[u8]) {
+    CustomSection { name: NAME.into(), data: content.into() }.append_to_component(component);
+}
+
 /// None unless the section, with its header, is an archive.
 pub(crate) fn content(section: &[u8]) -> Option<&[u8]> {
-    let section = read_section(section, &mut wasmparser::BinaryReader::new(section, 0)).ok()?;
-    let mut reader = section.reader();
-    (section.id == CUSTOM && reader.read_string().ok()? == NAME)
-        .then(|| &section.content[reader.current_position()..])
+    custom_content(section, NAME)
 }

@@ -98,3 +98,11 @@ pub(crate) fn only_memory(section: &Section) -> Result<wasm_encoder::MemoryType,
     }
     Ok(memory.into())
 }
+
+/// None unless the section, with its header, is a custom one of that name.
+pub(crate) fn custom_content<'a>(section: &'a [u8], name: &str) -> Option<&'a [u8]> {
+    let section = read_section(section, &mut wasmparser::BinaryReader::new(section, 0)).ok()?;
+    let mut reader = section.reader();
+    (section.id == CUSTOM && reader.read_string().ok()? == name)
+        .then(|| &section.content[reader.current_position()..])
+}

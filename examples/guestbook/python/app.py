@@ -7,9 +7,6 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 from pg8000.native import Connection, Error  # type: ignore[import-untyped]
 
-# Each lookup needs this codec. Using it here loads it once, at build time.
-"localhost".encode("idna")
-
 
 def connect() -> Connection:
     url = urlsplit(os.environ["database_url"])
@@ -19,7 +16,6 @@ def connect() -> Connection:
         host=url.hostname,
         port=url.port or 5432,
         database=url.path[1:],
-        ssl_context=False,
     )
 
 

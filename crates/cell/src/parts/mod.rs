@@ -102,10 +102,10 @@ pub fn engine_record(skeleton: &[u8], artifact: &[u8]) -> Record {
     draft.seal()
 }
 
-/// Later uploads find it by its engine's name, if it is `offered`.
-fn base_record(base: &Base, offered: bool) -> Record {
+/// Later uploads find it by its `shape`, if it has one.
+fn base_record(base: &Base, shape: Option<Digest>) -> Record {
     let (run, rest) = (&base.memory.encode(), &base.notes.encode());
-    let (name, shape) = (shared_name("base", &[run, rest]), offered.then_some(base.notes.engine));
+    let name = shared_name("base", &[run, rest]);
     let run_codec = Codec::Zstd;
     let draft = Draft { name, engine: None, shared: true, shape, needs: &[], run, run_codec, rest };
     archives::for_base(draft.seal(), rest, &base.notes)

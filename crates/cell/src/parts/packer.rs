@@ -15,12 +15,13 @@ use torpor_sched::Cache;
 use torpor_split::{Base, Image, PAGE_BYTES, Split};
 
 use super::prepared::image_record;
-use super::{Needs, base_record, engine_name, read_base, rebuild, service_record};
+use super::{Needs, base_record, engine_name, read_base, rebuild, service_record, shared_name};
 use crate::Compiled;
 
 /// An interpreter has this much code, and one of these names. Other code wakes faster if it is whole.
 const INTERPRETER_BYTES_MIN: usize = 2_500_000;
-const INTERPRETER_NAMES: [&str; 3] = ["torpor:web", "StarlingMonkey", "componentize_py"];
+const INTERPRETER_NAMES: [&str; 4] =
+    ["torpor:web", "torpor_runtime", "StarlingMonkey", "componentize_py"];
 const SKELETONS_REMEMBERED_MAX: u64 = 16 << 10;
 const BASES_BYTES_MAX: u64 = 96 << 20;
 /// No cached base weighs less, which bounds their number.
@@ -44,7 +45,7 @@ pub struct Packed {
 
 /// Everything here blocks, and any thread may call it.
 pub struct Packer {
-    /// The first upload of each skeleton that has no engine.
+    /// The first upload of each skeleton that has no engine, and the first tenant of each family that has no base.
     seen: Mutex<Cache<Digest>>,
     refused: Mutex<Cache<()>>,
     bases: Mutex<Cache<Arc<Base>>>,
@@ -158,24 +159,46 @@ impl Packer {
         engine: Digest,
         split: &Split,
     ) -> Result<(Digest, Arc<Base>), PutError> {
+        let shape = self.shape_of_bases(packs, tenant, engine, split);
         let serves = |(_, base): &(Digest, Arc<Base>)| base.serves(split, tenant);
-        if let Some(found) = self.best_base(packs, engine).filter(serves) {
+        if let Some(found) = self.best_base(packs, shape).filter(serves) {
             return Ok(found);
         }
         let _alone = lock(&self.making_base);
-        let best = match self.best_base(packs, engine) {
+        let best = match self.best_base(packs, shape) {
             Some(found) if serves(&found) => return Ok(found),
             other => other.map(|(_, base)| base),
         };
         let base = Base::new(best.as_deref(), split, engine, tenant);
-        let record = base_record(&base, best.is_none_or(|best| base.replaces(&best)));
+        let is_offered = best.is_none_or(|best| base.replaces(&best));
+        let record = base_record(&base, is_offered.then_some(shape));
         packs.put(std::slice::from_ref(&record))?;
         Ok((record.name(), Arc::new(base)))
     }
 
+    /// What the bases for this upload are found by. A base costs each host that loads it, so a
+    /// [family](torpor_split::add_family) gets bases of its own only once a second tenant has brought it.
+    fn shape_of_bases(
+        &self,
+        packs: &Packs,
+        tenant: &Name,
+        engine: Digest,
+        split: &Split,
+    ) -> Digest {
+        let tenant = Digest::of(tenant.as_str().as_bytes());
+        let is_common = |shape: &Digest| {
+            !packs.of_shape(*shape).is_empty() || remember(&self.seen, *shape, tenant, 1) != tenant
+        };
+        split
+            .family()
+            .map(|it| shared_name("family", &[&engine.0, it]))
+            .filter(is_common)
+            .unwrap_or(engine)
+    }
+
     /// Nodes that have the same bases choose the same, so the others fall out of use.
-    fn best_base(&self, packs: &Packs, engine: Digest) -> Option<(Digest, Arc<Base>)> {
-        let bases = packs.of_shape(engine).into_iter();
+    fn best_base(&self, packs: &Packs, shape: Digest) -> Option<(Digest, Arc<Base>)> {
+        let bases = packs.of_shape(shape).into_iter();
         let bases = bases.filter_map(|name| Some((name, self.base(packs, name)?)));
         bases.max_by_key(|(name, base)| (base.rank(), *name)).filter(|(name, _)| packs.claim(*name))
     }

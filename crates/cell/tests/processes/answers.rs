@@ -16,21 +16,10 @@ async fn greets(component: &[u8]) {
     assert_eq!(text(node.call(call).await), "¡hola!\n");
 }
 
-fn built_example(name: &str) -> Vec<u8> {
-    std::fs::read(format!("{}/../../examples/{name}/hello.wasm", env!("CARGO_MANIFEST_DIR")))
-        .expect("run `guests/build.sh large` first")
-}
-
 #[tokio::test]
 async fn the_rust_examples_greet() {
     greets(HELLO).await;
     greets(HELLO_P3).await;
-}
-
-#[tokio::test]
-#[ignore = "needs `guests/build.sh large`"]
-async fn the_python_example_greets() {
-    greets(&built_example("hello-py")).await;
 }
 
 #[tokio::test]

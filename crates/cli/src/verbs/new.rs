@@ -47,48 +47,12 @@ macro_rules! template {
     };
 }
 
-macro_rules! python {
-    ($($path:literal),*) => {
-        [$(($path, include_str!(concat!("../../../../examples/hello-py/", $path)))),*]
-    };
-}
-
-const PYTHON: &[(&str, &str)] = &python!(
-    "app.py",
-    "entry.py",
-    "torpor_runtime/__init__.py",
-    "torpor_runtime/archives.py",
-    "torpor_runtime/client.py",
-    "torpor_runtime/descriptors.py",
-    "torpor_runtime/environment.py",
-    "torpor_runtime/files.py",
-    "torpor_runtime/forks.py",
-    "torpor_runtime/generators.py",
-    "torpor_runtime/heap.py",
-    "torpor_runtime/imports.py",
-    "torpor_runtime/install.py",
-    "torpor_runtime/locales.py",
-    "torpor_runtime/locks.py",
-    "torpor_runtime/loops.py",
-    "torpor_runtime/messages.py",
-    "torpor_runtime/pack.py",
-    "torpor_runtime/selection.py",
-    "torpor_runtime/sockets.py",
-    "torpor_runtime/stand_ins.py",
-    "torpor_runtime/strftime.py",
-    "torpor_runtime/temporary.py",
-    "torpor_runtime/top_level.py",
-    "torpor_runtime/warm_up.py",
-    "torpor_runtime/wsgi.py",
-    "torpor_runtime/zones.py"
-);
-
 impl Language {
     fn needs(self) -> &'static str {
         match self {
             Language::Rust => "Rust, and `rustup target add wasm32-wasip2`",
             Language::Javascript | Language::Typescript => "Node 20 or later",
-            Language::Python => "Python 3 with venv",
+            Language::Python => "Python 3 with venv, to install packages",
         }
     }
 
@@ -119,15 +83,12 @@ impl Language {
             ],
             Language::Javascript => scripted("app.js", example!("hello-js/app.js")),
             Language::Typescript => scripted("app.ts", template!("typescript/app.ts")),
-            Language::Python => [
+            Language::Python => vec![
                 manifest(template!("python/torpor.toml")),
                 (".gitignore", template!("python/gitignore").into()),
-                ("wit/app.wit", template!("python/app.wit").into()),
                 ("requirements.txt", template!("python/requirements.txt").into()),
-            ]
-            .into_iter()
-            .chain(PYTHON.iter().map(|&(path, text)| (path, text.into())))
-            .collect(),
+                ("app.py", example!("hello-py/app.py").into()),
+            ],
         }
     }
 }

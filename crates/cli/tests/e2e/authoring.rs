@@ -276,13 +276,8 @@ fn a_new_typescript_project_has_data_and_secrets_as_it_is() {
 #[ignore = "needs Python and its registry"]
 fn a_new_python_project_serves_and_imports_inside_a_call() {
     let cluster = a_new_project_serves("python", |_| ());
-    let bytes = |path: &Path| fs::metadata(path).unwrap().len();
-    let built = fs::read_dir(cluster.path("2-fresh/.build")).unwrap();
-    let archives: u64 = built.map(|it| bytes(&it.unwrap().path())).sum();
-    // No wake reads the archives.
-    assert!(
-        bytes(&cluster.path("2-fresh/app.wasm")) - archives < 16_200_000 && archives < 5_000_000
-    );
+    // A node stores all but a few blocks of that once.
+    assert!(fs::metadata(cluster.path("2-fresh/app.wasm")).unwrap().len() < 34_000_000);
     fs::copy(repo("guests/probe-py/late.py"), cluster.path("2-fresh/app.py")).unwrap();
     cluster.cli(&["deploy", "--build", "2-fresh"]).ok();
     let call =

@@ -1,12 +1,12 @@
-//! Python's template: WSGI, the HTTP clients and the warm-up.
+//! Python's engine: WSGI and ASGI, files, packages, the HTTP clients, TLS and the warm-up.
 
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use torpor_snapshot::Rehearsal;
 
 use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, run, wait_until};
@@ -57,10 +57,9 @@ fn packages_find_what_a_forking_server_gives_them() {
     assert_eq!(
         Vec::from_iter(warnings.map(|it| it.split(['.', ',']).next().unwrap())),
         [
+            "26: top-level code takes the time",
+            "26: top-level code takes a random value",
             "27: top-level code takes the time",
-            "27: top-level code takes a random value",
-            "27: top-level code takes a variable",
-            "28: top-level code takes the time",
         ],
         "{deployed:?}"
     );
@@ -87,7 +86,7 @@ fn packages_find_what_a_forking_server_gives_them() {
     assert_eq!(fresh_state(&cluster)["same"], same);
     assert_eq!(
         cluster.call(0, "app", &format!("/clients?{}", origin.url)).send().whole(),
-        "2 RetryError b'first' ReadTimeout ConnectionError ValueError ValueError True 0.0.0.0 URLError"
+        "2 RetryError b'first' ReadTimeout ConnectionError ValueError URLError True 0.0.0.0 URLError"
     );
     for bytes in [0, 100, 50_000, 3_000_000] {
         assert_eq!(post_chunked(&cluster, bytes), bytes.to_string());
@@ -165,12 +164,13 @@ fn a_private_file_stays_out_under_any_name_and_so_do_the_named_parts_of_packages
 #[ignore = "needs Python and its registry"]
 fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
     let (cluster, _) = project("guests/probe-py/with_files.py");
-    let requirements = "flask==3.1.2\npydantic==2.12.5\npython-dotenv==1.2.1\n\
+    let requirements = "flask==3.1.2\ntzdata\npython-dotenv==1.2.1\n\
         six; sys_platform == 'wasi' and platform_machine == 'wasm32'\nidna; platform_system == 'Linux'";
     for (file, text) in [
         ("requirements.txt", requirements),
         ("plugins/one.py", "NAME = 'one'"),
         ("broken.py", "def"),
+        ("calendar.py", "OWN = 'own'"),
         ("templates/page.html", "<p>{{ name }}"),
         ("static/site.css", "p {}"),
         ("data/long.txt", &"0123456789".repeat(100_000)),
@@ -189,17 +189,20 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
         append(&cluster, file, text);
     }
     std::os::unix::fs::symlink("../../outside", cluster.path("app/data/outside")).unwrap();
+    let towns =
+        "import sqlite3; sqlite3.connect('towns').executescript('CREATE TABLE t AS SELECT 7')";
+    run(Command::new("python3").args(["-c", towns]).current_dir(cluster.path("app/data"))).ok();
     let long = fs::File::open(cluster.path("app/data/long.txt")).unwrap();
     long.set_modified(UNIX_EPOCH + Duration::from_millis(1_700_000_000_500)).unwrap();
     let deployed = cluster.cli(&["deploy", "--build", "app"]);
-    let notes = "Files of the project in the component: 8\nLeft out: .env (it is hidden), \
+    let notes = "Files of the project in the component: 10\nLeft out: .env (it is hidden), \
         data/account.json (it holds a private key), data/outside (it cannot be read from within the project), \
         data/secrets.json (it may be private), instance (git ignores it)\n";
     assert!(deployed.stderr.contains(notes), "{deployed:?}");
     deployed.ok();
 
     let call = |path: &str| cluster.call(0, "app", path).send().whole().to_owned();
-    let listing = "['.env', '.env.public', 'app.py', 'broken.py', 'data', 'instance', 'plugins', \
+    let listing = "['.env', '.env.public', 'app.py', 'broken.py', 'calendar.py', 'data', 'instance', 'plugins', \
         'requirements.txt', 'static', 'templates']";
     let expected = json!({
         "modules": "['one']", "computed": "one", "source": "NAME = 'one'\n", "broken": "SyntaxError",
@@ -210,6 +213,7 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
         "missing": "FileNotFoundError", "folder": "IsADirectoryError", "write": "OSError",
         "hidden": "PermissionError", "ignored": "PermissionError", "private": "PermissionError",
         "key": "PermissionError", "link": "PermissionError",
+        "in C": "[(7,)]", "own module": "own",
         "markers": "('wasi', True, False)", "asyncio": "[1, 9]", "endless": "RuntimeError",
     });
     for _ in 0..2 {
@@ -220,27 +224,94 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
     let advice = "add the line `!/.env` to .torporignore";
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains(advice));
 
-    // Importing Flask reads some names, but not the whole environment.
-    let deploy_with = |name| {
-        let mut deploy = cluster.command(&["deploy", "app", "--secret", name]);
-        run(deploy.env(name, "value"))
-    };
-    deploy_with("OWN").ok();
-    deploy_with("signing_key").fails(1, "signing_key");
-    append(&cluster, "app.py", "ALL = os.environ.copy()");
-    cluster.cli(&["deploy", "--build", "app"]).fails(1, "top-level");
+    assert_eq!(call("/settings"), "'dev' set here set here Hello from app!");
+    let mut deploy =
+        cluster.command(&["deploy", "app", "--secret", "OWN", "--secret", "signing_key"]);
+    run(deploy.env("OWN", "secret").env("signing_key", "hush")).ok();
+    assert_eq!(call("/settings"), "'hush' set here set here Hello from app!");
 }
 
 #[test]
 #[ignore = "needs Python and its registry"]
-fn making_an_own_handler_counts_as_top_level_code() {
+fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     let cluster = Cluster::start(1);
     cluster.cli(&["new", "app", "--language", "python"]).ok();
-    let handler = "class IncomingHandler:\n  def __init__(self): self.key = os.getenv('greeting')";
-    append(&cluster, "app.py", handler);
-    let deployed = cluster.cli(&["deploy", "--build", "app"]);
-    assert!(!deployed.stderr.contains("older release"), "{deployed:?}");
-    deployed.fails(1, "reads greeting");
+    let build = |file: &str, text: &str| {
+        fs::write(cluster.path("app").join(file), text).unwrap();
+        cluster.cli(&["deploy", "--build", "app"])
+    };
+    build("app.py", "\nimport absent").fails(1, "File \"/app/app.py\", line 2");
+    build("app.py", "application = print").fails(1, "has no attribute 'app'");
+    build("app.py", "app = 1").fails(1, "app:app is a int, and no WSGI or ASGI app");
+    build("app.py", "import os; os.environ['unset']").fails(1, "KeyError: 'unset'");
+    build("app.py", "import socket; socket.socket()")
+        .fails(1, "only a real call can use the network");
+    build("requirements.txt", "\u{feff}bcrypt==5.0.0\r\n").fails(1, "bcrypt has native code");
+    build("requirements.txt", "pydantic==2.12.5").fails(1, "the engine has their native code");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn tls_checks_certificates_and_no_two_calls_share_its_randomness() {
+    let (cluster, origin) = (Cluster::start_with(1, &OPEN_LOOPBACK), Origin::start("https"));
+    cluster.cli(&["new", "app", "--language", "python"]).ok();
+    fs::copy(repo("guests/probe-py/secure.py"), cluster.path("app/app.py")).unwrap();
+    let (url, grant) = (&origin.url, origin.url.replace("https", "tcp"));
+    let more = format!(
+        "forecast_url = '{url}'\n[capabilities]\nallowed_outbound_hosts = ['{url}', '{grant}']\n\
+        key_value_stores = ['default']"
+    );
+    append(&cluster, "torpor.toml", &more);
+    append(&cluster, "origin.pem", &origin.pem);
+    append(&cluster, "requirements.txt", "httpx==0.29.0\nrequests==2.34.2");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let expected = json!({
+        "trusted": "TLSv1.3", "other name": "SSLCertVerificationError", "unknown": "SSLCertVerificationError",
+        "public roots": "True", "asyncio": r"b'HTTP/1.1 200 OK\r\n'", "urllib": "b'x'", "requests": "xx",
+        "httpx": "xxx", "by the node": "ConnectError", "pbkdf2 sha1": "4b007901b765", "pbkdf2": "62b397f33c8d",
+        "scrypt": "fdbabe1c9d34", "hmac": "164b7a7bfcf8", "store": r"(b'\xc3\xa9!', None, ['a'])",
+        "other store": "StoreError",
+    });
+    assert_eq!(fresh_state(&cluster)["same"], expected);
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn fastapi_validates_streams_waits_for_several_things_and_has_its_lifespan() {
+    let (cluster, _origin) = project("guests/probe-py/in_fastapi.py");
+    let manifest = fs::read_to_string(cluster.path("app/torpor.toml")).unwrap();
+    let manifest = manifest.replace(r#"path = "/""#, r#"path = "/openapi.json""#);
+    fs::write(cluster.path("app/torpor.toml"), manifest).unwrap();
+    append(&cluster, "requirements.txt", "fastapi==0.172.0\nhttpx==0.29.0\njiter");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let call = |path: &str| cluster.call(0, "app", path);
+    let add = |parcel: &'static str| {
+        call("/parcels")
+            .header("content-type", "application/json")
+            .header("x-sender", "me")
+            .post(parcel)
+            .send()
+    };
+    let added = add(r#"{"grams": "5", "due": "2031-04-05"}"#);
+    assert_eq!(added.whole(), r#"["ME",{"grams":5,"due":"2031-04-05"},{"cut":[1,2]}]"#);
+    let refused = add(r#"{"grams": 0, "due": "2031-04-05"}"#);
+    assert!(
+        refused.status == 422 && refused.body.windows(12).any(|it| it == b"greater_than"),
+        "{refused:?}"
+    );
+    assert_eq!(post_chunked(&cluster, 3_000_000), "3000000");
+    let long = "0123456789".repeat(300_000);
+    assert!(call("/relay").post(long.clone()).send().whole() == long);
+    assert_eq!(
+        call("/race").send().whole(),
+        r#"["!","slept","ReadTimeout","ReadError","ConnectError"]"#
+    );
+    assert_first_piece_arrives(&cluster, "app", "/stalls");
+    call("/stalls?fails=1").key("whole").send().problem(502, "guest_trapped");
+    assert_eq!([call("/throws").send().status, call("/later").send().status], [500, 200]);
+    for line in ["KeyError: 'as asked'", "in the background", "left running", "shut down"] {
+        wait_until(line, || cluster.cli(&["logs", "app"]).ok().contains(line));
+    }
 }
 
 #[test]
@@ -338,29 +409,34 @@ fn a_wsgi_app_gives_a_whole_body_or_a_failure_and_can_use_urllib() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
-fn a_warm_up_cannot_use_the_host_even_if_it_catches_the_error() {
+fn a_warm_up_has_no_host_and_is_dropped_if_it_keeps_a_time_or_a_random_value() {
     let (cluster, _) = project("guests/probe-py/warm_up.py");
+    let (fresh, refused) = (13, 3);
+    let warm_up = |path: String| format!("[[build.warm_up]]\npath = '{path}'\n");
+    append(
+        &cluster,
+        "torpor.toml",
+        &String::from_iter((0..fresh).map(|it| warm_up(format!("/keeps/{it}")))),
+    );
     let deployed = cluster.cli(&["deploy", "--build", "app"]);
     assert!(deployed.stderr.contains("printed\nlogged\n"), "{deployed:?}");
+    assert!(
+        (0..fresh).all(|it| deployed.stderr.contains(&format!("GET /keeps/{it} is dropped"))),
+        "{deployed:?}"
+    );
     let state = fresh_state(&cluster);
-    assert_eq!(state["same"], json!([["1970 2031"], "Hello from app!", 17]));
+    assert_eq!(state["counts"], json!([fresh, refused]));
+    assert_eq!(state["same"], json!([["1970 2031 Hello from app!"], "Hello from app!", 17]));
     wait_until("the log", || cluster.cli(&["logs", "app"]).ok().contains("printed in a call"));
 
-    let component = fs::read(cluster.path("app/app.wasm")).unwrap();
-    let rehearsal = Rehearsal::new(&component).unwrap();
-    for deed in 0..state["refused"].as_u64().unwrap() {
-        let request = serde_json::from_value(json!({"path": format!("/refused/{deed}")})).unwrap();
-        let error = rehearsal.warm_up(&[request]).err().map(|it| it.to_string());
-        assert!(
-            error.as_ref().is_some_and(|it| it.contains("only a real call")),
-            "{deed} {error:?}"
-        );
+    for deed in 0..refused {
+        let manifest = "name = 'app'\nsource = 'app.wasm'\nbuild.python = 'app:app'\n".to_owned();
+        fs::write(cluster.path("app/torpor.toml"), manifest + &warm_up(format!("/refused/{deed}")))
+            .unwrap();
+        let built = cluster.cli(&["deploy", "--build", "app"]);
+        for part in [&format!("the warm-up GET /refused/{deed} failed"), r#"app.py", line"#] {
+            assert!(built.stderr.contains(part), "{built:?}");
+        }
+        built.fails(1, "only a real call can");
     }
-
-    append(&cluster, "torpor.toml", "[[build.warm_up]]\npath = '/refused/0'");
-    let built = cluster.cli(&["build", "app"]);
-    for part in ["The warm-up GET /refused/0 failed", r#"app.py", line"#] {
-        assert!(built.stderr.contains(part), "{built:?}");
-    }
-    built.fails(1, "only a real call can read the clock");
 }

@@ -125,3 +125,69 @@ with contextlib.suppress(OSError), socket.socket() as probe:
     assert!(sign(&cluster, &long) == long + "\nfirst\n");
     outlive(&cluster, &mut postgres);
 }
+
+/// Deploys that file of `guests/probe-py` with the secrets `DATABASE_URL` and `SECRET_KEY`.
+fn deploy_python(cluster: &Cluster, postgres: &Database, app: &str, requirements: &str, url: &str) {
+    let (file, grant) = (app.split(':').next().unwrap().to_owned() + ".py", grant(postgres));
+    let manifest = format!(
+        "name = '{SERVICE}'\nsource = 'app.wasm'\nbuild.python = '{app}'\nlimits.cpu = '30s'\n\
+        capabilities.allowed_outbound_hosts = ['{grant}']"
+    );
+    let project = cluster.path(SERVICE);
+    fs::create_dir_all(&project).unwrap();
+    fs::copy(repo(&format!("guests/probe-py/{file}")), project.join(file)).unwrap();
+    fs::write(project.join("torpor.toml"), manifest).unwrap();
+    fs::write(project.join("requirements.txt"), requirements).unwrap();
+    fs::write(project.join("server.crt"), postgres.read("data/server.crt")).unwrap();
+    let mut deploy = cluster.command(&["deploy", "--build", SERVICE]);
+    deploy.args(["--secret", "DATABASE_URL", "--secret", "SECRET_KEY"]);
+    run(deploy.env("DATABASE_URL", url).env("SECRET_KEY", "hush")).ok();
+}
+
+/// Its text, and the cookie that it sets.
+#[track_caller]
+fn visit(cluster: &Cluster, path: &str, cookie: &str) -> (String, String) {
+    let answer = cluster.call(0, SERVICE, path).header("cookie", cookie).send();
+    assert_eq!(answer.status, 200, "{}", cluster.cli(&["logs", SERVICE]).ok());
+    let cookie = answer.header("set-cookie").and_then(|it| it.split(';').next());
+    (answer.whole().into(), cookie.unwrap_or_default().into())
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn django_migrates_signs_in_and_shows_its_admin_over_tls() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let url = postgres.url() + "?sslmode=verify-full&sslrootcert=server.crt";
+    deploy_python(
+        &cluster,
+        &postgres,
+        "django_database:app",
+        "django==6.1.4\npsycopg[binary]==3.3.11",
+        &url,
+    );
+    assert_eq!(visit(&cluster, "/set_up", "a=b").0, "1 hush");
+    let (name, cookie) = visit(&cluster, "/sign_in", "a=b");
+    assert_eq!(name, "zoë");
+    assert!(visit(&cluster, "/admin/auth/user/", &cookie).0.contains(">zoë</a>"));
+    let expected = r"['noted', 'heard', 'copied'] (b'\x00a', None, [1, 2], '') True";
+    assert_eq!(visit(&cluster, "/driver", "a=b").0, expected);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_either_driver() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let requirements = "flask==3.1.3\nflask-sqlalchemy==3.1.1\npg8000==1.31.8\npsycopg==3.3.11";
+    for driver in ["pg8000", "psycopg"] {
+        let url = postgres.url().replacen("postgres", &format!("postgresql+{driver}"), 1);
+        deploy_python(&cluster, &postgres, "flask_database:create_app()", requirements, &url);
+        assert_eq!(visit(&cluster, "/set_up", "a=b").0, "done");
+        assert_eq!(cluster.call(0, SERVICE, "/sign_in?password=wrong").send().status, 403);
+        let (_, cookie) = visit(&cluster, "/sign_in?password=right", "a=b");
+        let due = "2031-04-05 00:00:00+00:00";
+        assert_eq!(
+            visit(&cluster, "/loans", &cookie).0,
+            format!("&lt;é&gt; 0.10 [1] {due}; b 0.10 [1] {due}; 0.20")
+        );
+    }
+}

@@ -1,0 +1,1 @@
+"""What Torpor offers a Python service beside the standard library."""

@@ -1,0 +1,36 @@
+"""The modules that must change to work here, by name."""
+
+from collections.abc import Callable
+from typing import Any
+
+from . import (
+    client,
+    client_httpx,
+    home,
+    locales,
+    locks,
+    loops,
+    sqlite,
+    strftime,
+    temporary,
+    threads,
+)
+
+ALL: dict[str, Callable[[Any], None]] = {
+    "anyio._backends._asyncio": threads.adapt_anyio,
+    "asyncio.base_events": threads.adapt_loop,
+    "asyncio.selector_events": loops.adapt,
+    "concurrent.futures.thread": threads.adapt_pools,
+    "httpx._transports.default": client_httpx.adapt,
+    "httpx2._transports.default": client_httpx.adapt,
+    "locale": locales.adapt,
+    "posixpath": home.adapt,
+    "queue": locks.adapt_queue,
+    "requests.adapters": client.adapt_requests,
+    "sentry_sdk.worker": threads.adapt_sentry,
+    "sqlite3.dbapi2": sqlite.adapt,
+    "tempfile": temporary.adapt,
+    "threading": locks.adapt,
+    "time": strftime.adapt,
+    "urllib.request": client.adapt_urllib,
+}

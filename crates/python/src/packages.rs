@@ -1,0 +1,242 @@
+//! Packs the installed packages into two archives: a framework's, and that of all others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, bail};
+use ignore::gitignore::Gitignore;
+use torpor_model::Digest;
+
+use crate::archive::{self, Budget, Node, Tree};
+use crate::cache::kept;
+use crate::engine::{Engine, evaluate};
+use crate::format::MOUNTS;
+use crate::frameworks::{FRAMEWORKS, has_plugin};
+use crate::install::{FOLDER, NATIVE, REQUIREMENTS};
+use crate::{Build, selection};
+
+const FRAMEWORK: &str = MOUNTS[0];
+const OTHERS: &str = MOUNTS[1];
+
+pub struct Packages {
+    framework: Vec<u8>,
+    others: Vec<u8>,
+    has_framework: bool,
+}
+
+/// One installed package.
+struct Distribution {
+    /// As its folder spells it.
+    name: String,
+    files: Vec<String>,
+    /// The names of all that it may require, with any extra.
+    requires: BTreeSet<String>,
+    has_plugin: bool,
+}
+
+fn normal(name: &str) -> String {
+    name.to_lowercase().replace(['-', '.'], "_")
+}
+
+fn is_native(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    name.contains(".so.") || [".so", ".dylib", ".pyd"].iter().any(|it| name.ends_with(it))
+}
+
+/// Native code is for another machine, and the rest would differ between installs of one version.
+fn is_needless(path: &str) -> bool {
+    let is_of_installer = [".dist-info/REQUESTED", ".dist-info/WHEEL", ".dist-info/uv_cache.json"];
+    path.starts_with(['.'])
+        || path.starts_with("bin/")
+        || path.split('/').any(|it| it == "__pycache__")
+        || is_native(path)
+        || is_of_installer.iter().any(|it| path.ends_with(it))
+}
+
+fn recorded_path(line: &str) -> &str {
+    line.rsplitn(3, ',').last().unwrap_or(line).trim_matches('"')
+}
+
+impl Packages {
+    pub fn pack(build: &Build, engine: &Engine) -> Result<Packages> {
+        let folder = build.folder.join(FOLDER);
+        let files = read(&folder, &selection::rules_for_packages(build.folder)?)?;
+        let installed = distributions(&files);
+        let (framework, others) = divide(files, &installed);
+        let has_framework = framework.len() > 1;
+        let digests = [&framework, &others].map(archive::digest);
+        let pack = |name: &str, tree: Tree, digest: Digest| {
+            kept(
+                &folder.join(format!(".{name}")),
+                Digest::of_parts(&[&engine.digest.0, &digest.0]),
+                || {
+                    if tree.len() > 1 {
+                        (build.progress)(&format!("Compiling the {name}"));
+                    }
+                    archive::pack(tree, &engine.compiler(), UNIX_EPOCH)
+                },
+            )
+        };
+        let packages = Packages {
+            has_framework,
+            framework: pack(FRAMEWORK, framework, digests[0])?,
+            others: pack(OTHERS, others, digests[1])?,
+        };
+        let inputs = Digest::of_parts(&[&engine.digest.0, &digests[0].0, &digests[1].0]);
+        let errors =
+            kept(&folder.join(".unusable"), inputs, || packages.import_errors(engine, &installed))?;
+        report_unusable(build, &installed, &serde_json::from_slice(&errors)?)?;
+        Ok(packages)
+    }
+
+    pub fn component(&self, engine: &Engine, project: &[u8]) -> Vec<u8> {
+        let mut component =
+            archive::with(engine.started.clone(), [&self.framework, &self.others, project]);
+        if self.has_framework {
+            torpor_split::add_family(
+                &mut component,
+                &Digest::of_parts(&[&engine.digest.0, &self.framework]).0,
+            );
+        }
+        component
+    }
+
+    /// Many packages can do without their native code, and only an import tells.
+    fn import_errors(&self, engine: &Engine, installed: &[Distribution]) -> Result<Vec<u8>> {
+        let modules = Vec::from_iter(installed.iter().flat_map(Distribution::native_modules));
+        if modules.is_empty() {
+            return Ok("{}".into());
+        }
+        let source =
+            "from torpor_runtime.entry import import_errors; result = import_errors(given)";
+        let component = self.component(engine, &archive::empty());
+        let mut results =
+            evaluate(&engine.preparer, &component, source, vec![modules.join(" ").into()])?;
+        results.pop().context("it has no result")
+    }
+}
+
+impl Distribution {
+    /// The top-level modules with native code that the engine lacks.
+    fn native_modules(&self) -> BTreeSet<&str> {
+        if NATIVE.lines().any(|it| it.split("==").next().map(normal).as_ref() == Some(&self.name)) {
+            return BTreeSet::new();
+        }
+        let tops =
+            self.files.iter().filter(|it| is_native(it)).filter_map(|it| it.split('/').next());
+        let own = |top: &&str| !top.ends_with(".libs") && !top.contains("__mypyc");
+        tops.filter(own).filter_map(|it| it.split('.').next()).filter(|it| !it.is_empty()).collect()
+    }
+}
+
+/// One that another package brings along may never be imported, as those of a server are not.
+fn report_unusable(
+    build: &Build,
+    installed: &[Distribution],
+    errors: &BTreeMap<String, String>,
+) -> Result<()> {
+    let mut wanted = Vec::new();
+    for package in installed {
+        let Some(error) = package.native_modules().into_iter().find_map(|it| errors.get(it)) else {
+            continue;
+        };
+        let text = format!("{} has native code that the engine lacks ({error})", package.name);
+        match installed
+            .iter()
+            .any(|it| it.name != package.name && it.requires.contains(&package.name))
+        {
+            true => (build.progress)(&format!("warning: {text}, so the app cannot import it")),
+            false => wanted.push(text),
+        }
+    }
+    if !wanted.is_empty() {
+        bail!(
+            "{}. Take it out of {REQUIREMENTS}, or use a package in pure Python",
+            wanted.join(", and ")
+        );
+    }
+    Ok(())
+}
+
+/// By their paths within the folder.
+fn read(folder: &Path, rules: &Gitignore) -> Result<BTreeMap<String, Vec<u8>>> {
+    let (mut files, mut budget) = (BTreeMap::new(), Budget::default());
+    let within =
+        |path: &Path| path.strip_prefix(folder).unwrap_or(path).to_string_lossy().into_owned();
+    let is_kept = |it: &walkdir::DirEntry| {
+        let path = within(it.path());
+        !is_needless(&path)
+            && !rules.matched(format!("{FOLDER}/{path}"), it.file_type().is_dir()).is_ignore()
+    };
+    for entry in walkdir::WalkDir::new(folder).min_depth(1).into_iter().filter_entry(is_kept) {
+        let entry = match entry {
+            Err(_) if !folder.exists() => break,
+            entry => entry?,
+        };
+        if entry.file_type().is_file() {
+            let path = within(entry.path());
+            budget.spend(entry.metadata()?.len(), &format!("/{FOLDER}/{path}"))?;
+            let content =
+                fs::read(entry.path()).with_context(|| format!("cannot read {FOLDER}/{path}"))?;
+            files.insert(path, content);
+        }
+    }
+    Ok(files)
+}
+
+fn distributions(files: &BTreeMap<String, Vec<u8>>) -> Vec<Distribution> {
+    let folders = files.keys().filter_map(|it| it.strip_suffix("/RECORD"));
+    let describe = |folder: &str| {
+        let text = |name| {
+            String::from_utf8_lossy(files.get(&format!("{folder}/{name}")).map_or(&[], |it| it))
+        };
+        let metadata = text("METADATA");
+        let requires = metadata.lines().filter_map(|it| it.strip_prefix("Requires-Dist: "));
+        let is_end = |it: char| !it.is_alphanumeric() && !"-_.".contains(it);
+        Distribution {
+            name: normal(folder.split('-').next().unwrap_or(folder)),
+            files: text("RECORD").lines().map(|it| recorded_path(it).to_owned()).collect(),
+            requires: requires.filter_map(|it| it.split(is_end).next()).map(normal).collect(),
+            has_plugin: has_plugin(&text("entry_points.txt")),
+        }
+    };
+    folders.filter(|it| it.ends_with(".dist-info") && !it.contains('/')).map(describe).collect()
+}
+
+/// The framework's tree, and that of the others.
+fn divide(files: BTreeMap<String, Vec<u8>>, installed: &[Distribution]) -> (Tree, Tree) {
+    let [mut framework, mut others] =
+        [FRAMEWORK, OTHERS].map(|it| Tree::from([(it.into(), Node::Folder)]));
+    let mut shared = BTreeSet::new();
+    if let Some(found) =
+        FRAMEWORKS.iter().find(|it| installed.iter().any(|one| one.name == it.packages[0]))
+    {
+        let (own, rest): (Vec<_>, Vec<_>) =
+            installed.iter().partition(|it| found.packages.contains(&&*it.name));
+        shared.extend(own.iter().flat_map(|it| &it.files));
+        // A package that adds to a folder of the framework's must lie in that folder.
+        let is_extension = |path: &String| {
+            path.split_once('/')
+                .is_some_and(|(top, _)| shared.contains(&format!("{top}/__init__.py")))
+        };
+        if rest.iter().any(|it| it.has_plugin || it.files.iter().any(is_extension)) {
+            shared.clear();
+        } else {
+            framework.insert(format!("{FRAMEWORK}/.modules"), Node::file(found.modules.into()));
+        }
+    }
+    for (path, mut content) in files {
+        if path.ends_with(".dist-info/RECORD") {
+            let text = String::from_utf8_lossy(&content).into_owned();
+            let lines = text.split_inclusive('\n').filter(|it| !is_needless(recorded_path(it)));
+            content = lines.collect::<String>().into();
+        }
+        match shared.contains(&path) {
+            true => framework.insert(format!("{FRAMEWORK}/{path}"), Node::file(content)),
+            false => others.insert(format!("{OTHERS}/{path}"), Node::file(content)),
+        };
+    }
+    (framework, others)
+}

@@ -1,1 +1,0 @@
-"""What stands between a Python app and WASI. A project need not change these files."""
