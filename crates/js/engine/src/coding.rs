@@ -1,6 +1,9 @@
 //! Compression, in steps of bounded size.
 
-use brotli_decompressor::{BrotliDecompressStream, BrotliResult, BrotliState, StandardAlloc};
+use std::io::Write;
+
+use brotli::enc::StandardAlloc;
+use brotli::{BrotliDecompressStream, BrotliResult, BrotliState, CompressorWriter};
 use flate2::{Compress, Compression, Decompress, FlushCompress, FlushDecompress, Status};
 use rquickjs::convert::List;
 
@@ -9,7 +12,12 @@ use crate::values::{Bytes, Closure, OrThrow, Result, closure, export};
 const STEP_BYTES: usize = 64 << 10;
 const WINDOW_BITS: u8 = 15;
 
-export!(coder(format, packs), crc32(data, start), packer(format, level));
+export!(
+    brotli_packer(quality, window_bits),
+    coder(format, packs),
+    crc32(data, start),
+    packer(format, level)
+);
 
 enum Coder {
     Deflate(Compress),
@@ -34,6 +42,30 @@ fn packer(format: String, level: i32) -> Result<Closure> {
         _ => FlushCompress::Sync,
     };
     Ok(closure!(move |input: Bytes, number| OrThrow(coder.step(&input, flush(number)))))
+}
+
+/// Likewise, with Brotli's numbers. Each step takes all its input.
+fn brotli_packer(quality: u32, window_bits: u32) -> Result<Closure> {
+    const FLUSH: u8 = 1;
+    const FINISH: u8 = 2;
+    let mut packer = Some(CompressorWriter::new(Vec::new(), STEP_BYTES, quality, window_bits));
+    let (mut has_news, mut step) = (false, move |input: &[u8], flushes: bool, ends: bool| {
+        let mut writer = packer.take().ok_or("it has ended")?;
+        writer.write_all(input)?;
+        if ends {
+            return Ok(writer.into_inner());
+        }
+        if flushes {
+            writer.flush()?;
+        }
+        Result::Ok(std::mem::take(packer.insert(writer).get_mut()))
+    });
+    Ok(closure!(move |input: Bytes, number: u8| {
+        has_news |= !input.is_empty();
+        let flushes = number == FLUSH && std::mem::take(&mut has_news);
+        let made = step(&input, flushes, number == FINISH);
+        OrThrow(made.map(|it| List((input.len(), Bytes(it), number == FINISH))))
+    }))
 }
 
 fn crc32(data: Bytes, start: u32) -> Result<u32> {

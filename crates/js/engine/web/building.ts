@@ -20,8 +20,12 @@ let [skippedMs, waits] = [0, 0];
 export let isBuilding = true;
 export let isWarmingUp = false;
 
+export function refusalOf(deed: string): Error {
+  return new Error(`only a real call can ${deed}, and this code runs before the first`);
+}
+
 export function refuse(deed: string): never {
-  throw (refusal ??= new Error(`only a real call can ${deed}, and this code runs before the first`));
+  throw (refusal ??= refusalOf(deed));
 }
 
 /** A service that caught a refusal may have kept a wrong fallback, so the build fails all the same. */

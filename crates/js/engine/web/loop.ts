@@ -1,6 +1,6 @@
 // The event loop. The engine runs all promise jobs, then `turn` runs one task, and so on until the work is done.
 
-import { isBuilding, isWarmingUp, refuse, rethrowRefusal } from "./building.js";
+import { isBuilding, isWarmingUp, refusalOf, rethrowRefusal } from "./building.js";
 import { console, inspect } from "./console.js";
 import { located } from "./lines.js";
 import { type Handle, native } from "./native.js";
@@ -20,6 +20,8 @@ const ticks: (() => void)[] = [];
 const immediates = new Map<number, () => void>();
 /** Later ones wait for the next poll. */
 let lastDueImmediate = 0;
+/** Top-level code may set a timer as a guard, if it clears that again. Each has the error for if it does not. */
+const guards = new Map<number, Error>();
 const waiters = new Map<Handle, () => void>();
 const rejections = new Map<Promise<unknown>, unknown>();
 let ready: Handle[] = [];
@@ -70,6 +72,9 @@ export function turn(): boolean {
   const timer = timers.at(-1);
   const canWait = timer || waiters.size;
   const immediate = immediates.size && immediates.keys().next().value;
+  if (guards.size && !immediate) {
+    throw located(inspect(guards.values().next().value));
+  }
   // A warm-up runs all its timers, or calls would wait for one that its globals remember.
   if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait) && !(immediate && isBuilding)) {
     polledMs = -1;
@@ -194,7 +199,8 @@ function schedule(id: number, delayMs: number, run: () => void): void {
 function startTimer(repeats: boolean, callback: unknown, delay: unknown, given: unknown[]): number {
   const call = bound(callback, given);
   if (isBuilding && !isWarmingUp) {
-    refuse("set a timer");
+    guards.set(++lastTimerId, refusalOf("set a timer"));
+    return lastTimerId;
   }
   const [id, asked] = [++lastTimerId, Number(delay)];
   const delayMs = asked > 0 && asked <= DELAY_MS_MAX ? Math.trunc(asked) : 0;
@@ -218,6 +224,7 @@ export function setInterval(callback: unknown, delay?: unknown, ...given: unknow
 export function clearTimeout(id: unknown): void {
   const at = timers.findIndex((it) => it.id === Number(id));
   immediates.delete(Number(id));
+  guards.delete(Number(id));
   if (at >= 0) {
     timers.splice(at, 1);
   }

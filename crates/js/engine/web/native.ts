@@ -10,6 +10,7 @@ interface Native {
   aes_gcm(encrypts: boolean, key: Bytes, iv: Bytes, additional: Bytes, data: Bytes): Bytes;
   aes_kw(encrypts: boolean, key: Bytes, data: Bytes): Bytes;
 
+  brotli_packer(quality: number, windowBits: number): (input: Bytes, flush: number) => [taken: number, made: Bytes, hasEnded: boolean];
   coder(format: string, packs: boolean): (input: Bytes, isLast: boolean) => [taken: number, made: Bytes, hasEnded: boolean];
   crc32(data: Bytes, start: number): number;
   packer(format: string, level: number): (input: Bytes, flush: number) => [taken: number, made: Bytes, hasEnded: boolean];

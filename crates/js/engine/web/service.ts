@@ -7,12 +7,14 @@ import { Event, EventTarget } from "./events.js";
 import { Headers, without } from "./headers.js";
 import { report, runUntil } from "./loop.js";
 import { Request, Response } from "./messages.js";
+import { require } from "./modules.js";
 import { type Handle, native, type Pair } from "./native.js";
 import { withOnly } from "./pairs.js";
 import { INNER, utf8 } from "./values.js";
 
 interface Handler {
   fetch(request: Request, env: object, context: Context): unknown;
+  websocket?: object;
 }
 
 /** The handler's third argument. */
@@ -51,6 +53,7 @@ export class FetchEvent extends Event {}
 /** The listeners of the global object. */
 const target = new EventTarget();
 let handler: Handler | undefined;
+let converse: Handler["fetch"] | undefined;
 
 export const listening = {
   addEventListener(...given: Parameters<EventTarget["addEventListener"]>): void {
@@ -72,9 +75,15 @@ function dispatch(request: Request, env: object, { waitUntil }: Context): unknow
   return response;
 }
 
-export function load(module: { default?: Handler }, evaluated: Promise<void>): void {
+export function load(module: { default?: Handler & { queue?: unknown } }, evaluated: Promise<void>): void {
   const findHandler = () => {
     handler = typeof module.default?.fetch === "function" ? module.default : handler;
+    if (typeof module.default?.queue === "function") {
+      handler = require("torpor:consumer").serve(module.default);
+    }
+    if (module.default?.websocket) {
+      converse = require("torpor:channels").converse.bind(undefined, module.default.websocket);
+    }
     if (!handler) {
       throw "It has no handler: add `export default { fetch(request, env) { … } }`.";
     }
@@ -83,7 +92,8 @@ export function load(module: { default?: Handler }, evaluated: Promise<void>): v
 }
 
 async function ask(request: Request, env: object, context: Context): Promise<Response> {
-  const response = await handler!.fetch(request, env, context);
+  // Only a node can set this header.
+  const response = await (converse && request.headers.has("torpor-socket") ? converse(request, env, context) : handler!.fetch(request, env, context));
   if (!(response instanceof Response) || response.type === "error") {
     throw new TypeError("the handler must give a Response, and not that of Response.error()");
   }
@@ -94,7 +104,7 @@ export function warmUp(json: Uint8Array): void {
   const { method, path, headers, body, status } = JSON.parse(native.decode(json));
   const run = async () => {
     const context = new Context();
-    const request = new Request(`http://localhost${path}`, { method, headers, body: body ? utf8(body) : null });
+    const request = new Request(`http://${headers.host ?? "localhost"}${path}`, { method, headers, body: body ? utf8(body) : null });
     const response = await ask(request, handlersEnv(), context);
     const content = response[INNER].body?.take() ?? "";
     await (isFixed(content) ? content : collect(content));

@@ -11,6 +11,8 @@ interface Settings {
   stores: Record<string, string>;
   /** The service of each service binding. */
   services: Record<string, string>;
+  /** The queue of each producer binding. */
+  queues?: Record<string, string>;
   /** The variables that hold JSON. */
   json: string[];
   /** By each schedule's expression, the one that the Worker knows it by. */
@@ -49,7 +51,7 @@ function serviceAt(name: string): object {
 /** A cache may drop anything at any time, and this one does so at once. */
 const cache = { delete: async () => false, match: async () => undefined, put: async () => {} };
 
-function bind({ assets: name, stores, services, json }: Settings): void {
+function bind({ assets: name, stores, services, queues = {}, json }: Settings): void {
   // Packages choose their code for Workers by it.
   Reflect.get(globalThis, "navigator").userAgent = "Cloudflare-Workers";
   const lacking = Object.fromEntries(["HTMLRewriter", "WebSocketPair"].map((it) => [it, engine.stub(it)]));
@@ -62,6 +64,9 @@ function bind({ assets: name, stores, services, json }: Settings): void {
   }
   for (const [binding, service] of Object.entries(services)) {
     bindings[binding] = serviceAt(service);
+  }
+  for (const [binding, queue] of Object.entries(queues)) {
+    bindings[binding] = require("torpor:jobs").queue(queue);
   }
   for (const variable of json) {
     const get = () => JSON.parse(process.env[variable]);
@@ -82,6 +87,8 @@ function adapt(exported: any, { crons }: Settings): object | undefined {
   const run = (name: string, event: unknown, env: object, context: object) =>
     isClass ? new exported(context, env)[name](event) : exported[name](event, env, context);
   return {
+    websocket: exported.websocket,
+    queue: handlers.queue && ((batch: object, env: object, context: object) => run("queue", batch, env, context)),
     async fetch(request: Request, env: object, context: object): Promise<unknown> {
       const { headers } = request;
       // No client can send this header.

@@ -67,7 +67,9 @@ function fill(message: any, source: Request | Response, more: string[] = []): an
   const end = () => Object.assign(message, { complete: true }).push(null);
   message._addHeaderLines(lines, lines.length);
   message._read = () => {
-    message._consuming = true;
+    if (!message._consuming) {
+      [message._consuming, message._readableState.readingMore] = [true, false];
+    }
     reader ??= source.body?.getReader();
     const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (done ? end() : value!.length ? message.push(value) : message._read());
     return reader ? reader.read().then(pass, (error) => message.destroy(error)) : end();

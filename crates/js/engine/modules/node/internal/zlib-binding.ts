@@ -6,13 +6,14 @@ const { zlib: constants } = internalBinding("constants");
 type Bytes = Uint8Array;
 type Order = [flush: number, input: Bytes | null, inputAt: number, inputLength: number, output: Bytes, outputAt: number, room: number];
 
-const { DEFLATE, INFLATE, GZIP, GUNZIP, DEFLATERAW, INFLATERAW, UNZIP, BROTLI_DECODE, BROTLI_OPERATION_FINISH, Z_FINISH } = constants;
+const { DEFLATE, INFLATE, GZIP, GUNZIP, DEFLATERAW, INFLATERAW, UNZIP, BROTLI_DECODE, BROTLI_ENCODE, BROTLI_OPERATION_FINISH, Z_FINISH } = constants;
 const FORMATS = { [DEFLATE]: "deflate", [INFLATE]: "deflate", [GZIP]: "gzip", [GUNZIP]: "gzip", [DEFLATERAW]: "deflate-raw", [INFLATERAW]: "deflate-raw", [BROTLI_DECODE]: "brotli" };
 
 class Zlib {
   declare onerror: (message: string, errno: number, code: string) => void;
   #mode: number;
-  #level = -1;
+  /** The level of zlib, or Brotli's quality and window. */
+  #settings: number[] = [];
   #state!: Uint32Array;
   #done!: Callback;
   #step: ((input: Bytes, flush: number) => [taken: number, made: Bytes, hasEnded: boolean]) | undefined;
@@ -26,13 +27,15 @@ class Zlib {
   }
 
   init(...given: any[]): boolean {
-    const isBrotli = this.#mode === BROTLI_DECODE;
+    const isBrotli = this.#mode >= BROTLI_DECODE;
     [this.#state, this.#done] = given.slice(isBrotli ? 1 : 4);
-    this.#level = isBrotli ? 0 : given[1];
+    // A parameter that is not given has all its bits set.
+    const parameter = (name: string, usual: string) => (~given[0][constants[name]] ? given[0][constants[name]] : constants[usual]);
+    this.#settings = isBrotli ? [parameter("BROTLI_PARAM_QUALITY", "BROTLI_DEFAULT_QUALITY"), parameter("BROTLI_PARAM_LGWIN", "BROTLI_DEFAULT_WINDOW")] : [given[1]];
     if (given[isBrotli ? 3 : 6]) {
       stub("dictionaries for node:zlib")();
     }
-    if (this.#packs() && given[0] < constants.Z_MAX_WINDOWBITS) {
+    if (this.#packs() && !isBrotli && given[0] < constants.Z_MAX_WINDOWBITS) {
       stub("a smaller windowBits for node:zlib")();
     }
     return true;
@@ -64,7 +67,7 @@ class Zlib {
       this.onerror((error as Error).message, constants.Z_DATA_ERROR, "Z_DATA_ERROR");
       return false;
     }
-    if (room && !this.#hasEnded && flush === (this.#mode === BROTLI_DECODE ? BROTLI_OPERATION_FINISH : Z_FINISH)) {
+    if (room && !this.#hasEnded && flush === (this.#mode >= BROTLI_DECODE ? BROTLI_OPERATION_FINISH : Z_FINISH)) {
       this.onerror("unexpected end of file", constants.Z_BUF_ERROR, "Z_BUF_ERROR");
       return false;
     }
@@ -85,7 +88,7 @@ class Zlib {
   }
 
   #packs(): boolean {
-    return [DEFLATE, GZIP, DEFLATERAW].includes(this.#mode);
+    return [DEFLATE, GZIP, DEFLATERAW, BROTLI_ENCODE].includes(this.#mode);
   }
 
   #take(input: Bytes, flush: number): [number, Bytes, boolean] {
@@ -95,7 +98,8 @@ class Zlib {
     if (!this.#step) {
       const format = this.#mode === UNZIP ? (input[0] === 0x1f ? "gzip" : "deflate") : FORMATS[this.#mode];
       const unpack = this.#packs() ? undefined : native.coder(format, false);
-      this.#step = unpack ? (bytes) => unpack(bytes, false) : native.packer(format, this.#level);
+      const [level, windowBits] = this.#settings;
+      this.#step = unpack ? (bytes) => unpack(bytes, false) : format ? native.packer(format, level) : native.brotli_packer(level, windowBits);
       this.#isGzip = format === "gzip";
     }
     // Each step copies its input, and only the last may flush.
@@ -107,7 +111,7 @@ const STEP_BYTES = 64 << 10;
 
 export = {
   BrotliDecoder: Zlib,
-  BrotliEncoder: stub("compression with Brotli"),
+  BrotliEncoder: Zlib,
   Zlib,
   ZstdCompress: stub("Zstandard"),
   ZstdDecompress: stub("Zstandard"),

@@ -1,0 +1,86 @@
+// The module `torpor:jobs`, whose queues are also a Worker's bindings. The template's torpor.d.ts describes it.
+// A message is a job whose path names its queue. `torpor:consumer` gives it to the handler.
+
+const { bytesOf, isBinary } = engine;
+
+const PATH = "/.queues/";
+const TYPES = { json: "application/json", text: "text/plain; charset=utf-8", bytes: "application/octet-stream" };
+/** How many of a batch are on their way at once. */
+const SENDERS = 8;
+
+interface Options {
+  contentType?: unknown;
+  delaySeconds?: unknown;
+  key?: unknown;
+}
+
+function seconds(given: unknown): number {
+  if (typeof given !== "number" || !(given >= 0 && given < Infinity)) {
+    throw new TypeError("delaySeconds must be a number, and not below zero");
+  }
+  return given;
+}
+
+/** A Worker's binding of a queue. */
+class Queue {
+  #url: string;
+
+  constructor(name: string, service?: string) {
+    this.#url = `http://${service ?? "self.jobs"}.torpor.internal${PATH}${encodeURIComponent(name)}`;
+  }
+
+  async send(body: unknown, options?: Options): Promise<string> {
+    return this.#post(requestOf(body, options ?? {}));
+  }
+
+  /** It checks all messages before it sends one. */
+  async sendBatch(messages: Iterable<Options & { body: unknown }>, options?: Options): Promise<string[]> {
+    const requests = [...messages].map((it) => requestOf(it.body, { ...it, delaySeconds: it.delaySeconds ?? options?.delaySeconds }));
+    const ids: string[] = [];
+    for (let at = 0; at < requests.length; at += SENDERS) {
+      ids.push(...(await Promise.all(requests.slice(at, at + SENDERS).map((it) => this.#post(it)))));
+    }
+    return ids;
+  }
+
+  async #post(request: ReturnType<typeof requestOf>): Promise<string> {
+    const answer = await engine.fetch(this.#url, request);
+    const { id, detail, code, executed } = (await answer.json()) as Record<string, string>;
+    if (answer.status !== 202) {
+      throw Object.assign(new Error(`the message ${executed === "no" ? "was not sent" : "may not have been sent"}: ${detail}`), { code, executed });
+    }
+    return id;
+  }
+}
+
+function requestOf(message: unknown, { contentType = isBinary(message) ? "bytes" : "json", delaySeconds = 0, key }: Options) {
+  const type = contentType as keyof typeof TYPES;
+  if (!Object.hasOwn(TYPES, type)) {
+    throw new TypeError("contentType must be json, text or bytes");
+  }
+  const body = type === "json" ? JSON.stringify(message) : type === "text" ? message : isBinary(message) ? bytesOf(message).slice() : undefined;
+  if (typeof body !== "string" && (type !== "bytes" || !body)) {
+    throw new TypeError(`the message cannot be sent as ${type}`);
+  }
+  const headers: Record<string, string> = {
+    "content-type": TYPES[type],
+    prefer: "respond-async",
+    "torpor-delay-ms": `${Math.ceil(seconds(delaySeconds) * 1000)}`,
+    "queued-at": `${Date.now()}`,
+    ...(key === undefined ? {} : { "idempotency-key": String(key) }),
+  };
+  return { method: "POST", headers, body };
+}
+
+/** Without a `service`, its messages go to the service's own handler. */
+function queue(name: unknown = "default", service?: unknown): Queue {
+  if (service !== undefined && !/^[a-z0-9-]+$/.test(String(service))) {
+    throw new TypeError("that is no name of a service");
+  }
+  return new Queue(String(name), service as string | undefined);
+}
+
+const send: Queue["send"] = (body, options) => queue().send(body, options);
+const sendBatch: Queue["sendBatch"] = (messages, options) => queue().sendBatch(messages, options);
+
+export = { queue, send, sendBatch };
