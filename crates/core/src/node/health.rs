@@ -35,7 +35,7 @@ pub(super) struct Yielding {
 
 impl Io {
     /// How much longer than usual `group` may take to elect a leader or to move, by what a quorum of its
-    /// replicas says of their delay. Whatever waits for the group waits so much longer.
+    /// replicas says of their delay. A key waits so much longer for its ledger.
     pub fn slowness(&self, group: GroupId) -> Duration {
         let replicas = self.config.map.replicas(group).iter();
         let mut delays: Vec<_> =

@@ -202,9 +202,6 @@ impl Entry {
     fn place_later(&mut self, unplaced: Unplaced, io: &mut Io) {
         let Unplaced { client, ref call, give_up, .. } = unplaced;
         let shard = io.shard_of(&call.service);
-        let is_unserved = io.now >= give_up && io.holders(shard).is_empty();
-        let slowness = if is_unserved { io.slowness(shard) } else { Duration::ZERO };
-        let give_up = client.deadline.refuse_by().min(give_up + slowness);
         if io.now >= give_up || client.redirects > REDIRECTS_MAX {
             let holders = io.holders(shard);
             if holders.iter().any(|holder| !io.peers.has_room(*holder, io.now)) {
