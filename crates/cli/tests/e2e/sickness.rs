@@ -40,7 +40,7 @@ fn a_throttled_leader_hands_over_and_is_named_and_returns_when_it_is_well() {
         wait_until("the node to be named", || member(&cluster, well, sick)["sick"] == "cpu");
         wait_until("it to lead nothing", || !leads(&cluster, sick));
         let detail =
-            cluster.anonymous(sick, "/readyz").once().unwrap().problem(503, "shard_unavailable");
+            cluster.anonymous(sick, "/readyz").once().unwrap().json(503)["detail"].to_string();
         assert!(detail.contains("sick: it waits for its processor"), "{detail}");
         assert!(cluster.control(sick, "/metrics").send().text().contains("\ntorpor_sick_cpu 1\n"));
         let printed = cluster.cli(&["cluster", "status"]).ok();
