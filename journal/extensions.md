@@ -28,10 +28,13 @@ A leader no longer takes a grant or a claim for ended by its clock. It does so o
 
 ## Waits
 
-A move on slow disks takes about ten syncs in a row, from its pause to its successor's first command. That is why keys were `undecided`: they waited 3.5 s at most. Keys, and calls that find no holder,
+A move on slow disks takes about ten syncs in a row, from its pause to its successor's first command. That is why keys were `undecided`: they waited 3.5 s at most. Keys
 now wait longer by ten times the delay that a quorum [announces](health.md), and by 8 s at most. Their deadlines still hold. A guest's read or write still waits 5 s, as a write must not outlast its receipt.
 
 ## What failed
+
+Calls that find no holder first waited as much longer too, which mended a move to a single new replica. But their entry does not know the service's `timeout`. In the 59th fresh seed one overran that
+by seconds, at a node that had counted a pause as a sync. So that was taken back. The move would have to tell entries the short timeouts, or keep a holder until its successor serves.
 
 Five of the test's eight calls still failed at first, as they had with an earlier draft. A holder drops an answer until a peer has echoed the time of its question, and its own answer came before any echo.
 Three nodes less one need that answer for a quorum. Our new scenario had five nodes, and passed. It now has three as well.

@@ -43,4 +43,7 @@ A probation ends when the others are no quorum. Without that, a sickness that mo
 
 ## Figures
 
-[Performance](../docs/performance.md#a-sick-node) has them.
+[Performance](../docs/performance.md#a-sick-node) has one run of each. Runs under a load of 70 to 150 from other work, which include all on ten nodes, failed calls with any fault or none, and are left out.
+
+Beside a throttled node the p99 stayed at 32 ms after the lead had moved. We guess that it comes forward again among the [lazy followers](keyed-speed.md#followers-in-reserve), and is asked to check clocks. That was not traced.
+In the simulator, about one seed in 16 of `sick-node` misses the 3 s, beside lost packets or stolen cores.

@@ -23,7 +23,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
 | Python | Django, Flask and FastAPI run unmodified | 0 of 3 | Open |
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | 16 to 24 ms, 7 to 11 MB, and 20 to 70 s | Open |
-| A sick machine | Others keep twice their healthy p99, and 99.99% | 57 to 547 ms against 6, and up to 15% of keys fail | Open |
+| A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. Ten nodes were not measured. | Met, but for stolen cores |
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | Not built | Open |
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | Not built | Open |

@@ -18,5 +18,3 @@ And where the only replica that stayed was down, a move on disks with 90 ms for 
 **Cost.** None more: such a move had two steps already.
 
 **Tests.** `a_replica_that_is_kept_for_a_move_has_room_and_no_quorum_needs_it`, `a_replica_without_room_is_kept_in_a_move_if_none_has_any` and `a_silent_replica_does_not_count_as_kept_in_a_move`.
-
-**Later.** Those calls now [wait for the successor](../extensions.md#waits).

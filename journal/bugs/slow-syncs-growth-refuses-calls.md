@@ -18,4 +18,4 @@ A tester of the record also saw one in ten calls with keys get `outcome_unavaila
 
 **Tests.** `no_call_is_refused_at_a_move_that_keeps_no_replica`, which failed without the fix, and `no_call_is_refused_when_all_replicas_are_drained_at_once`, in the simulator.
 
-**Later.** Both open cases were mended by [waits that grow with the syncs](../extensions.md#waits), and their tests are plain ones.
+**Later.** Keys now [wait longer on slow disks](../extensions.md#waits), and their test is a plain one. The same for calls without a holder was tried, and taken back.
