@@ -952,6 +952,44 @@ paths:
           description: Most replicas have synced it
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/channels/{channel}:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - {name: channel, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    post:
+      operationId: publish
+      summary: Publish the body to a channel's WebSockets and held streams
+      requestBody:
+        content: {text/plain: {schema: {type: string}}, application/octet-stream: {}}
+      responses:
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/publish:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    post:
+      operationId: publishItems
+      summary: Publish GRIP's items, in the formats ws-message and http-stream. The path may end in a slash.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [items]
+              properties:
+                items:
+                  type: array
+                  maxItems: 100
+                  items:
+                    type: object
+                    required: [channel]
+                    properties: {channel: {type: string}, formats: {type: object, additionalProperties: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Published"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/secrets/{secret}:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1023,6 +1061,11 @@ components:
       description: 'The current generation in quotes, or else the answer is 412. "0" means that there is no service, as does `If-None-Match: *`.'
       schema: {type: string}
   responses:
+    Published:
+      description: Each subscriber gets it, or is closed before it gets a later one
+      content:
+        application/json:
+          schema: {type: object, required: [subscribers], properties: {subscribers: {type: integer}}}
     Health:
       description: Where this node takes calls
       content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
@@ -1517,6 +1560,7 @@ components:
         sticky_header: {type: string}
         credential_headers: {type: array, items: {type: string}, maxItems: 16}
         streaming: {type: boolean}
+        websockets: {type: boolean}
         canary: {type: integer, minimum: 1, maximum: 100}
       oneOf: [{required: [component]}, {required: [routes]}]
     Prune:
@@ -1630,6 +1674,7 @@ components:
         sticky_header: {type: [string, "null"]}
         credential_headers: {type: [array, "null"], items: {type: string}, description: Null for the default}
         streaming: {type: boolean, description: Whether bodies flow as they come}
+        websockets: {type: boolean, description: Only if the node holds its WebSockets}
     Outcome:
       type: object
       required: [outcome, generation, status, code, detail, headers, body_base64]

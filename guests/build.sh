@@ -40,6 +40,7 @@ build_small() {
   mv "$root/guests/flow.wasm" "$root/guests/flow_p3.wasm"
   build_rust guests/flow guests/flow.wasm
   build_rust guests/dial guests/dial.wasm
+  build_rust guests/socket guests/socket.wasm
   build_rust crates/bench/guest crates/bench/guest/template.wasm
   prepare_wasm_tools
   "$tools/bin/wasm-tools" compose "$root/guests/probe.wasm" \

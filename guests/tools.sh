@@ -5,7 +5,7 @@ tools=${root:?}/guests/target
 rust_guests=(
   examples/hello examples/hello-p3 examples/shortener/links
   guests/probe guests/probe-p3 guests/tour guests/tour-p3 guests/capable guests/wander
-  guests/flow guests/dial guests/axum guests/apps/rates crates/bench/guest
+  guests/flow guests/dial guests/socket guests/axum guests/apps/rates crates/bench/guest
 )
 
 # Prints its folder. Several scripts may ask at once.

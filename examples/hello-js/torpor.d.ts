@@ -9,8 +9,36 @@ interface CallContext {
 }
 
 /** The default export of a service. */
-interface Service {
+interface Service<Attachment = any> {
   fetch(request: Request, env: Env, context: CallContext): Response | Promise<Response>;
+  /** These need `websockets = true` in the manifest. */
+  websocket?: {
+    /** A response refuses the connection. */
+    open?(socket: HeldSocket<Attachment>, request: Request, env: Env, context: CallContext): unknown;
+    message?(socket: HeldSocket<Attachment>, data: string | Uint8Array<ArrayBuffer>, env: Env, context: CallContext): unknown;
+    close?(socket: HeldSocket<Attachment>, event: { code: number; reason: string }, env: Env, context: CallContext): unknown;
+  };
+}
+
+/** A client's WebSocket, which the node holds. Its methods take effect once the handlers have returned. */
+interface HeldSocket<Attachment> {
+  readonly id: string;
+  readonly url: string;
+  /** Set it in `open` to one of the subprotocols that the client has offered. */
+  protocol: string;
+  /** Up to 4,000 bytes of JSON, which later calls for this socket get. */
+  attachment: Attachment;
+  send(data: string | ArrayBuffer | ArrayBufferView): void;
+  subscribe(channel: string): void;
+  unsubscribe(channel: string): void;
+  close(code?: number, reason?: string): void;
+}
+
+declare module "torpor:channels" {
+  /** Sends a message to a channel of this service, and gives the number of its subscribers. */
+  export function publish(channel: string, data: string | ArrayBuffer | ArrayBufferView): Promise<number>;
+  /** A response that the node holds open as an event stream. After `start`, each message of these channels is an event. */
+  export function subscribe(channels: string | Iterable<string>, start?: string): Response;
 }
 
 declare module "torpor:key-value" {

@@ -36,6 +36,7 @@ mod resize;
 mod runtime;
 mod scale;
 mod scenario;
+mod sockets;
 mod stalls;
 mod starvation;
 mod streams;
@@ -81,6 +82,8 @@ enum Command {
     Waits(waits::Options),
     /// Measure the delay, the speed and the number of streams
     Streams(streams::Options),
+    /// Measure idle WebSockets, echoes and deliveries
+    Sockets(sockets::Options),
 }
 
 fn main() -> ExitCode {
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
         Command::Scale(options) => scale::run(&options).map(|()| true),
         Command::Tenancy(options) => tenancy::run(&options).map(|()| true),
         Command::Streams(options) => streams::run(&options).map(|()| true),
+        Command::Sockets(options) => sockets::run(&options).map(|()| true),
         Command::Waits(options) => waits::run(&options).map(|()| true),
         Command::Versus(options) => versus::run(&options).map(|()| true),
     };

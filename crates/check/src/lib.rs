@@ -7,6 +7,7 @@
 mod answers;
 mod catalog;
 mod changes;
+pub mod channels;
 mod deadlines;
 mod delays;
 mod faults;

@@ -61,6 +61,7 @@ fn with_settings_of(
         sticky_header,
         credential_headers,
         streaming,
+        websockets,
         jobs,
     } = replaced;
     let of_code = routes.iter_mut().filter(|route| route.files.is_none());
@@ -84,6 +85,7 @@ fn with_settings_of(
         sticky_header,
         credential_headers,
         streaming: streaming.then_some(true),
+        websockets: websockets.then_some(true),
         jobs,
         ..change
     })

@@ -33,6 +33,7 @@ pub struct Manifest {
     pub sticky_header: Option<String>,
     pub credential_headers: Option<Vec<String>>,
     pub streaming: Option<bool>,
+    pub websockets: Option<bool>,
     pub jobs: Option<JobSettings>,
 }
 
@@ -61,6 +62,7 @@ struct Written {
     sticky_header: Option<String>,
     credential_headers: Option<Vec<String>>,
     streaming: Option<bool>,
+    websockets: Option<bool>,
     jobs: Option<JobSettings>,
 }
 
@@ -125,6 +127,7 @@ impl Manifest {
             sticky_header,
             credential_headers,
             streaming,
+            websockets,
             jobs,
         } = written;
         let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
@@ -158,6 +161,7 @@ impl Manifest {
             sticky_header,
             credential_headers,
             streaming,
+            websockets,
             jobs,
         })
     }

@@ -75,6 +75,7 @@ impl Package {
             sticky_header: manifest.sticky_header,
             credential_headers: manifest.credential_headers,
             streaming: manifest.streaming,
+            websockets: manifest.websockets,
             jobs: manifest.jobs,
             ..ChangeBody::default()
         };

@@ -24,6 +24,7 @@ use torpor_state::disk::{Read, ReadId, ReadResult, Write, Written};
 use torpor_state::map::{ClusterMap, GroupId, NodeId, RecoveryEpoch};
 use torpor_state::room::DiskSpace;
 
+use crate::channels::{ChannelEffect, ChannelEvent};
 use crate::code::repair::{CodeEffect, CodeEvent};
 use crate::control::{ControlReply, ControlRequest};
 use crate::recovery::Notices;
@@ -139,6 +140,7 @@ pub enum Event {
         synced: bool,
     },
     Code(CodeEvent),
+    Channel(ChannelEvent),
 
     HostUp(HostId),
     /// Sent by a host's own event loop, once per `TICK`.
@@ -181,6 +183,7 @@ pub enum Effect {
         reply: Result<ControlReply, Problem>,
     },
 
+    Channel(ChannelEffect),
     Frame(Port, Frame),
     GuestFrame {
         host: HostId,

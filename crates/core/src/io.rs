@@ -4,9 +4,11 @@
 //! before the step ends.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use torpor_model::activation::ActivationId;
 use torpor_model::call::Call;
+use torpor_model::channel::Item;
 use torpor_model::host_call::{HostCallId, HostResult};
 use torpor_model::logs::CallOutput;
 use torpor_model::{Digest, Instant, MachineTime, ServiceId};
@@ -14,7 +16,7 @@ use torpor_state::disk::{Read, ReadId};
 use torpor_state::map::{GroupId, Hash, NodeId, RecoveryEpoch};
 use torpor_state::planted::Bug;
 use torpor_state::room::DiskSpace;
-use torpor_state::{Point, Token, Wrote};
+use torpor_state::{Point, Route, Token, Wrote};
 
 use crate::call::{
     AcceptedCall, Bodies, CallId, Client, FencedResult, PinnedCall, UncheckedResults,
@@ -90,6 +92,8 @@ pub(crate) enum Signal {
     Nested(RequestId, FencedReply),
     /// The guest no longer waits for it.
     HangUp(RequestId),
+    /// A guest publishes, with this fence.
+    Publish(HostCallId, Box<(ServiceId, Arc<Route>, Vec<Item>)>, Instant),
     /// A host call has its result.
     Answer(HostCallId, HostResult),
     LeaseLapsed(GroupId),

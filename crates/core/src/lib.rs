@@ -4,6 +4,7 @@
 //! Start at [`event`] for the boundary, and at `node/` for how the protocols fit together.
 
 mod call;
+pub mod channels;
 pub mod code;
 pub mod config;
 pub mod control;

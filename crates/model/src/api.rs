@@ -45,6 +45,8 @@ pub struct ChangeBody {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub jobs: Option<JobSettings>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub websockets: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<u8>,
@@ -121,6 +123,7 @@ impl Change {
             || body.credential_headers.is_some()
             || body.streaming.is_some()
             || body.jobs.is_some()
+            || body.websockets.is_some()
             || body.canary.is_some();
         let one_kind = "give exactly one of \"component\", \"routes\", \"rollout\", \"rollback\" \
                         and \"rollback_to\"";
@@ -159,6 +162,7 @@ impl Change {
             streaming: body.streaming.unwrap_or(false),
             images: BTreeMap::new(),
             jobs: body.jobs,
+            websockets: body.websockets.unwrap_or(false),
             credential_headers: body
                 .credential_headers
                 .map(|names| names.iter().map(|name| name.to_ascii_lowercase()).collect()),

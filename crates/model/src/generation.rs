@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::job::JobSettings;
 use crate::call::{Call, Request, header};
+use crate::channel::socket_call::SocketCall;
 use crate::files::Files;
 use crate::limits::{CREDENTIAL_HEADERS_MAX, ROUTES_MAX, VARIABLES_MAX};
 use crate::removed_headers::{reaches_guest, replacement};
@@ -109,7 +110,8 @@ impl Release {
 
     /// The lot of a call whose side is not left to chance.
     pub fn settled_lot(&self, call: &Call) -> Option<u64> {
-        self.sticky_lot(&call.request).or_else(|| self.declined_lot(call))
+        let of_socket = || SocketCall::of(&call.request)?.id();
+        self.sticky_lot(&call.request).or_else(of_socket).or_else(|| self.declined_lot(call))
     }
 
     /// Of the only side that can have declined the call as a stream. A second draw would give the other
@@ -161,6 +163,9 @@ pub struct Revision {
     /// By component, the [images](crate::preparation) that calls run in place of its own snapshot. The shard fills it in.
     #[serde(skip)]
     pub images: BTreeMap<Digest, Digest>,
+    /// The node holds its WebSockets, and calls it with their events.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub websockets: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,6 +205,7 @@ impl Revision {
             streaming: false,
             images: BTreeMap::new(),
             jobs: None,
+            websockets: false,
         }
     }
 

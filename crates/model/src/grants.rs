@@ -55,6 +55,7 @@ impl Capabilities {
             }
             HostCall::Service(it) if self.allowed_services.contains(&it.service) => return Ok(()),
             HostCall::KeyValue(it) if self.key_value_stores.contains(&it.store) => return Ok(()),
+            HostCall::Publish(_) => return Ok(()),
             HostCall::Outbound(it) => {
                 let origin = format!("{}://{}", it.request.scheme.as_str(), it.request.authority);
                 (origin, "allowed_outbound_hosts")

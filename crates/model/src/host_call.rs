@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::socket::SocketCall;
 use crate::activation::ActivationId;
 use crate::call::{Reply, Request, Response};
+use crate::channel::Item;
 use crate::key_value::{KeyValueCall, KeyValueReply};
 use crate::logs::Output;
 use crate::{MachineTime, Name, Problem};
@@ -49,6 +50,8 @@ pub enum HostCall {
     Service(ServiceCall),
     KeyValue(KeyValueCall),
     Socket(SocketCall),
+    /// To the channels of the guest's own service.
+    Publish(Vec<Item>),
 }
 
 /// A host call that leaves the cluster. The core treats them all alike.
@@ -98,6 +101,8 @@ pub enum HostReply {
     Connected,
     /// Both directions of a connection have ended. The guest gets this as its last frame.
     Closed,
+    /// To so many sockets.
+    Published(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ enum Tagged {
     Images(BTreeMap<Digest, Digest>),
     /// Of each schedule.
     Attempts(Vec<u32>),
+    WebSockets,
 }
 
 impl Tagged {
@@ -37,10 +38,11 @@ impl Tagged {
         let all = [
             (outcome != Limits::default().outcome).then_some(Tagged::Outcome(outcome)),
             revision.jobs.map(Tagged::Jobs),
+            (!revision.images.is_empty()).then(|| Tagged::Images(revision.images.clone())),
             attempts().any(|it| it != 1).then(|| Tagged::Attempts(attempts().collect())),
+            revision.websockets.then_some(Tagged::WebSockets),
         ];
-        let images = (!revision.images.is_empty()).then(|| Tagged::Images(revision.images.clone()));
-        all.into_iter().chain([images]).flatten().collect()
+        all.into_iter().flatten().collect()
     }
 
     fn set_in(self, revision: &mut Revision) {
@@ -50,6 +52,7 @@ impl Tagged {
             Tagged::Attempts(all) => {
                 revision.schedules.iter_mut().zip(all).for_each(|(it, count)| it.attempts = count)
             }
+            Tagged::WebSockets => revision.websockets = true,
             Tagged::Jobs(settings) => revision.jobs = Some(settings),
         }
     }
@@ -72,6 +75,7 @@ impl Serialize for Revision {
             streaming,
             jobs: _,
             images: _,
+            websockets: _,
         } = self;
         let first = (routes, limits, variables, capabilities, schedules);
         let announcement: &[Route] = &[];
@@ -142,6 +146,7 @@ impl<'de> Visitor<'de> for Layouts {
             streaming,
             jobs: None,
             images: BTreeMap::new(),
+            websockets: false,
         };
         tagged.into_iter().for_each(|field| field.set_in(&mut revision));
         Ok(revision)
@@ -179,7 +184,8 @@ mod tests {
         let streaming = [&named, &plain].map(|it| Revision { streaming: true, ..it.clone() });
         let limits = Limits { outcome: Size(4096), ..plain.limits };
         let tagged = [&streaming[0], &plain].map(|it| Revision { limits, ..it.clone() });
-        let jobs = Revision { jobs: Some(JobSettings::default()), ..plain.clone() };
+        let jobs =
+            Revision { jobs: Some(JobSettings::default()), websockets: true, ..plain.clone() };
         let all = (jobs, tagged, streaming, named, sticky, plain, 7_u8);
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&all).unwrap()), Ok(all));
     }

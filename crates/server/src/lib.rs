@@ -25,6 +25,7 @@ mod recorder;
 mod resident;
 mod responses;
 mod setup;
+mod sockets;
 mod stop;
 mod trust;
 mod upgrade;

@@ -21,8 +21,8 @@ use crate::code::{CodeFiles, CodeService, Compiles, ReadAhead, learning};
 use crate::driver::disk::{self, DiskThreads};
 use crate::driver::{self, Inputs, Outputs};
 use crate::edge::{
-    CallEdge, Certificates, ControlEdge, Health, LOG_LINES_MAX, Listener, Proxies, Stored,
-    Timeouts, Watched,
+    CallEdge, Caller, Certificates, ControlEdge, Health, Holding, LOG_LINES_MAX, Listener, Proxies,
+    Stored, Timeouts, Watched,
 };
 use crate::links::{self, Links};
 use crate::metrics::Metrics;
@@ -38,6 +38,7 @@ use crate::setup::credentials::Credentials;
 use crate::setup::notices::NoticeBoard;
 use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
+use crate::sockets::HeldSockets;
 use crate::stop::{self, Killable, Serving, Signals};
 use crate::upgrade::{Follower, Found, Places, Sockets};
 use crate::workers::Workers;
@@ -196,7 +197,9 @@ fn serve(
     let recorder = start_recorder(&config, sizing, inputs.clone(), paths)?;
     let outbound = Outbound::start(&config.outbound, sizing, inputs.clone())?;
     let outbound_budgets = outbound.budgets();
+    let held_sockets = HeldSockets::start(&workers, inputs.clone(), room.bodies.clone());
     let outputs = Outputs {
+        sockets: held_sockets.clone(),
         recorder: recorder.clone(),
         links: links.clone(),
         disk,
@@ -215,7 +218,17 @@ fn serve(
     control.spawn(names.clone().forget_old());
     let orderer = Orderer::new(inputs.clone(), secret_key.clone());
     control.spawn(orderer.clone().run());
+    let caller = Caller {
+        domain: config.domain.clone(),
+        names: names.clone(),
+        inputs: inputs.clone(),
+        room: room.clone(),
+        metrics: metrics.clone(),
+        recorder: recorder.clone(),
+    };
+    let holding = Holding::new(held_sockets, caller);
     let call_edge = CallEdge {
+        holding: holding.clone(),
         names: names.clone(),
         awaited: Default::default(),
         cluster: keyring.cluster.clone(),
@@ -239,6 +252,7 @@ fn serve(
     let health = Health { name: config.name.clone(), calls_port, domain: config.domain.clone() };
     let call_listener = listener(call_listener, sizing.call_connections)?;
     let control_listener = listener(control_listener, sizing.control_connections)?;
+    control.spawn(holding.drain_with(call_listener.connection_table()));
     let watched = Watched {
         calls: call_listener.connection_table(),
         control: control_listener.connection_table(),

@@ -49,6 +49,7 @@ impl World {
             self.wait_until_ready()?;
         }
         self.audit_streams()?;
+        self.audit_channels()?;
         self.audit_removed()?;
         self.lift_quotas()?;
         self.audit_schedules()?;

@@ -45,6 +45,7 @@ scenarios! {
     HiddenPause     "hidden-pause"      3 "A machine in each role is paused together with its clock, for 50 ms to 15 s",
     Streams         "streams"           3 "Streams outlast a rollout, and then their holders and entries freeze, pause and are cut off",
     Connections     "connections"       10 "Calls are given up while their guests dial or write over TCP, and one dials what another has looked up",
+    Channels        "channels"          10 "Subscribers miss a whole term, lose their leader amid publishes, and get them out of order",
     Sites           "sites"             3 "A hot site's files are switched and rolled back amid faults, and then collected, damaged and moved",
     Stores          "stores"            3 "A service's owner and its guests use the same keys, through failovers, a purge and a move",
     Jobs            "jobs"              3 "Jobs wait through an election and a suspension, pass a backlog, lose their leader, and run while shards move",

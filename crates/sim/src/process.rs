@@ -257,6 +257,7 @@ impl World {
             }
             Effect::Frame(Port::Client(id), frame) => self.pass_to_edge(id, frame),
             Effect::Frame(Port::Server(id), frame) => self.pass_to_server(node, id, frame),
+            Effect::Channel(effect) => self.channel_effect(node, effect),
             Effect::ServeFiles(order) => self.serve_files(node, *order),
             Effect::FilesRepaired { id, whole } => self.report_repair(node, id, whole),
             Effect::Cancel { host: HostId::FILES, id } => self.cancel_file_call(node, id),

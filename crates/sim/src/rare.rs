@@ -35,6 +35,8 @@ rare! {
     ResponseAnnounced,
     ResponseStreamed,
     DomainCalled,
+    PublishDelivered,
+    SocketMissedPublish,
     /// A call succeeded for the next owner of a deleted tenant's name.
     NextOwnerCalled,
     SwitchOrdered,

@@ -46,6 +46,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::CheckCoversLaterWrites | Bug::UnfencedConnection | Bug::SharedLookups => {
             Scenario::Connections
         }
+        Bug::TrustOldCursor | Bug::IgnoreGap | Bug::DeliverRepeats => Scenario::Channels,
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,
@@ -113,6 +114,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::ForgottenAck
+        | Scenario::Channels
         | Scenario::ExpiredClaim
         | Scenario::RecoveredTenants
         | Scenario::RecoveredOutcomes

@@ -313,6 +313,18 @@ bugs! {
     ResumptionForgetsJobs,
     /// A tick that fails is not tried again, although its schedule has attempts.
     TickWithoutJob,
+    /// A relay trusts a cursor of an earlier term, whatever the epoch has done since.
+    TrustOldCursor,
+    /// A relay tells an entry that joins again of no publish that it has missed.
+    ForgetPublished,
+    /// An entry takes a relay's messages in whatever order they come.
+    IgnoreGap,
+    /// An entry delivers a publish each time that it is sent.
+    DeliverRepeats,
+    /// A socket counts as subscribed before the relay has its channel.
+    SubscribeAtOnce,
+    /// A deletion or a suspension closes no idle socket.
+    SocketOutlivesService,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -23,6 +23,7 @@ mod meter;
 mod outgoing;
 mod pause_limit;
 pub(crate) mod preemption;
+mod publishing;
 mod sending;
 mod sequel;
 mod sockets;

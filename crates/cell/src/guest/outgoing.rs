@@ -16,6 +16,7 @@ use torpor_http::{Answer, headers, reply, trailers};
 use torpor_model::call::header;
 use torpor_model::call::job::OWN_JOBS_HOST;
 use torpor_model::call::{LedgerStatus, Reply, Request, Scheme};
+use torpor_model::channel::CHANNELS_HOST;
 use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, NetworkFailure, Outbound, ServiceCall,
@@ -178,6 +179,16 @@ async fn ask(
     let stream =
         body.stream().or_else(|| host.ends_with(SERVICE_DOMAIN).then(|| Stream::new(link)));
     let request = flatten(link, &head, body.depart(link, declared).await?)?;
+    if host == CHANNELS_HOST {
+        let body = match stream.filter(|_| request.streams == Streams::Both) {
+            Some(stream) => upload::await_whole(&stream).await?.0,
+            None => request.body.clone(),
+        };
+        let answer = super::publishing::publish(link, &request, body).await;
+        let mut answer = answer.ok_or(ErrorCode::HttpRequestDenied)?;
+        reply::frame(&mut answer, &head.method);
+        return Ok((answer, None));
+    }
     let (method, keyed) =
         (head.method.clone(), head.headers.contains_key(headers::IDEMPOTENCY_KEY));
     let timeout = headers::key(&head.headers).and(headers::timeout(&head.headers));

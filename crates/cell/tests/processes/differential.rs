@@ -80,7 +80,9 @@ fn answer(call: HostCall) -> Option<HostResult> {
                 _ => Ok(HostReply::Outbound(response)),
             }
         }
-        HostCall::Socket(_) => unreachable!("only a walk with peers has sockets"),
+        HostCall::Socket(_) | HostCall::Publish(_) => {
+            unreachable!("only a walk with peers has sockets")
+        }
         HostCall::KeyValue(call) => key_value(&call, shown(&call)).map(HostReply::KeyValue),
         HostCall::Service(call) => Err(Code::Overloaded.because(call.service.to_string()).into()),
     })

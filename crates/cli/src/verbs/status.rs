@@ -75,6 +75,9 @@ fn describe_revision(f: &mut fmt::Formatter, revision: &Revision) -> fmt::Result
     allowed_services.iter().try_for_each(|name| writeln!(f, "  calls     {name}"))?;
     key_value_stores.iter().try_for_each(|name| writeln!(f, "  store     {name:?}"))?;
     revision.jobs.iter().try_for_each(|jobs| writeln!(f, "  jobs      {jobs}"))?;
+    if revision.websockets {
+        writeln!(f, "  takes     WebSockets")?;
+    }
     if revision.streaming {
         writeln!(f, "  bodies    streamed")?;
     }

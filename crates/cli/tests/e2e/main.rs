@@ -52,6 +52,7 @@ mod secrets;
 mod sharing;
 mod sickness;
 mod simulator;
+mod sockets;
 mod stickiness;
 mod storage;
 mod streams;

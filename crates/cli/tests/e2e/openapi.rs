@@ -106,7 +106,7 @@ impl Described {
             "component": digest, "limits": {"cpu": "10s"}, "variables": {"a": "b"},
             "capabilities": {"key_value_stores": ["default"]}, "secrets": {"B": "c"},
             "schedules": [{"cron": "* * * * * *", "path": "/"}], "sticky_header": "x-user",
-            "credential_headers": ["x-user"], "jobs": {"attempts": 1},
+            "credential_headers": ["x-user"], "jobs": {"attempts": 1}, "websockets": true,
         });
         self.ok("post S/generations", deploy);
         let routes = json!([{"prefix": "/", "component": digest}]);
@@ -114,6 +114,10 @@ impl Described {
         self.ok("post S/generations", json!({"rollout": 100}));
         self.ok("post S/generations", json!({"rollback": true}));
         self.ok("post S/generations", json!({"rollback_to": 1, "with_secrets": true}));
+        self.set("{channel}", "room");
+        self.send("post S/channels/{channel}", "hello");
+        let item = json!({"channel": "room", "formats": {"ws-message": {"content": "hello"}}});
+        self.ok("post S/publish", json!({"items": [item]}));
         self.set("{store}", "default");
         self.send("put S/stores/{store}/keys/{key}", [0xff]);
         self.ok("post S/stores/{store}/entries", json!({"items": [{"key": "a", "value": "b"}]}));

@@ -140,6 +140,12 @@ pub enum ControlRequest {
     Certificates(CertificateRequest),
     /// `Name`, with a lease on the machine's clock. It needs no token.
     LookUp(Host),
+    /// `Published`. The items are valid, and are not sent after `expires`.
+    Publish {
+        service: ServiceId,
+        items: Vec<torpor_model::channel::Item>,
+        expires: MachineTime,
+    },
     /// `Authorized`, or `Scopes` if it has only those.
     CheckToken {
         tenant: Name,
@@ -245,6 +251,7 @@ pub enum ControlReply {
     Domains(Page<DomainSummary>),
     Seed(Digest),
     Name(NameLease),
+    Published(u64),
     Certificates(Box<CertificateReply>),
     Outcome(Reply),
     Schedules(Vec<ScheduleStatus>),

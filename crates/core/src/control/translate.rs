@@ -156,6 +156,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
         | ControlRequest::UnderTokenLease { .. }
         | ControlRequest::Replicas(_)
         | ControlRequest::LookUp(_)
+        | ControlRequest::Publish { .. }
         | ControlRequest::Recover { .. }
         | ControlRequest::TrustDisks(_)
         | ControlRequest::Node => {

@@ -1,6 +1,7 @@
 //! A node: every protocol in one place, and the order in which they run. It decides nothing itself.
 
 mod awaited;
+mod channels;
 mod groups;
 mod health;
 mod jobs;
@@ -30,6 +31,7 @@ use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
 
 use self::awaited::Overruling;
+use self::channels::Channels;
 use self::groups::{Groups, Standing};
 use self::health::Yielding;
 use self::map_check::MapCheck;
@@ -70,6 +72,7 @@ pub struct Node {
     groups: Groups,
     leases: RouteLeases,
     names: Names,
+    channels: Channels,
     entry: Entry,
     resolver: Resolver,
     /// The calls that were disowned in this tick. A keyed one stays here after that, and a word that cannot
@@ -118,6 +121,7 @@ impl Node {
             groups: Groups::default(),
             leases: RouteLeases::new(now),
             names: Names::default(),
+            channels: Channels::new(&io.config),
             entry: Entry::default(),
             resolver: Resolver::default(),
             disowned: BTreeSet::new(),
@@ -156,6 +160,7 @@ impl Node {
             event,
             Event::Call { .. }
                 | Event::HungUp { .. }
+                | Event::Channel(_)
                 | Event::Unread { .. }
                 | Event::Control { request: ControlRequest::LookUp(_), .. }
                 | Event::Envelope { .. }
@@ -201,12 +206,18 @@ impl Node {
             Event::Control { id, request: ControlRequest::LookUp(host) } => {
                 self.names.look_up(id, host, io)
             }
+            Event::Control { id, request: ControlRequest::Publish { service, items, expires } } => {
+                self.channels.publish_for_owner(id, (service, items), expires, io)
+            }
+            Event::Channel(event) => self.channels.subscribers(io).handle(event),
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => self.link_broke(peer),
             Event::Outrun { peer, epoch } => _ = self.admits(peer, epoch),
             Event::PeerGone { peer } => {
                 self.groups.values_mut().for_each(|group| group.replica.peer_gone(peer, io));
+                let leaders = self.groups.values_mut().filter_map(|group| group.leader.as_mut());
+                leaders.for_each(|leader| leader.relay.end_session(peer));
                 self.entry.end_recalls(peer, io);
             }
             Event::Notices(notices) => {
@@ -283,6 +294,7 @@ impl Node {
             self.resolver.poll(io);
             withhold_overdue_results(io);
             self.names.poll(io);
+            self.channels.poll(io);
             self.entry.poll(&self.cells, leases, io);
             self.control.poll(io);
             self.logs.poll(io);
@@ -397,6 +409,7 @@ impl Node {
         renew_claims(io);
         self.control.tick(io);
         self.names.tick(io);
+        self.channels.tick(io);
         tenancy::tick(io);
         self.repair.tick(is_catching_up, io);
         let shards = self.groups.iter().filter(|(id, _)| !id.is_root());

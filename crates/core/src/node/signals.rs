@@ -3,6 +3,7 @@
 use torpor_model::call::requests::Origin;
 
 use super::Node;
+use crate::channels::Asker;
 use crate::control::{ControlRequest, Counter};
 use crate::io::Signal;
 
@@ -25,6 +26,7 @@ impl Node {
                     | Signal::Nest(..)
                     | Signal::Enter(..)
                     | Signal::Nested(..)
+                    | Signal::Publish(..)
                     | Signal::Answer(..)
                     | Signal::StartJobs(..)
                     | Signal::Attempted(..)
@@ -82,6 +84,10 @@ impl Node {
                 Signal::HangUp(id) => {
                     self.own_calls.hung_up(id, io);
                     self.entry.hung_up(id, io)
+                }
+                Signal::Publish(id, publish, fence) => {
+                    let (service, route, items) = *publish;
+                    self.channels.publish(Asker::Guest(id), (service, &route), items, fence, io)
                 }
                 Signal::Answer(id, result) => {
                     self.host_calls.answer(id, result, &mut self.cells, io)

@@ -145,7 +145,7 @@ impl Node {
     }
 
     /// The size of each table of work in progress. All return to zero on a quiet node.
-    pub fn gauges(&self) -> [(&'static str, usize); 17] {
+    pub fn gauges(&self) -> [(&'static str, usize); 20] {
         let leaders = self.groups.values().filter_map(|group| group.leader.as_ref());
         let firings = leaders.clone().map(|leader| leader.scheduler.firings.len());
         [
@@ -160,6 +160,9 @@ impl Node {
             ("subleases", self.leases.sublessor.len()),
             ("control_requests", self.control.len() + self.logs.len() + self.gathering.len()),
             ("name_leases", self.names.len()),
+            ("held_connections", self.channels.subscribers.len()),
+            ("subscriptions", self.channels.subscribers.subscriptions()),
+            ("publishes", self.channels.publisher.len()),
             ("asks", self.io.rpcs.len()),
             ("reads", self.io.reads.len()),
             ("claims", self.io.claims.len()),

@@ -34,6 +34,7 @@ pub use self::recovery::RecoveryMessage;
 pub use self::rpc::{Attempt, Growth, Guard, Op, Rpc, RpcId, RpcMessage};
 pub use self::telemetry::TelemetryMessage;
 pub use crate::call::{BodyId, BodyMessage};
+pub use crate::channels::ChannelMessage;
 pub use crate::raft::{PieceRequest, SnapshotMessage};
 
 /// An envelope is closed once it holds this much.
@@ -118,6 +119,7 @@ pub enum Message {
     Lease(LeaseMessage),
     Recovery(RecoveryMessage),
     Telemetry(TelemetryMessage),
+    Channel(ChannelMessage),
 }
 
 macro_rules! from_protocols {
@@ -131,6 +133,7 @@ macro_rules! from_protocols {
 }
 
 from_protocols! {
+    Channel(ChannelMessage),
     Membership(MembershipMessage),
     Rpc(RpcMessage),
     Call(CallMessage),
@@ -146,6 +149,7 @@ impl Message {
             self,
             Message::Call(_)
                 | Message::Rpc(_)
+                | Message::Channel(_)
                 | Message::Group(..)
                 | Message::Leader(..)
                 | Message::Membership(
@@ -165,7 +169,7 @@ impl Message {
             Message::Call(message) => message.lane(),
             Message::Lease(message) => message.lane(),
             Message::Recovery(message) => message.lane(),
-            Message::Rpc(_) | Message::Telemetry(_) => Lane::Log,
+            Message::Rpc(_) | Message::Channel(_) | Message::Telemetry(_) => Lane::Log,
         }
     }
 }

@@ -13,8 +13,8 @@ import { text } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
-const TORPOR = process.env.TORPOR ?? join(ROOT, "target/debug/torpor");
+export const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
+export const TORPOR = process.env.TORPOR ?? join(ROOT, "target/debug/torpor");
 
 export async function startCluster() {
   const dir = await mkdtemp(join(tmpdir(), "torpor-console-"));

@@ -50,6 +50,7 @@ use crate::metrics::Metrics;
 use crate::outbound::Outbound;
 use crate::recorder::{Recorder, Task};
 use crate::responses::Room;
+use crate::sockets::HeldSockets;
 use crate::workers::Workers;
 
 /// Where effects go.
@@ -59,6 +60,7 @@ pub(crate) struct Outputs {
     pub hosts: Hosts,
     pub outbound: Outbound,
     pub room: Room,
+    pub sockets: HeldSockets,
     pub code: Arc<CodeService>,
     pub read_ahead: ReadAhead,
     pub metrics: Arc<Metrics>,
@@ -242,6 +244,7 @@ impl Driver {
         match effect {
             Effect::Reply { id, reply } => deferred.replies.push((id, reply)),
             Effect::Frame(to, frame) => self.inputs.ports.deliver(to, frame, &mut deferred.tasks),
+            Effect::Channel(effect) => self.outputs.sockets.carry_out(effect, &mut deferred.tasks),
             Effect::ServeFiles(order) => files.serve(order),
             Effect::FilesRepaired { id, whole } => deferred.tasks.extend(files.repaired(id, whole)),
             Effect::Cancel { host: HostId::FILES, id } => deferred.tasks.extend(files.cancel(id)),

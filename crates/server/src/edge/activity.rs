@@ -285,6 +285,12 @@ impl Activity {
         Poll::Pending
     }
 
+    /// It has left hyper, and holds `bytes` in place of that one's buffers and task.
+    pub fn leave_hyper(&mut self, bytes: usize) {
+        self.fixed_bytes = self.fixed_bytes - CONNECTION_BYTES + bytes;
+        (self.input_growth, self.output_growth, self.unfinished_bytes, self.task) = (0, 0, 0, None);
+    }
+
     /// Only closing it frees these.
     pub fn has_large_buffers(&self) -> bool {
         self.input_growth + self.output_growth > BACKLOG_BYTES / 2

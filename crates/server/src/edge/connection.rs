@@ -6,11 +6,12 @@
 //! When its listener closes, its next answer says that it is the last, and one that stays idle for
 //! `GRACE` is closed.
 
+use std::future::{pending, poll_fn};
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use http::header::CONNECTION;
@@ -19,22 +20,22 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
-use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
 use torpor_model::call::Scheme;
 
-use super::activity::{Activity, request_weight, weight};
+use super::activity::{Activity, Output, Stage, request_weight, weight};
 use super::arrival::Arrivals;
 use super::body::Body;
-use super::call::Download;
+use super::call::{Download, Handover, Held, Transport};
 use super::linger::Lingering;
 use super::passing::{History, Origin, PASSING_GRACE};
 use super::payload::Payload;
 use super::reader::{ConnectionReader, HEAD_BYTES_PARSED_MAX, Socket};
 use super::screen::HEADER_LIST_BYTES_MAX;
 use super::streamed::Streamed;
+use super::takeover::{Successor, Takeover};
 use super::tls::HANDSHAKE_RECORD;
 use super::transfer::until_cut;
 use super::writer::{Answering, ConnectionWriter};
@@ -122,7 +123,8 @@ pub(super) async fn serve(
     slot.client = Client::new(start.address, scheme, &proxies);
     slot.activity.lock().is_shared = proxies.include(start.address);
     arrivals.opened(tls.is_some());
-    let (connection, socket) = (Arc::new(Connection { edge, slot }), Lingering::new(socket));
+    let connection = Arc::new(Connection { edge, slot, takeover: Arc::default() });
+    let socket = Lingering::new(socket);
     let Some(tls) = tls else { return connection.run(http, socket, arrivals, plain).await };
     // Boxed, so that a plain connection does not pay for the memory that TLS takes.
     Box::pin(async {
@@ -157,13 +159,37 @@ async fn dismissed(slot: &ConnectionSlot, grace_in_passing: Duration) {
 struct Connection<E> {
     edge: Arc<E>,
     slot: ConnectionSlot,
+    takeover: Arc<Takeover>,
 }
 
 impl<E: Edge> Connection<E> {
     async fn run(
         self: Arc<Self>,
         http: &Builder<Eager>,
-        socket: impl Socket + AsyncWrite + Send + 'static,
+        socket: impl Socket + Transport + 'static,
+        arrivals: Arrivals,
+        plain: Option<(RawFd, Origin)>,
+    ) {
+        let is_wanted = || if self.takeover.is_wanted() { Poll::Ready(()) } else { Poll::Pending };
+        tokio::select! {
+            biased;
+            () = self.converse(http, self.takeover.lend(socket), arrivals, plain) => {}
+            () = poll_fn(|_| is_wanted()) => {}
+        }
+        let Some((successor, transport)) = self.takeover.end() else { return };
+        let Successor { held, head, exchange } = *successor;
+        // Otherwise hyper has dropped the end of an earlier answer.
+        if exchange.activity().output == Output::Flushed {
+            exchange.activity().leave_hyper(held.bytes());
+            self.slot.settle();
+            held.spawn(&head, transport, (exchange, self));
+        }
+    }
+
+    async fn converse(
+        self: &Arc<Self>,
+        http: &Builder<Eager>,
+        socket: impl Socket + Transport + 'static,
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
     ) {
@@ -241,7 +267,7 @@ impl<E: Edge> Connection<E> {
         let bytes = if E::CLAIMS_REQUESTS { 0 } else { E::TASK_BYTES + request_weight(&head) };
         let mut body = Body::new(body, &self.slot.activity, bytes);
         async move {
-            let Connection { edge, slot } = &*self;
+            let Connection { edge, slot, takeover } = &*self;
             let last =
                 (head.version != Version::HTTP_2).then(|| slot.activity.lock().tenant.clone());
             if let Some(tenant) = last.flatten() {
@@ -251,6 +277,19 @@ impl<E: Edge> Connection<E> {
                 Ok(()) => edge.answer(&head, &mut body, slot).await,
                 Err(problem) => edge.refuse(&head, problem),
             };
+            if let Some(handover) = answer.extensions_mut().remove::<Handover>() {
+                let mut exchange = body.end(head.version);
+                exchange.enter(Stage::Running);
+                return match handover.take() {
+                    Held::Stream(stream) if head.version == Version::HTTP_2 => {
+                        Ok(answer.map(|_| Payload::held(stream, exchange)))
+                    }
+                    held => {
+                        takeover.begin(Successor { held, head: answer, exchange });
+                        pending().await
+                    }
+                };
+            }
             if head.version != Version::HTTP_2 && (slot.must_leave() || !body.is_read()) {
                 answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

@@ -80,6 +80,8 @@ pub(crate) struct ConnectionTable {
     /// The places below `crowded`, each of which stands for `place_bytes`.
     tenants: Budget,
     place_bytes: usize,
+    /// The part of those places that WebSockets and held streams may take, which no eviction frees.
+    pub(super) held: Budget,
     pub(super) closing: Closing,
     pub catching_up: super::catching_up::CatchingUp,
     pub(super) passing: super::passing::Passing,
@@ -127,6 +129,7 @@ impl ConnectionTable {
             bytes: AtomicUsize::new(0),
             register: Mutex::default(),
             tenants: Budget::new(places),
+            held: Budget::new(places * 7 / 8),
             place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
             catching_up: Default::default(),
@@ -183,6 +186,10 @@ impl ConnectionTable {
     /// Whether a quarter of it is taken.
     pub(super) fn is_busy(&self) -> bool {
         self.crowd().reaches(self.bound.sixteenths(4))
+    }
+
+    pub(super) fn place_for_held(&self, tenant: &Name, bytes: usize) -> Option<Permit> {
+        self.held.try_acquire(Some(tenant.clone()), self.places_for(bytes))
     }
 
     fn places_for(&self, bytes: usize) -> usize {

@@ -32,6 +32,7 @@ mod screen;
 mod send_window;
 mod small_frames;
 mod streamed;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -47,7 +48,7 @@ use torpor_model::{Instant, Problem};
 
 use self::arrival::ArrivalTime;
 use self::body::Body;
-pub(crate) use self::call::{CallEdge, Leaving, Lobby, SEAT_BYTES, Timeouts};
+pub(crate) use self::call::{CallEdge, Caller, Holding, Leaving, Lobby, SEAT_BYTES, Timeouts};
 use self::client::Client;
 pub(crate) use self::client::Proxies;
 use self::connection_table::ConnectionSlot;

@@ -11,6 +11,7 @@ use torpor_http::trailers::Trailers;
 use torpor_model::Problem;
 
 use super::activity::Exchange;
+use super::call::HeldStream;
 use super::streamed::{Flow, Streamed};
 use super::transfer::{Transfer, answer_stream_with};
 
@@ -21,6 +22,8 @@ pub(super) struct Payload {
     trailers: Option<Box<Trailers>>,
     /// In place of the others.
     streamed: Option<Streamed>,
+    /// Likewise.
+    held: Option<Box<(HeldStream, Exchange)>>,
 }
 
 pub(super) struct Unwritten {
@@ -31,11 +34,23 @@ pub(super) struct Unwritten {
 pub(super) enum Keeper {
     Exchange(Exchange),
     Flow(Arc<Flow>),
+    Nobody,
 }
 
 impl Payload {
     pub fn streamed(streamed: Streamed) -> Payload {
-        Payload { unwritten: None, awaited: None, trailers: None, streamed: Some(streamed) }
+        Payload {
+            unwritten: None,
+            awaited: None,
+            trailers: None,
+            streamed: Some(streamed),
+            held: None,
+        }
+    }
+
+    pub fn held(stream: HeldStream, exchange: Exchange) -> Payload {
+        let held = Some(Box::new((stream, exchange)));
+        Payload { unwritten: None, awaited: None, trailers: None, streamed: None, held }
     }
 
     pub fn new(
@@ -53,6 +68,7 @@ impl Payload {
             awaited,
             trailers: trailers.map(Box::new),
             streamed: None,
+            held: None,
         }
     }
 }
@@ -67,6 +83,10 @@ impl hyper::body::Body for Payload {
     ) -> Poll<Option<Result<Frame<Unwritten>, Problem>>> {
         if let Some(streamed) = &mut self.streamed {
             return streamed.poll_frame(context);
+        }
+        if let Some(held) = &mut self.held {
+            let frame = |bytes| Ok(Frame::data(Unwritten { bytes, keeper: Keeper::Nobody }));
+            return held.0.poll_piece(context).map(|piece| piece.map(frame));
         }
         if let Some(body) = self.unwritten.take() {
             return Poll::Ready(Some(Ok(Frame::data(body))));
@@ -83,10 +103,11 @@ impl hyper::body::Body for Payload {
             && self.awaited.is_none()
             && self.trailers.is_none()
             && self.streamed.is_none()
+            && self.held.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.streamed.is_some() || self.trailers.is_some() {
+        if self.streamed.is_some() || self.held.is_some() || self.trailers.is_some() {
             return SizeHint::default();
         }
         SizeHint::with_exact(self.unwritten.as_ref().map_or(0, Buf::remaining) as u64)
@@ -107,6 +128,7 @@ impl Buf for Unwritten {
         match &self.keeper {
             Keeper::Exchange(exchange) => exchange.note_progress(count),
             Keeper::Flow(flow) => flow.moved.notify_one(),
+            Keeper::Nobody => {}
         }
     }
 }

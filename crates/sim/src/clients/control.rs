@@ -174,6 +174,7 @@ impl World {
             | (Request::ReadKeys(_) | Request::WriteKeys { .. }, Ok(Reply::KeyValue(_)))
             | (Request::KeyValueQuota { .. }, Ok(Reply::KeyValueQuota { .. }))
             | (Request::LookUp(_), Ok(Reply::Name(_)))
+            | (Request::Publish { .. }, Ok(Reply::Published(_)))
             | (Request::Domain(_), Ok(Reply::Domains(_)))
             | (Request::Certificates(_), Ok(Reply::Certificates(_)))
             | (Request::Member(_), Ok(Reply::Map(_)))

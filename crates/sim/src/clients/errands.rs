@@ -130,6 +130,7 @@ impl World {
                     world.call_service(node, (&activation, actor), &callee, &rest)
                 });
             }
+            ["", "sleep", _, "publish", to] => self.publish_as_guest(node, (activation, actor), to),
             ["", "sleep", _, "fetch", host] => self.fetch(node, (activation, actor), host),
             ["", "sleep", _, "connect", host] => self.dial_for(node, (activation, actor), host),
             _ => {}

@@ -3,6 +3,7 @@
 //! The way between a client and its entry takes no time, so the history has true times.
 
 mod calls;
+mod channels;
 mod control;
 mod data;
 mod domains;
@@ -60,6 +61,7 @@ pub struct Clients {
     pub edge: edge::Edge,
     images: images::Images,
     doors: doors::Doors,
+    channels: channels::Channels,
     /// The keys that a name's next owner has sent too. The history tells its use of them apart.
     reused_keys: BTreeSet<CallKey>,
     domain: domains::Domain,
@@ -136,6 +138,7 @@ impl World {
         self.disconnect_calls(node);
         self.disconnect_requests(node);
         self.disconnect_jobs(node);
+        self.disconnect_sockets(node);
         self.disconnect_guests(node);
     }
 

@@ -21,7 +21,7 @@ pub struct Turnover {
     own_keys: Vec<CallKey>,
     freed_keys: Vec<CallKey>,
     /// The highest that an earlier owner had.
-    floor: Generation,
+    pub floor: Generation,
     has_operator: bool,
 }
 
@@ -33,7 +33,7 @@ impl Default for Turnover {
     }
 }
 
-fn service() -> ServiceId {
+pub(super) fn service() -> ServiceId {
     let [tenant, service] = ["passing", "shop"].map(|it| it.parse().expect("it is a name"));
     ServiceId { tenant, service }
 }

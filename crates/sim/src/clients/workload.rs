@@ -40,6 +40,9 @@ impl World {
         self.recur(workload.change_gap, end, World::make_change);
         self.recur(workload.read_gap, end, World::make_read);
         self.watch_schedules(end);
+        if [Scenario::Random, Scenario::Churn, Scenario::HotFaults].contains(&self.plan.scenario) {
+            self.plan_channels(end);
+        }
         // Scripted scenarios count what their own clients do.
         if [Scenario::Random, Scenario::Backup].contains(&self.plan.scenario) {
             self.plan_data(end);

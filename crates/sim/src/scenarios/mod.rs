@@ -7,6 +7,7 @@ mod broken_recovery;
 mod call_records;
 mod catalog;
 mod certificates;
+mod channels;
 mod claims;
 mod clocks;
 pub mod code;
@@ -105,6 +106,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::FrozenTimeout | Scenario::DeletedKey | Scenario::ExpiredClaim => calm(&[10]),
         Scenario::Streams => streams::setup(calm(&[3, 5, 10, 10])),
         Scenario::Connections => hot::without(streams::setup(calm(&[10]))),
+        Scenario::Channels => calm(&[10]),
         Scenario::Sites => sites::setup(calm(&[3, 5, 10, 10])),
         Scenario::Stores => calm(&[3, 5, 10]),
         Scenario::Jobs => placement::setup(calm(&[3, 5])),
@@ -220,6 +222,7 @@ pub fn play(world: &mut World) -> Script {
         Scenario::Activity => activity::play(world)?,
         Scenario::Streams => streams::play(world)?,
         Scenario::Connections => connections::play(world)?,
+        Scenario::Channels => channels::play(world)?,
         Scenario::Sites => sites::play(world)?,
         Scenario::Stores => stores::play(world)?,
         Scenario::ThawedChange => stores::thawed_change(world)?,

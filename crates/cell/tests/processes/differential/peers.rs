@@ -90,7 +90,9 @@ impl Peers {
                 let result = self.serve_socket(id, call);
                 return self.answers.push((id, result));
             }
-            HostCall::KeyValue(_) => unreachable!("these walks keep no data"),
+            HostCall::KeyValue(_) | HostCall::Publish(_) => {
+                unreachable!("these walks keep no data")
+            }
         };
         let mut peer = Peer { name, is_callee, ..Peer::default() };
         let is_declined = is_callee && peer.name == "whole" && request.streams == Streams::Both;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Side, never_started};
+use torpor_model::channel::socket_call;
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, Release, ServiceId};
@@ -308,6 +309,7 @@ fn pin(
         Ok(is_wanted) => is_wanted,
         Err(problem) => return accepted.reject(problem, io),
     };
+    let takes_websockets = revision.websockets && route.is_some_and(|it| it.files.is_none());
     let allowed = match accepted.call.key {
         _ if is_submission => Streams::Neither,
         Some(_) => Streams::Neither,
@@ -363,6 +365,10 @@ fn pin(
     let mut start_by = if is_background { io.now + min_elapsed(LEASE) } else { Instant::NEVER };
     if is_forwarded && accepted.call.key.is_none() {
         start_by = start_by.min(accepted.given_up_at());
+    }
+    let request = &mut accepted.call.request;
+    if let Err(problem) = socket_call::present(request, takes_websockets, record.ownership) {
+        return accepted.reject(problem, io);
     }
     let (record, stops_at, acts_until) = (record.clone(), accepted.deadline.at(), Instant(0));
     caller_owner::remove(&mut accepted.call.request);

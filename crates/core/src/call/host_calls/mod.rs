@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::{Call, Reply};
+use torpor_model::channel::{self, Item};
 use torpor_model::host_call::socket::{Resolved, SocketCall};
 use torpor_model::host_call::{
     Egress, HOST_CALLS_AT_ONCE_MAX, HOST_CALLS_MAX, HostCall, HostCallId, HostFailure, HostReply,
@@ -73,6 +74,8 @@ enum Work {
     Read,
     /// Holds the operation until it is sent.
     Write(Option<Box<Access>>),
+    /// Holds the items until they are sent. Their first fence is their last.
+    Publish(Option<Vec<Item>>),
     /// A request, a lookup or a connection.
     Outbound(Box<Egress>),
     /// Holds the call until it is made. A callee with a key inherits no lease.
@@ -192,6 +195,10 @@ impl HostCalls {
             HostCall::Outbound(mut outbound) => {
                 service::pass_trace(&pinned.accepted.call.request, &mut outbound.request);
                 Work::Outbound(Box::new(Egress::Request(outbound)))
+            }
+            HostCall::Publish(items) => {
+                channel::validate(&items)?;
+                Work::Publish(Some(items))
             }
             HostCall::Socket(call) => Work::Outbound(Box::new(Egress::Socket(call))),
             HostCall::Service(call) => {
@@ -474,7 +481,7 @@ impl HostCalls {
 
     pub fn abandon(&mut self, id: HostCallId, io: &mut Io) {
         let is_request = |it: &Pending| match &it.work {
-            Work::Withheld(call) => !matches!(**call, HostCall::KeyValue(_)),
+            Work::Withheld(call) => !matches!(**call, HostCall::KeyValue(_) | HostCall::Publish(_)),
             work => matches!(work, Work::Outbound(_) | Work::Service { .. }),
         };
         if self.pending.get(id).is_some_and(is_request) {
@@ -511,7 +518,11 @@ impl HostCalls {
                 self.nested.remove(&request);
                 io.signal(Signal::HangUp(request));
             }
-            Work::Withheld(_) | Work::Read | Work::Write(_) | Work::Abandoned => {}
+            Work::Withheld(_)
+            | Work::Read
+            | Work::Write(_)
+            | Work::Publish(_)
+            | Work::Abandoned => {}
         }
     }
 
@@ -558,6 +569,12 @@ impl Pending {
                 }
                 return fence;
             }
+            Work::Publish(items) => {
+                let (service, route) =
+                    (pinned.accepted.call.service.clone(), pinned.record.clone());
+                let publish = items.take().map(|items| Box::new((service, route, items)));
+                publish.into_iter().for_each(|it| io.signal(Signal::Publish(id, it, fence)));
+            }
             Work::Outbound(_) if is_under_way => stream::refence_outbound(id, fence, io),
             Work::Outbound(outbound) => {
                 let valid_until = fence.min(io.now + CHECK_LASTS);
@@ -590,7 +607,10 @@ impl Pending {
     /// Until when it may take effect, for all that its activation's end can do about it.
     fn acts_until(&self) -> Instant {
         match self.work {
-            Work::Write(_) | Work::Service { keyed: false, .. } | Work::Abandoned => self.fence,
+            Work::Write(_)
+            | Work::Publish(_)
+            | Work::Service { keyed: false, .. }
+            | Work::Abandoned => self.fence,
             Work::Withheld(_)
             | Work::Read
             | Work::Outbound(_)

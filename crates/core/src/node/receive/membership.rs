@@ -9,6 +9,7 @@ use crate::wire::MembershipMessage;
 
 impl Node {
     pub(in crate::node) fn link_broke(&mut self, peer: NodeId) {
+        self.channels.subscribers.link_broke(peer);
         self.io.peers.link_broke(peer, self.io.now);
         self.entry.recall_from(peer, &mut self.io);
         self.end_calls_with(peer);

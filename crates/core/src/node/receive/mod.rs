@@ -82,6 +82,7 @@ impl Node {
             Message::Call(message) => self.receive_call(from, message),
             Message::Lease(message) => self.receive_lease(from, message),
             Message::Recovery(message) => self.receive_recovery(from, message),
+            Message::Channel(message) => self.receive_channel(from, message),
             Message::Telemetry(message) => self.receive_telemetry(from, message),
         }
     }

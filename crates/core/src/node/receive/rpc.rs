@@ -89,6 +89,7 @@ impl Node {
         match caller {
             RpcCaller::Control(id) => self.control.answered(id, rpc, found, io),
             RpcCaller::MapCheck => self.root_answered(found),
+            RpcCaller::Channels => self.channels.answered(rpc, found, io),
             RpcCaller::Name => self.names.answered(rpc, found, asked, io),
             RpcCaller::Retirement => self.names.retirements.answered(rpc, found, io),
             RpcCaller::Account => tenancy::answered(rpc, found, io),

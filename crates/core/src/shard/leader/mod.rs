@@ -6,6 +6,7 @@
 mod admission;
 mod answers;
 mod barrier;
+mod channels;
 mod claims;
 mod clock;
 mod demands;
@@ -60,6 +61,7 @@ use self::requests::Requests;
 use self::standings::Standings;
 use self::storage::Storage;
 use self::turns::Turns;
+use crate::channels::Relay;
 use crate::config::{LEASE, max_elapsed};
 use crate::io::{Io, Reader, Waiter};
 use crate::placement::Planner;
@@ -98,6 +100,7 @@ pub(crate) struct Leader {
     pub standings: Standings,
     migration: MigrationStage,
     pub scheduler: Scheduler,
+    pub relay: Relay,
     /// Only the root's leader has one.
     planner: Option<Planner>,
     handover: Option<Handover>,
@@ -146,12 +149,14 @@ enum Chore {
     Vouch(NodeId, Incarnation),
     Schedules(Step),
     Jobs,
+    RaiseChannelEpoch,
 }
 
 enum Confirmable {
     Grant { holder: NodeId, incarnation: Incarnation, asked: Instant },
     Lingering { holder: NodeId, incarnation: Incarnation, ancestor: GroupId, asked: Instant },
     Claims { holder: NodeId, incarnation: Incarnation, claims: Vec<Claim>, asked: Instant },
+    Publishes(u64),
 }
 
 impl Leader {
@@ -196,6 +201,12 @@ impl Leader {
             standings: Standings::new(first.missing_standings.filter(|_| !group.is_root()), io),
             migration: migration::stage_of(first.migration.filter(|_| !group.is_root()), io),
             scheduler: Scheduler::new(group, position.term, first.jobs, io.now),
+            relay: Relay::new(
+                (io.recovery_epoch, group, position.term),
+                first.channel_epoch.unwrap_or_default(),
+                io.config.planted,
+                io.now,
+            ),
             planner: group.is_root().then(Planner::default),
             handover: None,
             parent_leases: ParentLeases::new(parent_end),
@@ -304,6 +315,7 @@ impl Leader {
 
     pub fn forget(&mut self, restarted: NodeId) {
         self.grantor.forget(restarted);
+        self.relay.end_session(restarted);
         self.handover.iter_mut().for_each(|handover| handover.forget(restarted));
     }
 
@@ -336,6 +348,7 @@ impl Leader {
         if self.scheduler.jobs.has_services() {
             self.set_clock_of_jobs(io);
         }
+        self.tick_relay(io);
         if self.clock.needs_sweep(io.now) {
             self.start_chore(Chore::Sweep, &Command::Sweep, io);
         }
@@ -422,6 +435,7 @@ impl Leader {
         self.run_schedules(io);
         self.run_jobs(io);
         self.walk_old_rows(io);
+        self.serve_relay(io);
         self.parent_leases.ask(self.group, replica.parent_voters.as_deref(), io);
         if !self.hand_over(replica, io) && !self.unproposed.is_empty() && !self.gathers(io.now) {
             let (entries, purposes): (_, Vec<_>) = self.unproposed.drain(..).unzip();
@@ -447,7 +461,9 @@ impl Leader {
         }
         let waiting = self.unconfirmed.remove(&NEXT);
         if waiting.is_some() || self.reads.need_round() {
-            let (round, is_for_leases) = (io.number(), waiting.is_some());
+            let round = io.number();
+            let mut all = waiting.iter().flatten();
+            let is_for_leases = all.any(|it| !matches!(it, Confirmable::Publishes(_)));
             self.rounds.0.extend(is_for_leases.then_some((round, io.now)));
             self.unconfirmed.extend(waiting.map(|waiting| (round, waiting)));
             let committed = if io.planted(Bug::ReadBeforeApply) { 0 } else { replica.committed() };
@@ -459,6 +475,7 @@ impl Leader {
             }
         }
         self.acknowledge(io);
+        self.send_for_relay(io);
     }
 
     /// Whether writes and steps of calls with keys should wait for more. Each proposal costs every follower a
@@ -521,11 +538,13 @@ impl Leader {
                 {
                     io.send(holder, LeaseMessage::ClaimsRenewed { claims, asked });
                 }
+                Confirmable::Publishes(serial) => self.relay.confirmed(serial),
                 Confirmable::Grant { .. }
                 | Confirmable::Lingering { .. }
                 | Confirmable::Claims { .. } => {}
             }
         }
+        self.send_for_relay(io);
         self.reads.confirmed(round);
         self.start_reads(io);
     }
@@ -561,6 +580,7 @@ impl Leader {
         self.at.position = position;
         applied.missing_standings.iter().for_each(|missing| self.standings.refreshed(missing));
         self.migration = applied.migration.unwrap_or(self.migration);
+        self.tell_relay(&applied);
         self.clock.applied(applied.clock, io.now);
         Storage::applied(&applied, self.proposed[&position.index].0, io);
         if applied.changes_routes() {
@@ -626,6 +646,6 @@ impl Leader {
     }
 
     pub fn requests(&self) -> usize {
-        self.requests.len() + self.lines().map(Lines::len).iter().sum::<usize>()
+        self.requests.len() + self.relay.len() + self.lines().map(Lines::len).iter().sum::<usize>()
     }
 }

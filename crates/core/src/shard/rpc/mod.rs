@@ -89,6 +89,7 @@ pub(crate) enum RpcCaller {
     MapCheck,
     Name,
     Retirement,
+    Channels,
 }
 
 /// Bounded by its callers, which are bounded themselves.

@@ -101,6 +101,7 @@ impl CallEdge {
         }
         call.request = request(head, bytes.len(), &slot.client)?;
         call.request.body = bytes;
+        super::held::mark(&mut call, head, slot)?;
         let _trailers = self.add_trailers(&mut call, body)?;
         call.hash_ahead();
         if leaves_ahead {

@@ -41,12 +41,17 @@ impl Author {
 
     /// Drops the cookies that would reach other tenants. The log's line quotes none, as the entry cannot mask secrets.
     pub fn confine(&self, fields: &mut HeaderMap, domain: &str, inputs: &Inputs) {
-        if torpor_http::cookies::confine(fields, &self.service.tenant, domain)
-            && let Some(generation) = self.generation
-        {
+        if torpor_http::cookies::confine(fields, &self.service.tenant, domain) {
             let line = format!(
                 "dropped a cookie: its Domain must be a plain name that covers no other tenant's address under {domain}"
             );
+            self.remark(line, inputs);
+        }
+    }
+
+    /// Adds a line to the service's log.
+    pub fn remark(&self, line: String, inputs: &Inputs) {
+        if let Some(generation) = self.generation {
             let output = Output {
                 service: self.service.clone(),
                 generation,

@@ -5,6 +5,7 @@ mod admission;
 mod awaited;
 mod cookies;
 mod domains;
+mod held;
 mod lobby;
 mod peeking;
 mod response;
@@ -25,6 +26,8 @@ use torpor_model::{Instant, Name, Problem, ServiceId};
 use self::addressing::{address, check_cluster};
 pub(crate) use self::admission::SEAT_BYTES;
 use self::cookies::Author;
+pub(crate) use self::held::{Caller, Holding};
+pub(super) use self::held::{Handover, Held, HeldStream, Transport};
 pub(crate) use self::lobby::{Leaving, Lobby};
 pub(super) use self::peeking::Requests;
 use self::response::{Ended, Rest, account, rejection};
@@ -43,6 +46,7 @@ pub(crate) struct CallEdge {
     pub cluster: Name,
     pub domain: String,
     pub names: Names,
+    pub holding: Arc<Holding>,
     pub awaited: awaited::AwaitedBodies,
     pub inputs: Inputs,
     pub room: Room,
@@ -85,12 +89,16 @@ impl Edge for CallEdge {
         let (opened, ended) = (underway.end(), now());
         let reply = account(reply, ended - arrived, timeout);
         let author = Author::of(&opened, &reply);
+        let wish = held::Wish::of(head, &opened, &reply);
         let mut answer = match stream {
             None => self.render(head, opened, reply, ended),
             Some(stream) => Box::pin(self.begin_download((head, opened), reply, stream)).await,
         };
         if let Some(author) = author {
             author.confine_answer(&mut answer, &self.domain, &self.inputs);
+        }
+        if let Some(wish) = wish {
+            answer = Box::pin(self.holding.grant(wish, answer, (head, slot))).await;
         }
         if redirects > 0 {
             answer.headers_mut().insert(headers::REDIRECTS, u16::from(redirects).into());

@@ -4,6 +4,7 @@
 
 mod access;
 mod certificates;
+mod channels;
 mod console;
 mod credentials;
 mod domains;
@@ -229,6 +230,9 @@ impl ControlEdge {
             }
             Route::Jobs(service, route) => {
                 return Box::pin(self.jobs((service, route), seat, head, body)).await;
+            }
+            Route::Publish(service, channel) => {
+                return self.publish((service, channel), seat, head, body).await;
             }
             Route::Domains(service, route) => {
                 return self.domains((service, route), seat, head).await;

@@ -77,6 +77,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::Recipe(_)
         | ControlReply::Seed(_)
         | ControlReply::Name(_)
+        | ControlReply::Published(_)
         | ControlReply::Certificates(_)
         | ControlReply::Stored { .. }
         | ControlReply::Component { .. }

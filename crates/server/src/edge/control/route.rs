@@ -6,6 +6,7 @@ mod described;
 use http::Method;
 use percent_encoding::percent_decode_str;
 use torpor_model::certificate::CertificateName;
+use torpor_model::channel::Channel;
 use torpor_model::tenant::Scope;
 use torpor_model::{CallKey, Code, Digest, Generation, Invalid, Name, Problem, ServiceId};
 use torpor_state::map::Hash;
@@ -63,6 +64,8 @@ pub(super) enum Route {
     Domains(ServiceId, DomainRoute),
     Store(ServiceId, String, StoreRoute),
     Jobs(ServiceId, JobRoute),
+    /// To one channel, or else GRIP's items.
+    Publish(ServiceId, Option<Channel>),
     SetSecret(ServiceId, String),
     DeleteSecret(ServiceId, String),
 }
@@ -94,6 +97,7 @@ impl Route {
             | Route::Schedules(service)
             | Route::Store(service, ..)
             | Route::Jobs(service, _)
+            | Route::Publish(service, _)
             | Route::Domains(service, _)
             | Route::SetSecret(service, _)
             | Route::DeleteSecret(service, _)
@@ -137,7 +141,7 @@ impl Route {
             Route::Upload(..) | Route::Download(..) | Route::Change(_) => Scope::Deploy,
             Route::UploadFiles(..) | Route::DownloadFiles(..) => Scope::Deploy,
             Route::SetSecret(..) | Route::DeleteSecret(..) => Scope::Deploy,
-            Route::Store(..) | Route::Jobs(..) => Scope::Data,
+            Route::Store(..) | Route::Jobs(..) | Route::Publish(..) => Scope::Data,
             Route::Domains(_, DomainRoute::List) => Scope::Read,
             Route::Domains(..) => Scope::Deploy,
             Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
@@ -251,6 +255,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
                 ("POST", ["prune"]) => Route::Prune(id()?),
+                ("POST", ["channels", name]) => Route::Publish(id()?, Some(name.parse()?)),
+                ("POST", ["publish"] | ["publish", ""]) => Route::Publish(id()?, None),
                 ("GET", ["logs"]) => Route::Logs(id()?),
                 ("GET", ["requests"]) => Route::Requests(id()?),
                 ("GET", ["stats"]) => Route::Stats(id()?),

@@ -61,6 +61,7 @@ impl Route {
                 | Route::SetSecret(..)
                 | Route::Store(_, _, StoreRoute::Put(_) | StoreRoute::SetEntries)
                 | Route::Jobs(_, JobRoute::Send)
+                | Route::Publish(..)
                 | Route::Upload(..)
                 | Route::UploadFiles(..)
                 | Route::Prune(_)

@@ -1,0 +1,147 @@
+//! What closes a connection, and with which code.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use http::Version;
+use tungstenite::Message;
+
+use super::{
+    Client, GUEST, HOST, TAKES, has_logged, hold, open, open_with, publish, serving, upgrade,
+};
+use crate::harness::process::{Signal, signal};
+use crate::harness::{expect_refusals, raw, wait_until};
+
+#[test]
+fn a_clients_or_a_guests_fault_closes_with_its_code_after_what_came_before() {
+    let cluster = serving(1);
+    let hello = b"\x81\x82\0\0\0\0hi";
+    let over_limit = [&b"\x82\xff"[..], &(1_u64 << 20 | 1).to_be_bytes(), &[0; 4]].concat();
+    for (frame, code) in
+        [(&b"\x81\x00"[..], 1002), (b"\x81\x81\0\0\0\0\xff", 1007), (&over_limit, 1009)]
+    {
+        let mut client = open(&cluster, 0, "/ws/");
+        client.0.get_mut().write_all(&[hello, frame].concat()).unwrap();
+        assert_eq!([client.next(), client.next()], [Ok("hi".into()), Err(code)]);
+    }
+    for command in ["!trap", "!raw TEXT 9", &format!("!attach {}", "x".repeat(5000))] {
+        let mut client = open(&cluster, 0, "/ws/");
+        client.send(command);
+        assert_eq!(client.next(), Err(1011));
+    }
+    has_logged(&cluster, "closed a WebSocket: an event is malformed");
+    let channels = Vec::from_iter((0..65).map(|it| it.to_string())).join(",");
+    assert_eq!(open(&cluster, 0, &format!("/ws/{channels}")).next(), Err(1011));
+}
+
+#[test]
+fn a_slow_reader_is_closed_without_a_gap_and_holds_up_nobody() {
+    let cluster = serving(1);
+    let mut slow = open_with(|| raw::connect_narrowly(&cluster.file.nodes[0].calls), HOST, "/ws/a");
+    let mut quick = open(&cluster, 0, "/ws/a");
+    let message = |number: usize| format!("{number} {}", "x".repeat(60_000));
+    for number in 0..60 {
+        publish(&cluster, 0, "a", &message(number));
+        assert_eq!(quick.next(), Ok(message(number)));
+    }
+    // It has a few seconds to take its close frame.
+    let mut count = 0;
+    while let Ok(Message::Text(text)) = slow.0.read() {
+        assert_eq!(text, message(count));
+        count += 1;
+    }
+    assert!((1..30).contains(&count), "{count}");
+}
+
+#[test]
+fn a_suspension_a_deletion_and_a_domains_move_close_idle_connections() {
+    let cluster = serving(3);
+    cluster.deploy("other", GUEST, TAKES);
+    let all = || {
+        (
+            open(&cluster, 0, "/ws/"),
+            open(&cluster, 1, "/ws/a"),
+            hold(&cluster, 2, "/events/a", Version::HTTP_2),
+        )
+    };
+    let assert_closed =
+        |(mut plain, mut subscribed, mut stream): (Client, Client, crate::harness::Flow), code| {
+            assert_eq!([plain.next(), subscribed.next()], [Err(code), Err(code)]);
+            assert_eq!(stream.read_to_end().0, b"");
+        };
+    let held = all();
+    cluster.cli(&["tenant", "suspend", "default"]).ok();
+    assert_closed(held, 1008);
+    cluster.control(0, "S/chat/channels/a").post("").send().problem(403, "tenant_suspended");
+    cluster.cli(&["tenant", "resume", "default"]).ok();
+
+    let (held, address) = (all(), &cluster.file.nodes[0].calls);
+    cluster.control(0, "S/chat/domains/chat.example").method("PUT").send();
+    let mut by_domain = open_with(|| raw::connect(address), "chat.example", "/ws/");
+    assert_eq!(by_domain.ask("hi"), "hi");
+    cluster.control(0, "S/other/domains/chat.example").method("PUT").send();
+    assert_eq!(by_domain.next(), Err(1001));
+    assert_eq!(publish(&cluster, 0, "b", "the others are still there"), 0);
+
+    let mut bystander = open_with(|| raw::connect(address), "other.default.localhost", "/ws/a");
+    cluster.change(&["delete", "chat"]);
+    assert_closed(held, 1001);
+    assert_eq!(bystander.ask("hi"), "hi");
+}
+
+fn assert_spread(clients: Vec<Client>) {
+    let ends = std::thread::scope(|scope| {
+        let wait = |mut it: Client| scope.spawn(move || (it.next(), Instant::now()));
+        Vec::from_iter(
+            Vec::from_iter(clients.into_iter().map(wait)).into_iter().map(|it| it.join().unwrap()),
+        )
+    });
+    assert!(ends.iter().all(|(end, _)| *end == Err(1001)), "{ends:?}");
+    let times = || ends.iter().map(|(_, time)| *time);
+    // Ten close in each tick. A stall can shorten the span only by the time that it lasts.
+    assert!(times().max().unwrap() - times().min().unwrap() > Duration::from_millis(500));
+}
+
+#[test]
+fn a_drain_and_a_stop_spread_their_closes_and_leave_other_nodes_sockets_alone() {
+    let cluster = serving(4);
+    let mut staying = open(&cluster, 0, "/ws/a");
+    let many = |node| Vec::from_iter((0..300).map(|_| open(&cluster, node, "/ws/a")));
+    let drained = many(3);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_spread(drained));
+        cluster.cli(&["node", "drain", "n4"]).ok();
+    });
+    let stopped = many(2);
+    signal(cluster.pid(2), Signal::TERM);
+    assert_spread(stopped);
+    expect_refusals();
+    assert_eq!(publish(&cluster, 0, "a", "still here"), 1);
+    assert_eq!(staying.next().unwrap(), "still here");
+}
+
+#[test]
+fn a_tenant_gets_only_its_share_of_connections_and_calls_still_have_room() {
+    let mut cluster = serving(1);
+    cluster.cli(&["tenant", "create", "second"]).ok();
+    cluster.change(&["deploy", "--tenant", "second"]);
+    cluster.configure(0, "memory", "1GiB");
+    cluster.power_cut();
+    expect_refusals();
+    let address = &cluster.file.nodes[0].calls;
+    let mut held = vec![open(&cluster, 0, "/ws/")];
+    wait_until("the tenant's share to be used up", || {
+        held.extend(std::iter::from_fn(|| {
+            upgrade(raw::connect(address), (HOST, "/ws/"), &[]).ok()
+        }));
+        let refusal = cluster
+            .call(0, "chat", "/ws/")
+            .header("connection", "upgrade")
+            .header("upgrade", "websocket");
+        String::from_utf8_lossy(&refusal.once().unwrap().body)
+            .contains("no room for more connections")
+    });
+    assert_eq!(cluster.call(0, "chat", "/").send().status, 200);
+    let mut other = open_with(|| raw::connect(address), "chat.second.localhost", "/ws/");
+    assert_eq!([other.ask("hi"), held[0].ask("hi")], ["hi", "hi"]);
+}

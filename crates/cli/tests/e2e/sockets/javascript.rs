@@ -1,0 +1,73 @@
+//! JavaScript's handlers, the example chat, and GRIP's public library.
+
+use std::process::Command;
+
+use http::Version;
+use tungstenite::Message;
+
+use super::{HOST, TAKES, has_logged, hold, open, upgrade};
+use crate::harness::{Cluster, Flow, raw, repo, run};
+
+fn serving(script: &str, rest: &str) -> Cluster {
+    let (cluster, script) = (Cluster::start(1), repo(script));
+    let text = format!("name = 'chat'\nsource = 'app.wasm'\nbuild.script = {script:?}\n{rest}");
+    std::fs::write(cluster.path("torpor.toml"), text).unwrap();
+    cluster.change(&["deploy", "--build"]);
+    cluster
+}
+
+#[test]
+fn handlers_have_an_attachment_and_their_publishes_keep_their_order() {
+    let cluster = serving("guests/probe-js/sockets.js", &format!("{TAKES}streaming = true"));
+    let mut client = open(&cluster, 0, "/");
+    assert_eq!(client.next().unwrap(), "welcome");
+    assert_eq!([client.ask("count"), client.ask("count")], ["1 né\n😀 ", "2 né\n😀 "]);
+    client.0.send(Message::binary(vec![1, 13, 255])).unwrap();
+    assert_eq!(client.0.read().unwrap(), Message::binary(vec![255, 13, 1]));
+    client.send("burst");
+    (0..30).for_each(|number| assert_eq!(client.next(), Ok(number.to_string())));
+    assert_eq!(client.ask("large"), "body_too_large");
+    client.send("bye");
+    assert_eq!(client.next(), Err(4002));
+    has_logged(&cluster, "closed after 2 with 4002 as you wish");
+
+    // The client fails unless the answer names one of these.
+    let offer = [("sec-websocket-protocol", "one, two")];
+    let mut client =
+        upgrade(raw::connect(&cluster.file.nodes[0].calls), (HOST, "/"), &offer).unwrap();
+    client.send("nonsense");
+    assert_eq!([client.next(), client.next()], [Ok("welcome".into()), Err(1011)]);
+    has_logged(&cluster, "nonsense is no command");
+    assert_eq!(cluster.call(0, "chat", "/").send().text(), "plain");
+}
+
+#[test]
+fn the_example_chat_tells_a_room_who_joins_speaks_and_leaves() {
+    let cluster = serving("examples/chat/app.js", TAKES);
+    let event =
+        |name, kind, text| format!(r#"{{"name":"{name}","kind":"{kind}","text":"{text}"}}"#);
+    let mut listener = Flow::admitted(&cluster.call(0, "chat", "/rooms/a"), Flow::finish);
+    let mut ann = open(&cluster, 0, "/rooms/a?name=ann");
+    let mut bob = open(&cluster, 0, "/rooms/a?name=bob");
+    assert_eq!(bob.ask("hi"), event("bob", "said", "hi"));
+    drop(bob);
+    listener.expect(&format!("data: {}\n\n", event("ann", "joined", "")));
+    for event in [event("bob", "joined", ""), event("bob", "said", "hi"), event("bob", "left", "")]
+    {
+        listener.expect(&format!("data: {event}\n\n"));
+        assert_eq!(ann.next(), Ok(event));
+    }
+    let nameless = upgrade(raw::connect(&cluster.file.nodes[0].calls), (HOST, "/rooms/a"), &[]);
+    assert_eq!(nameless.err(), Some(400));
+}
+
+#[test]
+#[ignore = "needs Node, and the bundles that `guests/build.sh large` makes"]
+fn grips_own_library_works_unchanged_with_nodes_usual_client() {
+    let cluster = serving("guests/probe-js/bundled/grip.js", TAKES);
+    let mut stream = hold(&cluster, 0, "/", Version::HTTP_11);
+    stream.expect(": alive\n\n");
+    let arguments = [&repo("guests/probe-js/ws-client.js"), &cluster.file.nodes[0].calls, HOST];
+    assert_eq!(run(Command::new("node").args(arguments)).ok(), "ann: hello\n1000\n");
+    while !stream.read().unwrap().unwrap().windows(11).any(|it| it == b"data: hello") {}
+}

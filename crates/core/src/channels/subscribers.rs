@@ -1,0 +1,486 @@
+//! An entry's sockets, their channels, and what closes them.
+//!
+//! A socket's service is *checked*, by a read of its route, after the shard's session has joined and whenever the relay
+//! hints at it. So no deletion or suspension falls between the two.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_fair::Tally;
+use torpor_model::channel::{Channel, Closure, SUBSCRIPTIONS_MAX};
+use torpor_model::{Code, Generation, Instant, Name, ServiceId};
+use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
+use torpor_state::planted::{Bug, Planted};
+use torpor_state::{Incarnation, ShardResponse};
+
+use super::session::Session;
+use super::{
+    ChannelEffect, ChannelEvent, ChannelMessage, Cursor, Delivery, DeliveryId, FromEntry,
+    FromRelay, Publish, SocketId, Topic,
+};
+use crate::config::TICK;
+use crate::timed::Timed;
+
+/// Of all sockets. Beyond its tenant's share, a socket is closed.
+const NODE_SUBSCRIPTIONS_MAX: usize = 1 << 18;
+/// A delivery is confirmed after this at the latest, so that one tenant's backlog ends no session.
+const DRIVER_WAIT: Duration = Duration::from_millis(200);
+/// Longer than a publish is sent again, and may then take to arrive.
+const REMEMBER_FOR: Duration = Duration::from_secs(8);
+/// Fewer sockets than this are no storm.
+const CLOSES_PER_TICK_MIN: usize = 10;
+
+pub(crate) struct Subscribers {
+    map: Arc<ClusterMap>,
+    planted: Planted,
+    /// The driver bounds them.
+    sockets: BTreeMap<SocketId, Socket>,
+    services: BTreeMap<ServiceId, Held>,
+    topics: BTreeMap<Topic, Audience>,
+    subscriptions: Tally,
+    sessions: BTreeMap<GroupId, Session>,
+    /// The sessions that may have something to send.
+    touched: BTreeSet<GroupId>,
+    unchecked: VecDeque<ServiceId>,
+    /// The publishes that were delivered lately, which the cluster's pace bounds.
+    delivered: Timed<(Incarnation, u64), ()>,
+    unconfirmed: Timed<u64, (NodeId, ChannelMessage)>,
+    /// Those that a drain has yet to close, and how many in each tick.
+    departing: (Vec<SocketId>, usize),
+    is_closed: bool,
+    numbers: u64,
+    pub outbox: Vec<(NodeId, ChannelMessage)>,
+    pub effects: Vec<ChannelEffect>,
+    /// The bytes that were delivered, for the meter.
+    pub sent: Vec<(Arc<Publish>, u64)>,
+}
+
+struct Socket {
+    service: ServiceId,
+    generation: Generation,
+    topics: Vec<Topic>,
+    /// Its driver waits for `Subscribed`.
+    waits: bool,
+}
+
+#[derive(Default)]
+struct Held {
+    sockets: BTreeSet<SocketId>,
+    is_unchecked: bool,
+}
+
+struct Audience {
+    service: ServiceId,
+    /// In ascending order. Deliveries share it.
+    sockets: Arc<Vec<SocketId>>,
+    /// None of them was accepted by an earlier generation.
+    oldest: Generation,
+    /// The relay has had it since before the session's cursor. Until then, its sockets wait.
+    is_live: bool,
+}
+
+impl Subscribers {
+    pub fn new(map: Arc<ClusterMap>, planted: Planted) -> Subscribers {
+        Subscribers {
+            map,
+            planted,
+            sockets: BTreeMap::new(),
+            services: BTreeMap::new(),
+            topics: BTreeMap::new(),
+            subscriptions: Tally::default(),
+            sessions: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            unchecked: VecDeque::new(),
+            delivered: Timed::default(),
+            unconfirmed: Timed::default(),
+            departing: (Vec::new(), 0),
+            is_closed: false,
+            numbers: 0,
+            outbox: Vec::new(),
+            effects: Vec::new(),
+            sent: Vec::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sockets.len()
+    }
+
+    pub fn subscriptions(&self) -> usize {
+        self.subscriptions.total()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !(self.touched.is_empty()
+            && self.unchecked.is_empty()
+            && self.outbox.is_empty()
+            && self.effects.is_empty())
+    }
+
+    fn shard_of(&self, service: &ServiceId) -> GroupId {
+        self.map.shard_of(Hash::of_service(service))
+    }
+
+    fn session_of(&mut self, service: &ServiceId) -> &mut Session {
+        let group = self.shard_of(service);
+        self.touched.insert(group);
+        self.sessions.entry(group).or_default()
+    }
+
+    /// Each successor of a shard gets its part of the session, with the cursor.
+    pub fn follow(&mut self, map: &Arc<ClusterMap>) {
+        if Arc::ptr_eq(&self.map, map) {
+            return;
+        }
+        self.map = map.clone();
+        let gone = self.sessions.extract_if(.., |group, _| map.group(*group).is_none());
+        for (_, earlier) in Vec::from_iter(gone) {
+            for service in earlier.services {
+                let session = self.session_of(&service);
+                session.cursor = earlier.cursor;
+                session.services.insert(service);
+            }
+            for topic in earlier.topics {
+                self.session_of(&self.topics[&topic].service.clone()).want(topic, true);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, event: ChannelEvent) {
+        match event {
+            ChannelEvent::Opened { socket, service, generation } => {
+                if !self.services.contains_key(&service) {
+                    self.session_of(&service).services.insert(service.clone());
+                }
+                self.services.entry(service.clone()).or_default().sockets.insert(socket);
+                if self.services[&service].sockets.len() == 1 {
+                    self.recheck(&service);
+                }
+                let topics = Vec::new();
+                self.sockets.insert(socket, Socket { service, generation, topics, waits: false });
+                if self.is_closed {
+                    self.close(socket, Closure::DRAINING);
+                }
+            }
+            ChannelEvent::Subscribe { socket, changes } => self.subscribe(socket, changes),
+            ChannelEvent::Closed(socket) => _ = self.remove(socket),
+            ChannelEvent::Delivered(id) => self.outbox.extend(self.unconfirmed.remove(id.0)),
+            ChannelEvent::Drain { within } => {
+                self.is_closed = true;
+                self.drain(within);
+            }
+        }
+    }
+
+    /// Closes the present sockets over this time.
+    pub fn drain(&mut self, within: Duration) {
+        let ticks = (within.as_millis() / TICK.as_millis()).max(1) as usize;
+        let pace = self.sockets.len().div_ceil(ticks).max(CLOSES_PER_TICK_MIN);
+        self.departing = (self.sockets.keys().copied().collect(), pace);
+    }
+
+    fn subscribe(&mut self, id: SocketId, changes: Vec<(Channel, bool)>) {
+        for (channel, is_wanted) in changes {
+            let Some(socket) = self.sockets.get_mut(&id) else { return };
+            let (service, generation) = (socket.service.clone(), socket.generation);
+            let topic = Topic::of(&service, &channel);
+            match socket.topics.iter().position(|it| *it == topic) {
+                Some(place) if !is_wanted => {
+                    socket.topics.swap_remove(place);
+                    self.leave(id, topic);
+                }
+                None if is_wanted && socket.topics.len() == SUBSCRIPTIONS_MAX => {
+                    self.close(id, Closure::OVERSUBSCRIBED)
+                }
+                None if is_wanted => {
+                    let is_another =
+                        self.topics.get(&topic).is_some_and(|it| it.service != service);
+                    let tenant = &service.tenant;
+                    if is_another || !self.subscriptions.has_room(tenant, NODE_SUBSCRIPTIONS_MAX) {
+                        return self.close(id, Closure::OVERLOADED);
+                    }
+                    socket.topics.push(topic);
+                    self.enter(id, topic, service, generation);
+                }
+                _ => {}
+            }
+        }
+        if let Some(socket) = self.sockets.get_mut(&id) {
+            socket.waits = true;
+            self.tell_if_subscribed(id);
+        }
+    }
+
+    fn enter(&mut self, id: SocketId, topic: Topic, service: ServiceId, oldest: Generation) {
+        self.subscriptions.add(&service.tenant);
+        if !self.topics.contains_key(&topic) {
+            self.session_of(&service).want(topic, true);
+        }
+        let is_live = self.planted.has(Bug::SubscribeAtOnce);
+        let first = Audience { service, sockets: Arc::default(), oldest, is_live };
+        let audience = self.topics.entry(topic).or_insert(first);
+        audience.oldest = audience.oldest.min(oldest);
+        let sockets = Arc::make_mut(&mut audience.sockets);
+        sockets.insert(sockets.partition_point(|it| *it < id), id);
+    }
+
+    fn leave(&mut self, id: SocketId, topic: Topic) {
+        let audience = self.topics.get_mut(&topic).expect("it has a socket");
+        let sockets = Arc::make_mut(&mut audience.sockets);
+        sockets.remove(sockets.binary_search(&id).expect("it has this one"));
+        self.subscriptions.remove(&audience.service.tenant);
+        if audience.sockets.is_empty() {
+            let service = self.topics.remove(&topic).expect("just found").service;
+            self.session_of(&service).want(topic, false);
+        }
+    }
+
+    fn tell_if_subscribed(&mut self, id: SocketId) {
+        let socket = self.sockets.get_mut(&id).expect("it is open");
+        if socket.waits && socket.topics.iter().all(|topic| self.topics[topic].is_live) {
+            socket.waits = false;
+            self.effects.push(ChannelEffect::Subscribed(id));
+        }
+    }
+
+    /// Returns whether it was open.
+    fn remove(&mut self, id: SocketId) -> bool {
+        let Some(Socket { service, topics, .. }) = self.sockets.remove(&id) else { return false };
+        topics.into_iter().for_each(|topic| self.leave(id, topic));
+        let held = self.services.get_mut(&service).expect("it has a socket");
+        held.sockets.remove(&id);
+        if held.sockets.is_empty() {
+            self.services.remove(&service);
+            self.session_of(&service).services.remove(&service);
+        }
+        true
+    }
+
+    fn close(&mut self, id: SocketId, closure: Closure) {
+        if self.remove(id) {
+            self.effects.push(ChannelEffect::Close(id, closure));
+        }
+    }
+
+    fn close_topic(&mut self, topic: Topic, closure: &Closure) {
+        // From the last, so that no other has to move.
+        while let Some(&last) = self.topics.get(&topic).and_then(|it| it.sockets.last()) {
+            self.close(last, closure.clone());
+        }
+    }
+
+    /// Closes the service's sockets that these generations have accepted.
+    fn close_service(&mut self, id: &ServiceId, up_to: Generation, closure: &Closure) {
+        let sockets = self.services.get(id).into_iter().flat_map(|held| held.sockets.iter().rev());
+        let ended = sockets.copied().filter(|it| self.sockets[it].generation <= up_to);
+        Vec::from_iter(ended).into_iter().for_each(|it| self.close(it, closure.clone()));
+    }
+
+    /// A message out of sequence ends the session's link.
+    pub fn receive(
+        &mut self,
+        (number, sequence, cursor): (u64, u64, Cursor),
+        message: FromRelay,
+        now: Instant,
+    ) {
+        let group = cursor.group;
+        let Some(session) = self.sessions.get_mut(&group) else { return };
+        let Some(link) = session.link.as_mut().filter(|link| link.number == number) else { return };
+        if sequence != link.sequence && !(self.planted.has(Bug::IgnoreGap) && link.sequence > 0) {
+            return self.unlink(group, number);
+        }
+        (link.sequence, link.term, session.cursor) = (sequence + 1, cursor.term, Some(cursor));
+        let leader = link.leader;
+        match message {
+            FromRelay::Accepted { missed, refused } => {
+                let added = session.accepted();
+                let joined = session.services.iter().filter(|_| sequence == 0).cloned();
+                Vec::from_iter(joined).iter().for_each(|service| self.recheck(service));
+                self.touched.insert(group);
+                self.accepted(added, missed, refused);
+            }
+            FromRelay::Deliver { publish, valid_until } => {
+                let (id, sockets) = self.deliver(publish, now >= valid_until, now);
+                let message = FromEntry::Confirm { serial: cursor.serial, sockets };
+                let message = ChannelMessage::FromEntry { group, session: number, message };
+                match id {
+                    Some(id) => self.unconfirmed.insert(id.0, now + DRIVER_WAIT, (leader, message)),
+                    None => self.outbox.push((leader, message)),
+                }
+            }
+            FromRelay::Recheck { tenant, service } => {
+                let is_meant = |it: &&ServiceId| is_meant(it, &tenant, service.as_ref());
+                let meant = Vec::from_iter(session.services.iter().filter(is_meant).cloned());
+                meant.iter().for_each(|service| self.recheck(service));
+            }
+            FromRelay::Raised => {}
+        }
+    }
+
+    fn accepted(&mut self, added: Vec<Topic>, missed: Vec<Topic>, refused: Vec<Topic>) {
+        for topic in missed {
+            if self.topics.get(&topic).is_some_and(|it| it.is_live) {
+                self.close_topic(topic, &Closure::MISSED);
+            }
+        }
+        refused.into_iter().for_each(|topic| self.close_topic(topic, &Closure::OVERLOADED));
+        for topic in added {
+            let Some(audience) = self.topics.get_mut(&topic).filter(|it| !it.is_live) else {
+                continue;
+            };
+            audience.is_live = true;
+            audience.sockets.clone().iter().for_each(|id| self.tell_if_subscribed(*id));
+        }
+    }
+
+    /// Returns the delivery, if there is one, and how many sockets it has.
+    fn deliver(
+        &mut self,
+        publish: Arc<Publish>,
+        is_late: bool,
+        now: Instant,
+    ) -> (Option<DeliveryId>, u64) {
+        let token = (publish.token.incarnation, publish.token.number);
+        if self.delivered.get(token).is_some() && !self.planted.has(Bug::DeliverRepeats) {
+            return (None, 0);
+        }
+        self.delivered.insert(token, now + REMEMBER_FOR, ());
+        let (mut items, mut count, mut bytes) = (Vec::new(), 0, 0);
+        for (item, topic) in publish.items.iter().zip(publish.topics()) {
+            let is_meant = |it: &&mut Audience| it.is_live && it.service == publish.service;
+            let Some(audience) = self.topics.get_mut(&topic).filter(is_meant) else { continue };
+            if publish.ownership.came_after(audience.oldest) {
+                audience.oldest = publish.ownership.floor.next();
+                self.close_service(&publish.service, publish.ownership.floor, &Closure::DELETED);
+            }
+            if is_late {
+                self.close_topic(topic, &Closure::MISSED);
+            }
+            let Some(Audience { sockets, .. }) = self.topics.get(&topic) else { continue };
+            let [websocket, stream] = item.bytes();
+            count += sockets.len() as u64;
+            bytes += (sockets.len() * if websocket > 0 { websocket } else { stream }) as u64;
+            items.push((item.clone(), sockets.clone()));
+        }
+        if items.is_empty() {
+            return (None, 0);
+        }
+        self.numbers += 1;
+        let (id, tenant) = (DeliveryId(self.numbers), publish.service.tenant.clone());
+        self.effects.push(ChannelEffect::Deliver(Delivery { id, tenant, items }));
+        self.sent.push((publish, bytes));
+        (Some(id), count)
+    }
+
+    /// The session joins anew, if it still has this number.
+    pub fn unlink(&mut self, group: GroupId, number: u64) {
+        if let Some(session) = self.sessions.get_mut(&group) {
+            session.link.take_if(|link| link.number == number);
+            self.touched.insert(group);
+        }
+    }
+
+    /// Joins that leader, unless the session has one of its term or a later one.
+    pub fn follow_leader(&mut self, group: GroupId, leader: (NodeId, u64), now: Instant) {
+        let Some(session) = self.sessions.get_mut(&group) else { return };
+        if session.link.as_ref().is_none_or(|link| link.term < leader.1) {
+            self.numbers += 1;
+            let (message, session) = (session.join(leader, self.numbers, now), self.numbers);
+            self.outbox.push((leader.0, ChannelMessage::FromEntry { group, session, message }));
+        }
+    }
+
+    /// What was on its way to or from that node may be lost.
+    pub fn link_broke(&mut self, peer: NodeId) {
+        for session in self.sessions.values_mut() {
+            session.link.take_if(|link| link.leader == peer);
+        }
+    }
+
+    /// Sends what the sessions have gathered. Returns the shards whose leaders are needed.
+    pub fn poll(&mut self, now: Instant) -> Vec<GroupId> {
+        let mut leaderless = Vec::new();
+        for group in std::mem::take(&mut self.touched) {
+            let Some(session) = self.sessions.get_mut(&group) else { continue };
+            let link = session.link.as_ref().map(|link| (link.leader, link.number));
+            let message = match session.services.is_empty() {
+                true => self.sessions.remove(&group).map(|_| FromEntry::Leave),
+                false if link.is_none() => {
+                    leaderless.push(group);
+                    None
+                }
+                false => session.next_change(now),
+            };
+            if let Some(((leader, session), message)) = link.zip(message) {
+                self.outbox.push((leader, ChannelMessage::FromEntry { group, session, message }));
+            }
+        }
+        leaderless
+    }
+
+    /// `leader_of` is what the node knows without asking.
+    pub fn tick(&mut self, leader_of: impl Fn(GroupId) -> Option<(NodeId, u64)>, now: Instant) {
+        while self.delivered.pop_due(now).is_some() {}
+        while let Some((_, confirmation)) = self.unconfirmed.pop_due(now) {
+            self.outbox.push(confirmation);
+        }
+        let mut lost = Vec::new();
+        for (group, session) in &mut self.sessions {
+            if session.is_cut_off(now) {
+                lost.extend(&session.topics);
+            }
+            let (is_overdue, term) = (session.is_overdue(now), leader_of(*group).map(|it| it.1));
+            session.link.take_if(|link| is_overdue || term > Some(link.term));
+            self.touched.insert(*group);
+        }
+        lost.into_iter().for_each(|topic| self.close_topic(topic, &Closure::MISSED));
+        let (departing, pace) = &mut self.departing;
+        let now_due = departing.split_off(departing.len().saturating_sub(*pace));
+        now_due.into_iter().for_each(|id| self.close(id, Closure::DRAINING));
+    }
+
+    pub fn recheck(&mut self, service: &ServiceId) {
+        if let Some(held) = self.services.get_mut(service)
+            && !std::mem::replace(&mut held.is_unchecked, true)
+        {
+            self.unchecked.push_back(service.clone());
+        }
+    }
+
+    /// The next service whose route is to be read. One whose session has yet to join comes again when it has.
+    pub fn take_unchecked(&mut self) -> Option<ServiceId> {
+        loop {
+            let service = self.unchecked.pop_front()?;
+            let Some(held) = self.services.get_mut(&service) else { continue };
+            if std::mem::take(&mut held.is_unchecked)
+                && self.sessions[&self.shard_of(&service)].is_joined()
+            {
+                return Some(service);
+            }
+        }
+    }
+
+    /// Returns whether that has settled the matter.
+    pub fn checked(&mut self, service: &ServiceId, found: &ShardResponse) -> bool {
+        const ALL: Generation = Generation(u64::MAX);
+        let (up_to, closure) = match found {
+            _ if self.planted.has(Bug::SocketOutlivesService) => return true,
+            ShardResponse::Route(Some(it)) if it.release.is_some() => {
+                (it.ownership.floor, Closure::DELETED)
+            }
+            ShardResponse::Route(Some(deleted)) => (deleted.generation, Closure::DELETED),
+            ShardResponse::Route(None) => (ALL, Closure::DELETED),
+            ShardResponse::Rejected(it) if it.code == Code::TenantSuspended => {
+                (ALL, Closure::SUSPENDED)
+            }
+            _ => return false,
+        };
+        self.close_service(service, up_to, &closure);
+        true
+    }
+}
+
+fn is_meant(id: &ServiceId, tenant: &Name, service: Option<&Name>) -> bool {
+    id.tenant == *tenant && service.is_none_or(|it| id.service == *it)
+}

@@ -1,0 +1,69 @@
+//! The ordinary calls that carry a WebSocket's events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use torpor_cell::now;
+use torpor_core::telemetry::calls::Begun;
+use torpor_model::call::requests::Origin;
+use torpor_model::call::{Call, Reply, Request};
+use torpor_model::{Executed, Instant, MachineTime, Outcome, Problem, ServiceId};
+
+use crate::driver::Inputs;
+use crate::edge::call::cookies::Author;
+use crate::edge::call::response::{account, keep};
+use crate::edge::call::underway::new_ids;
+use crate::metrics::Metrics;
+use crate::names::Names;
+use crate::recorder::Recorder;
+use crate::responses::Room;
+
+/// A call that certainly has not run is made again for so long. Its client is not read meanwhile.
+const REPEAT_FOR: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+
+pub(crate) struct Caller {
+    pub domain: String,
+    pub names: Names,
+    pub inputs: Inputs,
+    pub room: Room,
+    pub metrics: Arc<Metrics>,
+    pub recorder: Recorder,
+}
+
+impl Caller {
+    pub(super) async fn call(&self, service: &ServiceId, request: Request) -> (Outcome, Author) {
+        let (began, mut pause) = (now(), FIRST_PAUSE);
+        loop {
+            let (reply, author) = self.call_once(service, request.clone()).await;
+            let is_unrun =
+                matches!(&reply.outcome, Outcome::Problem(it) if it.executed == Executed::No);
+            if !(is_unrun && reply.invites_retry()) || now() - began >= REPEAT_FOR {
+                return (reply.outcome, author);
+            }
+            tokio::time::sleep(pause.mul_f32(0.5 + fastrand::f32())).await;
+            pause = (2 * pause).min(REPEAT_FOR / 5);
+        }
+    }
+
+    async fn call_once(&self, service: &ServiceId, request: Request) -> (Reply, Author) {
+        let (ids, arrived, service) = (new_ids(), now(), service.clone());
+        let (key, timeout, uncertainty) = Default::default();
+        let call = Box::new(Call { ids, service, key, timeout, uncertainty, request });
+        let opened = (Some(call.service.clone()), Begun::of(&call, Origin::Client, arrived));
+        let reply = self.ask(call, arrived).await.unwrap_or_else(|it| Reply::unrecorded(it, false));
+        let ended = now();
+        let reply = Reply { call: Some(ids.own), ..account(reply, ended - arrived, None) };
+        let author = Author::of(&opened, &reply).expect("it has a service");
+        self.recorder.add(opened.0, opened.1.answered(&reply, ended));
+        self.metrics.count_reply(&reply);
+        (reply, author)
+    }
+
+    async fn ask(&self, call: Box<Call>, arrived: Instant) -> Result<Reply, Problem> {
+        self.room.admit(&call, |_| {})?;
+        let seat = self.inputs.seat(&call, arrived)?;
+        let (fenced, place) = seat.call(call, arrived, |_| {}).await?;
+        Ok(keep(fenced.release(MachineTime(now())), place))
+    }
+}

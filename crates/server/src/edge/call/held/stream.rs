@@ -1,0 +1,133 @@
+//! A response that is held open. After its guest's body, it carries what is published to its channels.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use http::header::{CONNECTION, CONTENT_LENGTH, TRAILER};
+use http::request::Parts;
+use http::{HeaderValue, Method, StatusCode, Version};
+use tokio::time::{Instant, Sleep, sleep};
+use torpor_fair::Permit;
+use torpor_grip::KeepAlive;
+use torpor_grip::hold::Hold;
+use torpor_model::call::{CallUid, Reply};
+use torpor_model::channel::MESSAGE_BYTES_MAX;
+use torpor_model::stream::Piece;
+use torpor_model::{Code, Problem};
+
+use super::wire::{Transport, Wire};
+use super::{Held, Holding, Wish, remove_headers, subscribe};
+use crate::edge::call::Download;
+use crate::edge::{Answer, ConnectionSlot, reply};
+use crate::sockets::Socket;
+
+pub(in crate::edge) struct HeldStream {
+    socket: Socket,
+    keep_alive: Option<KeepAlive>,
+    /// Only over HTTP/2.
+    timer: Option<Pin<Box<Sleep>>>,
+    place: Option<Permit>,
+}
+
+impl HeldStream {
+    /// Without a stream, `answer` is whole.
+    pub(super) async fn accept(
+        holding: &Holding,
+        wish: &Wish,
+        answer: &mut Answer,
+        (head, slot): (&Parts, &ConnectionSlot),
+    ) -> Option<Held> {
+        let Hold { channels, status, keep_alive } = match gather(holding, wish, answer).await {
+            Ok(hold) => hold,
+            Err(problem) => {
+                let (call, generation) =
+                    (Some(CallUid(wish.id.to_be_bytes())), Some(wish.generation));
+                let failed = Reply { call, generation, ..Reply::unrecorded(problem, false) };
+                *answer = reply::render(failed, &head.method);
+                return None;
+            }
+        };
+        remove_headers(answer.headers_mut(), |name| name.starts_with("grip-"));
+        status
+            .and_then(|it| StatusCode::from_u16(it).ok())
+            .inspect(|it| *answer.status_mut() = *it);
+        if head.method == Method::HEAD || reply::has_no_body(answer.status().as_u16()) {
+            *answer.body_mut() = Bytes::new();
+            return None;
+        }
+        remove_headers(answer.headers_mut(), |name| name == CONTENT_LENGTH || name == TRAILER);
+        if head.version != Version::HTTP_2 {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        let (socket, place) = holding.open(wish, 0, (head, slot));
+        holding.put(&socket, &wish.service, std::mem::take(answer.body_mut()).into());
+        subscribe(&socket, channels.into_iter().map(|it| (it, true)).collect()).await;
+        Some(Held::Stream(HeldStream { socket, keep_alive, timer: None, place }))
+    }
+
+    pub(super) fn spawn(
+        self,
+        head: Bytes,
+        transport: Box<dyn Transport>,
+        keeps: impl Send + 'static,
+    ) {
+        let HeldStream { socket, keep_alive, place, .. } = self;
+        socket.runtime().clone().spawn(async move {
+            let (mut wire, _kept) =
+                (Wire::new(head, transport, socket, keep_alive), (keeps, place));
+            poll_fn(|context| {
+                while wire.pump(context) {
+                    std::task::ready!(wire.poll_read(context, |_| {}));
+                }
+                Poll::Ready(())
+            })
+            .await;
+            Box::pin(wire.finish()).await;
+        });
+    }
+
+    /// The next piece of the body, over HTTP/2.
+    pub fn poll_piece(&mut self, context: &mut Context) -> Poll<Option<Bytes>> {
+        let mut piece = self.socket.mailbox.poll_take(context);
+        if let Some(KeepAlive { bytes, after }) = &self.keep_alive {
+            let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(*after)));
+            if piece.is_pending() {
+                piece = timer.as_mut().poll(context).map(|()| Some(bytes.clone()));
+            }
+            if piece.is_ready() {
+                timer.as_mut().reset(Instant::now() + *after);
+            }
+        }
+        piece
+    }
+}
+
+/// Reads the instructions, and makes whole the body of a service that streams.
+async fn gather(holding: &Holding, wish: &Wish, answer: &mut Answer) -> Result<Hold, Problem> {
+    let download = answer.extensions_mut().remove::<Arc<Download>>();
+    let hold = Hold::parse(&wish.response.headers).map_err(|why| {
+        wish.author.remark(format!("could not hold a response: {why}"), &holding.caller.inputs);
+        Code::GuestTrapped.because(why)
+    })?;
+    let Some(download) = download else {
+        // Its first fence may have failed.
+        let is_failure = answer.status() != wish.response.status;
+        return match is_failure.then(|| serde_json::from_slice(answer.body()).ok()).flatten() {
+            Some(problem) => Err(problem),
+            None => Ok(hold),
+        };
+    };
+    let mut body = Vec::new();
+    let mut permit = holding.caller.room.bodies.open(Some(wish.service.tenant.clone()));
+    while let Piece::Data(piece) = poll_fn(|context| download.poll_read(context)).await? {
+        if body.len() + piece.len() > MESSAGE_BYTES_MAX || !permit.try_grow(piece.len()) {
+            return Err(Code::ResponseTooLarge.because("a held response may begin with 1 MiB"));
+        }
+        body.extend_from_slice(&piece);
+    }
+    *answer.body_mut() = body.into();
+    Ok(hold)
+}

@@ -1,0 +1,355 @@
+//! Sockets that subscribe to a few channels, and the owners and guests that publish to them.
+//!
+//! A socket stands for a WebSocket or a held stream. Its client's messages would be ordinary calls, so it sends none.
+
+use std::collections::BTreeMap;
+
+use torpor_check::channels::{self, Breach, Publish, Published, Subscription};
+use torpor_core::channels::{ChannelEffect, ChannelEvent, RENEW_AFTER, SocketId};
+use torpor_core::config::LEASE;
+use torpor_core::control::ControlRequest;
+use torpor_core::event::Event;
+use torpor_model::activation::Activation;
+use torpor_model::channel::{Action, Channel, Closure, Item};
+use torpor_model::host_call::{HostCall, HostFailure, HostResult};
+use torpor_model::{Code, Executed, Generation, Instant, MachineTime, Problem, ServiceId};
+use torpor_state::map::NodeId;
+
+use super::{CallDraft, ControlResult, turnover};
+use crate::audit::RECOVERY;
+use crate::dice::{ms, secs, us};
+use crate::observer::Actor;
+use crate::rare::Rare;
+use crate::world::{Script, World, failure};
+
+const CHANNELS: [&str; 3] = ["a", "b", "c"];
+const OPEN_MAX: usize = 12;
+
+#[derive(Default)]
+pub struct Channels {
+    services: Vec<ServiceId>,
+    sockets: BTreeMap<SocketId, Socket>,
+    publishes: BTreeMap<u64, Publish>,
+    /// Generations up to this were an earlier owner's when that publish began.
+    floors: BTreeMap<u64, Generation>,
+    /// The guest of each publish that no socket has got yet.
+    actors: BTreeMap<u64, Actor>,
+}
+
+struct Socket {
+    entry: NodeId,
+    generation: Generation,
+    waits: bool,
+    record: channels::Socket,
+}
+
+impl Channels {
+    fn open(&self) -> Vec<SocketId> {
+        self.sockets.iter().filter(|(_, it)| !it.record.is_closed).map(|(id, _)| *id).collect()
+    }
+
+    fn breach(&self) -> Option<(SocketId, Breach)> {
+        let check = |it: &Socket| channels::check(&it.record, &self.publishes);
+        let breaches = self.sockets.iter().filter_map(|(id, it)| Some((*id, check(it)?)));
+        breaches.min_by_key(|(_, it)| matches!(it, Breach::LeftOpen(_)))
+    }
+}
+
+impl World {
+    pub(super) fn plan_channels(&mut self, end: Instant) {
+        if !self.dice.percent(50) {
+            return;
+        }
+        let mut services = vec![self.any_service(), self.any_service()];
+        services.extend(self.setup.workload.has_turnover.then(turnover::service));
+        self.clients.channels.services = services;
+        // Some channels are quiet for whole terms, and some sockets last.
+        let [sockets, publishes] = [[100, 1000], [40, 700]].map(|it| ms(self.dice.pick(&it)));
+        (0..4).for_each(|_| self.after(ms(500), World::change_sockets));
+        self.recur(sockets, end, World::change_sockets);
+        self.recur(publishes, end, World::publish_anyhow);
+    }
+
+    pub fn audit_channels_of(&mut self, service: ServiceId) {
+        self.clients.channels.services.push(service);
+    }
+
+    pub fn deliveries(&self) -> usize {
+        self.clients.channels.sockets.values().map(|it| it.record.received.len()).sum()
+    }
+
+    pub fn any_channel(&mut self) -> Channel {
+        self.dice.pick(&CHANNELS).parse().expect("it is a name")
+    }
+
+    fn change_sockets(&mut self) {
+        let (open, channel) = (self.clients.channels.open(), self.any_channel());
+        match self.dice.choose(&open).filter(|_| open.len() >= OPEN_MAX || self.dice.percent(30)) {
+            Some(socket) if self.dice.percent(30) => self.hang_up_socket(socket),
+            Some(socket) => self.toggle(socket, channel),
+            None => {
+                let service = self.dice.pick(&self.clients.channels.services);
+                self.workload_entry().map(|entry| self.open_socket(entry, service, channel));
+            }
+        }
+    }
+
+    pub fn open_socket(
+        &mut self,
+        entry: NodeId,
+        service: ServiceId,
+        channel: Channel,
+    ) -> Option<SocketId> {
+        let generation = *self.clients.acknowledged.get(&service)?;
+        let (socket, subscriptions, received) = (SocketId(self.next_id()), Vec::new(), Vec::new());
+        let record = channels::Socket {
+            service: service.clone(),
+            subscriptions,
+            received,
+            is_closed: false,
+        };
+        let sockets = &mut self.clients.channels.sockets;
+        sockets.insert(socket, Socket { entry, generation, waits: false, record });
+        self.tell(entry, Event::Channel(ChannelEvent::Opened { socket, service, generation }));
+        self.toggle(socket, channel);
+        Some(socket)
+    }
+
+    fn socket(&mut self, id: SocketId) -> &mut Socket {
+        self.clients.channels.sockets.get_mut(&id).expect("it was opened")
+    }
+
+    fn toggle(&mut self, id: SocketId, channel: Channel) {
+        let now = self.now;
+        let Socket { entry, waits, record, .. } = self.socket(id);
+        if std::mem::replace(waits, true) {
+            return;
+        }
+        let (entry, never) = (*entry, Instant::NEVER);
+        let present =
+            record.subscriptions.iter_mut().find(|it| (&it.channel, it.until) == (&channel, never));
+        let is_wanted = present.map(|it| it.until = now).is_none();
+        let new = Subscription { channel: channel.clone(), from: never, until: never };
+        record.subscriptions.extend(is_wanted.then_some(new));
+        let changes = vec![(channel, is_wanted)];
+        self.tell(entry, Event::Channel(ChannelEvent::Subscribe { socket: id, changes }));
+    }
+
+    fn hang_up_socket(&mut self, id: SocketId) {
+        self.socket(id).record.is_closed = true;
+        let entry = self.socket(id).entry;
+        self.tell(entry, Event::Channel(ChannelEvent::Closed(id)));
+    }
+
+    pub(super) fn disconnect_sockets(&mut self, node: NodeId) {
+        let sockets = self.clients.channels.sockets.values_mut();
+        sockets.filter(|it| it.entry == node).for_each(|it| it.record.is_closed = true);
+    }
+
+    fn publish_anyhow(&mut self) {
+        let Some(entry) = self.workload_entry() else { return };
+        let (service, channel) =
+            (self.dice.pick(&self.clients.channels.services), self.any_channel());
+        if self.dice.percent(50) || service == turnover::service() {
+            self.publish_as_owner(entry, service, channel);
+        } else {
+            let target =
+                format!("/sleep/{}/publish/{channel}", self.dice.scale(ms(5), secs(3)).as_millis());
+            let key = self.dice.percent(self.setup.workload.keyed_percent).then(|| self.new_key());
+            self.call(
+                entry,
+                CallDraft { target, key, ..CallDraft::plain(&service) },
+                Box::new(|_, _| {}),
+            );
+        }
+    }
+
+    fn begin_publish(&mut self, service: ServiceId, channel: Channel) -> (u64, Vec<Item>) {
+        let (number, start, result) = (self.next_id(), self.now, Published::Unknown);
+        let websocket = Some(Action::Text(number.to_string().into()));
+        let items = vec![Item { channel: channel.clone(), websocket, stream: None }];
+        if service == turnover::service() {
+            self.clients.channels.floors.insert(number, self.clients.turnover.floor);
+        }
+        self.clients.channels.publishes.insert(number, Publish { service, channel, start, result });
+        (number, items)
+    }
+
+    fn end_publish(&mut self, number: u64, problem: Option<Problem>) {
+        let result = match &problem {
+            None => Published::SucceededAt(self.now),
+            Some(problem) if problem.executed == Executed::No => Published::Refused,
+            Some(_) => Published::Unknown,
+        };
+        self.clients.channels.publishes.entry(number).and_modify(|it| it.result = result);
+        self.count_ending(
+            problem.map_or("publish: done".into(), |it| format!("publish: {}", it.code)),
+        );
+    }
+
+    pub fn publish_as_owner(&mut self, entry: NodeId, service: ServiceId, channel: Channel) -> u64 {
+        let (number, items) = self.begin_publish(service.clone(), channel);
+        let expires = MachineTime(self.clock(entry) + LEASE);
+        let then =
+            move |world: &mut World, result: ControlResult| world.end_publish(number, result.err());
+        self.control(entry, ControlRequest::Publish { service, items, expires }, Box::new(then));
+        number
+    }
+
+    pub(super) fn publish_as_guest(
+        &mut self,
+        node: NodeId,
+        guest: (&Activation, Actor),
+        channel: &str,
+    ) {
+        let channel = channel.parse().expect("it is a name");
+        let (number, items) = self.begin_publish(guest.0.service.clone(), channel);
+        self.clients.channels.actors.insert(number, guest.1.clone());
+        let then = move |world: &mut World, result: Option<HostResult>| match result {
+            Some(Ok(_)) => world.end_publish(number, None),
+            Some(Err(HostFailure::Problem(problem))) => world.end_publish(number, Some(problem)),
+            _ => {}
+        };
+        self.host_call(node, guest, HostCall::Publish(items), Box::new(then));
+    }
+
+    pub fn channel_effect(&mut self, node: NodeId, effect: ChannelEffect) {
+        let now = self.now;
+        match effect {
+            ChannelEffect::Subscribed(id) => {
+                let Socket { waits, record, .. } = self.socket(id);
+                *waits = false;
+                record.subscriptions.iter_mut().for_each(|it| it.from = it.from.min(now));
+            }
+            ChannelEffect::Close(id, closure) => {
+                self.socket(id).record.is_closed = true;
+                self.count_ending(format!("socket: {}", closure.reason));
+                if closure == Closure::MISSED {
+                    self.reach(Rare::SocketMissedPublish);
+                }
+            }
+            ChannelEffect::Deliver(delivery) => {
+                for (item, sockets) in &delivery.items {
+                    sockets.iter().for_each(|id| self.deliver_to_socket(*id, number_of(item)));
+                }
+                let delay = self.dice.scale(us(50), ms(400));
+                self.tell_after(node, delay, Event::Channel(ChannelEvent::Delivered(delivery.id)));
+            }
+        }
+    }
+
+    fn deliver_to_socket(&mut self, id: SocketId, number: u64) {
+        self.reach(Rare::PublishDelivered);
+        if let Some(actor) = self.clients.channels.actors.remove(&number) {
+            self.observe_trace_of(&actor);
+        }
+        let floor = self.clients.channels.floors.get(&number).copied().unwrap_or_default();
+        let Socket { generation, record, .. } = self.socket(id);
+        record.received.extend((!record.is_closed).then_some(number));
+        if *generation <= floor {
+            self.fail("HandedOver", format_args!("{id:?} got the next owner's publish {number}"));
+        }
+    }
+
+    /// Faults are over. So each socket that has missed something is closed, and so is each whose service has ended.
+    pub fn audit_channels(&mut self) -> Script {
+        if self.clients.channels.services.is_empty() {
+            return Ok(());
+        }
+        let bound = 3 * RENEW_AFTER + RECOVERY;
+        let is_settled = |world: &mut World| {
+            world.run_for(ms(500));
+            let breach = world.clients.channels.breach();
+            (!matches!(breach, Some((_, Breach::LeftOpen(_))))).then_some(())
+        };
+        let _then_it_is_a_breach = self.wait_for("closes", bound, is_settled);
+        if let Some((id, breach)) = self.clients.channels.breach() {
+            let rule = format!("{breach:?}");
+            let (rule, record) =
+                (rule.split('(').next().unwrap_or_default(), &self.socket(id).record);
+            return Err(failure(rule, format_args!("{breach:?} at {id:?}: {record:?}")));
+        }
+        for service in self.clients.channels.services.clone() {
+            self.audit_sockets_of(service, bound)?;
+        }
+        self.clients.channels.open().into_iter().for_each(|id| self.hang_up_socket(id));
+        self.clients.channels.services.clear();
+        Ok(())
+    }
+
+    fn audit_sockets_of(&mut self, service: ServiceId, bound: std::time::Duration) -> Script {
+        let has_ended = self.persist(|world| {
+            let (entry, service, items) =
+                (world.any_entry().expect("one is up"), service.clone(), vec![]);
+            let expires = MachineTime(world.clock(entry) + LEASE);
+            let request = ControlRequest::Publish { service, items, expires };
+            Ok(
+                match world.wait_on(RECOVERY, |world, then| world.control(entry, request, then))? {
+                    Ok(_) => Ok(false),
+                    Err(it)
+                        if [Code::ServiceNotFound, Code::TenantSuspended].contains(&it.code) =>
+                    {
+                        Ok(true)
+                    }
+                    Err(problem) => Err(format!("a publish still gets {problem}")),
+                },
+            )
+        })?;
+        let is_over = |world: &mut World| {
+            let mut sockets = world.clients.channels.sockets.values();
+            let is_stuck = |it: &Socket| {
+                let is_member = world.map.member(it.entry).is_some();
+                it.record.service == service
+                    && !it.record.is_closed
+                    && is_member
+                    && (has_ended || it.waits)
+            };
+            (!sockets.any(is_stuck)).then_some(())
+        };
+        self.wait_for(format_args!("the sockets of {service}"), bound, is_over)
+            .map_err(|it| if has_ended { failure("SocketOutlivedService", it.detail) } else { it })
+    }
+}
+
+fn number_of(item: &Item) -> u64 {
+    let Some(Action::Text(text)) = &item.websocket else { unreachable!("each is text") };
+    str::from_utf8(text).ok().and_then(|it| it.parse().ok()).expect("each is a number")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+
+    #[test]
+    fn sockets_outlast_their_shards_leader_and_miss_nothing() {
+        for seed in 0..8 {
+            let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(seed), None);
+            world.nodes().for_each(|node| world.start(node));
+            world.wait_until_ready().unwrap();
+            let (service, channel) = (world.name_services(1).remove(0), world.any_channel());
+            world.deploy(&service, None).unwrap();
+            let leader = world.leader_of(world.shard_of(&service)).unwrap();
+            let others = Vec::from_iter(world.nodes().filter(|it| *it != leader));
+            for entry in &others {
+                world.open_socket(*entry, service.clone(), channel.clone());
+            }
+            world.run_for(secs(1));
+            world.publish_as_owner(others[0], service.clone(), channel.clone());
+            world.run_for(secs(25));
+            world.stop(leader, secs(60));
+            for entry in &others {
+                world.run_for(ms(300));
+                world.publish_as_owner(*entry, service.clone(), channel.clone());
+            }
+            world.run_for(secs(5));
+            let Channels { sockets, publishes, .. } = &world.clients.channels;
+            assert!(publishes.values().all(|it| it.result != Published::Unknown), "{publishes:?}");
+            for Socket { record, .. } in sockets.values() {
+                assert!(!record.is_closed, "seed {seed}: {record:?}");
+                assert_eq!(channels::check(record, publishes), None);
+            }
+        }
+    }
+}

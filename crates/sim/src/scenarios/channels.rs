@@ -1,0 +1,87 @@
+//! The moments at which a subscriber could miss a publish unawares, or get one twice.
+
+use torpor_model::ServiceId;
+use torpor_model::channel::Channel;
+use torpor_state::map::NodeId;
+
+use super::load::add_tenant;
+use crate::dice::{ms, secs, us};
+use crate::faults::Fault;
+use crate::network::Barrier;
+use crate::world::{Script, World};
+
+struct Room {
+    service: ServiceId,
+    channel: Channel,
+    leader: NodeId,
+    /// Those that have no replica of the service's shard.
+    entries: Vec<NodeId>,
+}
+
+pub fn play(world: &mut World) -> Script {
+    world.wait_until_ready()?;
+    let service = add_tenant(world, "app", 1)?.remove(0);
+    world.audit_channels_of(service.clone());
+    for plot in [miss_a_term, lose_the_leader_in_a_burst, delay_an_answer, reorder_a_burst] {
+        let shard = world.shard_of(&service);
+        let leader = world.wait_for("a leader", secs(10), |it| it.leader_of(shard))?;
+        let entries = world.nodes().filter(|it| !world.map.replicas(shard).contains(it)).collect();
+        let room = Room { service: service.clone(), channel: world.any_channel(), leader, entries };
+        for &entry in &room.entries {
+            world.open_socket(entry, service.clone(), room.channel.clone());
+        }
+        world.run_for(secs(1));
+        room.burst(world, 2);
+        world.run_for(secs(1));
+        plot(world, &room);
+        world.run_for(secs(8));
+        room.burst(world, 1);
+        world.run_for(secs(2));
+    }
+    Ok(())
+}
+
+impl Room {
+    fn burst(&self, world: &mut World, publishes: u32) {
+        for _ in 0..publishes {
+            let entry = world.dice.pick(&self.entries[1..]);
+            world.publish_as_owner(entry, self.service.clone(), self.channel.clone());
+            let pause = world.link_delay();
+            world.run_for(pause);
+        }
+    }
+}
+
+/// The next leader knows nothing of the publish that the entry has missed.
+fn miss_a_term(world: &mut World, room: &Room) {
+    world.strike(Fault::Isolate, room.entries[0], secs(5));
+    room.burst(world, 1);
+    world.run_for(secs(2));
+    world.strike(Fault::Crash, room.leader, secs(1));
+}
+
+fn lose_the_leader_in_a_burst(world: &mut World, room: &Room) {
+    room.burst(world, 10);
+    world.strike(Fault::Crash, room.leader, secs(1));
+}
+
+/// The publisher asks again for what has been delivered.
+fn delay_an_answer(world: &mut World, room: &Room) {
+    let is_follower = |it: &NodeId| *it != room.leader && !room.entries.contains(it);
+    let publisher = world.nodes().find(is_follower).expect("a shard has several replicas");
+    let (from, to) = ([room.leader].into(), [publisher].into());
+    let before = world.deliveries();
+    world.publish_as_owner(publisher, room.service.clone(), room.channel.clone());
+    let end = world.now + secs(1);
+    while world.deliveries() == before && world.now < end {
+        world.run_for(us(10));
+    }
+    world.raise(Barrier { from, to, both_ways: false, lane: None, holds: true }, ms(900));
+}
+
+fn reorder_a_burst(world: &mut World, room: &Room) {
+    let usual = std::mem::replace(&mut world.setup.weather.straggler_percent, 5);
+    room.burst(world, 20);
+    world.run_for(ms(50));
+    world.setup.weather.straggler_percent = usual;
+}

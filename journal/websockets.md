@@ -1,0 +1,52 @@
+# Holding connections while their services are dormant
+
+**The problem.** A chat had to poll, and 1,000 idle clients used 1.6 cores. An event stream held a cell, and 926 KiB if it was JavaScript's.
+A service that nobody calls must cost almost nothing, and a client that only listens is not calling.
+
+## What guests see
+
+| Option | For | Against |
+|---|---|---|
+| A new import for sockets | Typed | Both WASIs, the engine and Python would each grow, and no deployed toolchain has it |
+| One object that has the sockets, as with Cloudflare's hibernation | Known | It pins a service to a node, and a deploy disconnects it |
+| **WebSocket-over-HTTP and GRIP** | Each message is an ordinary call, so generations, fences, shares and records come for free. Libraries exist. | A call for each batch of messages |
+
+The entry does not know a service's revision, and asking would add a round trip to each handshake. So it sends the `GET` on with a header that no client
+can set, and the holder turns that into `OPEN` if the revision has `websockets`. The same place removes forged headers, so calls between services are covered too.
+Removing them at the edge for everybody would have taken `Meta-*` from services that have nothing to do with this.
+
+## No silent gap
+
+The first design kept everything in the leader's memory: it sends a publish to each node that has subscribers, drops a node that does not confirm, and tells it so at its next renewal.
+**That has a hole.** If the leader dies between the drop and the renewal, the next leader knows of no drop, and the node's sockets go on with a gap. Terms cannot show it either, as failed elections skip numbers.
+
+| Option | Why not |
+|---|---|
+| Close all of a shard's sockets at each election | One dead node would disconnect most clients of the cluster |
+| Drop a node only once its lease has ended | With renewals every 10 s, a frozen node stops publishes for 30 s. With a lease of 2 s, 400 entries renew with 400 shards all the time. |
+| Commit each publish | A sync for each chat message, and tenants' messages in the log |
+| **One stored count for each shard, the epoch** | Taken |
+
+The leader raises the epoch before the first publish of its term succeeds, and before any succeeds after a session has ended. It tells only its sessions.
+So a node that brings the epoch which the next leader found has missed nothing before that term. A shard without publishes writes nothing, and a split copies the row.
+Within a term, a table of 65,536 classes of channels says which have had a publish since a node's cursor. Only those close.
+
+Nothing is retransmitted. A gap, a silence, a broken link and a new leader all lead to the same step: join again, and close what was missed.
+
+- **A deposed leader** could succeed without a subscriber that has joined its successor. So each publish waits for a round of heartbeats, beside its deliveries. Publishes share rounds, and no clock is involved.
+- **A young term's first publish** would close the sockets of every node that has yet to join, which far nodes do only at their next renewal. So it first tells all members, and waits 200 ms.
+- **A publish is sent again** after an election, within its fence, and entries know a repeat by its token. Otherwise each move of a shard would fail the publishes in flight, and their guests would close their connections.
+  An entry remembers tokens for 8 s, and a delivery that is 3 s late counts as missed.
+- **Subscriptions go by channel,** and not by service as first planned. With a channel for each user, a publish would otherwise go to every node.
+- **Deletions and suspensions** are read, and not pushed: an entry reads a service's route after each join, and when the leader hints at it. A pushed order could be lost with its leader.
+
+## An idle connection
+
+Hyper keeps two buffers of 8 KiB and a large task, and its upgrades keep our reader and writer too. So the connection lends hyper its socket, and takes it back.
+The readers of `tungstenite` keep a buffer for good, so only its frame headers are used. Reads go to the thread's stack. Held streams leave hyper in the same way, except over HTTP/2.
+
+## Deliveries
+
+The core hands the driver one effect for each publish, with a shared, sorted list of sockets. An ID's upper bits name its thread, so each thread takes one slice of it.
+A frame is encoded once for each thread, since one shared count would be a contended cache line for each delivery. Publishes that wait for the same sockets are joined, so a backlog costs one write.
+An entry confirms a publish once its threads have handed it out, which paces the publisher, but after 200 ms at the latest, so that one tenant's backlog ends nobody's session.
