@@ -203,3 +203,13 @@ Two rare states were reached once in 2,000 seeds, so a sweep of that size failed
 | `sites` called 17 to 39 ms after something else had freed the disks | It waits the three ticks in which a node measures its disk and tells its peers |
 | The caller of `stop-all` could end before its callee's slowest wake | It lives longer by that wake |
 | `resize` excused a hurried key's refusal, but not its replay | A replay is excused only if each first request with that key was hurried |
+
+## Fresh seeds beside sick nodes
+
+About 1,300 random seeds from 60,000,000 ran on a very busy machine, and four failed. None ran on the code that followed.
+
+| Seeds | Rule | Cause |
+|---|---|---|
+| 61000058, 61000335 | `LateAnswer` | The nodes': [a longer wait for a holder](extensions.md#what-failed), which was taken back |
+| 61000619 | `LateAnswer` | Traced in part. A key waited longer for its ledger, at a node that had a slow disk and was cut off. Its answer came 82 ms late, just as a peer was heard again. Such a node now waits no longer than before. |
+| 61000750 | `NoProgress` | Open. A node came back with another engine while a member was removed. It served all its shards, and was not ready after 20 s. It also named the removed member as one that it could not reach, which is mended. |

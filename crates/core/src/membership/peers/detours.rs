@@ -91,7 +91,9 @@ impl Peers {
                     broken.push(*peer);
                 }
             }
-            detour.answered_ticks < MENDED_TICKS && now - detour.used_at < IN_TOUCH_FOR
+            self.peers.contains_key(peer)
+                && detour.answered_ticks < MENDED_TICKS
+                && now - detour.used_at < IN_TOUCH_FOR
         });
         self.detours.0 = detours;
         self.seek(map, now);
