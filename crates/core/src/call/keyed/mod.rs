@@ -540,8 +540,10 @@ impl KeyedCall {
         }
     }
 
+    /// A node that hears nobody is cut off, and no wait helps it.
     fn slowness(&self, io: &Io) -> Duration {
-        io.slowness(io.config.map.shard_of(self.ledger))
+        let ledger = io.config.map.shard_of(self.ledger);
+        if io.peers.has_witness(io.now) { io.slowness(ledger) } else { Duration::ZERO }
     }
 
     /// Counts the ticks, and not the time, for which its RPC has waited: a frozen node hears nobody.
