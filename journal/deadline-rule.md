@@ -44,7 +44,49 @@ Gone are the door's estimator of surges, the host's timeout with its rests, the 
 - **Closing the gate only beyond a queue of 200 ms.** With a tenth too many calls the queue was still at 330 ms after 8 s, and the gate's own trials seem to have hidden it. The gate now closes as early as it did, and closing does little harm.
 - **A door that learns the length of the way from its first answers.** Those come after the first refusal, so they now hold a third of a second of queue, and the window kept that. It starts from 40 ms.
 - **No trial while results are prompt,** for the slow refusals of `wake-storm`: still 37 ms at p99. Those calls were spills of an entry that could have run them. Such a call no longer waits at the gate, and 99% of the refusals are within 10 ms again.
+- **A call thread that waits for the rule's 400 ms.** At ten times the capacity, up to 12,827 of 525,000 answers were late, on a machine whose senders were behind too. The call that a thread reads has waited a tenth of what the newest will.
+  So a thread that falls behind by over half of the time that passes is overloaded once a call is 100 ms late.
+- **Crediting a host's line with 16 calls,** as the line for cells is. With 85 calls a second for each tenant, the expected wait was 40% short, and over 1% of the refusals took 500 ms. It gets four.
 - **Only refusals telling a node that it is full.** They come later now, so a flood made nodes fetch the code of 393 hot services, where 100 are allowed. A wait of 50 ms counts too.
+
+## Figures
+
+All are from a machine with a load average of 60 to 120, on which equal runs differ by up to six times in their failures. So they show no gain yet, and only that nothing collapses.
+
+**A stall.** One node on two cores had 391 JavaScript services at 70% of its capacity, and clients that repeat refused calls. Its cell hosts were stopped for 3 s, in a run of 18 s.
+
+| Build | Refused at least once | p50 and p99, with repeats |
+|---|---|---|
+| 0.5.0 | 26% | 14 ms; 11 s |
+| The rule | 21% | 9 ms; 7.8 s |
+| The rule, while other work took over a third of the cores | 53% | 3.6 s; 27 s |
+
+In the second run the node served 560 to 815 calls in each second after the stall, where its capacity was 640. It refused none after 7 s, which is the least that 30% of spare capacity allows.
+The third run did not recover. Its cores gave as little as 110 calls a second each, and were offered 120, so we take it for a true overload. That was not traced.
+The simulator has the same case as a test, with one tenant and with 200.
+
+**Floods.** `scenario overload` on one node with two cores, with both builds at the same time and with the same profile. These are thousands of successes in one run each, from before the last two changes above. No answer was late.
+
+| | Trivial, 3 times | 10 times | With keys, 3 times | 10 times |
+|---|---|---|---|---|
+| Before | 92 | 86 | 79 | 40 |
+| The rule | 76 | 91 | 86 | 65 |
+
+**The rig** ([`busy-machines`](../docs/load-tool.md#busy-machines)) with the hop at 1,200 calls a second was a true overload on that machine. 0.5.0 failed 6, 36 and 39%, and a build without LTO 52 and 48%.
+That build also took more CPU for each call, so the rule's part in this is not known.
+
+## Slices and priorities, not taken
+
+In the rig with the hop, the kernel's default slices and hosts at nice 0 together took the wakes' p99 from 212 and 408 ms to 140 and 180. But `scenario noisy` pays for each. These are modest tenants' plain calls on one node with three cores, in ms:
+
+| | p99 beside hogs | p99 beside a flood | p50 beside 1,500 connections |
+|---|---|---|---|
+| As it is | 10, 15, 11 | 11, 13, 7 | 34, 22, 35 |
+| Default slices | 14, 19 | 10, 14 | 47, 35 |
+| Hosts at nice 0 | 8, 10 | 25, 228 | 67, 81 |
+| Both | 14 | 16 | 48 |
+
+So both stay as they are, until a quiet machine has weighed the two.
 
 ## What it costs
 

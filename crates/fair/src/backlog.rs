@@ -18,8 +18,8 @@ pub const SHORT_WAIT: Duration = Duration::from_millis(20);
 const OVERLOADED_PERIODS: u8 = 2;
 const PERIOD: Duration = Duration::from_millis(200);
 const REFUSED_PARTS: u32 = 4;
-/// A line's first calls say little about its pace, so it is credited with this many that took no time.
-const FREE_CALLS: u32 = 16;
+/// A pace keeps at least so many calls of its history.
+const PACED_CALLS_MIN: u32 = 16;
 
 /// How long a call with so much time `left` may wait in one line.
 pub fn longest_wait(left: Duration) -> Duration {
@@ -96,21 +96,21 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn restart(&mut self, clock: Duration) {
-        *self = Pace { since: clock, served: 0 };
+    /// A line's first calls say little about its pace, so it is credited with some that took no time.
+    pub fn restart(&mut self, credited_calls: u32, clock: Duration) {
+        *self = Pace { since: clock, served: credited_calls };
     }
 
     /// A call has had its turn. The older half of a long history is forgotten.
     pub fn count(&mut self, clock: Duration) {
         self.served += 1;
-        if self.took(clock) > WAIT_MAX && self.served > 2 * FREE_CALLS {
+        if self.took(clock) > WAIT_MAX && self.served > 2 * PACED_CALLS_MIN {
             *self = Pace { since: self.since + self.took(clock) / 2, served: self.served / 2 };
         }
     }
 
     pub fn wait_behind(&self, calls: usize, clock: Duration) -> Duration {
-        (self.took(clock) / (self.served + FREE_CALLS))
-            .saturating_mul(calls.try_into().unwrap_or(u32::MAX))
+        (self.took(clock) / self.served.max(1)).saturating_mul(calls.try_into().unwrap_or(u32::MAX))
     }
 
     fn took(&self, clock: Duration) -> Duration {
@@ -157,6 +157,7 @@ mod tests {
     #[test]
     fn a_pace_trusts_a_young_line_and_follows_an_old_one() {
         let mut pace = Pace::default();
+        pace.restart(16, ms(0));
         pace.count(ms(17));
         assert_eq!(pace.wait_behind(100, ms(17)), ms(100));
         (1..=3000).for_each(|it| pace.count(ms(it)));

@@ -21,6 +21,8 @@ const TENANTS_REMEMBERED: usize = 1024;
 const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 /// With more calls than this waking, a host is in a storm.
 const CALM_COLD_CALLS_MAX: u32 = 3;
+/// So that one dear call at the start of a burst does not set its tenant's pace.
+const CREDITED_CALLS: u32 = 4;
 /// How far either of a service's new and CPU-bound calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = CPU_BOUND_AFTER.as_nanos() as i64;
 
@@ -130,7 +132,7 @@ impl Scheduler {
         let Tenant { services, new_calls, pace, backlog, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
         if *new_calls == 0 {
-            pace.restart(self.worked);
+            pace.restart(CREDITED_CALLS, self.worked);
         }
         // Services take turns, so a call does not wait for all of a busier one's.
         let rounds = services[service].lanes[Lane::New as usize].len() + 1;

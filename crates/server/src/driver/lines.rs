@@ -13,6 +13,8 @@ use crate::metrics::Level;
 
 /// Fewer late calls are no queue: each may have waited for something of its own, such as a pipelined request.
 const LATE_CALLS_MIN: usize = 512;
+/// Until a call is this late, a flood looks like a burst.
+const BURST_WAIT_MAX: Duration = Duration::from_millis(100);
 /// The queue has gone once no call has been late for this long.
 const CALM: Duration = Duration::from_millis(100);
 /// A busy thread comes to each of its connections in about this time.
@@ -27,8 +29,9 @@ const LATE_CALLS_MAX: usize = 8192;
 pub(super) struct Lines {
     bound: usize,
     queue: FairQueue<Name, Lined>,
-    /// The calls that were late since the last calm, and when the last one was.
+    /// The calls that were late since the last calm, when the first arrived, and when the last was read.
     late: Tally<Name>,
+    late_since: Instant,
     late_at: Instant,
     backlog: Backlog,
     /// When a late call was last refused, and how many prompt ones may yet give way to those.
@@ -46,8 +49,20 @@ struct Lined {
 
 impl Lines {
     pub fn new(bound: usize) -> Lines {
-        let (queue, late, late_at, backlog, refused_at, giving_way, stalls) = Default::default();
-        Lines { bound, queue, late, late_at, backlog, refused_at, giving_way, stalls, refused: 0 }
+        let (queue, late, late_since, late_at, backlog, refused_at, giving_way, stalls) =
+            Default::default();
+        Lines {
+            bound,
+            queue,
+            late,
+            late_since,
+            late_at,
+            backlog,
+            refused_at,
+            giving_way,
+            stalls,
+            refused: 0,
+        }
     }
 
     /// The thread runs. While calls wait, it comes here for each new one, and otherwise once a millisecond.
@@ -115,14 +130,19 @@ impl Lines {
             return false;
         }
         if now - std::mem::replace(&mut self.late_at, now) > CALM {
-            (self.late, self.giving_way) = Default::default();
+            (self.late, self.late_since, self.giving_way) = (Tally::default(), now - wait, 0);
         } else if self.late.total() >= LATE_CALLS_MAX {
             self.late.halve();
         }
         self.late.add(tenant);
-        let refuses = self.late.total() > LATE_CALLS_MIN
-            && self.late.holds_much(tenant)
-            && wait > self.backlog.patience(longest_wait(time), now);
+        if self.late.total() <= LATE_CALLS_MIN || !self.late.holds_much(tenant) {
+            return false;
+        }
+        // Calls come twice as fast as they are read, so what lies behind this one is a much longer wait than its own.
+        if wait > BURST_WAIT_MAX && 2 * wait > now - self.late_since {
+            self.backlog = Backlog::overloaded(now);
+        }
+        let refuses = wait > self.backlog.patience(longest_wait(time), now);
         if refuses {
             self.refused_at = now;
             self.giving_way = (self.giving_way + GIVEN_WAY_PER_LATE_CALL)
@@ -264,6 +284,21 @@ mod tests {
             })
         };
         assert!(all_pass(SECOND / 3) && !all_pass(SECOND / 2));
+    }
+
+    #[test]
+    fn a_flood_is_refused_long_before_its_calls_have_lost_a_third_of_their_time() {
+        // The thread reads 20 calls in each millisecond.
+        let refused_at = |offered: u32| {
+            let (mut lines, tenant) = (Lines::new(900), "t".parse().unwrap());
+            let (start, ms) = (Instant(1 << 40), Duration::from_millis(1));
+            let times = (0..).map(|call| (ms * call / offered, ms * call / 20));
+            let mut refused = times.filter(|(arrived, read)| {
+                !lines.may_join(&tenant, (start + *arrived, SECOND), start + *read)
+            });
+            refused.next().map(|(arrived, read)| (read - arrived).as_millis())
+        };
+        assert_eq!([200, 60, 25].map(refused_at), [100, 100, 333].map(Some));
     }
 
     #[test]

@@ -148,3 +148,11 @@ fn a_place_is_kept_for_an_expected_call_but_not_for_long() {
     assert_eq!([START; 3].map(&mut expects), [true, true, false]);
     assert!(expects(START + 2 * EXPECTED_WITHIN));
 }
+
+#[test]
+fn the_end_of_a_long_queue_is_not_taken_for_distance() {
+    let (mut waits, ms) = (Waits::default(), Duration::from_millis);
+    waits.take_as_distance(ms(300));
+    (0..8).for_each(|_| assert_eq!(waits.observe(ms(1)), None));
+    assert_eq!((0..8).filter_map(|_| waits.observe(ms(100))).last(), Some(ms(79)));
+}

@@ -28,17 +28,22 @@ pub(super) struct Waits {
     /// The way of most calls, if that has turned out to be longer.
     distance: Duration,
     long: Majority,
+    /// The distance was only the end of a queue.
+    short: Majority,
 }
 
 impl Waits {
     /// If a queue stands, returns how much of this wait was unwanted.
     pub fn observe(&mut self, wait: Duration) -> Option<Duration> {
         let least = *self.least.insert(self.least.unwrap_or(LEAST_AT_FIRST).min(wait));
+        if self.short.vote(wait < self.distance / 2) {
+            self.distance = wait;
+        }
         let excess = wait.saturating_sub(least.max(self.distance) + QUEUE_TARGET);
         self.long.vote(!excess.is_zero()).then_some(excess)
     }
 
     pub fn take_as_distance(&mut self, wait: Duration) {
-        (self.distance, self.long) = (self.distance.max(wait), Majority::default());
+        *self = Waits { least: self.least, distance: self.distance.max(wait), ..Waits::default() };
     }
 }

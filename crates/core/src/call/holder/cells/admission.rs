@@ -20,6 +20,8 @@ use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 
+/// Cells come free in bunches, as after a stall, so a line that has not moved yet may soon.
+const CREDITED_CALLS: u32 = 16;
 /// Copying a body to its host is no waiting. Into memory never used before, it can be this slow.
 const BODY_PASSAGE_PER_KIB: Duration = Duration::from_micros(30);
 
@@ -55,7 +57,7 @@ impl Cells {
     fn may_wait(&mut self, tenant: &Name, until: Instant, io: &Io) -> bool {
         let clock = io.now - Instant(0);
         if self.queue.is_empty() {
-            self.pace.restart(clock);
+            self.pace.restart(CREDITED_CALLS, clock);
         }
         // Tenants take turns, so a call does not wait for all of a busier one's.
         let ahead = self.queue.len().min(self.queue.len_of(tenant) * self.queue.waiting_tenants());
