@@ -94,10 +94,19 @@ paths:
           description: It lasts until the operator's token is rotated
           content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/map-token:
+    get:
+      operationId: mapToken
+      summary: Show the token that can only read the map (operator only)
+      responses:
+        "200":
+          description: It lasts until the operator's token is rotated
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/map:
     get:
       operationId: map
-      summary: Show where a balancer should send each service's calls (operator only)
+      summary: Show where a balancer should send each service's calls (the operator's token, or the one for the map)
       responses:
         "200":
           description: The map
@@ -1150,6 +1159,7 @@ components:
         ready: {type: boolean}
         sick: {enum: [disk, cpu, network, null], description: "Why it serves much worse than the other replicas, if it does or lately did"}
         delay_ms: {type: integer, minimum: 0, description: "What its disk, its processor and its links would add to a request that it leads"}
+        peers_delay_ms: {type: [integer, "null"], minimum: 0, description: "The delay that a quorum of the other replicas keeps to"}
         cells: {$ref: "#/components/schemas/Cells"}
         queued_calls: {type: integer, minimum: 0}
         wanted_components: {type: integer, minimum: 0}

@@ -1,15 +1,17 @@
 //! `replay --by-map`: picks each call's node as the balancer of `torpor cluster balancer` does, from
-//! the cluster's map and the calls that came before it.
+//! the cluster's map, its nodes' checks and the calls that came before it.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use http::Method;
+use http::{Method, Response};
 use tokio::sync::watch;
 use torpor_model::ServiceId;
-use torpor_model::routing::{RoutingMap, spread};
+use torpor_model::routing::{DELAY_HEADER, RoutingMap, position, prefers_second, spread};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{Ask, Control};
@@ -17,23 +19,33 @@ use crate::entries::Entries;
 
 const WINDOW_US: u64 = 1_000_000;
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
+/// As in the balancer's configuration: how often a node is checked, and how many checks in a row change its state.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const CHECKS_IN_A_ROW: u32 = 2;
+
+/// What a node's checks have shown.
+#[derive(Default)]
+struct Checked {
+    is_unready: AtomicBool,
+    delay_ms: AtomicU64,
+}
 
 /// The map, as last read.
 #[derive(Clone)]
 pub struct Router {
     map: watch::Receiver<RoutingMap>,
+    nodes: Arc<[Checked]>,
     /// If there are any, each call goes to one of these nodes that is no holder.
     detours: Vec<usize>,
-}
-
-pub fn position(service: &ServiceId) -> u32 {
-    let hash = xxh3_64(format!("{}\0{}\0", service.tenant, service.service).as_bytes());
-    (hash >> u32::BITS) as u32
 }
 
 impl Router {
     /// Reads the map again and again, until the last copy of the router is dropped.
     pub async fn follow(control: Arc<Control>) -> Result<Router> {
+        let nodes = Arc::from_iter((0..control.nodes()).map(|_| Checked::default()));
+        for node in 0..control.nodes() {
+            tokio::spawn(keep_checking(control.clone(), Arc::downgrade(&nodes), node));
+        }
         let read = async move || {
             let ask = Ask::new(Method::GET, "/v1/map".into());
             control.insist(&ask, |_| ()).await?.json::<RoutingMap>()
@@ -47,19 +59,19 @@ impl Router {
                 }
             }
         });
-        Ok(Router { map: router, detours: Vec::new() })
+        Ok(Router { map: router, nodes, detours: Vec::new() })
     }
 
     /// A router that makes each call take the hop, from one of these nodes.
     pub fn through(&self, detours: &[usize]) -> Router {
-        Router { map: self.map.clone(), detours: detours.into() }
+        Router { detours: detours.into(), ..self.clone() }
     }
 
     pub fn map(&self) -> RoutingMap {
         self.map.borrow().clone()
     }
 
-    /// The position's home, or else another holder, or else any node. Each is one that is not killed.
+    /// The position's home or its second, or else another holder, or else any node. Each is one that is not killed.
     pub fn pick(&self, position: u32, entries: &Entries) -> usize {
         let map = self.map.borrow();
         let range = map.range_at(position);
@@ -68,11 +80,38 @@ impl Router {
         if let Some(turn) = (position as usize).checked_rem(detours.len()) {
             return *detours[turn];
         }
+        let if_ready =
+            |name| entries.if_up(name).filter(|it| !self.nodes[*it].is_unready.load(Relaxed));
+        let delay_ms =
+            |name| entries.if_up(name).map_or(0, |it| self.nodes[it].delay_ms.load(Relaxed));
+        let second = range.second(position);
+        let second =
+            second.filter(|it| prefers_second(position, delay_ms(&range.home), delay_ms(it)));
         let others = || {
-            let up: Vec<_> = range.holders.iter().filter_map(|it| entries.if_up(it)).collect();
-            Some(up[(position as usize).checked_rem(up.len())?])
+            let ready: Vec<_> = range.holders.iter().filter_map(if_ready).collect();
+            Some(ready[(position as usize).checked_rem(ready.len())?])
         };
-        entries.if_up(&range.home).or_else(others).unwrap_or_else(|| entries.pick(position.into()))
+        let holder = second.and_then(if_ready).or_else(|| if_ready(&range.home)).or_else(others);
+        holder.unwrap_or_else(|| entries.pick(position.into()))
+    }
+}
+
+async fn keep_checking(control: Arc<Control>, nodes: Weak<[Checked]>, node: usize) {
+    let (ask, mut contrary) = (Ask::new(Method::GET, "/readyz".into()), 0);
+    while let Some(nodes) = nodes.upgrade() {
+        let attempt = tokio::time::timeout(CHECK_EVERY, control.attempt(node, &ask)).await;
+        let answer = attempt.ok().and_then(|it| it.response.ok());
+        let answer = answer.filter(|it| it.status().is_success());
+        let Checked { is_unready, delay_ms } = &nodes[node];
+        contrary = if is_unready.load(Relaxed) == answer.is_none() { 0 } else { contrary + 1 };
+        if contrary == CHECKS_IN_A_ROW {
+            is_unready.store(answer.is_none(), Relaxed);
+            contrary = 0;
+        }
+        let delay = |it: Response<_>| it.headers().get(DELAY_HEADER)?.to_str().ok()?.parse().ok();
+        answer.and_then(delay).into_iter().for_each(|it| delay_ms.store(it, Relaxed));
+        drop(nodes);
+        tokio::time::sleep(CHECK_EVERY).await;
     }
 }
 

@@ -164,6 +164,10 @@ impl Control {
         Ok(())
     }
 
+    pub fn nodes(&self) -> usize {
+        self.pools.len()
+    }
+
     pub async fn is_listening(&self, node: usize) -> bool {
         self.attempt(node, &Ask::new(Method::GET, "/healthz".into())).await.response.is_ok()
     }

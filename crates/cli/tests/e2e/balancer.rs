@@ -2,6 +2,8 @@
 //!
 //! On a busy machine HAProxy may take a node for dead, so each check waits for a round without that.
 
+mod slow_nodes;
+
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;

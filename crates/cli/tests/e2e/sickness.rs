@@ -18,7 +18,7 @@ fn leads(cluster: &Cluster, node: usize) -> bool {
 }
 
 /// Stops the process for two thirds of the time, until the sender is dropped.
-fn throttle(pid: u32, goes_on: &mpsc::Receiver<()>) {
+pub fn throttle(pid: u32, goes_on: &mpsc::Receiver<()>) {
     let rests = |ms| goes_on.recv_timeout(Duration::from_millis(ms));
     while rests(33) == Err(mpsc::RecvTimeoutError::Timeout) {
         process::signal(pid, Signal::STOP);

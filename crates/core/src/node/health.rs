@@ -56,7 +56,7 @@ impl Node {
         others.filter_map(|it| io.peers.peer_status(*it, io.now))
     }
 
-    fn mates(&self) -> Mates {
+    pub(super) fn mates(&self) -> Mates {
         let map = &self.io.config.map;
         let (mut delays, mut are_sick) = (Vec::new(), false);
         for (&group, _) in self.replicas().filter(|(id, _)| map.group(**id).is_some()) {

@@ -109,6 +109,7 @@ impl Node {
             ready: self.is_ready(now),
             sick: self.health.sickness(),
             delay_ms: self.health.delay.as_millis() as u64,
+            peers_delay_ms: self.mates().delay.map(|it| it.as_millis() as u64),
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
             wanted_components: self.repair.wanted_count.max(self.repair.audit.owed_count()),

@@ -21,6 +21,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use torpor_model::Problem;
 use torpor_model::call::Scheme;
@@ -123,7 +124,9 @@ pub(super) async fn serve(
     slot.client = Client::new(start.address, scheme, &proxies);
     slot.activity.lock().is_shared = proxies.include(start.address);
     arrivals.opened(tls.is_some());
-    let connection = Arc::new(Connection { edge, slot, takeover: Arc::default() });
+    let (balanced_at, moving) = (proxies.include(peer).then(torpor_cell::now), Notify::new());
+    let connection =
+        Arc::new(Connection { edge, slot, takeover: Arc::default(), balanced_at, moving });
     let socket = Lingering::new(socket);
     let Some(tls) = tls else { return connection.run(http, socket, arrivals, plain).await };
     // Boxed, so that a plain connection does not pay for the memory that TLS takes.
@@ -160,6 +163,10 @@ struct Connection<E> {
     edge: Arc<E>,
     slot: ConnectionSlot,
     takeover: Arc<Takeover>,
+    /// When it was opened, if a balancer did that.
+    balanced_at: Option<torpor_model::Instant>,
+    /// Ends a connection of HTTP/2, so that its balancer chooses again.
+    moving: Notify,
 }
 
 impl<E: Edge> Connection<E> {
@@ -205,6 +212,7 @@ impl<E: Edge> Connection<E> {
             biased;
             _ = slot.unless_evicted(served.as_mut()) => return,
             () = self.dawdled(KEEP_ALIVE) => {}
+            () = self.moving.notified(), if self.balanced_at.is_some() => {}
             () = self.overstayed(), if slot.is_unwelcome() => {}
             () = dismissed(slot, PASSING_GRACE) => {
                 if plain.is_some_and(|(socket, origin)| slot.pass_on(socket, origin)) {
@@ -267,7 +275,7 @@ impl<E: Edge> Connection<E> {
         let bytes = if E::CLAIMS_REQUESTS { 0 } else { E::TASK_BYTES + request_weight(&head) };
         let mut body = Body::new(body, &self.slot.activity, bytes);
         async move {
-            let Connection { edge, slot, takeover } = &*self;
+            let Connection { edge, slot, takeover, balanced_at, moving } = &*self;
             let last =
                 (head.version != Version::HTTP_2).then(|| slot.activity.lock().tenant.clone());
             if let Some(tenant) = last.flatten() {
@@ -290,7 +298,11 @@ impl<E: Edge> Connection<E> {
                     }
                 };
             }
-            if head.version != Version::HTTP_2 && (slot.must_leave() || !body.is_read()) {
+            let moves = balanced_at.is_some_and(|at| slot.table.avoidance.moves(at));
+            if moves && head.version == Version::HTTP_2 {
+                moving.notify_one();
+            }
+            if head.version != Version::HTTP_2 && (moves || slot.must_leave() || !body.is_read()) {
                 answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             // Hyper frames the others alike, and for less.

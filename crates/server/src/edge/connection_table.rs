@@ -83,6 +83,7 @@ pub(crate) struct ConnectionTable {
     /// The part of those places that WebSockets and held streams may take, which no eviction frees.
     pub(super) held: Budget,
     pub(super) closing: Closing,
+    pub avoidance: super::avoidance::Avoidance,
     pub catching_up: super::catching_up::CatchingUp,
     pub(super) passing: super::passing::Passing,
 }
@@ -132,6 +133,7 @@ impl ConnectionTable {
             held: Budget::new(places * 7 / 8),
             place_bytes: crowded.bytes / places.max(1),
             closing: Closing::default(),
+            avoidance: Default::default(),
             catching_up: Default::default(),
             passing: Default::default(),
         }

@@ -2,6 +2,7 @@
 
 mod activity;
 mod arrival;
+mod avoidance;
 mod backlog;
 mod body;
 mod call;

@@ -18,9 +18,20 @@ pub(crate) fn for_operator() -> String {
     format!("torpor_{}", hex::encode(random::<SECRET_BYTES>()))
 }
 
+/// A token that can only read one thing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reader {
+    Metrics,
+    Map,
+}
+
 /// It follows from the digest of the operator's token, so a node can check it while every shard is down.
-pub(crate) fn for_metrics(operator: Digest) -> String {
-    format!("torpor-metrics_{}", hex::encode(Digest::of_parts(&[b"metrics", &operator.0]).0))
+pub(crate) fn for_reader(reader: Reader, operator: Digest) -> String {
+    let name = match reader {
+        Reader::Metrics => "metrics",
+        Reader::Map => "map",
+    };
+    format!("torpor-{name}_{}", hex::encode(Digest::of_parts(&[name.as_bytes(), &operator.0]).0))
 }
 
 /// `secret` is the random part, if the operator has drawn it.

@@ -12,7 +12,7 @@ use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::LogNormal;
-use torpor_model::routing::RoutingMap;
+use torpor_model::routing::{RoutingMap, position};
 
 pub use self::network::isolate;
 use self::rig::{MEMORY, Rig};
@@ -21,7 +21,7 @@ use super::stage::{Stage, Way};
 use super::tally::Seen;
 use super::traffic::{Fleet, Phase, Stream};
 use super::{Setting, Summary, stalls};
-use crate::by_map::{self, Router};
+use crate::by_map::Router;
 use crate::entries::Entries;
 use crate::pool::Protocol;
 use crate::replay;
@@ -39,8 +39,8 @@ const WAKES: f64 = 0.1;
 const KEYED: f64 = 0.1;
 const BUSY: f64 = 0.015;
 const WORK: Duration = Duration::from_millis(6);
-/// The first second opens the connections.
-const COUNTED_S: Range<f64> = 1.0..9.0;
+/// In the first seconds connections are opened, and a balancer learns which machines are slow.
+const COUNTED_S: Range<f64> = 3.0..11.0;
 const WARMING_S: f64 = 2.0;
 /// The rate changes this often, with this spread of its logarithm.
 const SLICE_S: f64 = 0.1;
@@ -169,7 +169,7 @@ fn at_fronts(
 ) -> Fleet {
     // A fifth of all names have such a home.
     let mut fleet = Fleet::new(name, kind, 10 * count + 100, TENANTS);
-    let home = |service: &_| entries.if_up(&map.range_at(by_map::position(service)).home);
+    let home = |service: &_| entries.if_up(&map.range_at(position(service)).home);
     fleet.services.retain(|it| home(it).is_some_and(|home| rig.fronts.contains(&home)));
     fleet.services.truncate(count as usize);
     fleet

@@ -4,7 +4,7 @@ mod backup;
 mod balancer;
 mod init;
 mod member;
-mod metrics_token;
+mod reader_token;
 mod recover;
 pub mod restore;
 mod rotate;
@@ -51,6 +51,8 @@ pub enum Verb {
     Balancer(balancer::Arguments),
     /// Print a token that can only read /metrics. It lasts until the operator's token is rotated
     MetricsToken,
+    /// Print a token that can only read the map, for a balancer. It lasts as long
+    MapToken,
     /// Replace the certificates or the operator's token, while the cluster serves
     Rotate(rotate::Arguments),
     /// Switch all nodes at once to the program that is installed beside theirs, while the cluster serves
@@ -74,7 +76,8 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Init(arguments) => init::run(arguments, settings),
         Verb::Rotate(arguments) => rotate::run(arguments, settings).await,
         Verb::Upgrade(arguments) => upgrade::run(arguments, settings).await,
-        Verb::MetricsToken => metrics_token::run(settings).await,
+        Verb::MetricsToken => reader_token::run("metrics", settings).await,
+        Verb::MapToken => reader_token::run("map", settings).await,
         Verb::Status => status::run(settings).await,
         Verb::Balancer(arguments) => balancer::run(arguments, settings).await,
         Verb::TrustDisks => trust_disks::run(settings).await,

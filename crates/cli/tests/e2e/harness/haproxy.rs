@@ -8,6 +8,8 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use torpor_model::routing::DELAY_HEADER;
+
 use super::process::{Owned, Signal, signal};
 use super::{Cluster, wait_until};
 
@@ -27,7 +29,12 @@ pub struct Haproxy {
 
 impl Haproxy {
     /// Runs the configuration with each line after `edit`, and waits until it has checked each node.
+    /// It heeds no node's delay, so that a busy machine moves no call from its home.
     pub fn start(cluster: &Cluster, edit: impl Fn(&str) -> String) -> Haproxy {
+        Haproxy::heeding_delays(cluster, |line| edit(&line.replace(DELAY_HEADER, "absent")))
+    }
+
+    pub fn heeding_delays(cluster: &Cluster, edit: impl Fn(&str) -> String) -> Haproxy {
         Haproxy::start_at("127.0.0.1:0", &PRIVILEGED, cluster, edit)
     }
 

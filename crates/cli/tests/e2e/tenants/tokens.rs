@@ -64,3 +64,20 @@ fn the_token_for_metrics_opens_nothing_else_and_needs_no_shard() {
     (1..3).for_each(|node| cluster.kill(node));
     assert_eq!([status("/metrics", &new), status("/metrics", &old)], [200, 401]);
 }
+
+#[test]
+fn the_token_for_the_map_writes_a_balancers_configuration_and_opens_nothing_else() {
+    let cluster = Cluster::start(1);
+    let token = |what| cluster.cli(&["cluster", what]).ok().trim().to_owned();
+    let status = |path, token: &str| cluster.anonymous(0, path).token(token).send().status;
+    let old = token("map-token");
+    for path in ["/metrics", "/v1/node", "/v1/cluster", "/v1/cluster/map-token", TOKENS] {
+        assert_eq!(status(path, &old), 401, "{path}");
+    }
+    assert_eq!(status("/v1/map", &token("metrics-token")), 401);
+    let balancer = ["cluster", "balancer", "haproxy"];
+    let printed = crate::harness::run(cluster.command(&balancer).env("TORPOR_TOKEN", &old)).ok();
+    assert_eq!(printed, cluster.cli(&balancer).ok());
+    cluster.cli(&["cluster", "rotate", "token"]).ok();
+    assert_eq!([status("/v1/map", &token("map-token")), status("/v1/map", &old)], [200, 401]);
+}

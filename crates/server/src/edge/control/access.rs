@@ -11,7 +11,7 @@ use torpor_model::{Code, Problem};
 
 use super::ControlEdge;
 use crate::edge::headers;
-use crate::setup::token;
+use crate::setup::token::{self, Reader};
 
 fn unauthorized(detail: &str) -> Problem {
     Code::Unauthorized.because(detail)
@@ -23,14 +23,14 @@ fn token_in(head: &Parts) -> Option<&str> {
 }
 
 impl ControlEdge {
-    pub(super) fn metrics_token(&self) -> String {
-        token::for_metrics(self.keyring.keys().operator.digest)
+    pub(super) fn token_of(&self, reader: Reader) -> String {
+        token::for_reader(reader, self.keyring.keys().operator.digest)
     }
 
-    pub(super) fn bears_metrics_token(&self, head: &Parts) -> bool {
+    pub(super) fn bears_token_of(&self, reader: Reader, head: &Parts) -> bool {
         self.keyring.keys().operator.serial().is_some()
             && token_in(head)
-                .is_some_and(|it| token::matches(it, token::digest(&self.metrics_token())))
+                .is_some_and(|it| token::matches(it, token::digest(&self.token_of(reader))))
     }
 
     pub(super) async fn authenticate(&self, head: &Parts, scope: Scope) -> Result<Bearer, Problem> {

@@ -45,6 +45,7 @@ use torpor_core::telemetry::calls::Question;
 use torpor_fair::{Budget, Tenant};
 use torpor_model::api::{Change, PRUNE_KEEP_DEFAULT, PruneBody, SENT_HEADER};
 use torpor_model::limits::{CHANGE_BYTES_MAX, COMPONENT_BYTES_MAX};
+use torpor_model::routing::{DELAY_HEADER, is_avoided};
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::{Scope, TokenId};
 use torpor_model::{Code, Digest, Name, Problem, ServiceId};
@@ -61,6 +62,7 @@ use crate::code::CodeService;
 use crate::driver::{ControlSeat, Inputs};
 use crate::pool::Pool;
 use crate::setup::keyring::Keyring;
+use crate::setup::token::Reader;
 
 const LARGE_ANSWER_BYTES: usize = 1 << 20;
 /// Every replica decodes, hashes and stores each of these bytes too.
@@ -130,8 +132,11 @@ impl ControlEdge {
             Ok(Route::Health) => return Ok(self.health()),
             Ok(Route::Ready) => return self.ready().await,
             Ok(Route::Console(route)) => return Ok(route.answer()),
-            Ok(Route::Metrics) if self.bears_metrics_token(head) => {
+            Ok(Route::Metrics) if self.bears_token_of(Reader::Metrics, head) => {
                 return Ok(self.metrics(head).await);
+            }
+            Ok(Route::Map) if self.bears_token_of(Reader::Map, head) => {
+                return self.routing_map(self.inputs.control_seat(None)?).await;
             }
             route => {
                 let scope = route.as_ref().map_or(Scope::Read, Route::scope);
@@ -250,17 +255,16 @@ impl ControlEdge {
             Route::Credentials => return Ok(self.holder()),
             Route::UpdateCredentials => return self.update_credentials(seat, body).await,
             Route::Recovery(route) => return self.recovery(route, seat, body).await,
-            Route::MetricsToken => {
-                return Ok(render::json(StatusCode::OK, &json!({ "token": self.metrics_token() })));
+            Route::ReaderToken(reader) => {
+                return Ok(render::json(
+                    StatusCode::OK,
+                    &json!({ "token": self.token_of(reader) }),
+                ));
             }
             Route::Upgrade => return self.upgrade(seat, head, body).await,
             Route::Node => ControlRequest::Node,
             Route::Cluster => return Ok(render::json(StatusCode::OK, &self.view(seat).await?)),
-            Route::Map => {
-                self.view(seat).await?;
-                let map = map::routing_map(&self.watched.links.map());
-                return Ok(render::json(StatusCode::OK, &map));
-            }
+            Route::Map => return self.routing_map(seat).await,
             Route::List(tenant) => {
                 let (after, limit) = parse::page(head, |text| text.parse().ok())?;
                 ControlRequest::List { tenant, after, limit }
@@ -381,6 +385,8 @@ impl ControlEdge {
 
     async fn ready(&self) -> Result<Answer, Problem> {
         let status = self.inputs.inspect().await.status;
+        let is_slow = status.peers_delay_ms.is_some_and(|it| is_avoided(status.delay_ms, it));
+        self.watched.calls.avoidance.note_check(is_slow || status.sick.is_some());
         if !status.ready {
             let detail = match status.wanted_components {
                 _ if status.shut_out => "a recovery has shut this node out".into(),
@@ -394,7 +400,14 @@ impl ControlEdge {
             let detail = format_args!("this node is sick: {}", sickness.symptom());
             return Err(Code::ShardUnavailable.because(detail));
         }
-        Ok(self.health())
+        let mut answer = self.health();
+        answer.headers_mut().insert(DELAY_HEADER, status.delay_ms.into());
+        Ok(answer)
+    }
+
+    async fn routing_map(&self, seat: ControlSeat<'_>) -> Result<Answer, Problem> {
+        self.view(seat).await?;
+        Ok(render::json(StatusCode::OK, &map::routing_map(&self.watched.links.map())))
     }
 
     fn health(&self) -> Answer {

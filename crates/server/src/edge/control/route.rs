@@ -22,13 +22,14 @@ use super::stores::StoreRoute;
 use super::tenants::TenantRoute;
 use crate::code::FileUpload;
 use crate::edge::invalid;
+use crate::setup::token::Reader;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Route {
     Health,
     Ready,
     Metrics,
-    MetricsToken,
+    ReaderToken(Reader),
     Console(ConsoleRoute),
     /// Of one tenant, or of all.
     Activity(Option<Name>),
@@ -155,7 +156,7 @@ impl Route {
             Route::Health
             | Route::Ready
             | Route::Metrics
-            | Route::MetricsToken
+            | Route::ReaderToken(_)
             | Route::Console(_)
             | Route::Node
             | Route::Credentials
@@ -213,7 +214,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         ("GET", ["v1", "node", "credentials"]) => Route::Credentials,
         ("PUT", ["v1", "node", "credentials"]) => Route::UpdateCredentials,
         ("GET", ["v1", "cluster"]) => Route::Cluster,
-        ("GET", ["v1", "cluster", "metrics-token"]) => Route::MetricsToken,
+        ("GET", ["v1", "cluster", "metrics-token"]) => Route::ReaderToken(Reader::Metrics),
+        ("GET", ["v1", "cluster", "map-token"]) => Route::ReaderToken(Reader::Map),
         ("POST", ["v1", "cluster", "upgrade"]) => Route::Upgrade,
         ("GET", ["v1", "cluster", "acme"]) => Route::Acme(AcmeRoute::Get),
         ("PUT", ["v1", "cluster", "acme"]) => Route::Acme(AcmeRoute::Put),

@@ -1,18 +1,25 @@
 //! HAProxy's configuration. Its rules are those of [`torpor_model::routing`].
 //!
 //! Rules are tried in order. So a frontend picks the backend of a set of holders, of which there are few,
-//! and that picks the home.
+//! and that picks the home or its second.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use torpor_model::Name;
-use torpor_model::routing::{CALLS_PER_NODE_MIN, LOAD_PARTS, POSITIONS, RoutingMap};
+use torpor_model::routing::{
+    CALLS_PER_NODE_MIN, DELAY_HEADER, HOME_BONUS_MS, HOME_BONUS_PERCENT, LOAD_PARTS, LOTS,
+    POSITIONS, RoutedRange, RoutingMap,
+};
 
 use super::Server;
 
 /// One connection carries any number of calls, so a few are reason enough for a further node.
 const CONNECTIONS_PER_NODE_MIN: u64 = 4;
 const RANDOM_STEPS: u64 = 1 << 16;
+/// The variables that each good check sets for its node. Its *bar* is the delay beyond which a home's calls come to it.
+const PASSED: &str = "passed";
+const DELAY: &str = "delay";
+const BAR: &str = "bar";
 
 /// One of the two ways in. Each has a frontend, and backends of its own.
 struct Door {
@@ -63,28 +70,30 @@ const PLAIN: Door = Door {
     per_node_min: CALLS_PER_NODE_MIN,
 };
 
-/// The ranges of each set of holders, each with its home.
-type Sets<'a> = BTreeMap<BTreeSet<&'a Name>, Vec<(String, &'a Name)>>;
+/// The ranges of each set of holders, each with its positions.
+type Sets<'a> = BTreeMap<BTreeSet<&'a Name>, Vec<(String, &'a RoutedRange)>>;
 
 pub(super) fn configuration(map: &RoutingMap, servers: &[Server], ipv6: bool) -> String {
     let mut sets = Sets::new();
     let ends = map.ranges.iter().skip(1).map(|next| next.start - 1).chain([u32::MAX]);
     for (range, last) in map.ranges.iter().zip(ends) {
         let holders = range.holders.iter().chain([&range.home]).collect();
-        sets.entry(holders).or_default().push((format!("{}:{last}", range.start), &range.home));
+        sets.entry(holders).or_default().push((format!("{}:{last}", range.start), range));
     }
     let mut text = String::from(include_str!("haproxy.cfg"));
     for Server { name, control, .. } in servers {
+        let [passed, delay, bar] = [PASSED, DELAY, BAR].map(|it| variable(it, name));
         text += &format!(
             "
 backend readiness-{name} from readiness
     option httpchk GET /readyz
     http-check expect status 200
-    http-check set-var({}) int(1)
+    http-check set-var({passed}) int(1)
     http-check set-var(proc.passed) int(1)
+    http-check set-var({delay}) res.hdr_val({DELAY_HEADER})
+    http-check set-var({bar}) res.hdr_val({DELAY_HEADER}),mul({HOME_BONUS_PERCENT}),div(100),add({HOME_BONUS_MS})
     server {name} {control}
-",
-            passed(name)
+"
         );
     }
     for door in [TLS, PLAIN] {
@@ -94,9 +103,8 @@ backend readiness-{name} from readiness
     text
 }
 
-/// The variable that a node's first good check sets.
-fn passed(name: &Name) -> String {
-    format!("proc.passed.{}", name.as_str().replace('-', "_"))
+fn variable(kind: &str, node: &Name) -> String {
+    format!("proc.{kind}.{}", node.as_str().replace('-', "_"))
 }
 
 impl Door {
@@ -131,10 +139,12 @@ frontend {name} from {name}
     {rule} set-var(txn.spread) var(txn.most) if {{ var(txn.spread),sub(txn.most) -m int gt 0 }}
     {rule} set-var(txn.spread) int({POSITIONS}) if {{ var(txn.spread) -m int gt {POSITIONS} }}
     {rule} set-var(txn.position) rand({RANDOM_STEPS}),mul(txn.spread),div({RANDOM_STEPS}),add(txn.position),and({last}) if {{ var(txn.spread) -m int gt {per_node} }}
+    # A service goes to its second once its home's delay, times this weight of a half to one, passes the second's bar.
+    {rule} set-var(txn.weight) var(txn.position),mod({LOTS}),add({LOTS})
 "
         );
         for Server { name, .. } in servers {
-            text += &format!("    acl unchecked var({},0) -m int 0\n", passed(name));
+            text += &format!("    acl unchecked var({},0) -m int 0\n", variable(PASSED, name));
         }
         text += &format!("{exceptions}    use_backend {name}-new if new unchecked\n");
         for (set, ranges) in sets.values().enumerate() {
@@ -162,7 +172,9 @@ backend {door}-new from {door}
     tcp-request content accept if {{ var(proc.passed) -m found }} || WAIT_END
 "
         );
-        let rule = |name| format!("    use-server {name} if {{ var({}) -m found }}", passed(name));
+        let rule = |name| {
+            format!("    use-server {name} if {{ var({}) -m found }}", variable(PASSED, name))
+        };
         for (before, Server { name, .. }) in servers.iter().enumerate() {
             text += &format!("{} {{ rand({}) eq 0 }}\n", rule(name), servers.len() - before);
         }
@@ -170,10 +182,19 @@ backend {door}-new from {door}
         text.extend(servers.iter().map(line));
         for (set, (holders, ranges)) in sets.iter().enumerate() {
             text += &format!("\nbackend {door}-set{set} from {door}\n");
-            let is_listed = |home: &Name| servers.iter().any(|server| server.name == home);
-            for (range, home) in ranges.iter().filter(|(_, home)| is_listed(home)) {
-                text +=
-                    &format!("    use-server {home} if {{ var(txn.position) -m int {range} }}\n");
+            let is_listed = |node: &Name| servers.iter().any(|server| server.name == node);
+            for (positions, range) in ranges.iter().filter(|(_, it)| is_listed(&it.home)) {
+                let is_here = format!("{{ var(txn.position) -m int {positions} }}");
+                let (delay, others) = (variable(DELAY, &range.home), range.others().count());
+                for (turn, second) in range.others().enumerate().filter(|it| is_listed(it.1)) {
+                    let (bar, whole) = (variable(BAR, second), 2 * LOTS);
+                    text += &format!(
+                        "    use-server {second} if {is_here} \
+                         {{ var(txn.position),div({LOTS}),mod({others}) -m int {turn} }} \
+                         {{ var({delay}),mul(txn.weight),div({whole}),sub({bar}) -m int gt 0 }}\n"
+                    );
+                }
+                text += &format!("    use-server {} if {is_here}\n", range.home);
             }
             text.extend(servers.iter().filter(|it| holders.contains(it.name)).map(line));
         }

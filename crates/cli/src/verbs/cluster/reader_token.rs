@@ -1,4 +1,4 @@
-//! `torpor cluster metrics-token`.
+//! `torpor cluster metrics-token` and `map-token`.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ struct Answer {
     token: String,
 }
 
-pub async fn run(settings: &Settings) -> anyhow::Result<()> {
-    let answer: Answer = settings.client()?.get("/v1/cluster/metrics-token".into()).await?;
+pub async fn run(what: &str, settings: &Settings) -> anyhow::Result<()> {
+    let answer: Answer = settings.client()?.get(format!("/v1/cluster/{what}-token")).await?;
     output::result(settings.json, &answer, &answer.token)
 }

@@ -1,0 +1,31 @@
+# A balancer that avoids slow homes
+
+## The problem
+
+On [400 machines](where-the-time-goes.md) a tenth of them held 87% of the slowest wakes, because their cores were stolen. Their work was no greater than the others'.
+In a prototype, a load tool that chose between two holders by their latency took the p99 from 164 to 72 ms. But the shipped HAProxy passes TLS on untouched, and sees no call's latency.
+
+## What the balancer goes by
+
+| Signal | Verdict |
+|---|---|
+| The latency of its own calls | Only for plain HTTP/1.1. It includes the guest's time, and an avoided node gives no more samples. |
+| Open calls or connections | Streams, sleeping guests and idle connections count as load |
+| The time of its checks | One sample a second |
+| Only `/readyz` failing on a sick node | That needs 10 ms more than three times the others' delay, and is all or nothing |
+| **The node's own delay, in the answer to each check** | It is the same for both ports, and goes on while the node is avoided. It is up to three seconds old. |
+
+We chose by argument, and built only the last. The delay is the one by which a node finds itself sick. Stock HAProxy keeps it in a variable, and needs one rule for each home and second.
+
+Each balancer has the same figures, so all would move their calls at the same moment, and then back. So services move one by one, in the order of their positions' low bits, between the home's bonus and twice that.
+A position's second is fixed, so a service's code is warm on two nodes at most, and a home's calls are shared by all its fellow holders.
+
+## Connections that stay open
+
+HAProxy chooses only when a connection opens. A node that loses all its services therefore ends its balancers' connections, each after an answer. It learns of that in the check itself, so a node with no balancer never does.
+A node that loses only some of its services ends none, as it would end the others' connections too.
+
+## Not done
+
+A custom domain still takes the hop. Its service's position would have to reach the balancer in a list of all domains, and those lie in every shard.
+Over plain HTTP the PROXY header keeps HAProxy from sharing its connections to nodes. In the rig, a stall then made clients open so many that it could not recover at 750 calls a second a machine. `X-Forwarded-For` would let it share them.
