@@ -18,7 +18,7 @@ import requests
 from torpor import key_value
 
 ORIGIN = os.environ["forecast_url"].removesuffix("/forecast")
-ADDRESS = "127.0.0.1", urlsplit(ORIGIN).port
+ADDRESS = "127.0.0.1", urlsplit(ORIGIN).port or 443
 # With this in the snapshot, OpenSSL's own generator would give each call the same keys.
 CONTEXT = ssl.create_default_context(cafile="origin.pem")
 STORE = key_value.open()

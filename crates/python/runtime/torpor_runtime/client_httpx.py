@@ -119,10 +119,7 @@ def adapt(module: Any) -> None:
         return async_attempts if inspect.iscoroutinefunction(handle) else attempts
 
     def change(transport: Any, handle: Any) -> None:
-        plain_init, plain_handle = (
-            transport.__init__,
-            getattr(transport, handle.__name__),
-        )
+        plain_init = transport.__init__
         names = list(inspect.signature(plain_init).parameters)[1:]
 
         def init(self: Any, *given: Any, **options: Any) -> None:
@@ -137,17 +134,24 @@ def adapt(module: Any) -> None:
             else:
                 self._pool = NoPool(with_retries(handle, options.get("retries", 0)))
 
-        def handle_either_way(self: Any, request: Any) -> Any:
+        def either_way(name: str) -> Any:
+            """The library's own methods would import all of `httpcore`."""
+            plain = getattr(transport, name)
+
+            def method(self: Any, *given: Any) -> Any:
+                if isinstance(self._pool, NoPool):
+                    return getattr(self._pool, name)(*given)
+                return plain(self, *given)
+
             return (
-                self._pool.handle(request)
-                if isinstance(self._pool, NoPool)
-                else plain_handle(self, request)
+                inspect.markcoroutinefunction(method)
+                if inspect.iscoroutinefunction(plain)
+                else method
             )
 
-        if inspect.iscoroutinefunction(handle):
-            inspect.markcoroutinefunction(handle_either_way)
         transport.__init__ = init
-        setattr(transport, handle.__name__, handle_either_way)
+        for name in vars(transport).keys() & {handle.__name__, "__exit__", "__aexit__"}:
+            setattr(transport, name, either_way(name))
 
     change(module.HTTPTransport, handle_request)
     change(module.AsyncHTTPTransport, handle_async_request)
@@ -157,7 +161,7 @@ class NoPool:
     """The node keeps the connections."""
 
     def __init__(self, handle: Any) -> None:
-        self.handle = handle
+        self.handle_request = self.handle_async_request = handle
 
     def close(self, *_: object) -> None:
         pass

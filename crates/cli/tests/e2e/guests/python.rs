@@ -233,6 +233,41 @@ fn a_call_has_its_files_and_is_told_of_those_that_were_left_out() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
+fn a_service_on_a_common_framework_stores_only_its_own_part() {
+    let cluster = Cluster::start(1);
+    for (name, source) in
+        [("plain", ""), ("app", "pioneers/with_flask.py"), ("other", "helpdesk/app.py")]
+    {
+        cluster.cli(&["new", name, "--language", "python"]).ok();
+        if !source.is_empty() {
+            fs::copy(repo(&format!("guests/apps/{source}")), cluster.path(name).join("app.py"))
+                .unwrap();
+            fs::write(cluster.path(name).join("requirements.txt"), "flask==3.1.3").unwrap();
+        }
+    }
+    let stored = || -> u64 {
+        let packs = fs::read_dir(cluster.path(".torpor/n1/code/packs")).unwrap().flatten();
+        packs.map(|it| it.metadata().unwrap().len()).sum()
+    };
+    let deploy = |project: &str, tenant: &str| {
+        let before = stored();
+        cluster.cli(&["tenant", "create", tenant]).ok();
+        cluster.cli(&["deploy", "--build", project, "--tenant", tenant]).ok();
+        stored() - before
+    };
+    // The engine's own base comes first, and has nothing of Flask.
+    let first = ["a", "b", "c"]
+        .map(|tenant| deploy(if tenant == "c" { "app" } else { "plain" }, tenant))[2];
+    for tenant in ["d", "e"] {
+        deploy("app", tenant);
+    }
+    let later = deploy("other", "f");
+    assert!(first > 3_000_000 && (1..500_000).contains(&later), "{first} {later}");
+    assert!(cluster.cli(&["call", "other", "/tickets/9", "--tenant", "f"]).ok().contains("Closed"));
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
 fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     let cluster = Cluster::start(1);
     cluster.cli(&["new", "app", "--language", "python"]).ok();
