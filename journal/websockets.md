@@ -50,3 +50,19 @@ The readers of `tungstenite` keep a buffer for good, so only its frame headers a
 The core hands the driver one effect for each publish, with a shared, sorted list of sockets. An ID's upper bits name its thread, so each thread takes one slice of it.
 A frame is encoded once for each thread, since one shared count would be a contended cache line for each delivery. Publishes that wait for the same sockets are joined, so a backlog costs one write.
 An entry confirms a publish once its threads have handed it out, which paces the publisher, but after 200 ms at the latest, so that one tenant's backlog ends nobody's session.
+
+## Figures
+
+They are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a busy machine.
+
+| What | Torpor | Debian's Pushpin 1.36, before the same guest |
+|---|---|---|
+| 5,000 idle connections | 3.6 KiB each. The node took 0.024 cores with them, and 0.040 without. | Not measured |
+| Echoes on 64 connections | 14,600 a second, with a median of 3.7 ms and 90 µs of CPU each | 1,200 a second, with a median of 50 ms |
+| Deliveries to two channels of 1,000 | 56,000 a second of the 200,000 that were due, with 10 µs of CPU each | Not measured |
+| All 5,000 reconnect at once | Only 989 of another tenant's 1,859 calls succeeded, with a p99 of 807 ms | Not measured |
+
+The last is a miss, and its cause is not known. It was measured before calls were refused by their deadlines.
+A node may open 20,000 files on that machine, and so holds about 9,800 connections. The target's 200,000 were not tried.
+
+Autobahn's suite passes 240 cases and fails none. Four are "non-strict", as text is checked once its message is whole. Its cases for speed and compression were not run.
