@@ -65,3 +65,39 @@ A node had one base for each engine. Now an upload may name a *family*, which ge
 
 The lifespan runs in each call. At the top level it would have no network, and opening pools is its usual job. Thread pools run their work at once, between two tasks and with the loop hidden, as Django checks for a running loop and a view may start its own.
 The loop waits in the C library's `poll`, to which the engine adds the pollables of bodies.
+
+## What it gains
+
+`torpor-bench apps --only helpdesk,receipts`, alternating with 0.5.0. That was a release build, and ours a development build. The load average was 120 to 290. The first run of ours was beside a compile on the same cores.
+
+| | Flask, 0.5.0 | Flask, now | Jinja2, 0.5.0 | Jinja2, now |
+|---|---|---|---|---|
+| Cold call, ms | 22.8, 18.0, 17.5 | 6.2, 2.7, 2.9 | 13.7, 13.8, 14.7 | 8.5, 1.7, 3.3 |
+| Its CPU, ms | 22.6, 24.3, 23.8 | 3.2, 2.8, 3.1 | 11.4, 13.2, 13.6 | 4.6, 2.1, 3.4 |
+| Warm CPU, ms | 1.8, 1.7, 2.4 | 2.4, 0.7, 0.9 | 2.3, 2.4, 2.6 | 2.5, 0.8, 0.8 |
+| Deploy's CPU, ms | 283, 306, 277 | 289, 214, 237 | 123, 114, 105 | 217, 208, 198 |
+| Disk, MB | 11.34 | 0.26 | 6.79 | 0.13 |
+
+The allocator, immortal objects and the native bindings were not measured apart. An edit to the Flask app answered after 1.4, 1.7 and 1.4 s under `dev --watch`.
+A family's base decides the disk: without one, the same Flask takes over 3 MB. An upload grew from 21 to 33 MB, and a deploy of a small app costs twice as much for it.
+
+Larger apps gain less, as most of their memory is in no base. These are a Django site with its admin and psycopg, and FastAPI with the clients of OpenAI and httpx. One run gave a cold call 28 and 61 ms of CPU, and each took 7 MB of disk.
+
+| Warm CPU, ms | Frameworks only imported | And set up by the build | CPython 3.14, in gunicorn or uvicorn |
+|---|---|---|---|
+| Django: a page with two queries, on a new connection | 47 | 29, 24, 27, 33 | 5.7, 7.8 |
+| Django: the admin's login page | 47 | 28, 21, 21, 20 | 2.3, 2.5 |
+| FastAPI: a path and a query | 6.3 | 3.8, 4.2, 3.2, 3.0 | 0.3 |
+| FastAPI: two requests by httpx | 49 | 8.7, 10.1, 7.0, 9.0 | 7.8 |
+| FastAPI: a streamed chat by OpenAI's client | 77 | 47, 48, 53, 65 | 13 |
+
+None of those has a warm-up. The setup imports what a first request would, and compiles Django's lazy patterns. httpx's row was one import of `httpcore`, as a client closed. OpenAI's client still imports its resources in each call, unless top-level code touches them.
+
+## What else failed
+
+- The zones of the package `tzdata` have only the newer tables. dateutil found them under `/usr/share/zoneinfo`, and took New York for UTC. Those of `pytz` have both.
+- We gave SQLite a `/dev/urandom`, and its `random()` stayed the same in every call: it was built with a fixed seed. `connect` now replaces that function.
+- For a syntax error the compiler opens the source, and the instance that made bytecode had no archive for that path.
+- Stripe's client asks for `Path.home()`, which raised.
+
+**Left.** A warm-up that logs is dropped: a time in ns has two digits of Python's in 2001 and three today, which moves later objects. SQLAlchemy and Django's `contrib` are in no family's base. An image ends at 64 MiB, and Flask with boto3, Stripe and Sentry has 50.

@@ -1,5 +1,7 @@
 # Files for Python's calls
 
+[The engine](python-engine.md) has since put the archives under the C library, and packs them in Rust. The rest holds.
+
 **The problem.** A call had no files. `pkgutil`, `glob`, `dotenv` and `gettext` caught the error and gave empty results with a 200. Django could not import its own `ROOT_URLCONF`.
 Three modules [guessed what a call would want](python-imports.md), and kept that in the heap. Each new package needed another guess, and every wake copied all of them.
 

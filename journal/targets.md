@@ -21,8 +21,8 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A waiting JavaScript stream: a third of its memory | 926 KiB | Open |
 | JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | 8 of 28 | Open |
 | | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
-| Python | Django, Flask and FastAPI run unmodified | 0 of 3 | Open |
-| | A third of the cold call, a fifth of the disk, and an edit in 3 s | 16 to 24 ms, 7 to 11 MB, and 20 to 70 s | Open |
+| Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL. Top-level code has no network, and `psycopg2` does not load. | Met |
+| | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
 | A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. Ten nodes were not measured. | Met, but for stolen cores |
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | Not built | Open |

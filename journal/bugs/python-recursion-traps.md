@@ -9,7 +9,7 @@ So the guard that puts off a nested deallocation could never trip, and a longer 
 
 **Fix.** Two parts, as neither is enough.
 
-- `torpor build` rewrites the interpreter's module. Each function that asks the guard also takes a toll from the linear stack, which bounds the depth (`crates/snapshot/src/stack_guard.rs`).
+- The engine's linker rewrites the interpreter's module. Each function that asks the guard also takes a toll from the linear stack, which bounds the depth (`crates/python/engine/linker/src/code.rs`).
 - The rewritten module has an export that asks for a machine stack of 3 MiB, which only such engines get (`Profile::Deep`).
 
 The deepest level that gives a value, to 2%, on 3 MiB. Beyond it each of these is a `RecursionError`. Seven kinds of chain were freed at a length of 50,000 with each toll.
@@ -27,7 +27,6 @@ the budget, gives it back while it is parked, and its pages are dropped when it 
 
 **Left.**
 
-- Top-level code runs in componentize-py, with its 512 KiB. That fails the build, and goes when Torpor runs that code itself.
 - A component that is compiled whole, as one with over 64 MiB of data is, has the usual stack.
 - CPython does not guard every recursion. With the recursion limit raised to ten million, a `yield from` of over 15,000 levels still trapped.
 
