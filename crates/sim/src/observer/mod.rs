@@ -271,8 +271,9 @@ impl World {
                     .release
                     .iter()
                     .flat_map(|it| it.canary.iter().map(|it| &it.revision).chain([&it.stable]));
+                let images = revisions.clone().flat_map(|it| it.images.values().copied());
                 let routes = revisions.flat_map(|it| &it.routes);
-                for name in routes.map(|it| it.component) {
+                for name in routes.map(|it| it.component).chain(images) {
                     let names = self.components.sites.parts_of(name).chain([name]);
                     self.observer.sublet.extend(names.map(|it| (to, it)));
                 }
