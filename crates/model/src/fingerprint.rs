@@ -26,7 +26,7 @@ const NEARLY_ALL: &str = "*";
 /// Records of 0.4.0 and earlier lack it, and match any.
 const SITE: char = '@';
 /// What clients, proxies and tracers set anew for each attempt. None of it says who is asking.
-const PER_ATTEMPT: [&str; 37] = [
+const PER_ATTEMPT: [&str; 38] = [
     "accept",
     "accept-encoding",
     "akamai-grn",
@@ -44,6 +44,7 @@ const PER_ATTEMPT: [&str; 37] = [
     "newrelic",
     "pragma",
     "priority",
+    "queued-at",
     "request-context",
     "sentry-trace",
     header::DEPTH,

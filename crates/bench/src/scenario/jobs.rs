@@ -37,6 +37,8 @@ const BYTES_PER_WAITING_JOB_MAX: f64 = 10.0;
 /// Fewer than a service keeps as done.
 const ONE_JOBS: usize = 90_000;
 const MANY_JOBS: usize = 250_000;
+/// By then the receipts of the last sends have been swept.
+const RECEIPTS_GONE: Duration = Duration::from_secs(20);
 const SENDERS: usize = 512;
 const BODY: &[u8] = &[b'x'; 200];
 
@@ -172,6 +174,7 @@ async fn at_rest(
         deploy(stage, Fleet::new("rest", Kind::Echo, services, services / 10), 100).await?;
     // A restart drops what the deploys and the sends have left in caches.
     let costs = async |stage: &mut Stage<'_>| {
+        tokio::time::sleep(RECEIPTS_GONE).await;
         stage.restart_cold().await?;
         tokio::time::sleep(Duration::from_secs(10)).await;
         let processes = stage.cluster.nodes.iter().filter_map(|it| it.process.as_ref());

@@ -268,6 +268,84 @@ fn a_tick_that_fails_becomes_a_job_if_its_schedule_has_attempts() {
     }
 }
 
+const CONSUMER: &str = r#"
+import { queue, send, sendBatch } from "torpor:jobs";
+import { open } from "torpor:key-value";
+export default {
+  async fetch() {
+    const ids = await sendBatch(["ack", "retry", "throw", "never"].map((does) => ({ body: { does } })));
+    ids.push(await queue("a b").send(new Uint8Array([1, 2]), { delaySeconds: 0.1 }));
+    ids.push(await send("once", { key: "k", contentType: "text" }), await send("once", { key: "k", contentType: "text" }));
+    const refused = await send("x".repeat(300000)).catch((error) => `${error.code} ${error.executed}`);
+    return Response.json({ ids, refused });
+  },
+  async queue({ queue, messages: [message], retryAll }) {
+    const { id, body, attempts } = message;
+    await open().set(id, `${queue} ${body.does ?? body.byteLength ?? body} ${attempts}`);
+    if (body.does === "ack") message.ack(), retryAll();
+    if (body.does === "never" || (body.does === "retry" && attempts < 2)) message.retry({ delaySeconds: 0 });
+    if (body.does === "throw" && attempts < 2) throw new Error("not yet");
+  },
+};"#;
+
+#[test]
+fn javascript_sends_messages_and_its_queue_handler_acknowledges_or_retries_each() {
+    let cluster = Cluster::start(1);
+    let manifest = "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n";
+    fs::write(
+        cluster.path("torpor.toml"),
+        format!("{manifest}{STORE}[jobs]\nattempts = 3\nbackoff = '10ms'"),
+    )
+    .unwrap();
+    fs::write(cluster.path("app.js"), CONSUMER).unwrap();
+    cluster.cli(&["deploy", "--build"]).ok();
+    // A client at a queue's path gets the ordinary handler.
+    let sent = cluster.call(0, "js", "/.queues/default").send().json(200);
+    assert_eq!((&sent["refused"], &sent["ids"][5]), (&json!("body_too_large no"), &sent["ids"][6]));
+    let ends = [
+        ("done", "default ack 1"),
+        ("done", "default retry 2"),
+        ("done", "default throw 2"),
+        ("dead", "default never 3"),
+        ("done", "a b 2 1"),
+        ("done", "default once 1"),
+    ];
+    for (id, (state, seen)) in sent["ids"].as_array().unwrap().iter().zip(ends) {
+        wait_state(&cluster, "js", id.as_str().unwrap(), state);
+        assert_eq!(cluster.cli(&["kv", "get", "js", id.as_str().unwrap()]).ok().trim(), seen);
+    }
+}
+
+const PYTHON: &str = r#"
+from torpor import jobs, key_value
+
+def app(environ, start_response):
+    start_response("200 OK", [])
+    if job := environ.get("HTTP_TORPOR_JOB"):
+        key_value.open().set(job, environ["wsgi.input"].read())
+        return []
+    ids = [jobs.send("/work", {"a": 1}, delay=0.05, key="k") for _ in range(2)]
+    try:
+        jobs.send("/work", "another", key="k")
+    except jobs.JobError as error:
+        return [" ".join([*ids, error.code]).encode()]
+"#;
+
+#[test]
+fn python_sends_a_job_and_is_told_why_another_is_refused() {
+    let cluster = Cluster::start(1);
+    let manifest = "name = 'py'\nsource = 'app.wasm'\nbuild.python = 'app:app'\n";
+    fs::create_dir(cluster.path("py")).unwrap();
+    fs::write(cluster.path("py/torpor.toml"), format!("{manifest}{STORE}[jobs]")).unwrap();
+    fs::write(cluster.path("py/app.py"), PYTHON).unwrap();
+    cluster.cli(&["deploy", "--build", "py"]).ok();
+    let answer = cluster.call(0, "py", "/").send();
+    let (id, rest) = answer.text().split_once(' ').unwrap();
+    assert_eq!(rest, format!("{id} key_reused"));
+    wait_state(&cluster, "py", id, "done");
+    assert_eq!(cluster.cli(&["kv", "get", "py", id]).ok().trim(), r#"{"a": 1}"#);
+}
+
 #[test]
 fn the_example_delivers_a_webhook_once_its_subscriber_is_back() {
     let (cluster, listener) =

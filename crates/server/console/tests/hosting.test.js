@@ -30,6 +30,23 @@ visit(
   },
 );
 
+visit("a dead job is shown, retried and deleted", "#/tenants/acme/services/mail", async (page) => {
+  await cluster.deploy("acme", "mail", { jobs: { attempts: 1 } });
+  const job = { path: "/a?b", body: "trap\n<b>" };
+  await cluster.api("POST", "tenants/acme/services/mail/jobs", job);
+  await signIn(page);
+  const press = (/** @type {string} */ deed) =>
+    page.getByRole("button", { name: new RegExp(`^${deed} job`) }).click();
+  await shows(page, "Jobs", /Dead1.*POST \/a1 of 1.*guest_trapped/);
+  await press("Show");
+  await shows(page, "Jobs", /Path\/a\?bBodytrap.*<b>/);
+  await press("Retry");
+  await shows(page, "Jobs", "2 of 2");
+  await press("Delete");
+  await press("Really delete");
+  await shows(page, "Jobs", /is deleted.*Dead0No job is dead/);
+});
+
 visit("a tenant's page follows its suspension and its plan", "#/tenants/acme", async (page) => {
   await signIn(page);
   await shows(page, "Holdings and usage", "StateActive");
