@@ -28,7 +28,28 @@ None of the other options was built, so these rest on reasoning and not on measu
 - It takes about 500 bytes of its service's quota beside its request, as room for the cause of a failure is set aside at once.
 - A lost attempt is tried again only after a lease, and counts although its guest may not have started.
 
+## Figures
+
+`torpor-bench scenario jobs --nodes 5 --own-code-every 100` measures the targets. So far it has run only in a debug build, with three nodes and the senders on
+three cores of a machine whose load was over 100. These figures show that the command works, and say little about the targets.
+
+| Measure | Figure |
+|---|---|
+| One service, 90,000 jobs | 4,047 a second done, and 7,836 taken |
+| 200 services, unevenly, 250,000 jobs | 3,175 a second done |
+| From the 202 to the recorded end, at half of that | p50 13 ms, p99 99 ms |
+| Other tenants' jobs, while a backlog of 4,000 ran | p99 203 ms |
+| Memory at rest, over all three nodes | 38 MB more with 40,000 jobs, and 86 MB with 400,000. It has to level off at 100 MB. |
+
+## Wrong guesses
+
+- The first runs showed up to three times the idle CPU while jobs waited. The store was sweeping the receipts of the sends, which last 12 s. Afterwards its threads were idle, and the benchmark now waits for that.
+- The simulator took a guest to run for its whole sleep after its response, and saw too many at once. Its host had died, which ends the attempt as a success.
+- JavaScript gave each message a header with the time of its sending. That counted as a credential, so a repeat with its key was refused.
+
 ## Left open
 
 - New jobs are not slowed while a replica is far behind.
+- No planted bug shows that an attempt stops with its claim while its holder keeps a lease. One was tried, and ten or so seeds of `jobs` with three nodes did not catch it. It needs attempts that spill to another holder.
+- Key-value data has no expiry, listing by prefix or batch with conditions yet.
 - Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused.

@@ -11,6 +11,8 @@ interface CallContext {
 /** The default export of a service. */
 interface Service<Attachment = any> {
   fetch(request: Request, env: Env, context: CallContext): Response | Promise<Response>;
+  /** Gets the messages of `torpor:jobs`. One that is neither acknowledged nor retried is done, unless this throws. */
+  queue?(batch: MessageBatch, env: Env, context: CallContext): void | Promise<void>;
   /** These need `websockets = true` in the manifest. */
   websocket?: {
     /** A response refuses the connection. */
@@ -39,6 +41,44 @@ declare module "torpor:channels" {
   export function publish(channel: string, data: string | ArrayBuffer | ArrayBufferView): Promise<number>;
   /** A response that the node holds open as an event stream. After `start`, each message of these channels is an event. */
   export function subscribe(channels: string | Iterable<string>, start?: string): Response;
+}
+
+/** It has one message. */
+interface MessageBatch<Body = unknown> {
+  queue: string;
+  messages: {
+    id: string;
+    timestamp: Date;
+    /** Counts from 1. */
+    attempts: number;
+    body: Body;
+    ack(): void;
+    retry(options?: { delaySeconds?: number }): void;
+  }[];
+  ackAll(): void;
+  retryAll(options?: { delaySeconds?: number }): void;
+}
+
+declare module "torpor:jobs" {
+  interface SendOptions {
+    /** The default is `bytes` for binary data, and otherwise `json`. */
+    contentType?: "json" | "text" | "bytes";
+    delaySeconds?: number;
+    /** The same key makes no second job. */
+    key?: string;
+  }
+
+  /** Each message becomes a job, whose ID this gives. A batch is not atomic. */
+  interface Queue {
+    send(body: unknown, options?: SendOptions): Promise<string>;
+    sendBatch(messages: Iterable<SendOptions & { body: unknown }>, options?: { delaySeconds?: number }): Promise<string[]>;
+  }
+
+  /** Its messages go to the `queue` handler of `service`, or else to the service's own. That service needs `[jobs]`. */
+  export function queue(name?: string, service?: string): Queue;
+  /** These two are of the queue `default`. */
+  export const send: Queue["send"];
+  export const sendBatch: Queue["sendBatch"];
 }
 
 declare module "torpor:key-value" {
