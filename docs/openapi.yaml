@@ -1613,6 +1613,28 @@ components:
         fallback_status: {enum: [200, 404], default: 200}
         precompressed: {type: boolean, default: false, description: Whether `a.js.br` and `a.js.gz` answer for `a.js`}
         headers: {$ref: "#/components/schemas/Strings"}
+        html_handling: {enum: [auto-trailing-slash, force-trailing-slash, drop-trailing-slash, none], description: The one path at which a page is served}
+        nearest_fallback: {type: boolean, default: false, description: Whether the fallback is looked for from the path's folder upwards}
+        component_first: {type: array, items: {type: string}, description: Patterns of paths that go straight to the component with the same prefix}
+        redirects:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [from, to, status]
+            properties:
+              from: {type: string}
+              to: {type: string}
+              status: {enum: [200, 301, 302, 303, 307, 308]}
+        header_rules:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              path: {type: string}
+              remove: {type: array, items: {type: string}}
+              set: {$ref: "#/components/schemas/Strings"}
       oneOf: [{required: [component]}, {required: [files]}]
     Limits:
       type: object

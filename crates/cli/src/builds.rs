@@ -14,16 +14,19 @@ use torpor_python::Target;
 use torpor_snapshot::WarmUp;
 use walkdir::WalkDir;
 
+use crate::bundle::{self, Bundle};
 use crate::client::TOKEN_VARIABLE;
 use crate::input::read_at_most;
 use crate::oci::LOGIN_VARIABLE;
 use crate::output;
+use crate::worker::Worker;
 
 /// The shell's exit code for a program that it cannot find.
 const NOT_FOUND: i32 = 127;
+const SOURCES: [&str; 4] = ["**/*.[jt]s", "**/*.[jt]sx", "**/*.[cm][jt]s", "**/*.json"];
 const SCRIPT_BYTES_MAX: usize = 64 << 20;
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Build {
     #[serde(default, rename = "command", deserialize_with = "one_or_more")]
@@ -36,6 +39,11 @@ pub struct Build {
     script: Option<PathBuf>,
     /// A WSGI or ASGI app of the project in `workdir`.
     python: Option<Target>,
+    /// A JavaScript or TypeScript module, which is bundled into the script.
+    main: Option<PathBuf>,
+    /// The configuration of a Worker, which names its `main`. The commands may change it.
+    #[serde(skip)]
+    worker: Option<PathBuf>,
     #[serde(default)]
     warm_up: Vec<WarmUp>,
     /// The `source` beside this table, which a script or an app is made into.
@@ -75,7 +83,27 @@ fn one_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Er
 }
 
 impl Build {
-    pub fn within(self, folder: &Path, source: Option<&Path>) -> anyhow::Result<Build> {
+    /// For the Worker of that `file`.
+    pub fn with_worker(mut self, worker: &Worker, file: &Path) -> anyhow::Result<Build> {
+        let is_plain = self.script.is_none()
+            && self.main.is_none()
+            && self.python.is_none()
+            && self.workdir == Path::new("");
+        ensure!(is_plain, "a Worker's build takes no `script`, `main`, `python` or `workdir`");
+        self.commands.extend(worker.command());
+        self.main = worker.bundle()?.map(|it| it.main);
+        Ok(Build { worker: Some(file.into()), ..self })
+    }
+
+    pub fn within(mut self, folder: &Path, source: Option<&Path>) -> anyhow::Result<Build> {
+        if self.main.is_some() {
+            ensure!(self.script.is_none(), "give `main` or `script`, not both");
+            self.script = Some(bundle::SCRIPT.into());
+            // What a command writes would start the next build.
+            if self.watch.is_empty() && self.commands.is_empty() {
+                self.watch.extend(SOURCES.map(|it| Pattern(it.parse().expect("it is valid"))));
+            }
+        }
         ensure!(
             self.script.is_none() || self.python.is_none(),
             "give `script` or `python`, not both"
@@ -99,7 +127,9 @@ impl Build {
     /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
     /// A wildcard matches no hidden file, and no `node_modules`. A Python app adds its project's files.
     pub fn watched(&self) -> impl Iterator<Item = PathBuf> {
-        let mut found = Vec::new();
+        let main = self.main.iter().filter(|_| self.commands.is_empty());
+        let mut found =
+            Vec::from_iter(main.map(|it| self.workdir.join(it)).chain(self.worker.clone()));
         for Pattern(pattern) in &self.watch {
             let mut parts =
                 Vec::from_iter(Path::new(pattern.as_str()).iter().flat_map(OsStr::to_str));
@@ -119,18 +149,20 @@ impl Build {
         ensure!(self.workdir.is_dir(), "the workdir {} is no folder", self.workdir.display());
         for command in &self.commands {
             output::progress(format_args!("Running {command}"));
-            let mut shell = tokio::process::Command::new("sh");
-            shell.args(["-c", command]).current_dir(&self.workdir).kill_on_drop(true);
-            // Stdout is for the result, and a dependency's build script has no use for tokens.
-            shell.stdin(Stdio::null()).stdout(std::io::stderr());
-            shell.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
-            secrets.iter().for_each(|variable| _ = shell.env_remove(variable));
-            let status = shell.status().await.context("cannot start sh")?;
+            let status = self.program("sh", secrets).args(["-c", command]).status().await;
+            let status = status.context("cannot start sh")?;
             let advice = match status.code() {
                 Some(NOT_FOUND) => "install the program that it lacks",
                 _ => "its output above says why",
             };
             ensure!(status.success(), "the build failed at `{command}` ({status}): {advice}");
+        }
+        let bundle = match &self.worker {
+            Some(file) => Worker::read(file)?.bundle()?,
+            None => self.main.clone().map(|main| Bundle { main, ..Bundle::default() }),
+        };
+        if let Some(bundle) = bundle {
+            bundle.write(&self.workdir, self.program("node", secrets)).await?;
         }
         let Some(source) = &self.source else { return Ok(()) };
         let (component, log) = match (&self.script, &self.python) {
@@ -141,6 +173,16 @@ impl Build {
         log.lines().for_each(output::progress);
         std::fs::write(source, component)
             .with_context(|| format!("cannot write {}", source.display()))
+    }
+
+    fn program(&self, name: &str, secrets: &[String]) -> tokio::process::Command {
+        let mut program = tokio::process::Command::new(name);
+        program.current_dir(&self.workdir).kill_on_drop(true);
+        // Stdout is for the result, and a dependency's build script has no use for tokens.
+        program.stdin(Stdio::null()).stdout(std::io::stderr());
+        program.env_remove(TOKEN_VARIABLE).env_remove(LOGIN_VARIABLE);
+        secrets.iter().for_each(|variable| _ = program.env_remove(variable));
+        program
     }
 
     async fn componentize(&self, script: &Path) -> anyhow::Result<(Vec<u8>, String)> {

@@ -2,6 +2,7 @@
 
 mod bare;
 mod builds;
+mod bundle;
 mod client;
 mod context;
 mod exit;
@@ -16,6 +17,7 @@ mod site;
 mod timeline;
 mod verbs;
 mod words;
+mod worker;
 
 use std::process::ExitCode;
 

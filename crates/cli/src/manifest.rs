@@ -9,13 +9,15 @@ use anyhow::{Context, anyhow, bail, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 use torpor_model::call::job::JobSettings;
-use torpor_model::files::{Files, WrittenFiles};
+use torpor_model::files::{Files, HtmlHandling, Pages, WrittenFiles};
 use torpor_model::{Capabilities, Limits, Name, Schedule, text_file};
 
 use crate::builds::Build;
+use crate::bundle;
 use crate::exit::Exit;
 use crate::input::{MANIFEST_NAME, read_at_most};
 use crate::site::Folder;
+use crate::worker::{Worker, config};
 
 const BYTES_MAX: usize = 1 << 20;
 
@@ -46,7 +48,7 @@ pub enum Source {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Written {
-    name: Name,
+    name: Option<Name>,
     source: Option<Spanned<PathBuf>>,
     build: Option<Build>,
     #[serde(default)]
@@ -79,6 +81,11 @@ struct WrittenRoute {
     fallback_status: Option<u16>,
     precompressed: Option<bool>,
     headers: Option<BTreeMap<String, String>>,
+    html_handling: Option<HtmlHandling>,
+    #[serde(default)]
+    nearest_fallback: bool,
+    #[serde(default)]
+    component_first: Vec<String>,
     #[serde(default)]
     publish_hidden: Vec<String>,
     build: Option<Build>,
@@ -89,6 +96,7 @@ pub fn given_or_here(given: Option<PathBuf>, otherwise: &str) -> anyhow::Result<
     match given {
         Some(path) => Ok(path),
         None if Path::new(MANIFEST_NAME).exists() => Ok(MANIFEST_NAME.into()),
+        None if let Some(file) = config::find(Path::new("")) => Ok(file),
         None => bail!(Exit::Usage.because(format_args!(
             "there is no {MANIFEST_NAME} here: {otherwise}, or give a manifest with -f"
         ))),
@@ -96,25 +104,45 @@ pub fn given_or_here(given: Option<PathBuf>, otherwise: &str) -> anyhow::Result<
 }
 
 pub fn file_of(path: PathBuf) -> PathBuf {
-    if path.is_dir() { path.join(MANIFEST_NAME) } else { path }
+    match path.join(MANIFEST_NAME) {
+        _ if !path.is_dir() => path,
+        own if own.exists() => own,
+        own => config::find(&path).unwrap_or(own),
+    }
 }
 
 impl Manifest {
-    /// Reads a manifest, or a folder's.
+    /// Reads a manifest, a Worker's configuration with the manifest beside it, or a folder's.
     pub fn read(path: &Path) -> anyhow::Result<Manifest> {
         let path = &file_of(path.into());
-        let bytes = read_at_most(path, BYTES_MAX, "a manifest")?;
-        let folder = path.parent().unwrap_or(Path::new(""));
-        Manifest::parse(&bytes, folder).with_context(|| path.display().to_string())
+        let folder = config::project_of(path);
+        let (own, worker) = match config::is_config(path) {
+            true => (&folder.join(MANIFEST_NAME), Some(path.clone())),
+            false => (path, config::find(folder)),
+        };
+        let is_absent = own != path && !own.exists();
+        let bytes =
+            if is_absent { Vec::new() } else { read_at_most(own, BYTES_MAX, "a manifest")? };
+        let in_own = || own.display().to_string();
+        let (text, mut written) = Written::parse(&bytes).with_context(in_own)?;
+        let has_routes = written.source.is_some() || !written.routes.is_empty();
+        ensure!(
+            !has_routes || own == path,
+            "{} has a `source` or routes, so it is not a Worker's",
+            in_own()
+        );
+        let Some(file) = worker.filter(|_| !has_routes) else {
+            return Manifest::of(written, &text, folder).with_context(in_own);
+        };
+        let worker = Worker::read(&file)?;
+        written.name = Some(written.name.map_or_else(|| worker.name(), Ok)?);
+        written.source = Some(Spanned::new(0..0, bundle::COMPONENT.into()));
+        written.build = Some(written.build.unwrap_or_default().with_worker(&worker, &file)?);
+        let mut manifest = Manifest::of(written, &text, folder).with_context(in_own)?;
+        worker.add_to(&mut manifest, folder).map(|()| manifest)
     }
 
-    fn parse(bytes: &[u8], folder: &Path) -> anyhow::Result<Manifest> {
-        // The parser would keep the CRs inside a string of several lines.
-        let text = &decode(bytes)?.replace("\r\n", "\n");
-        let written: Written = toml::from_str(text).map_err(|error| {
-            let message = error.message();
-            locate(text, error.span(), &suggest(message).unwrap_or_else(|| message.into()))
-        })?;
+    fn of(written: Written, text: &str, folder: &Path) -> anyhow::Result<Manifest> {
         let Written {
             name,
             source,
@@ -130,6 +158,7 @@ impl Manifest {
             websockets,
             jobs,
         } = written;
+        let name = name.context("missing field `name`")?;
         let own = build.map(|it| it.within(folder, source.as_ref().map(|it| &**it.get_ref())));
         let of_route =
             |it: &mut WrittenRoute| Some(it.build.take()?.within(folder, it.source.as_deref()));
@@ -144,7 +173,10 @@ impl Manifest {
             (Some(source), true) => {
                 vec![("/".into(), Source::Component(folder.join(source.into_inner())))]
             }
-            (None, false) => routes.into_iter().map(resolve).collect::<Result<_, _>>()?,
+            (None, false) => {
+                let each = routes.into_iter().map(resolve).collect::<Result<Vec<_>, _>>()?;
+                each.into_iter().flatten().collect()
+            }
             (None, true) => bail!("give the component as `source = \"FILE.wasm\"`, or [[routes]]"),
             (Some(source), false) => {
                 return Err(locate(text, Some(source.span()), "give this or [[routes]], not both"));
@@ -167,9 +199,22 @@ impl Manifest {
     }
 }
 
+impl Written {
+    /// Also returns the text that its places are in.
+    fn parse(bytes: &[u8]) -> anyhow::Result<(String, Written)> {
+        // The parser would keep the CRs inside a string of several lines.
+        let text = decode(bytes)?.replace("\r\n", "\n");
+        let written = toml::from_str(&text).map_err(|error| {
+            let message = error.message();
+            locate(&text, error.span(), &suggest(message).unwrap_or_else(|| message.into()))
+        })?;
+        Ok((text, written))
+    }
+}
+
 impl WrittenRoute {
     /// Spin writes a prefix as `/api/...`. Here every route is a prefix, with or without the dots.
-    fn resolve(self, folder: &Path) -> anyhow::Result<(String, Source)> {
+    fn resolve(self, folder: &Path) -> anyhow::Result<Vec<(String, Source)>> {
         let prefix = match self.route.strip_suffix("/...") {
             Some("") => "/",
             // A pattern is refused, and the error should show it as it was written.
@@ -182,24 +227,33 @@ impl WrittenRoute {
             fallback_status,
             precompressed,
             headers,
+            html_handling,
+            nearest_fallback,
+            component_first,
             publish_hidden,
             ..
         } = self;
-        let settings = WrittenFiles { index, fallback, fallback_status, precompressed, headers };
+        let has_both = self.source.is_some() && self.files.is_some();
+        let html_handling = html_handling.or(has_both.then_some(HtmlHandling::AutoTrailingSlash));
+        let pages = Pages { html_handling, nearest_fallback, component_first, ..Pages::default() };
+        let settings =
+            WrittenFiles { index, fallback, fallback_status, precompressed, headers, pages };
         ensure!(publish_hidden.is_empty() || self.files.is_some(), "publish_hidden needs `files`");
         let has_path = publish_hidden.iter().any(|name| name.contains('/'));
         ensure!(!has_path, "publish_hidden takes names, such as \".htaccess\", and no paths");
-        let source = match (settings.resolve(self.files.is_some())?, self.source, self.files) {
-            (_, Some(source), None) => Source::Component(folder.join(source)),
-            (_, None, Some(path)) if path.as_os_str().is_empty() => {
-                bail!("`files` names no folder")
-            }
-            (Some(settings), None, Some(path)) => {
+        ensure!(self.files.as_deref() != Some(Path::new("")), "`files` names no folder");
+        let files =
+            settings.resolve(self.files.is_some())?.zip(self.files).map(|(settings, path)| {
                 Source::Files(Folder { path: folder.join(path), publish_hidden }, settings)
-            }
-            _ => bail!("a route has either `source = \"FILE.wasm\"` or `files = \"FOLDER\"`"),
-        };
-        Ok((prefix.into(), source))
+            });
+        let component = self.source.map(|it| Source::Component(folder.join(it)));
+        let sources =
+            Vec::from_iter(component.into_iter().chain(files).map(|it| (prefix.into(), it)));
+        ensure!(
+            !sources.is_empty(),
+            "a route has `source = \"FILE.wasm\"`, `files = \"FOLDER\"`, or both"
+        );
+        Ok(sources)
     }
 }
 
@@ -262,7 +316,9 @@ mod tests {
     const HELLO: &str = "name = \"hello\"\nsource = \"hello.wasm\"\n[limits]\ncpu = \"1s\"\n";
 
     fn parse(text: impl AsRef<[u8]>) -> Result<Manifest, String> {
-        Manifest::parse(text.as_ref(), Path::new("app")).map_err(|error| error.to_string())
+        let parsed = Written::parse(text.as_ref());
+        let manifest = parsed.and_then(|(text, it)| Manifest::of(it, &text, Path::new("app")));
+        manifest.map_err(|error| error.to_string())
     }
 
     #[test]
@@ -285,9 +341,10 @@ mod tests {
     fn a_route_has_a_component_or_files() {
         let route = |lines: &str| parse(format!("name = 'a'\n[[routes]]\nroute = '/'\n{lines}"));
         assert_eq!(route("files = 'dist'").unwrap().routes[0].1.path(), Path::new("app/dist"));
+        let both = route("files = 'a'\nsource = 'b'").unwrap().routes;
+        assert!(matches!(both[..], [(_, Source::Component(_)), (_, Source::Files(..))]));
         for (lines, expected) in [
-            ("", "line 2: a route has either"),
-            ("files = 'a'\nsource = 'b'", "line 2: a route has either"),
+            ("", "line 2: a route has `source"),
             ("files = ''", "line 2: `files` names no folder"),
             ("source = 'b'\nfallback = 'c'", "line 2: index, fallback"),
             ("files = 'a'\npublish_hidden = ['b/.c']", "line 2: publish_hidden takes names"),

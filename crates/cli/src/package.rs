@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use crate::exit::{Exit, Stop};
 use crate::input::read_at_most;
 use crate::manifest::{Manifest, Source};
 use crate::oci::Reference;
-use crate::site::{Site, Stored};
-use crate::{bare, output};
+use crate::site::{Site, Stored, rules};
+use crate::{bare, output, worker};
 
 pub struct Package {
     pub name: Name,
@@ -30,9 +31,10 @@ pub struct Package {
 }
 
 impl Package {
-    /// Reads a folder, a `.toml` manifest or a bare component. `name` replaces the one found there.
+    /// Reads a folder, a `.toml` manifest, a Worker's configuration or a bare component. `name` replaces the one found there.
     pub fn read(path: &Path, name: Option<Name>) -> anyhow::Result<Package> {
-        if path.is_dir() || path.extension().is_some_and(|it| it.eq_ignore_ascii_case("toml")) {
+        let is_toml = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("toml"));
+        if path.is_dir() || is_toml || worker::config::is_config(path) {
             return Package::of_manifest(path, name);
         }
         let name = name_or(name, &path.file_stem().unwrap_or_default().to_string_lossy())?;
@@ -59,7 +61,8 @@ impl Package {
             ensure!(!unbuilt, "{} does not exist: run `torpor build`", source.path().display());
             let (component, files) = match source {
                 Source::Component(path) => (package.add_file(&path)?, None),
-                Source::Files(folder, files) => {
+                Source::Files(folder, mut files) => {
+                    rules::add_to(&mut Arc::make_mut(&mut files).pages, &folder.path)?;
                     package.sites.insert(routes.len(), Site::read(&folder, &files)?);
                     (Digest([0; _]), Some(files))
                 }

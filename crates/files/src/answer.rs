@@ -7,9 +7,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use torpor_model::call::{HeadersBuilder, Response};
-use torpor_model::files::{Files, validate_path};
+use torpor_model::files::{FileOrder, pattern, validate_path};
 
 use crate::conditions::{Asked, accepts, evaluate};
+use crate::pages::Lookup;
 use crate::site::{Host, Lacking, Site};
 use crate::table::Entry;
 
@@ -36,46 +37,60 @@ pub(crate) struct Answer {
 }
 
 impl<H: Host> Site<'_, H> {
-    pub async fn answer(&mut self) -> Result<Answer, Lacking> {
-        let (request, files) = (&self.order.request, &*self.order.files);
+    /// None leaves the request to the route's component.
+    pub async fn answer(&mut self) -> Result<Option<Answer>, Lacking> {
+        let FileOrder { request, files, has_component, prefix_bytes, .. } = self.order;
         match request.method.as_str() {
             "GET" | "HEAD" => {}
-            "OPTIONS" => return Ok(plain(files, 204, &[METHODS], "")),
-            _ => return Ok(plain(files, 405, &[METHODS], "Files can only be read.\n")),
+            "OPTIONS" => return Ok(Some(self.plain(204, &[METHODS], ""))),
+            _ => return Ok(Some(self.plain(405, &[METHODS], "Files can only be read.\n"))),
         }
-        let target = request.target.as_str();
-        let (target, query) = target.split_at(target.find('?').unwrap_or(target.len()));
-        let Some((path, is_folder)) = decode(&target[self.order.prefix_bytes..]) else {
-            return Ok(plain(files, 400, &[], "No file can have this path.\n"));
+        let (asked, query) = split_query(&request.target);
+        let rewritten = match self.redirect_for(asked, query) {
+            Some((200, to)) => Some(to),
+            Some((status, to)) => return Ok(Some(self.plain(status, &[("location", &to)], ""))),
+            None => None,
         };
-        if self.belongs_elsewhere(target) {
-            return Ok(plain(
-                files,
+        let (prefix, target) =
+            (&asked[..*prefix_bytes], rewritten.as_deref().map_or(asked, |it| split_query(it).0));
+        let unless_component =
+            |site: &Self, status, text| (!has_component).then(|| site.plain(status, &[], text));
+        let Some((path, is_folder)) = target.strip_prefix(prefix).and_then(decode) else {
+            return Ok(unless_component(self, 400, "No file can have this path.\n"));
+        };
+        if self.belongs_elsewhere(asked) {
+            return Ok(Some(self.plain(
                 400,
                 &[],
                 "This path, spelled otherwise, has another route.\n",
-            ));
+            )));
         }
-        if !(is_folder || path.is_empty())
-            && let Some(found) = self.find(path.clone()).await?
-        {
-            return self.present(found, 200).await;
+        let mut lookup = self.look_for(&path, is_folder).await?;
+        if let (Lookup::Elsewhere(own), Some(_)) = (&lookup, &rewritten) {
+            lookup = self
+                .look_for(own.trim_end_matches('/'), own.is_empty() || own.ends_with('/'))
+                .await?;
         }
-        let index = [&*path, if path.is_empty() { "" } else { "/" }, &files.index].concat();
-        match self.find(index).await? {
-            Some(found) if is_folder => return self.present(found, 200).await,
-            // Without the slash, the page's relative links would lead out of its folder.
-            Some(_) => {
-                return Ok(plain(files, 301, &[("location", &format!("{target}/{query}"))], ""));
+        match lookup {
+            Lookup::File(found) => return self.present(found, 200).await.map(Some),
+            Lookup::Elsewhere(own) => {
+                let (status, to) = match files.pages.html_handling {
+                    None => (301, format!("{asked}/{query}")),
+                    Some(_) => (307, format!("{prefix}/{}{query}", pattern::escaped(&own))),
+                };
+                return Ok(Some(self.plain(status, &[("location", &to)], "")));
             }
-            None => {}
+            Lookup::Nothing => {}
         }
-        if let Some(fallback) = &files.fallback
-            && let Some(found) = self.find(fallback.clone()).await?
-        {
-            return self.present(found, files.fallback_status).await;
+        // Beside a component that may have any path, the fallback is only for a browser's address bar.
+        let is_for_fallback = !has_component
+            || !files.pages.component_first.is_empty()
+            || request.header("sec-fetch-mode") == Some(b"navigate");
+        let folder = [&*path, if is_folder { "/" } else { "" }].concat();
+        if is_for_fallback && let Some(found) = self.fallback_for(&folder).await? {
+            return self.present(found, files.fallback_status).await.map(Some);
         }
-        Ok(plain(files, 404, &[], "There is no such file.\n"))
+        Ok(unless_component(self, 404, "There is no such file.\n"))
     }
 
     /// Whether a route with a longer prefix would take the path, if there were no escapes.
@@ -88,7 +103,7 @@ impl<H: Host> Site<'_, H> {
         })
     }
 
-    async fn find(&mut self, path: String) -> Result<Option<Found>, Lacking> {
+    pub async fn find(&mut self, path: String) -> Result<Option<Found>, Lacking> {
         Ok(self.look_up(&path, 0).await?.map(|entry| Found { path, entry }))
     }
 
@@ -117,15 +132,15 @@ impl<H: Host> Site<'_, H> {
             Asked::Part(range) => (206, range),
             Asked::NotModified => (304, 0..0),
             Asked::PreconditionFailed => {
-                return Ok(plain(files, 412, &[], "The file has changed.\n"));
+                return Ok(self.plain(412, &[], "The file has changed.\n"));
             }
             Asked::Unsatisfiable => {
                 let size = ("content-range", &*format!("bytes */{size}"));
-                return Ok(plain(files, 416, &[size], "The file has no such range.\n"));
+                return Ok(self.plain(416, &[size], "The file has no such range.\n"));
             }
         };
         let mut headers =
-            common_headers(files, status != 404, (status != 304).then_some(&content_type));
+            self.common_headers(status != 404, (status != 304).then_some(&content_type));
         let mut push = |name, value: &str| headers.push(name, value.as_bytes());
         if status != 404 {
             push("etag", &etag);
@@ -146,6 +161,39 @@ impl<H: Host> Site<'_, H> {
         let is_read = request.method == "GET" && request.schedule().is_none() && !range.is_empty();
         Ok(Answer { response, body: is_read.then_some((found, range)) })
     }
+
+    /// The route's headers, and the defaults that they leave. Its type and caching are only for its files.
+    fn common_headers(&self, is_file: bool, content_type: Option<&str>) -> HeadersBuilder {
+        let mut headers = HeadersBuilder::with_capacity(USUAL_FIELDS, USUAL_TEXT_BYTES);
+        let mut own = self.ruled_headers(split_query(&self.order.request.target).0);
+        own.retain(|(name, _)| is_file || ![CACHE_CONTROL, CONTENT_TYPE].contains(name));
+        let defaults = [(CACHE_CONTROL, REVALIDATE), ("x-content-type-options", "nosniff")];
+        for (name, value) in content_type.map(|it| (CONTENT_TYPE, it)).into_iter().chain(defaults) {
+            if own.iter().all(|it| it.0 != name) {
+                headers.push(name, value.as_bytes());
+            }
+        }
+        for (name, value) in own {
+            value.into_iter().for_each(|it| headers.push(name, it.as_bytes()));
+        }
+        headers
+    }
+
+    /// An answer with no file in it.
+    fn plain(&self, status: u16, more: &[(&str, &str)], text: &'static str) -> Answer {
+        let content_type = (!text.is_empty()).then_some("text/plain; charset=utf-8");
+        let mut headers = self.common_headers(false, content_type);
+        more.iter().for_each(|(name, value)| headers.push(name, value.as_bytes()));
+        Answer {
+            response: Response { status, headers: headers.build(), body: text.into() },
+            body: None,
+        }
+    }
+}
+
+/// The query keeps its question mark.
+fn split_query(target: &str) -> (&str, &str) {
+    target.split_at(target.find('?').unwrap_or(target.len()))
 }
 
 /// Takes what follows a route's prefix. Returns the path, and whether it ended in a slash.
@@ -166,31 +214,4 @@ fn type_of(path: &str) -> String {
     let is_script = known == "application/javascript" || path.ends_with(".cjs");
     let known = if is_script { "text/javascript" } else { known };
     [known, if known.starts_with("text/") { "; charset=utf-8" } else { "" }].concat()
-}
-
-/// The route's headers, and the defaults that they leave. Its type and caching are only for its files.
-fn common_headers(files: &Files, is_file: bool, content_type: Option<&str>) -> HeadersBuilder {
-    let mut headers = HeadersBuilder::with_capacity(USUAL_FIELDS, USUAL_TEXT_BYTES);
-    let applies = |name: &str| is_file || ![CACHE_CONTROL, CONTENT_TYPE].contains(&name);
-    let defaults = [(CACHE_CONTROL, REVALIDATE), ("x-content-type-options", "nosniff")];
-    for (name, value) in content_type.map(|it| (CONTENT_TYPE, it)).into_iter().chain(defaults) {
-        if !(applies(name) && files.headers.contains_key(name)) {
-            headers.push(name, value.as_bytes());
-        }
-    }
-    for (name, value) in files.headers.iter().filter(|(name, _)| applies(name)) {
-        headers.push(name, value.as_bytes());
-    }
-    headers
-}
-
-/// An answer with no file in it.
-fn plain(files: &Files, status: u16, more: &[(&str, &str)], text: &'static str) -> Answer {
-    let content_type = (!text.is_empty()).then_some("text/plain; charset=utf-8");
-    let mut headers = common_headers(files, false, content_type);
-    more.iter().for_each(|(name, value)| headers.push(name, value.as_bytes()));
-    Answer {
-        response: Response { status, headers: headers.build(), body: text.into() },
-        body: None,
-    }
 }

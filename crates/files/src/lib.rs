@@ -10,6 +10,7 @@ mod answer;
 mod blocks;
 mod conditions;
 mod listing;
+mod pages;
 mod plan;
 mod serve;
 mod site;

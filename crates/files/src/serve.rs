@@ -30,13 +30,18 @@ struct Body {
 
 pub async fn serve(order: &FileOrder, host: &mut impl Host) -> Ending {
     let mut site = Site { order, host, waits_until: order.refuse_by.0 };
-    site.respond().await.map_or_else(Ending::Failed, Ending::Answered)
+    match site.answer().await {
+        Ok(Some(answer)) => {
+            site.respond(answer).await.map_or_else(Ending::Failed, Ending::Answered)
+        }
+        Ok(None) => Ending::NoFile,
+        Err(lacking) => Ending::Failed(lacking.into()),
+    }
 }
 
 impl<H: Host> Site<'_, H> {
     /// Of a stream, it returns only the status.
-    async fn respond(&mut self) -> Result<Response, Problem> {
-        let Answer { response, body } = self.answer().await?;
+    async fn respond(&mut self, Answer { response, body }: Answer) -> Result<Response, Problem> {
         let Some((file, range)) = body else { return Ok(response) };
         let (length, mut body) = (range.end - range.start, Body { file, segment: 0, range });
         let (streams, most) = (self.order.request.streams, self.order.response_bytes_max as u64);

@@ -1,5 +1,7 @@
 //! Whole requests, against a site that lies in memory.
 
+mod pages;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
@@ -12,6 +14,9 @@ use torpor_model::stream::{Duplex, Frame, Streams, Writer};
 use torpor_model::{Code, Digest, Generation, Instant, MachineTime, ServiceId};
 
 use super::*;
+
+/// It stands for [`Ending::NoFile`].
+const FOR_THE_COMPONENT: Code = Code::NotFound;
 
 #[derive(Default)]
 struct Memory {
@@ -85,6 +90,7 @@ impl Site {
             prefix_bytes: "/site".len(),
             other_prefixes: Vec::new(),
             files: settings.into(),
+            has_component: false,
             refuse_by: MachineTime::NEVER,
             response_bytes_max: 1 << 20,
             request: Request { streams: Streams::Response, ..Request::default() },
@@ -110,6 +116,7 @@ impl Site {
         let ending = pin!(serve(&self.order, &mut self.host)).poll(context);
         match (ending, self.host.streamed.take()) {
             (Poll::Ready(Ending::Failed(problem)), _) => Err(problem.code),
+            (Poll::Ready(Ending::NoFile), _) => Err(FOR_THE_COMPONENT),
             (Poll::Ready(Ending::Answered(response)), None) => Ok(response),
             (Poll::Ready(_), Some((head, body))) => Ok(Response { body: body.into(), ..head }),
             other => panic!("{other:?}"),

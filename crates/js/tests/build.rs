@@ -195,7 +195,8 @@ fn a_script_that_cannot_load_is_told_why() {
         ("import 'cloudflare:email'", "cloudflare:email: Torpor has no such module"),
         ("await null; throw new RangeError('as asked')", "RangeError: as asked"),
         ("const id = crypto.randomUUID()", "only a real call can take random numbers"),
-        ("setTimeout(() => {})", "only a real call can set a timer"),
+        ("setTimeout(() => {}); export default { fetch() {} }", "only a real call can set a timer"),
+        ("await new Promise((it) => setTimeout(it))", "only a real call can set a timer"),
         ("const down = () => down() + 1; down()", "call stack"),
     ] {
         fails(build(source, json!([])), &["failed as it loaded", cause]);

@@ -130,6 +130,8 @@ pub enum Ending {
     Cancelled,
     /// The guest had responded, and has now stopped too. If it was cut short, its log says why.
     AfterResponse,
+    /// Only of files: they have no answer, so the call goes to the component on their route.
+    NoFile,
 }
 
 /// What the compiler learned about a component, kept with the record of its upload.

@@ -3,12 +3,16 @@
 //! Files' bytes lie in *parts*. A *listing* says where each path's bytes are, and a route names a listing
 //! as another names a component. Both kinds are stored as code is.
 
+mod pages;
+pub mod pattern;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::pages::{HeaderRule, HtmlHandling, Pages, Redirect};
 use crate::activation::ActivationId;
 use crate::call::Request;
 use crate::preparation::{PrepareWhen, Recipe};
@@ -35,6 +39,9 @@ pub struct Files {
     pub precompressed: bool,
     /// For each answer. Names are in lower case.
     pub headers: BTreeMap<String, String>,
+    /// In the positional encoding, they come at the end of the revision.
+    #[serde(skip)]
+    pub pages: Pages,
 }
 
 /// What an upload is.
@@ -74,6 +81,8 @@ pub struct FileOrder {
     /// Those of the other routes that an escape could hide the target from, as prefixes match letter by letter.
     pub other_prefixes: Vec<String>,
     pub files: Arc<Files>,
+    /// A component takes what the files do not have.
+    pub has_component: bool,
     /// A call that still waits for its first bytes by then is refused.
     pub refuse_by: MachineTime,
     pub response_bytes_max: usize,
@@ -102,14 +111,16 @@ pub fn validate_path(path: &str) -> Result<(), Invalid> {
 
 impl Default for Files {
     fn default() -> Files {
-        let (fallback, precompressed, headers) = Default::default();
-        Files { index: "index.html".into(), fallback, fallback_status: 200, precompressed, headers }
+        let (index, (fallback, precompressed, headers, pages)) =
+            ("index.html".into(), Default::default());
+        Files { index, fallback, fallback_status: 200, precompressed, headers, pages }
     }
 }
 
 impl Files {
     pub(crate) fn validate(&self) -> Result<(), Invalid> {
         [&self.index].into_iter().chain(&self.fallback).try_for_each(|it| validate_path(it))?;
+        self.pages.validate()?;
         let header_bytes: usize = self.headers.iter().map(|it| it.0.len() + it.1.len()).sum();
         let rule = if self.index.contains('/') {
             "index is a file's name, such as \"index.html\", and no path"
@@ -117,6 +128,8 @@ impl Files {
             "fallback_status is 200 or 404"
         } else if self.fallback_status != 200 && self.fallback.is_none() {
             "fallback_status needs a fallback"
+        } else if self.pages.nearest_fallback && self.fallback.is_none() {
+            "nearest_fallback needs a fallback"
         } else if self.headers.len() > HEADERS_MAX || header_bytes > HEADER_BYTES_MAX {
             &format!("a route has up to {HEADERS_MAX} headers, of {HEADER_BYTES_MAX} bytes in all")
         } else {
@@ -148,12 +161,13 @@ pub struct WrittenFiles {
     pub fallback_status: Option<u16>,
     pub precompressed: Option<bool>,
     pub headers: Option<BTreeMap<String, String>>,
+    pub pages: Pages,
 }
 
 impl WrittenFiles {
     pub fn resolve(self, has_files: bool) -> Result<Option<Arc<Files>>, Invalid> {
         if !has_files {
-            let rule = "index, fallback, fallback_status, precompressed and headers need `files`";
+            let rule = "index, fallback, headers and the other settings of files need `files`";
             return (self == WrittenFiles::default()).then_some(None).ok_or(Invalid(rule.into()));
         }
         let (usual, written) = (Files::default(), self.headers.unwrap_or_default());
@@ -168,6 +182,7 @@ impl WrittenFiles {
             fallback_status: self.fallback_status.unwrap_or(usual.fallback_status),
             precompressed: self.precompressed.unwrap_or(usual.precompressed),
             headers,
+            pages: self.pages,
         })))
     }
 }
@@ -191,6 +206,16 @@ struct WrittenRoute {
     precompressed: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     headers: Option<BTreeMap<String, String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    html_handling: Option<HtmlHandling>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    nearest_fallback: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    component_first: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    redirects: Vec<Redirect>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    header_rules: Vec<HeaderRule>,
 }
 
 /// In the positional encoding, a route's `files` come at the end of its revision.
@@ -202,7 +227,7 @@ impl Serialize for Route {
         let (prefix, digest) = (self.prefix.clone(), Some(self.component));
         let written = match self.files.as_deref().cloned() {
             None => WrittenRoute { prefix, component: digest, ..WrittenRoute::default() },
-            Some(Files { index, fallback, fallback_status, precompressed, headers }) => {
+            Some(Files { index, fallback, fallback_status, precompressed, headers, pages }) => {
                 WrittenRoute {
                     prefix,
                     component: None,
@@ -212,6 +237,11 @@ impl Serialize for Route {
                     fallback,
                     precompressed: Some(precompressed),
                     headers: Some(headers),
+                    html_handling: pages.html_handling,
+                    nearest_fallback: pages.nearest_fallback,
+                    component_first: pages.component_first,
+                    redirects: pages.redirects,
+                    header_rules: pages.header_rules,
                 }
             }
         };
@@ -231,7 +261,18 @@ impl<'de> Deserialize<'de> for Route {
         } = route;
         let one_kind = || Error::custom("a route has either a \"component\" or \"files\"");
         let component = route.component.xor(route.files).ok_or_else(one_kind)?;
-        let files = WrittenFiles { index, fallback, fallback_status, precompressed, headers };
+        let WrittenRoute {
+            html_handling,
+            nearest_fallback,
+            component_first,
+            redirects,
+            header_rules,
+            ..
+        } = route;
+        let pages =
+            Pages { html_handling, nearest_fallback, component_first, redirects, header_rules };
+        let files =
+            WrittenFiles { index, fallback, fallback_status, precompressed, headers, pages };
         let files = files.resolve(route.files.is_some()).map_err(Error::custom)?;
         Ok(Route { prefix, component, files })
     }
@@ -254,8 +295,12 @@ mod tests {
 
     #[test]
     fn a_route_with_files_survives_both_encodings() {
-        let settings =
-            json!({"fallback": "/404.html", "fallback_status": 404, "headers": {"X-A": "1"}});
+        let settings = json!({
+            "fallback": "/404.html", "fallback_status": 404, "headers": {"X-A": "1"},
+            "html_handling": "none", "nearest_fallback": true,
+            "redirects": [{"from": "/a", "to": "/b", "status": 301}],
+            "header_rules": [{"path": "/*", "set": {"x-b": "2"}}],
+        });
         let mut revision = revision(settings).unwrap();
         revision.routes.insert(0, Revision::of(Digest::of(b"api")).routes.remove(0));
         let both = [false, true].map(|streaming| Revision { streaming, ..revision.clone() });
@@ -274,6 +319,9 @@ mod tests {
             (json!({"fallback": "../a"}), "must be relative"),
             (json!({"fallback": "a", "fallback_status": 500}), "200 or 404"),
             (json!({"fallback_status": 404}), "needs a fallback"),
+            (json!({"component_first": ["api"]}), "start with a slash"),
+            (json!({"redirects": [{"from": "/", "to": "/\r\n", "status": 301}]}), "printable"),
+            (json!({"header_rules": [{"path": "/", "set": {"A": "1"}}]}), "lower case"),
             (json!({"headers": {"ETag": "1"}}), "for the node"),
             (json!({"headers": {"torpor-outcome": "1"}}), "for the node"),
             (json!({"headers": {"a": "1\r\nb: 2"}}), "printable"),

@@ -218,14 +218,29 @@ impl Revision {
         self.images.get(&component).copied().unwrap_or(component)
     }
 
-    /// The route with the longest prefix of `target`, a path with an optional query.
+    /// The route with the longest prefix of `target`, a path with an optional query. If files and a
+    /// component share that, it is the component's.
     pub fn route(&self, target: &str) -> Option<&Route> {
-        let matches = |route: &&Route| {
-            let rest = target.strip_prefix(route.prefix.trim_end_matches('/'));
-            rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '?']))
+        let matching = self.routes.iter().filter(|it| it.takes(target));
+        matching.max_by_key(|it| (it.bare_prefix().len(), it.files.is_none()))
+    }
+
+    /// Likewise among the routes with files.
+    pub fn files_for(&self, target: &str) -> Option<&Route> {
+        let matching = self.routes.iter().filter(|it| it.files.is_some() && it.takes(target));
+        matching.max_by_key(|it| it.bare_prefix().len())
+    }
+
+    /// Files that share their prefix with a component get a request first, if they could answer it.
+    pub fn first_route(&self, request: &Request) -> Option<&Route> {
+        let route = self.route(&request.target)?;
+        let is_first = |files: &&Route| {
+            let path = request.target.split('?').next().unwrap_or_default();
+            files.bare_prefix() == route.bare_prefix()
+                && matches!(&*request.method, "GET" | "HEAD")
+                && files.files.as_ref().is_some_and(|it| !it.pages.is_component_first(path))
         };
-        let length = |route: &&Route| route.prefix.trim_end_matches('/').len();
-        self.routes.iter().filter(matches).max_by_key(length)
+        Some(self.files_for(&request.target).filter(is_first).unwrap_or(route))
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {
@@ -288,8 +303,15 @@ impl Revision {
                     quote(prefix)
                 )));
             }
-            if !seen.insert(prefix.trim_end_matches('/')) {
+            if !seen.insert((prefix.trim_end_matches('/'), files.is_some())) {
                 return Err(Invalid(format!("two routes have the prefix {}", quote(prefix))));
+            }
+        }
+        for route in &self.routes {
+            let has_patterns =
+                route.files.as_ref().is_some_and(|it| !it.pages.component_first.is_empty());
+            if has_patterns && !seen.contains(&(route.bare_prefix(), false)) {
+                return Err(Invalid("component_first needs a component on the same route".into()));
             }
         }
         Ok(())
@@ -297,6 +319,15 @@ impl Revision {
 }
 
 impl Route {
+    pub fn bare_prefix(&self) -> &str {
+        self.prefix.trim_end_matches('/')
+    }
+
+    fn takes(&self, target: &str) -> bool {
+        let rest = target.strip_prefix(self.bare_prefix());
+        rest.is_some_and(|rest| rest.is_empty() || rest.starts_with(['/', '?']))
+    }
+
     /// Whether it is written as other routers write a wildcard, a parameter or a regular expression.
     pub fn is_pattern(prefix: &str) -> bool {
         let is_special = |part: &str| {

@@ -19,6 +19,8 @@ pub const STORE_NAME_BYTES_MAX: usize = 63;
 const HOST_BYTES_MAX: usize = 253;
 /// A guest reaches its tenant's service `billing` at `http://billing.torpor.internal/`.
 pub const SERVICE_DOMAIN: &str = ".torpor.internal";
+/// In place of a service's name, it reaches the caller's own files. That needs no grant.
+pub const OWN_FILES: &str = "own-files";
 
 impl Capabilities {
     pub fn validate(&self) -> Result<(), Invalid> {
@@ -54,6 +56,7 @@ impl Capabilities {
                 return Ok(());
             }
             HostCall::Service(it) if self.allowed_services.contains(&it.service) => return Ok(()),
+            HostCall::Service(it) if it.service.as_str() == OWN_FILES => return Ok(()),
             HostCall::KeyValue(it) if self.key_value_stores.contains(&it.store) => return Ok(()),
             HostCall::Publish(_) => return Ok(()),
             HostCall::Outbound(it) => {

@@ -10,11 +10,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::call::job::JobSettings;
+use crate::files::Pages;
 use crate::{Digest, Limits, Revision, Route, Size};
 
 /// Of the longest layout, its announcements included.
@@ -29,6 +31,8 @@ enum Tagged {
     /// Of each schedule.
     Attempts(Vec<u32>),
     WebSockets,
+    /// Of the route at that place.
+    Pages(usize, Pages),
 }
 
 impl Tagged {
@@ -42,7 +46,11 @@ impl Tagged {
             attempts().any(|it| it != 1).then(|| Tagged::Attempts(attempts().collect())),
             revision.websockets.then_some(Tagged::WebSockets),
         ];
-        all.into_iter().flatten().collect()
+        let pages = revision.routes.iter().enumerate().filter_map(|(place, route)| {
+            let pages = &route.files.as_ref()?.pages;
+            (*pages != Pages::default()).then(|| Tagged::Pages(place, pages.clone()))
+        });
+        all.into_iter().flatten().chain(pages).collect()
     }
 
     fn set_in(self, revision: &mut Revision) {
@@ -54,6 +62,12 @@ impl Tagged {
             }
             Tagged::WebSockets => revision.websockets = true,
             Tagged::Jobs(settings) => revision.jobs = Some(settings),
+            Tagged::Pages(place, pages) => {
+                if let Some(files) = revision.routes.get_mut(place).and_then(|it| it.files.as_mut())
+                {
+                    Arc::make_mut(files).pages = pages;
+                }
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod folder;
 mod hidden;
+pub mod rules;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, Metadata};
@@ -80,7 +81,10 @@ impl Site {
         let (origin, mut published) = (folder.path.display().to_string(), folder.walk()?);
         if let Some(fallback) = &settings.fallback {
             let exists = published.files.contains_key(fallback);
-            ensure!(exists, "the fallback {fallback:?} is not among the files of {origin}");
+            ensure!(
+                exists || settings.pages.nearest_fallback,
+                "the fallback {fallback:?} is not among the files of {origin}"
+            );
         }
         if let count @ 1.. = published.left_out.len() {
             published.left_out.sort();

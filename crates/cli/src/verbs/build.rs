@@ -9,11 +9,13 @@ use crate::{builds, output};
 
 pub async fn run(project: Project, settings: &Settings) -> anyhow::Result<()> {
     let path = project.manifest()?;
-    let Manifest { name, routes, builds, .. } = Manifest::read(&path)?;
+    let Manifest { builds, .. } = Manifest::read(&path)?;
     if builds.is_empty() {
         output::progress(format_args!("{} has no [build] table", path.display()));
     }
     builds::run(&builds).await?;
+    // A framework's build may have written a Worker's configuration.
+    let Manifest { name, routes, .. } = Manifest::read(&path)?;
     let sources: Vec<_> =
         routes.iter().map(|(_, source)| source.path().to_string_lossy()).collect();
     for (_, source) in &routes {

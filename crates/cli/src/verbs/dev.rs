@@ -19,6 +19,7 @@ use crate::manifest::{Manifest, Source};
 use crate::output;
 use crate::package::Package;
 use crate::settings::Settings;
+use crate::site::rules;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -142,7 +143,10 @@ fn inputs(manifest: &Manifest) -> Stamps {
 fn sources(manifest: &Manifest) -> Stamps {
     stamp(manifest.routes.iter().flat_map(|(_, source)| match source {
         Source::Component(path) => vec![path.clone()],
-        Source::Files(folder, _) => folder.walk().unwrap_or_default().files.into_values().collect(),
+        Source::Files(folder, _) => {
+            let published = folder.walk().unwrap_or_default().files.into_values();
+            published.chain(rules::NAMES.map(|it| folder.path.join(it))).collect()
+        }
     }))
 }
 

@@ -61,14 +61,11 @@ impl Language {
         let manifest = |text: &str| ("torpor.toml", text.replace("NAME", name.as_str()));
         let package = |text: &str| text.replace("hello-js", "app").replace("hello", "app");
         let scripted = |entry, source: &str| {
-            let example = example!("hello-js/torpor.toml");
+            let example = example!("hello-js/torpor.toml").replace("app.js", entry);
             vec![
                 manifest(&example.replace("hello-js", "NAME").replace("Torpor", "NAME")),
                 (".gitignore", template!("javascript/gitignore").into()),
-                (
-                    "package.json",
-                    package(example!("hello-js/package.json")).replacen("app.js", entry, 1),
-                ),
+                ("package.json", package(example!("hello-js/package.json"))),
                 (entry, source.into()),
                 ("tsconfig.json", example!("hello-js/tsconfig.json").into()),
                 ("torpor.d.ts", example!("hello-js/torpor.d.ts").into()),

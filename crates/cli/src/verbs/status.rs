@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::Deserialize;
-use torpor_model::files::Files;
+use torpor_model::files::{Files, Pages};
 use torpor_model::{Capabilities, GenerationRecord, Limits, Release, Revision, Route, ServiceId};
 
 use crate::client::service_path;
@@ -41,10 +41,17 @@ pub fn describe_release(f: &mut fmt::Formatter, id: &ServiceId, release: &Releas
 }
 
 fn describe_files(f: &mut fmt::Formatter, files: &Files) -> fmt::Result {
-    let Files { index, fallback, fallback_status, precompressed, headers } = files;
+    let Files { index, fallback, fallback_status, precompressed, headers, pages } = files;
     write!(f, "            index {index}")?;
     fallback.iter().try_for_each(|path| write!(f, ", fallback {path} ({fallback_status})"))?;
     writeln!(f, "{}", if *precompressed { ", precompressed" } else { "" })?;
+    if *pages != Pages::default() {
+        let Pages { html_handling, component_first, redirects, header_rules, .. } = pages;
+        let (handling, first) =
+            (serde_json::json!(html_handling), serde_json::json!(component_first));
+        write!(f, "            html_handling {handling}, component_first {first}, ")?;
+        writeln!(f, "redirects {}, header rules {}", redirects.len(), header_rules.len())?;
+    }
     headers.iter().try_for_each(|(name, value)| writeln!(f, "            {name}: {value}"))
 }
 

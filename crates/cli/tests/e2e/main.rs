@@ -60,3 +60,4 @@ mod tenants;
 mod tls;
 mod unread;
 mod ways_back;
+mod workers;

@@ -14,6 +14,7 @@ mod holder;
 mod host_calls;
 mod host_time;
 mod keyed;
+mod own_files;
 mod results;
 mod stream;
 mod timeouts;

@@ -263,6 +263,8 @@ pub(crate) fn record_growth(tenant: &Name, bytes: i64, since: Instant, io: &mut 
 pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usage> {
     let response_bytes = match &finished.ending {
         Ending::Failed(problem) if problem.executed == Executed::No => return None,
+        // The call is counted once, with its guest.
+        Ending::NoFile => return None,
         Ending::Answered(response) => response.body.len() as u64,
         _ => 0,
     };

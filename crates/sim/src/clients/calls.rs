@@ -14,7 +14,7 @@ use torpor_model::{CallKey, Code, Instant, Outcome, OutcomeKind, ServiceId, limi
 use torpor_state::map::NodeId;
 
 use crate::clock::{longest, shortest};
-use crate::files::is_for_a_file;
+use crate::files::{PAGE, is_for_a_file};
 use crate::guests;
 use crate::observer::node_index;
 use crate::rare::Rare;
@@ -121,8 +121,11 @@ impl World {
         let CallDraft { service, key, timeout, target, body, user, host, streams } = draft;
         let credentials = user.map(|user| (guests::USER_HEADER, user.to_string()));
         let id = RequestId(self.next_id());
-        let (method, body) =
-            if is_for_a_file(&target) { ("GET", Bytes::new()) } else { ("POST", body) };
+        let (method, body) = if is_for_a_file(&target) || target == PAGE {
+            ("GET", Bytes::new())
+        } else {
+            ("POST", body)
+        };
         let own_host = || format!("{}.{}.localhost", service.service, service.tenant).into();
         let request = Request {
             method: method.into(),

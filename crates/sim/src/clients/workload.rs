@@ -15,7 +15,7 @@ use torpor_state::map::NodeId;
 use super::{CallDraft, SECRET_KEY};
 use crate::Scenario;
 use crate::dice::{ms, secs, us};
-use crate::files::{SMALL_FILES, is_for_a_file};
+use crate::files::{PAGE, SMALL_FILES, is_for_a_file};
 use crate::guests::{SECRET, USER_HEADER, VERSION_VARIABLE};
 use crate::rare::Rare;
 use crate::world::World;
@@ -115,7 +115,8 @@ impl World {
     /// In a run with sites, some calls are for their files. A revision without any lets its guest answer.
     pub(super) fn draft_file(&mut self) -> Option<String> {
         let has_sites = self.setup.workload.site_percent > 0;
-        (has_sites && self.dice.percent(40)).then(|| self.dice.pick(&SMALL_FILES).into())
+        (has_sites && self.dice.percent(40))
+            .then(|| self.dice.pick(&[SMALL_FILES[0], SMALL_FILES[1], PAGE]).into())
     }
 
     fn draft_target(&mut self, service: &ServiceId) -> String {

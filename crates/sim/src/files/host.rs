@@ -20,6 +20,7 @@ use torpor_model::stream::{Duplex, Frame, Writer};
 use torpor_model::{Digest, Executed, Instant};
 use torpor_state::map::NodeId;
 
+use super::PAGE;
 use crate::dice::{ms, us};
 use crate::guests::{call_of, sign};
 use crate::observer::node_index;
@@ -177,7 +178,12 @@ impl World {
 
     fn end_file_call(&mut self, node: NodeId, call: FileCall, mut ending: Ending) {
         let FileOrder { id, listing, ref request, .. } = *call.order;
-        let file = self.components.sites.file(listing, &request.target).clone();
+        let is_page = request.target == PAGE;
+        let file = if is_page {
+            Bytes::new()
+        } else {
+            self.components.sites.file(listing, &request.target).clone()
+        };
         // The history has no streams, so none is billed.
         let is_download = self.is_stream(RequestId(call_of(request)));
         match &mut ending {
@@ -194,6 +200,10 @@ impl World {
                 self.count_ending("file: read".into());
             }
             Ending::Failed(problem) if problem.executed == Executed::No => {}
+            Ending::NoFile if !is_page => {
+                self.fail("WrongFile", format_args!("{:?} got none", call.order))
+            }
+            Ending::NoFile => self.count_ending("file: none".into()),
             _ if is_download => {}
             _ => _ = self.record_file_call(node, &call),
         }

@@ -7,4 +7,4 @@ mod host;
 mod sites;
 
 pub use self::host::FileCalls;
-pub use self::sites::{LARGE_FILE, SMALL_FILES, Sites, is_for_a_file};
+pub use self::sites::{LARGE_FILE, PAGE, SMALL_FILES, Sites, is_for_a_file};

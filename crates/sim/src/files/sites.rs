@@ -23,6 +23,10 @@ pub const SMALL_FILES: [&str; 2] = ["/files/own.txt", "/files/shared.txt"];
 /// It is served as a stream.
 pub const LARGE_FILE: &str = "/files/large.bin";
 
+/// The site is there again, in front of the component. It lacks this path.
+const SHARED_PREFIX: &str = "/pages";
+pub const PAGE: &str = "/pages/none";
+
 static LARGE_PART: LazyLock<Part> =
     LazyLock::new(|| Part::of(content(0, 4 * PIECE_BYTES_MAX as u64)));
 
@@ -115,7 +119,10 @@ impl World {
         let version = self.components.version(revision.routes[0].component);
         let uploads = self.components.sites.add(version);
         let (component, files) = (uploads.last().expect("the listing").0, Some(Arc::default()));
-        revision.routes.push(Route { prefix: PREFIX.into(), component, files });
+        let files = Route { prefix: PREFIX.into(), component, files };
+        let shared = [&files, &revision.routes[0]]
+            .map(|it| Route { prefix: SHARED_PREFIX.into(), ..it.clone() });
+        revision.routes.extend([files].into_iter().chain(shared));
         revision.variables.insert(SITE_VARIABLE.into(), String::new());
         let facts = ComponentFacts { size_bytes: 8, memory_bytes_min: 0 };
         let upload = |(component, role)| ControlRequest::Upload {

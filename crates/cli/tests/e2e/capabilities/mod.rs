@@ -1,7 +1,7 @@
 //! What guests can do once it is granted, and cannot do before. Each runs in WASI 0.2 and 0.3.
 
 mod abandoned;
-mod databases;
+pub mod databases;
 mod drafts;
 mod limits;
 mod logs;

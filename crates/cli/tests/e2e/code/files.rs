@@ -1,6 +1,7 @@
 //! Routes with static files, as their authors and their visitors see them.
 
 mod collection;
+mod pages;
 mod storing;
 
 use std::fs;
@@ -144,7 +145,7 @@ fn nothing_outside_the_folder_or_hidden_in_it_is_published() {
 fn a_frameworks_output_is_published_without_its_server() {
     let cluster = Cluster::start(1);
     let paths = ["/app.js", "/_redirects", "/_worker.js", "/_headers", "/_routes.json"];
-    paths.iter().for_each(|path| write(&cluster, &path[1..], "text"));
+    paths.iter().for_each(|path| write(&cluster, &path[1..], "# text"));
     write(&cluster, ".assetsignore", "\u{feff}_routes.json\r\n");
     manifest(&cluster, "publish_hidden = ['_redirects']");
     cluster.change(&["deploy"]);

@@ -20,11 +20,11 @@ use super::cells::Submission;
 use super::lookups::Lookups;
 use super::route_cache::RouteCache;
 use crate::call::StreamMessage;
-use crate::call::caller_owner;
 use crate::call::entry::DEADLINE_GRACE;
 use crate::call::host_calls::InheritedClaim;
 use crate::call::timeouts::Changes;
 use crate::call::{AcceptedCall, BEHIND_CALLS, CallId, PinnedCall, ROUTE_WAIT};
+use crate::call::{caller_owner, own_files};
 use crate::config::{LEASE, TICK, max_elapsed, min_elapsed};
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -295,7 +295,12 @@ fn pin(
         return unrouted(accepted, problem, None, io);
     };
     let (schedules, request) = (&release.stable.schedules, &accepted.call.request);
+    let own_listing = own_files::listing(request);
+    let has_listing = |lot: &u64| {
+        release.revision(*lot).routes.iter().any(|it| Some(it.component) == own_listing)
+    };
     let lot = match request.schedule() {
+        None if own_listing.is_some() => Some(0).filter(has_listing).unwrap_or(Release::STABLE_LOT),
         None => release.settled_lot(&accepted.call).unwrap_or_else(|| io.draw()),
         Some(cron) if schedules.iter().any(|it| it.is_named(cron, &request.target)) => {
             Release::STABLE_LOT
@@ -304,7 +309,9 @@ fn pin(
         Some(_) => return accepted.reject(Code::NotFound.because("the schedule is gone"), io),
     };
     let revision = release.revision(lot);
-    let route = revision.route(&request.target);
+    let route = own_files::first_route(revision, request);
+    let has_files = route.is_some_and(|it| it.files.is_some());
+    let may_fall_through = has_files && revision.route(&request.target) != route;
     let is_submission = match Submission::is_wanted(request, &release.stable) {
         Ok(is_wanted) => is_wanted,
         Err(problem) => return accepted.reject(problem, io),
@@ -313,6 +320,8 @@ fn pin(
     let allowed = match accepted.call.key {
         _ if is_submission => Streams::Neither,
         Some(_) => Streams::Neither,
+        // Its component may yet need the body.
+        None if may_fall_through => Streams::Response,
         None if revision.streams_on(route) => Streams::Both,
         None => Streams::Announced,
     };
@@ -327,7 +336,7 @@ fn pin(
     if accepted.id.entry == io.config.node && accepted.call.key.is_none() && !has_data {
         io.peers.clock.check(accepted.arrival.received);
     }
-    let Some(component) = route.map(|route| route.component) else {
+    let Some(component) = route.map(|route| own_listing.unwrap_or(route.component)) else {
         let problem = Code::ServiceNotFound.because(format!("no route of {service} has this path"));
         let canary = !std::ptr::eq(&release.stable, revision);
         let side = revision.routes.first().map(|it| Side { canary, revision: it.component });

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use torpor_model::call::requests::Origin;
 use torpor_model::call::{Call, Request, header};
+use torpor_model::grants::OWN_FILES;
 use torpor_model::host_call::{HostCall, ServiceCall};
 use torpor_model::limits::CALL_DEPTH_MAX;
 use torpor_model::{CallKey, Code, Instant, Problem, ServiceId};
 
-use crate::call::{PinnedCall, caller_owner};
+use crate::call::{PinnedCall, caller_owner, own_files};
 use crate::event::RequestId;
 use crate::io::Io;
 
@@ -48,7 +49,15 @@ pub(super) fn prepare(
     request.headers.push(header::DEPTH, depth.to_string());
     caller_owner::pass(&pinned.record, &mut request);
 
-    let service = ServiceId { tenant: parent.service.tenant.clone(), service };
+    // A service with that name was reachable before, and stays so for those that are granted it.
+    let is_granted = pinned.revision().capabilities.allowed_services.contains(&service)
+        || service == parent.service.service && request.header(header::DELAY_MS).is_some();
+    let service = if service.as_str() == OWN_FILES && !is_granted {
+        own_files::pass(pinned.revision(), &mut request)?;
+        parent.service.clone()
+    } else {
+        ServiceId { tenant: parent.service.tenant.clone(), service }
+    };
     let id = RequestId::of_call(Origin::Service, io.number());
     let ids = parent.ids.of_callee(io.draw_for(id));
     Ok((id, Call { ids, service, key, timeout, uncertainty: Default::default(), request }))

@@ -1,6 +1,6 @@
 //! The guest book, with its ordinary drivers, against real servers.
 
-mod servers;
+pub mod servers;
 
 use std::fs;
 

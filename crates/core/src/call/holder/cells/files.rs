@@ -9,10 +9,11 @@ use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::Request;
 use torpor_model::files::{FileOrder, Files};
 use torpor_model::overload::Overload;
+use torpor_model::stream::Streams;
 use torpor_model::{Digest, Name, ServiceId};
 
 use super::{Admitted, Cells, Stage, refuse};
-use crate::call::PinnedCall;
+use crate::call::{PinnedCall, own_files};
 use crate::code::in_use::InUse;
 use crate::event::Effect;
 use crate::io::{Io, Signal};
@@ -47,8 +48,26 @@ impl PinnedCall {
     pub(super) fn files(&self) -> Option<(&str, &Arc<Files>)> {
         let revision = Some(self.revision())
             .filter(|it| it.routes.iter().any(|route| route.files.is_some()))?;
-        let route = revision.route(&self.accepted.call.request.target)?;
-        Some((&route.prefix, route.files.as_ref()?))
+        let request = &self.accepted.call.request;
+        let route = own_files::first_route(revision, request)?;
+        let is_here = route.component == self.component || own_files::listing(request).is_some();
+        Some((&route.prefix, route.files.as_ref().filter(|_| is_here)?))
+    }
+
+    /// The one that gets the call if its files do not have the path.
+    fn component_behind_files(&self) -> Option<Digest> {
+        let request = &self.accepted.call.request;
+        let route = self.revision().route(&request.target).filter(|it| it.files.is_none())?;
+        own_files::listing(request).is_none().then_some(route.component)
+    }
+
+    /// From now on it is a call to that component, under the same generation and lease.
+    pub(super) fn fall_through(&mut self) {
+        self.component = self.component_behind_files().expect("its order named one");
+        if !self.revision().streaming {
+            let streams = &mut self.accepted.call.request.streams;
+            *streams = Streams::Announced.min(*streams);
+        }
     }
 }
 
@@ -89,6 +108,7 @@ impl Cells {
             prefix_bytes: prefix.trim_end_matches('/').len(),
             other_prefixes: others.cloned().collect(),
             files: files.clone(),
+            has_component: pinned.component_behind_files().is_some(),
             refuse_by: io.on_machine(accepted.deadline.refuse_by()),
             response_bytes_max: pinned.response_bytes_max(),
             request: Request { body: Default::default(), ..accepted.call.request.clone() },

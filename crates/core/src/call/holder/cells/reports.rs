@@ -173,6 +173,11 @@ impl Cells {
                 problem.into()
             }
             (Ending::TooLate, Answer::Owed) => too_late().into(),
+            (Ending::NoFile, Answer::Owed) if host == HostId::FILES => {
+                let mut pinned = admitted.pinned;
+                pinned.fall_through();
+                return self.enter(pinned, 0, leases, io);
+            }
             (Ending::CodeUnusable, Answer::Owed) => return self.await_code(admitted, io),
             _ => {
                 self.distrust(host, io);

@@ -1,0 +1,119 @@
+//! The settings with which a route's files answer as those of a framework's host do.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{pattern, validate_header};
+use crate::text::{Invalid, quote};
+
+const REDIRECT_STATUSES: [u16; 6] = [200, 301, 302, 303, 307, 308];
+/// Each call may try them all.
+const RULES_MAX: usize = 1000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pages {
+    /// Without it, only the route's `index` answers for another path than its own.
+    pub html_handling: Option<HtmlHandling>,
+    /// The fallback is looked for in the path's folder first, and then in each one above.
+    pub nearest_fallback: bool,
+    /// Patterns of paths that go straight to the route's component. One that starts with `!` takes paths out again.
+    pub component_first: Vec<String>,
+    /// The first that matches counts.
+    pub redirects: Vec<Redirect>,
+    /// All that match count, in order.
+    pub header_rules: Vec<HeaderRule>,
+}
+
+/// The one path at which a page is served. Its other paths redirect to that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HtmlHandling {
+    /// `/about` for `about.html`, and `/docs/` for `docs/index.html`.
+    AutoTrailingSlash,
+    ForceTrailingSlash,
+    DropTrailingSlash,
+    /// Each file has only its own path.
+    None,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Redirect {
+    pub from: String,
+    pub to: String,
+    /// With 200, the file of that path answers.
+    pub status: u16,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HeaderRule {
+    pub path: String,
+    /// In lower case, as are the names in `set`. They go before those are set.
+    pub remove: Vec<String>,
+    pub set: BTreeMap<String, String>,
+}
+
+impl Pages {
+    /// `path` has no query.
+    pub fn is_component_first(&self, path: &str) -> bool {
+        let any = |is_negative: bool| {
+            let patterns =
+                self.component_first.iter().filter(|it| it.starts_with('!') == is_negative);
+            patterns
+                .into_iter()
+                .any(|it| pattern::matches(it.trim_start_matches('!'), "", path).is_some())
+        };
+        any(false) && !any(true)
+    }
+
+    pub(super) fn validate(&self) -> Result<(), Invalid> {
+        let count = self.component_first.len() + self.redirects.len() + self.header_rules.len();
+        if count > RULES_MAX {
+            return Err(Invalid(format!("a route has up to {RULES_MAX} rules, not {count}")));
+        }
+        self.component_first.iter().try_for_each(|it| validate_path(it.trim_start_matches('!')))?;
+        self.redirects.iter().try_for_each(Redirect::validate)?;
+        self.header_rules.iter().try_for_each(HeaderRule::validate)
+    }
+}
+
+fn validate_path(text: &str) -> Result<(), Invalid> {
+    match text.starts_with('/') {
+        true => pattern::validate(text),
+        false => Err(Invalid(format!("the pattern {} must start with a slash", quote(text)))),
+    }
+}
+
+impl Redirect {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        validate_path(&self.from)?;
+        let is_path = self.to.starts_with('/') && !self.to.starts_with("//");
+        let rule = if !REDIRECT_STATUSES.contains(&self.status) {
+            "a redirect's status is 301, 302, 303, 307 or 308, or 200 to serve another file"
+        } else if !self.to.bytes().all(|it| it.is_ascii_graphic()) {
+            "a redirect's target may have only printable ASCII"
+        } else if !is_path && self.status == 200 {
+            "with the status 200, a redirect's target is a path of the same route"
+        } else if !is_path && !["http://", "https://"].iter().any(|it| self.to.starts_with(it)) {
+            "a redirect's target starts with a slash, http:// or https://"
+        } else {
+            return Ok(());
+        };
+        Err(Invalid(rule.into()))
+    }
+}
+
+impl HeaderRule {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        pattern::validate(&self.path)?;
+        let removed = self.remove.iter().map(|name| (name, ""));
+        removed.chain(self.set.iter().map(|(name, value)| (name, &**value))).try_for_each(
+            |(name, value)| match name.bytes().any(|it| it.is_ascii_uppercase()) {
+                true => Err(Invalid(format!("write the header {} in lower case", quote(name)))),
+                false => validate_header(name, value),
+            },
+        )
+    }
+}

@@ -1,0 +1,57 @@
+# Running the JavaScript that people write
+
+## The problem
+
+Of 28 ordinary apps, 8 ran on 0.5.0, and no framework that renders pages. With shims all gave Node's answers, so the gaps were around the engine:
+Node's modules, files and a component on one path, and a Worker's configuration. Every framework already builds for Cloudflare Workers, so that output is the target.
+
+## Where Node's modules come from
+
+| Option | For | Against |
+|---|---|---|
+| Packages in the app's bundle, such as unenv | No change to the engine | Every bundler needs the aliases. Each service compiles and stores its own `Buffer`. `AsyncLocalStorage` cannot be right. unenv's version 2 has no stable release. |
+| `readable-stream`, `buffer` and their like, in the engine | Well known | They are copies of older Nodes, and lack `toWeb`, `base64url` and `isUtf8`, which the apps use. Not built. |
+| **Node's own library, on bindings of ours** | The same code as the reference, with its errors' codes and words | It needs a pinned Node to build the engine, and about 700 lines in place of Node's C++ |
+
+The third worked nearly at once. Seeded cases of 8,000 calls to `Buffer` and `StringDecoder` gave Node's digest on their first run. Two other cases failed, each for a missing inner module.
+The sources lie in the engine's data (0.8 MB), and a module is compiled when a service imports it. Its functions keep no text, as QuickJS copies the text of each nested function.
+`crypto`, `net`, `tls` and the server of `http` are ours, as Node's are thin layers over OpenSSL and libuv. `ServerResponse` and `IncomingMessage` are Node's, which is why middleware that patches them works.
+
+Stubs are made from the names of the real Node's modules, so no import can miss a name, and no list is kept by hand.
+
+**`Buffer` is in the engine's base.** A getter that loads it at first use would compile it and Node's errors in every call that only asks `typeof Buffer`. Loading it for scripts that mention it would put 0.8 MB into most images.
+In the base it is shared. Node's 400 error classes are made lazily for that.
+
+**`process` becomes Node's with the first import of a Node module.** Packages choose their paths by `process.versions.node`. No earlier service could import such a module, so none changes its path.
+
+## `AsyncLocalStorage`
+
+QuickJS's promise hooks do not fire around an `await`'s continuation, and patching `then` does not reach `await`. A store that is never restored passed all the apps' checks, and is wrong beside concurrent tasks.
+So the runtime has one value that each job and each reaction captures (patch 36, 20 lines), and timers and ticks carry it in JavaScript.
+
+## Files, then the component
+
+| Option | |
+|---|---|
+| The guest asks for the file | A cell and two calls for each file |
+| The route lists its paths | 100,000 paths in a revision |
+| **Look the path up, and go on as the same call** | Up to three reads of a block before each page. Chosen. |
+
+In a revision the two are two routes with one prefix, so storage, collection, backups and subleases did not change. The files' task ends with `NoFile`, and the pinned call enters the cells under the same lease.
+Random seeds ask for such a path beside every fault, and the existing checkers of generations, keys and usage cover it. It has no planted bug of its own.
+
+`env.ASSETS` is a call to the service itself, with its caller's listing in a header. With only the service's name, a call that outlasts a deploy would mix two generations.
+Patterns have one wildcard in a segment, so matching cannot backtrack: they are a tenant's, and run on a call thread. They are compared without escapes, or `/%61dmin` would get past `component_first`.
+
+## Wrong guesses
+
+- Express hung on every body. Node's `IncomingMessage` starts with `readingMore` set, which its own `_read` clears and ours did not. The client's cases passed, as they read with an iterator.
+- Refusing every timer in top-level code stopped Fastify, which sets one as a guard and clears it. Now only a timer that is left fails the build.
+- Without Brotli, `compression` would have thrown for every browser, since a stub passes its test for the function.
+- `jsonwebtoken` takes for an HMAC secret whatever `createPublicKey` refuses. With a stub there, anyone with the public key could have signed tokens. So keys are real, and a public key that we cannot read is no secret either.
+- `ring` takes random bytes through WASI 0.1, which would add an adapter to every component. A crate of three lines stands in.
+
+## The AI SDK's stream: missed
+
+A token takes 1.7 ms of CPU, measured with the engine under V8 on a busy machine, so 10,000 do not fit the default 5 s. It passes 15 `TransformStream`s, and an empty one takes 0.04 ms.
+So free streams would leave 1.1 ms, which is the SDK's own parsing and checking. The profile is flat: the interpreter's loop has 20%, and no other function 5%.
