@@ -1,8 +1,11 @@
-//! Which expanded images stay in memory: those with the most uses, by weight.
+//! Which expanded images stay in memory: those that save the most work for their weight.
 //!
 //! Uses are counted for outsiders too, and every count halves with each round of ageing. An entry is
-//! costly to make, so a newcomer displaces only entries that have under half its uses. The caller gives the
+//! costly to make, so a newcomer displaces only entries that have under half its worth. The caller gives the
 //! bound each time, as that follows what the host has to spare.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use torpor_fair::Table;
 use torpor_model::Digest;
@@ -19,9 +22,21 @@ pub struct LfuCache<T> {
 struct Entry<T> {
     value: T,
     weight: u64,
+    /// The work that it saves at each use, in any unit.
+    saving: u64,
     uses: u32,
     /// Rounds of ageing since its last use.
     age: u8,
+}
+
+impl<T> Entry<T> {
+    fn worth(&self) -> u128 {
+        worth(self.uses, self.saving, self.weight)
+    }
+}
+
+fn worth(uses: u32, saving: u64, weight: u64) -> u128 {
+    (u128::from(uses) * u128::from(saving) * (1 << 16)) / u128::from(weight.max(1))
 }
 
 #[derive(Clone, Copy)]
@@ -66,20 +81,20 @@ impl<T> LfuCache<T> {
         self.outsiders.get(&digest).copied().unwrap_or(0)
     }
 
-    /// Whether it would fit, in place of entries that are used far less.
-    pub fn admits(&self, digest: Digest, weight: u64, bound: LfuBound) -> bool {
+    /// Whether it would fit, in place of entries that are worth far less.
+    pub fn admits(&self, digest: Digest, weight: u64, saving: u64, bound: LfuBound) -> bool {
         let fits = |(held, count)| held + weight <= bound.weight && count < bound.entries;
-        let uses = self.misses(digest);
-        let staying = self.entries.values().filter(|it| it.uses >= uses / 2);
+        let half = worth(self.misses(digest), saving, weight) / 2;
+        let staying = self.entries.values().filter(|it| it.worth() >= half);
         fits((self.weight, self.entries.len()))
             || fits(staying.fold((0, 0), |(held, count), it| (held + it.weight, count + 1)))
     }
 
     /// It evicts nothing, so [`LfuCache::shrink_to`] must follow. Gives back what had that name.
-    pub fn insert(&mut self, digest: Digest, value: T, weight: u64) -> Option<T> {
+    pub fn insert(&mut self, digest: Digest, value: T, weight: u64, saving: u64) -> Option<T> {
         let former = self.remove(digest);
         let uses = self.outsiders.swap_remove(&digest).unwrap_or(0);
-        self.entries.insert(digest, Entry { value, weight, uses, age: 0 });
+        self.entries.insert(digest, Entry { value, weight, saving, uses, age: 0 });
         self.weight += weight;
         former
     }
@@ -94,18 +109,17 @@ impl<T> LfuCache<T> {
         Some(entry.value)
     }
 
-    /// Takes out the least used, and the heavier of two that are used alike.
+    /// Takes out what is worth least.
     pub fn shrink_to(&mut self, bound: LfuBound) -> Vec<T> {
         let fits = |it: &Self| it.weight <= bound.weight && it.entries.len() <= bound.entries;
         if fits(self) {
             return Vec::new();
         }
-        let rank = |(digest, it): (&Digest, &Entry<T>)| (it.uses, !it.weight, *digest);
-        let mut order: std::collections::BinaryHeap<_> =
-            self.entries.iter().map(rank).map(std::cmp::Reverse).collect();
+        let rank = |(digest, it): (&Digest, &Entry<T>)| (it.worth(), *digest);
+        let mut order: BinaryHeap<_> = self.entries.iter().map(rank).map(Reverse).collect();
         let mut evicted = Vec::new();
         while !fits(self) {
-            evicted.extend(self.remove(order.pop().expect("an empty cache fits").0.2));
+            evicted.extend(self.remove(order.pop().expect("an empty cache fits").0.1));
         }
         evicted
     }
@@ -150,9 +164,9 @@ mod tests {
             }
             missed += 1;
             cache.miss(name(key));
-            if cache.admits(name(key), 10, BOUND) {
+            if cache.admits(name(key), 10, 1, BOUND) {
                 made += 1;
-                cache.insert(name(key), key, 10);
+                cache.insert(name(key), key, 10, 1);
                 assert!(!cache.shrink_to(BOUND).contains(&key));
             }
             assert!(cache.weight() <= BOUND.weight && cache.outsiders.len() <= OUTSIDERS_MAX);
@@ -176,16 +190,27 @@ mod tests {
         call(cache, 0..100);
         assert_eq!(call(cache, 1000..50_000), (49_000, 0));
         assert_eq!(call(cache, 0..100), (0, 0));
-        assert_eq!([(); 7].map(|()| call(cache, 100..200).1), [0, 0, 0, 0, 0, 100, 0]);
+        assert_eq!([(); 7].map(|()| call(cache, 100..200).1), [0, 0, 0, 0, 100, 0, 0]);
     }
 
     #[test]
-    fn a_lower_bound_and_grown_entries_evict_the_least_used() {
+    fn a_lower_bound_and_grown_entries_evict_what_is_worth_least() {
         let cache = &mut LfuCache::default();
         [0..5, 0..4, 0..3, 0..2].into_iter().for_each(|keys| _ = call(cache, keys));
-        assert_eq!(cache.shrink_to(LfuBound { entries: 4, ..BOUND }), [4]);
+        assert_eq!(cache.shrink_to(LfuBound { entries: 3, ..BOUND }), [4, 3]);
         cache.get(name(0), |_| 985);
-        assert_eq!((cache.shrink_to(BOUND), cache.weight()), (vec![3, 2], 995));
+        assert_eq!((cache.shrink_to(BOUND), cache.weight()), (vec![0], 20));
+    }
+
+    #[test]
+    fn what_saves_more_needs_fewer_uses() {
+        let cache = &mut LfuCache::default();
+        (0..8).for_each(|_| _ = call(cache, 0..100));
+        cache.miss(name(100));
+        assert_eq!(
+            [16, 17].map(|saving| cache.admits(name(100), 10, saving, BOUND)),
+            [false, true]
+        );
     }
 
     #[test]

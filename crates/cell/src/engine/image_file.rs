@@ -20,7 +20,7 @@ pub(crate) struct ImageFile {
     view: Mapping,
     /// It can no longer be written.
     base: Option<Arc<ImageFile>>,
-    /// These pages are the base's. They are in order.
+    /// These pages are the base's, or zeros beyond its end. They are in order.
     shared: Vec<Range<usize>>,
     pub(super) version: Version,
     pub(super) shelved: Shelved,
@@ -56,8 +56,9 @@ impl ImageFile {
 
     /// From now on it shows just these `runs` of its base.
     pub fn share(&mut self, runs: Vec<Range<usize>>) {
-        let base_bytes = self.base.as_ref().map_or(0, |it| it.bytes());
-        assert!(runs.len() <= Self::SHARED_RUNS_MAX && runs.iter().all(|it| it.end <= base_bytes));
+        assert!(
+            runs.len() <= Self::SHARED_RUNS_MAX && runs.iter().all(|it| it.end <= self.bytes())
+        );
         assert!(runs.is_sorted_by(|first, second| first.end <= second.start));
         if runs != self.shared {
             self.shared = runs;
@@ -93,28 +94,37 @@ impl ImageFile {
         self.bytes() - self.shared.iter().map(Range::len).sum::<usize>() + self.shelved.bytes()
     }
 
-    /// Puts an inaccessible private copy of its contents at `start`.
+    /// Puts an inaccessible private copy of its contents at `start`, where the mapping has zeros.
     pub(super) fn map_into(&self, mapping: &mut Mapping, start: usize) -> rustix::io::Result<()> {
-        self.parts(0..self.bytes()).try_for_each(|(owner, part)| {
-            mapping.cover(start + part.start..start + part.end, &owner.file, part.start)
-        })
+        for (owner, part) in self.parts(0..self.bytes()) {
+            if let Some(owner) = owner {
+                mapping.cover(start + part.start..start + part.end, &owner.file, part.start)?;
+            }
+        }
+        Ok(())
     }
 
     /// What instances see from `start` on, with zeros beyond its end.
     pub fn read(&self, start: usize, out: &mut [u8]) {
-        let end = self.bytes().clamp(start, start + out.len());
-        for (owner, part) in self.parts(start..end) {
-            out[part.start - start..part.end - start].copy_from_slice(&owner.own()[part]);
+        for (owner, part) in self.parts(start..start + out.len()) {
+            let place = &mut out[part.start - start..part.end - start];
+            match owner {
+                Some(owner) => place.copy_from_slice(&owner.own()[part]),
+                None => place.fill(0),
+            }
         }
-        out[end - start..].fill(0);
     }
 
-    /// The range in order, each part with the file that has its pages.
-    fn parts(&self, range: Range<usize>) -> impl Iterator<Item = (&ImageFile, Range<usize>)> {
-        let base = self.base.as_deref().unwrap_or(self);
-        let ends = self.shared.iter().flat_map(move |it| [(self, it.start), (base, it.end)]);
+    /// The range in order, each part with the file that has its pages, unless they are zeros.
+    fn parts(&self, range: Range<usize>) -> impl Iterator<Item = (Option<&Self>, Range<usize>)> {
+        let (own, base) = (Some(self), self.base.as_deref());
+        let base_end = base.map_or(0, ImageFile::bytes);
+        let run = move |it: &Range<usize>| {
+            [(own, it.start), (base, it.end.min(base_end)), (None, it.end)]
+        };
+        let ends = self.shared.iter().flat_map(run).chain([(own, self.bytes()), (None, range.end)]);
         let mut at = range.start;
-        ends.chain([(self, range.end)]).filter_map(move |(owner, end)| {
+        ends.filter_map(move |(owner, end)| {
             let end = end.min(range.end);
             (at < end).then(|| (owner, std::mem::replace(&mut at, end)..end))
         })

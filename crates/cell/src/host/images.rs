@@ -31,6 +31,9 @@ const MAPPED_BYTES_MIN: usize = 32 << 10;
 pub(super) const EXPANSIONS_PER_FILE: u32 = 3;
 const WRITES_PER_FILE: u32 = 8;
 
+/// About what a file weighs beside twice its patch.
+const FILE_BYTES_BEYOND: usize = 2 << 20;
+
 pub(super) struct Service {
     pub needs: Needs,
     /// The digest of its record's header.
@@ -39,6 +42,8 @@ pub(super) struct Service {
     globals: Vec<u32>,
     /// A large one is read again, which costs less than the fresh memory to keep it.
     pub small_patch: Option<Patch>,
+    /// The work that its own file saves a call, in bytes that could be expanded instead.
+    pub saving: u64,
     /// What its own file weighed, or else a guess.
     weight: AtomicUsize,
     in_use: Mutex<Weak<Expanded>>,
@@ -77,9 +82,20 @@ impl Service {
         let (bytes, globals) = (image.pages as usize * PAGE_BYTES as usize, image.globals.clone());
         let patch_bytes = image.patch.plain_bytes();
         let small_patch = (patch_bytes <= COPIED_BYTES_MAX).then(|| image.patch.copied());
+        // A wake also reads and checks it, and puts back what its spare held.
+        let saving = if small_patch.is_some() { patch_bytes } else { 2 * patch_bytes } as u64;
         // Few of a patch's pages are full, and calls write to others.
-        let weight = AtomicUsize::new(3 * patch_bytes);
-        Service { needs, record, bytes, globals, small_patch, weight, in_use: Mutex::default() }
+        let weight = AtomicUsize::new(2 * patch_bytes + FILE_BYTES_BEYOND);
+        Service {
+            needs,
+            record,
+            bytes,
+            globals,
+            small_patch,
+            saving,
+            weight,
+            in_use: Mutex::default(),
+        }
     }
 
     /// For one call, unless the image must be expanded first.

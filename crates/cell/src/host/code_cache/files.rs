@@ -12,12 +12,15 @@ use torpor_model::Digest;
 use torpor_sched::{LfuBound, LfuCache};
 use torpor_split::Patch;
 
-use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Service, SpareRoom};
+use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Loaded, Service, SpareRoom};
+use crate::now;
 
 /// Each has a descriptor and a mapping, beside its slot.
 pub(super) const FILES_MAX: u64 = 2048;
 /// New files leave one part in this many of the guests' budget unused, or each burst of calls would evict some.
 const SLACK_PARTS: u64 = 4;
+/// Making files takes at most one part in this many of the time, so that it cannot overload a busy host.
+const MAKING_PARTS: u32 = 8;
 
 pub(super) struct Room {
     cache_bytes: u64,
@@ -68,9 +71,7 @@ impl CodeCache {
         let is_due = entries.files.miss(name) >= calls_per_file;
         let Some(patch) = patch else { return };
         let Ok(alone) = self.making_file.clone().try_acquire_owned() else { return };
-        if is_due
-            && entries.files.admits(name, service.file_weight(), entries.bound_for_newcomers())
-        {
+        if is_due && entries.admits(name, service) {
             let (entries, service) = (self.entries.clone(), service.clone());
             let making = add_file(entries, name, service, patch.clone(), base.clone());
             tokio::spawn(async { (making.await, alone) });
@@ -89,6 +90,10 @@ impl Entries {
             // It would keep a base that nothing counts.
             None => self.files.remove(name).and(None),
         }
+    }
+
+    fn admits(&self, name: Digest, service: &Service) -> bool {
+        self.files.admits(name, service.file_weight(), service.saving, self.bound_for_newcomers())
     }
 
     /// Files grow only while that leaves the slack, but one may always take the place of others.
@@ -111,8 +116,13 @@ impl Entries {
     }
 
     fn insert_file(&mut self, name: Digest, own: Arc<Expanded>) {
-        let (weight, bound) = (own.weigh(), self.bound_for_newcomers());
-        free(self.files.insert(name, own, weight).into_iter().collect());
+        // It may have been forgotten meanwhile.
+        if !matches!(self.loaded.get(name), Some(Loaded::Service(it)) if Arc::ptr_eq(it, &own.service))
+        {
+            return free(vec![own]);
+        }
+        let (weight, saving, bound) = (own.weigh(), own.service.saving, self.bound_for_newcomers());
+        free(self.files.insert(name, own, weight, saving).into_iter().collect());
         free(self.files.shrink_to(bound));
         self.fit();
     }
@@ -132,6 +142,7 @@ async fn add_file(
     patch: Patch,
     base: Arc<Base>,
 ) {
+    let start = now();
     let make = move || Handle::current().block_on(service.expand_afresh(&unbuffered(patch), &base));
     match spawn_blocking(make).await.expect("a panic ends the host") {
         Ok(own) => entries.lock().expect("a panic ends the host").insert_file(name, own),
@@ -140,6 +151,7 @@ async fn add_file(
             tracing::warn!(event = "ImageUnusable", cause, "cannot map an image");
         }
     }
+    tokio::time::sleep((now() - start) * (MAKING_PARTS - 1)).await;
 }
 
 /// A wake that finds no spare makes one, and reports any failure.

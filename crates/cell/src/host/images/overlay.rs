@@ -113,16 +113,17 @@ impl Overlay {
         }
     }
 
-    /// The other pages of the base are copied.
+    /// The other pages are copied.
     async fn share_longest_runs(&mut self, base: &Base, turns: &mut Turns) {
         let (mut runs, mut end) = (Vec::<Range<usize>>::new(), 0);
-        for alike in self.is_own[..base.file.bytes() / PAGE_BYTES].chunk_by(PartialEq::eq) {
+        for alike in self.is_own.chunk_by(PartialEq::eq) {
             end += alike.len();
             runs.extend((!alike[0]).then_some(end - alike.len()..end));
         }
         runs.sort_by_key(|run| Reverse(run.len()));
         let shared = if base.is_mapped { ImageFile::SHARED_RUNS_MAX } else { 0 };
-        for page in runs.split_off(shared.min(runs.len())).into_iter().flatten() {
+        let others = runs.split_off(shared.min(runs.len())).into_iter().flatten();
+        for page in others.filter(|page| page * PAGE_BYTES < base.file.bytes()) {
             self.copy_page(page, base);
             turns.give_way().await;
         }

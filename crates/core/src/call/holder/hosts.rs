@@ -37,6 +37,10 @@ const HOSTS_PER_QUIET: usize = 8;
 const QUIET_FOR: Duration = Duration::from_millis(100);
 /// A call that takes more of its host's CPU gains from a spare host more than the front loses.
 const SHORT_CALL: Duration = Duration::from_micros(100);
+/// A host that has finished so long a call is awake for some time. A component then goes to it if it is its own,
+/// even if it is spare, or the component would be loaded on two hosts.
+const LONG_CALL: Duration = Duration::from_millis(1);
+const AWAKE_FOR: Duration = Duration::from_millis(100);
 /// A host keeps up while it has no more calls than it has finished short ones in this long.
 const PACE_PERIOD: Duration = Duration::from_millis(4);
 /// Calls that only wait are left out of that, up to this many, for a period after their host was seen at rest.
@@ -62,6 +66,7 @@ struct Host {
     pace: Pace,
     /// The calls that it had when it was last seen at rest, and until when that counts.
     rest: (u32, Instant),
+    awake_until: Instant,
 }
 
 /// The short calls that a host finished in one period, and in the one before.
@@ -210,8 +215,10 @@ impl Hosts {
         let is_hot =
             std::mem::replace(&mut self.recent[place], component.prefix()) == component.prefix();
         let toll = if is_hot { SPILL_CELLS } else { RARE_SPILL_CELLS };
-        let host = self
-            .best_of(self.hosts.len().div_ceil(2), component, toll)
+        let own = &self.hosts[(component.prefix() % self.hosts.len() as u64) as usize];
+        let host = (now >= own.awake_until)
+            .then(|| self.best_of(self.hosts.len().div_ceil(2), component, toll))
+            .flatten()
             .filter(|host| self.hosts[*host].keeps_up(now))
             .or_else(|| self.best_of(count, component, toll));
         HostId(host.expect("a cell is free") as u16)
@@ -245,6 +252,9 @@ impl Hosts {
         host.pace = host.pace.at(now);
         // A call that its host refused took none, and shows the opposite.
         host.pace.calls += u32::from(!cpu.is_zero() && cpu < SHORT_CALL);
+        if cpu >= LONG_CALL {
+            host.awake_until = now + AWAKE_FOR;
+        }
         self.free_cells += usize::from(self.is_usable(&self.hosts[usize::from(id.0)]));
         self.beat(id);
     }
@@ -312,6 +322,19 @@ mod tests {
             let counts = spread(&mut hosts, cpu, &mut now);
             assert!(counts.iter().all(|count| *count > 90), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn while_long_calls_keep_all_hosts_awake_each_component_has_one_host() {
+        let (mut hosts, mut now) = (eight_hosts(), Instant(0));
+        let choices = |hosts: &mut Hosts, now| {
+            let components = (0..100_u8).map(|it| Digest::of(&[it]));
+            let chosen = components.map(|it| (hosts.choose(it, &"a".parse().unwrap(), 0, now), it));
+            chosen.filter(|(host, it)| u64::from(host.0) == it.prefix() % 8).count()
+        };
+        spread(&mut hosts, LONG_CALL, &mut now);
+        assert_eq!(choices(&mut hosts, now), 100);
+        assert!(choices(&mut hosts, now + AWAKE_FOR) < 70, "the spare hosts sleep again");
     }
 
     #[test]
