@@ -22,6 +22,8 @@ static ENGINE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 
 static PREPARER: LazyLock<Preparer> =
     LazyLock::new(|| Preparer::compile(&ENGINE).expect("it is valid"));
+static METERED: LazyLock<Preparer> =
+    LazyLock::new(|| Preparer::metered(&ENGINE).expect("it is valid"));
 
 /// `source` may import only the engine's own modules. `seed` is for `Math.random` in top-level code.
 /// The first call compiles the engine.
@@ -35,7 +37,8 @@ pub fn componentize(
     let input = edited.as_deref().unwrap_or(source).into();
     let program = Program { input, warm_ups: warm_ups.into() };
     let seed = std::array::from_fn(|at| seed.to_le_bytes()[at % 8]);
-    let mut built = PREPARER.build(&ENGINE, &program, now, seed)?;
+    let preparer = if warm_ups.is_empty() { &PREPARER } else { &METERED };
+    let mut built = preparer.build(&ENGINE, &program, now, seed)?;
     built.log.extend(edited.err().map(|warning| format!("warning: {warning}\n")));
     Ok(built)
 }

@@ -116,6 +116,39 @@ fn a_warm_up_may_take_times_and_random_numbers_and_is_dropped_if_it_keeps_any() 
 }
 
 #[test]
+fn warm_ups_repeat_until_their_cost_is_steady() {
+    // The last number that the app has kept tells how many it has seen.
+    let seen = |work: &str| {
+        let source = format!(
+            "let calls = 0, kept; const spin = (n) => {{ while (n--); }};
+            export default {{ fetch() {{ kept = ['seen', ++calls, ''].join(':'); {work}; return new Response() }} }}"
+        );
+        let component = build(&source, json!([{"path": "/"}])).unwrap().component;
+        let holds = |text: &str| component.windows(text.len()).any(|it| it == text.as_bytes());
+        Vec::from_iter((1..20).filter(|count| holds(&format!("seen:{count}:"))))
+    };
+    assert_eq!(seen("spin(1e5)"), [1]);
+    // It compiles at its third use, as zod does.
+    assert_eq!(seen("spin(calls == 3 ? 4e5 : 1e5)"), [3]);
+    assert_eq!(seen("spin(1e5 * calls)"), [1]);
+    assert_eq!(seen("spin(1e5 >> calls); if (calls > 2) throw 0"), [1]);
+    assert_eq!(
+        seen("spin(calls < 3 ? 2e5 : 1e5); if (calls == 2) globalThis.id = Math.random()"),
+        [1]
+    );
+}
+
+#[test]
+fn preparing_repeats_warm_ups_as_often_as_the_build_has() {
+    let source = "let calls = +process.env.FIRST || 0; const spin = (n) => { while (n--); };
+        export default { fetch() { console.log(++calls); spin(calls == 3 ? 4e5 : 1e5); return new Response() } }";
+    let component = build(source, json!([{"path": "/"}])).unwrap().component;
+    let (preparer, settings) = (Preparer::compile(&component), vec![("FIRST".into(), "10".into())]);
+    let prepared = preparer.unwrap().prepare(&component, settings, SystemTime::now(), [0; 32]);
+    assert_eq!(prepared.unwrap().log, "11\n12\n13\n");
+}
+
+#[test]
 fn a_warm_up_leaves_no_timer_behind() {
     let built = warmed("setTimeout(() => console.log('late'), 3_600_000)").unwrap();
     assert_eq!(built.log, "late\n");

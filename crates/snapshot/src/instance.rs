@@ -35,6 +35,7 @@ impl Instance {
     pub fn new(linked: &InstancePre<Host>, world: Arc<World>, contents: &[u8]) -> Result<Instance> {
         let mut store = Store::new(linked.module().engine(), Host::new(world));
         store.limiter(|host| host);
+        let _unmetered = store.set_fuel(u64::MAX);
         let instance = linked.instantiate(&mut store)?;
         let memory = instance.get_memory(&mut store, "memory").context("it exports no memory")?;
         memory.grow(&mut store, (contents.len() / PAGE_BYTES) as u64)?;
@@ -54,6 +55,15 @@ impl Instance {
     /// By the last step.
     pub fn taken(&self) -> Taken {
         self.store.data().taken
+    }
+
+    pub fn is_metered(&self) -> bool {
+        self.store.get_fuel().is_ok()
+    }
+
+    /// By the last step: about its number of instructions, and the same in every run.
+    pub fn fuel_used(&self) -> u64 {
+        u64::MAX - self.store.get_fuel().expect("it is metered")
     }
 
     pub fn start(&mut self) -> Result<()> {
@@ -129,6 +139,7 @@ impl Instance {
         given: P,
     ) -> Result<R> {
         self.store.data_mut().begin_step(inputs);
+        let _unmetered = self.store.set_fuel(u64::MAX);
         let function = self.instance.get_typed_func(&mut self.store, export)?;
         let result = function.call(&mut self.store, given);
         result.map_err(|trap| anyhow!("{}The engine stopped: {}", self.log(), trap.root_cause()))

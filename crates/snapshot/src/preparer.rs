@@ -27,12 +27,14 @@ const STACK_BYTES: usize = 16 << 20;
 const CACHED_MAX: usize = 4;
 const CACHED_SUFFIX: &str = "preparer";
 
-static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
+static ENGINE: LazyLock<Engine> = LazyLock::new(|| engine(false));
+
+fn engine(is_metered: bool) -> Engine {
     let mut config = Config::new();
     config.cranelift_opt_level(OptLevel::None).wasm_backtrace_max_frames(None);
     config.max_wasm_stack(STACK_BYTES).async_stack_size(2 * STACK_BYTES);
-    Engine::new(&config).expect("those settings fit each other")
-});
+    Engine::new(config.consume_fuel(is_metered)).expect("those settings fit each other")
+}
 
 pub struct Preparer(InstancePre<Host>);
 
@@ -77,7 +79,12 @@ impl Preparer {
         Preparer::link(&Module::from_binary(&ENGINE, &Preparer::module_of(component)?)?)
     }
 
-    /// The same, but it keeps the native code in `folder`, to which only this user may write. It works without, too.
+    /// One whose builds repeat warm-ups until their cost is steady. It takes longer to compile.
+    pub fn metered(component: &[u8]) -> Result<Preparer> {
+        Preparer::link(&Module::from_binary(&engine(true), &Preparer::module_of(component)?)?)
+    }
+
+    /// As [`Preparer::compile`], but it keeps the native code in `folder`, to which only this user may write. It works without, too.
     #[allow(unsafe_code, reason = "it loads native code")]
     pub fn cached(component: &[u8], folder: &Path) -> Result<Preparer> {
         let module = Preparer::module_of(component)?;
@@ -147,7 +154,10 @@ impl Preparer {
             };
             let mut component = with_memory(component, instance.memory())?;
             if let Some(when) = when {
-                let (program, origin) = (program.clone(), Origin::new(&origin, instance.memory()));
+                let (mut program, origin) =
+                    (program.clone(), Origin::new(&origin, instance.memory()));
+                // So a node need measure nothing.
+                program.warm_ups.extend(run.repeated);
                 Preparation { when, program, origin }.add_to(&mut component);
             }
             Ok(Built { component, log: run.log })

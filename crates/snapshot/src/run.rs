@@ -24,6 +24,13 @@ const FAR_CLOCKS_MS: [u64; 2] = [1_005_560_716_123, 4_101_488_999_876];
 const NEAR_CLOCKS: u32 = 12;
 const NEAREST_MS: u64 = 8_000;
 const PLACES_MAX: usize = 8;
+/// Two rounds of warm-ups cost the same if they differ by less than one part in this many.
+const COST_PARTS: u64 = 20;
+/// So many in a row show that the cost is steady.
+const STEADY_ROUNDS: usize = 4;
+const ROUNDS_MAX: usize = 16;
+/// About a second's work. No round begins after it.
+const ROUNDS_FUEL_MAX: u64 = 4_000_000_000;
 
 pub(crate) struct Run<'a> {
     linked: &'a InstancePre<Host>,
@@ -37,6 +44,8 @@ pub(crate) struct Run<'a> {
     pub instance: Instance,
     /// What the app has printed, and warnings.
     pub log: String,
+    /// The warm-ups that it has sent after the program's own.
+    pub repeated: Vec<WarmUp>,
 }
 
 impl<'a> Run<'a> {
@@ -50,7 +59,16 @@ impl<'a> Run<'a> {
         let mut instance = Instance::new(linked, world.clone(), origin)?;
         instance.start()?;
         let started = instance.memory().to_vec();
-        Ok(Run { linked, world, program, inputs, started, instance, log: String::new() })
+        Ok(Run {
+            linked,
+            world,
+            program,
+            inputs,
+            started,
+            instance,
+            log: String::new(),
+            repeated: Vec::new(),
+        })
     }
 
     pub fn load(&mut self) -> Result<()> {
@@ -82,20 +100,23 @@ impl<'a> Run<'a> {
     }
 
     pub fn warm_up(&mut self) -> Result<()> {
+        let mut kept = Vec::new();
         for request in &self.program.warm_ups {
             let before = self.instance.memory().to_vec();
             let answered = self.instance.warm_up(request, self.for_warm_up(self.inputs.unix_ms, 0));
             answered.with_context(|| format!("the warm-up {request} failed"))?;
             self.log += &self.instance.log();
-            if self.keeps_inputs(request, &before)? {
-                self.instance = self.instance_with(&before)?;
-                self.warn(format!(
-                    "the warm-up {request} is dropped, as it keeps the time or a random number, which \
-                     all calls would share"
-                ));
+            if !self.keeps_inputs(request, &before)? {
+                kept.push(request);
+                continue;
             }
+            self.instance = self.instance_with(&before)?;
+            self.warn(format!(
+                "the warm-up {request} is dropped, as it keeps the time or a random number, which \
+                 all calls would share"
+            ));
         }
-        Ok(())
+        if kept.is_empty() || !self.instance.is_metered() { Ok(()) } else { self.repeat(&kept) }
     }
 
     /// Nearly every check of a token reads the clock. That is harmless if the time leaves no trace.
@@ -105,12 +126,52 @@ impl<'a> Run<'a> {
             return Ok(false);
         }
         let near = (0..NEAR_CLOCKS).map(|step| self.inputs.unix_ms + (NEAREST_MS << (2 * step)));
-        let clocks = FAR_CLOCKS_MS.into_iter().chain(near.filter(|_| taken.time));
-        let sealed = self.sealed()?;
+        let near = near.filter(|_| taken.time);
+        Ok(!self
+            .keeps_nothing(&self.sealed()?, before, near, |it, inputs| it.warm_up(request, inputs)))
+    }
+
+    /// Whether `step` takes `before` to the memory of `sealed` at other times, and with other random numbers.
+    fn keeps_nothing(
+        &self,
+        sealed: &Instance,
+        before: &[u8],
+        more_clocks: impl Iterator<Item = u64>,
+        step: impl Fn(&mut Instance, Inputs) -> Result<()>,
+    ) -> bool {
         // The first mask changes every bit.
-        Ok(!clocks.zip((1..=u8::MAX).rev()).all(|(unix_ms, mask)| {
-            self.leaves(&sealed, before, |it| it.warm_up(request, self.for_warm_up(unix_ms, mask)))
-        }))
+        let mut others = FAR_CLOCKS_MS.into_iter().chain(more_clocks).zip((1..=u8::MAX).rev());
+        others.all(|(unix_ms, mask)| {
+            self.leaves(sealed, before, |it| step(it, self.for_warm_up(unix_ms, mask)))
+        })
+    }
+
+    /// Sends the requests again until their cost is steady. If it is so at once, or never, the app has seen each once.
+    fn repeat(&mut self, requests: &[&WarmUp]) -> Result<()> {
+        let inputs = self.for_warm_up(self.inputs.unix_ms, 0);
+        let round = |instance: &mut Instance, inputs| {
+            let cost = |it: &&WarmUp| instance.warm_up(it, inputs).map(|()| instance.fuel_used());
+            requests.iter().map(cost).sum::<Result<u64>>()
+        };
+        let (mut trial, mut costs) = (self.copy()?, Vec::new());
+        while costs.len() < ROUNDS_MAX
+            && costs.iter().sum::<u64>() <= ROUNDS_FUEL_MAX
+            && rounds_before_steady(&costs).is_none()
+            && let Ok(cost) = round(&mut trial, inputs)
+        {
+            costs.push(cost);
+        }
+        let Some(repeats @ 1..) = rounds_before_steady(&costs) else { return Ok(()) };
+        let rounds =
+            |it: &mut Instance, inputs| (0..repeats).try_for_each(|_| round(it, inputs).map(drop));
+        trial = self.copy()?;
+        rounds(&mut trial, inputs)?;
+        let sealed = self.instance_with(trial.memory())?.seal()?;
+        if self.keeps_nothing(&sealed, self.instance.memory(), std::iter::empty(), rounds) {
+            self.instance = trial;
+            self.repeated = requests.repeat(repeats).into_iter().cloned().collect();
+        }
+        Ok(())
     }
 
     fn for_warm_up(&self, unix_ms: u64, secure_mask: u8) -> Inputs {
@@ -158,4 +219,12 @@ impl<'a> Run<'a> {
     pub fn warn(&mut self, warning: String) {
         self.log += &format!("warning: {warning}\n");
     }
+}
+
+/// The cheapest round is not enough. zod compiles a validator at its third use, so a call that starts just before that,
+/// and uses it twice, would compile it each time.
+fn rounds_before_steady(costs: &[u64]) -> Option<usize> {
+    let is_steady = |run: &[u64]| run.iter().all(|it| it.abs_diff(run[0]) <= run[0] / COST_PARTS);
+    let rounds = costs.windows(STEADY_ROUNDS).position(is_steady)?;
+    (costs[rounds] <= costs[0] + costs[0] / COST_PARTS).then_some(rounds)
 }

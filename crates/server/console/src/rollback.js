@@ -11,7 +11,13 @@ import { facts, notice } from "./widgets.js";
 /** The second tap of a double tap must not confirm. */
 const UNREAD_MS = 600;
 /** The refusals after which the same request can succeed. */
-const PASSING = ["overloaded", "preparing", "quota_exceeded", "route_unavailable", "shard_unavailable"];
+const PASSING = [
+  "overloaded",
+  "preparing",
+  "quota_exceeded",
+  "route_unavailable",
+  "shard_unavailable",
+];
 
 /** `inDoubt` is whether this attempt or an earlier one may have taken effect.
  * @param {Problem} problem @param {number} seen @param {boolean} inDoubt */

@@ -217,3 +217,30 @@ fn a_tenant_with_no_room_can_still_replace_a_secret() {
     set_secret(&cluster, &["KEY"], "replaced").ok();
     assert_all_answer(&cluster, "REPLACED");
 }
+
+#[test]
+fn a_preparation_that_outlasts_its_change_goes_on_for_the_repeat() {
+    let cluster = Cluster::start(1);
+    let top = "const rounds = Number(process.env.ROUNDS ?? 1), salt = new Uint8Array(8);
+        const key = await crypto.subtle.importKey('raw', salt, 'PBKDF2', false, ['deriveBits']);
+        for (let left = rounds; left--; ) {
+            await crypto.subtle.deriveBits({ name: 'PBKDF2', hash: 'SHA-256', salt, iterations: 1e5 }, key, 8);
+        }";
+    deploy_script(&cluster, top, "rounds", "").ok();
+    let set = |rounds: u32| {
+        let ask = cluster.control(0, "S/js/secrets/ROUNDS").post(rounds.to_string()).method("PUT");
+        ask.once().unwrap()
+    };
+    // Twice as much each time, until it takes too long on this machine.
+    let (mut generation, mut rounds, mut answer) = (1, 16, set(16));
+    while answer.status == 200 {
+        (generation, rounds, answer) = (generation + 1, 2 * rounds, set(2 * rounds));
+    }
+    assert_eq!(cluster.control(0, "S/js").send().json(200)["generation"], generation);
+    while answer.status != 200 {
+        answer.problem(503, "preparing");
+        answer = set(rounds);
+    }
+    assert_eq!(answer.json(200)["generation"], generation + 1);
+    assert_all_answer(&cluster, &rounds.to_string());
+}
