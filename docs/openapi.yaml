@@ -733,8 +733,10 @@ paths:
       - $ref: "#/components/parameters/service"
     get:
       operationId: logs
-      summary: Read the latest lines, or those after an earlier page
+      summary: Read the latest lines, or those from a time or after an earlier page
       parameters:
+        - {name: since_unix_ms, in: query, description: Start from then. Send it with each page., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -748,8 +750,10 @@ paths:
       - $ref: "#/components/parameters/service"
     get:
       operationId: listRequests
-      summary: Read records of recent calls
+      summary: Read records of calls, newest first
       parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/seconds"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/ofGeneration"
@@ -1037,7 +1041,8 @@ components:
       scheme: bearer
       description: The operator's token is good for everything, and a tenant's for that tenant's services.
   parameters:
-    seconds: {name: seconds, in: query, description: "How far back. By default 300 for stats, and 3600 for records.", schema: {type: integer, minimum: 1, maximum: 3600}}
+    seconds: {name: seconds, in: query, description: "How far back. For stats 300 by default, and 3600 at most.", schema: {type: integer, minimum: 1}}
+    until: {name: until_unix_ms, in: query, description: Nothing later than this, schema: {type: integer, minimum: 0}}
     since: {name: since_unix_ms, in: query, description: In place of `seconds`, schema: {type: integer, minimum: 0}}
     ofGeneration: {name: generation, in: query, schema: {type: integer, minimum: 1}}
     ofRevision: {name: revision, in: query, schema: {$ref: "#/components/schemas/Digest"}}
@@ -1734,19 +1739,15 @@ components:
     LogPage:
       description: The nodes that did not answer are in `silent`.
       type: object
-      required: [items, gaps, next, silent]
+      required: [items, gaps, next, more, silent]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/LogLine"}}
         gaps:
           description: The nodes of which lines may be missing between the earlier page and this one
           type: array
-          items:
-            type: object
-            required: [node, cause]
-            properties:
-              node: {$ref: "#/components/schemas/Name"}
-              cause: {enum: [overflow, restart, removed]}
+          items: {$ref: "#/components/schemas/Gap"}
         next: {type: string}
+        more: {type: boolean, description: "Whether `next` may have further lines already"}
         silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
     JobSettings:
       type: object
@@ -1819,6 +1820,12 @@ components:
             running: {type: integer}
             dead: {type: integer}
             oldest_due_unix_ms: {type: [integer, "null"]}
+    Gap:
+      type: object
+      required: [node, cause]
+      properties:
+        node: {$ref: "#/components/schemas/Name"}
+        cause: {enum: [overflow, restart, removed, expired, damaged]}
     ScheduleStatus:
       type: object
       required: [schedule, since, next_tick_unix_ms, fired, missed, rewinds, recent]
@@ -1862,9 +1869,11 @@ components:
         next: {type: [string, "null"]}
     Requests:
       type: object
-      required: [items, silent]
+      required: [items, next, gaps, silent]
       properties:
         items: {type: array, description: Newest first, items: {$ref: "#/components/schemas/RequestRecord"}}
+        next: {type: [string, "null"], description: For the calls that ended before these}
+        gaps: {type: array, description: What may be missing from the time that this page covers, items: {$ref: "#/components/schemas/Gap"}}
         silent: {type: array, description: Members that did not answer, items: {$ref: "#/components/schemas/Name"}}
     RequestRecord:
       type: object

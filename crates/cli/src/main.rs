@@ -9,6 +9,7 @@ mod exit;
 mod input;
 mod local;
 mod manifest;
+mod moment;
 mod oci;
 mod output;
 mod package;

@@ -80,8 +80,6 @@ pub struct Bounds {
     pub unsent_body_bytes: usize,
     /// Beyond it, routes that were not used lately are read from disk again.
     pub route_cache_bytes: usize,
-    /// Guests' latest output. Beyond it, the oldest lines go.
-    pub guest_log_bytes: usize,
     /// Control requests in flight. Beyond it: `overloaded`.
     pub control_requests: usize,
     /// Requests that the leader of one group works on. Beyond it, claims and queries get
@@ -140,7 +138,6 @@ impl Bounds {
             stream_time: TIMEOUT_MAX.0,
             unsent_body_bytes: 256 << 20,
             route_cache_bytes: 32 << 20,
-            guest_log_bytes: 32 << 20,
             control_requests: 1024,
             leader_requests: 16_384,
             log_entries: 16_384,

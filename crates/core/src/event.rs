@@ -29,6 +29,7 @@ use crate::code::repair::{CodeEffect, CodeEvent};
 use crate::control::{ControlReply, ControlRequest};
 use crate::recovery::Notices;
 use crate::telemetry::calls::{Record, Survey, Surveyed};
+use crate::telemetry::logs::{LineRead, LinesRead};
 use crate::telemetry::note::Note;
 use crate::upgrade::{UpgradeEffect, UpgradeEvent};
 use crate::wire::{Envelope, Lane};
@@ -122,6 +123,7 @@ pub enum Event {
         calls: u32,
     },
     Surveyed(Surveyed),
+    LinesRead(Box<LinesRead>),
     /// The driver's own lines for a service's log.
     Remark(Box<CallOutput>),
 
@@ -280,11 +282,13 @@ pub enum Effect {
 
     /// A guest's call or a firing has ended. The driver records its own clients' calls.
     Called(ServiceId, Box<Record>),
-    /// The node has kept these lines, which a driver may export.
+    /// For the driver's [stored logs](crate::telemetry::stored), and any export.
     Printed(Box<CallOutput>),
-    /// Gets `Event::Surveyed` from the driver's [history](crate::telemetry::calls::History). May be ignored.
+    /// Gets `Event::LinesRead` from those. May be ignored.
+    ReadLines(Box<LineRead>),
+    /// Gets `Event::Surveyed` from the driver's [history](crate::telemetry::calls::History), or from those logs. May be ignored.
     Survey(Box<Survey>),
-    /// For that history too. May be ignored.
+    /// For both. May be ignored.
     ForgetCalls {
         tenant: Name,
         up_to: Generation,

@@ -21,7 +21,6 @@ use torpor_state::timing::SENT_ERROR_MAX;
 
 use crate::event::Effect;
 use crate::io::Io;
-pub use crate::telemetry::logs::PassedLogs;
 
 /// A node serves on for this long after it has heard of a switch, so that all have heard before any pauses.
 pub const NOTICE: Duration = Duration::from_millis(500);

@@ -116,11 +116,13 @@ pub struct LogPage {
     /// What may be missing between the earlier page and this one.
     pub gaps: Vec<Gap>,
     pub next: Cursor,
-    /// The nodes that did not answer. Their lines come on a later page, unless they restart.
+    /// Whether `next` may have further lines already.
+    pub more: bool,
+    /// The nodes that did not answer. Their lines come on a later page.
     pub silent: Vec<Name>,
 }
 
-/// Lines of one node that are gone, and that the reader may not have got.
+/// Lines or records of one node that are gone, and that the reader may not have got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     pub node: Name,
@@ -132,8 +134,13 @@ pub struct Gap {
 pub enum GapCause {
     /// The node dropped them to make room.
     Overflow,
+    /// The node stopped before it had written them, or has lost its disk.
     Restart,
     Removed,
+    /// They were older than the node keeps.
+    Expired,
+    /// The node cannot read their file.
+    Damaged,
 }
 
 /// How far a reader has come on each node, as no two nodes share a clock or a counter.
@@ -144,7 +151,7 @@ serde_as_text!(Cursor);
 /// The number up to which the lines of one node are behind the reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
-    /// Part of the node's boot, because numbers start again with each.
+    /// Part of the node's boot, because a later one may have lost the lines up to that number.
     pub boot: u32,
     pub number: u64,
 }

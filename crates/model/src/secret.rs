@@ -22,6 +22,7 @@ pub const SECRETS_MAX: usize = 64;
 pub const SECRETS_BYTES_MAX: usize = 32 << 10;
 const NAME_BYTES_MAX: usize = 128;
 const PRIVATE_KEY: &str = "private key";
+const LOG: &str = "log";
 
 /// The same on every node of a cluster, and never in a data folder.
 #[derive(Clone, PartialEq, Eq)]
@@ -75,6 +76,15 @@ impl SecretKey {
 
     pub(crate) fn open_job(&self, service: &ServiceId, sealed: &Sealed) -> Option<Vec<u8>> {
         self.cipher().decrypt([service.to_string()], &sealed.0).ok()
+    }
+
+    /// Its one header is no service, so it opens as nothing else.
+    pub fn seal_log(&self, bytes: &[u8]) -> Vec<u8> {
+        self.cipher().encrypt([LOG], bytes).expect("one header is few enough")
+    }
+
+    pub fn open_log(&self, sealed: &[u8]) -> Option<Vec<u8>> {
+        self.cipher().decrypt([LOG], sealed).ok()
     }
 
     /// A keyed hash of a call's credentials. It differs between calls, so it links none of them.

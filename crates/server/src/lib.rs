@@ -27,6 +27,7 @@ mod responses;
 mod setup;
 mod sockets;
 mod stop;
+mod stored_logs;
 mod trust;
 mod upgrade;
 mod workers;
@@ -45,5 +46,6 @@ pub use setup::rotation::{Holder, Rotated, Rotation, SignedUpdate, Step, operato
 pub use setup::secret_key::{file_from as secret_key_from, issue as issue_secret_key};
 pub use setup::sizing::machine_cores;
 pub use setup::staging::Staging;
+pub use stored_logs::LogsConfig;
 pub use torpor_store::{forget_witnesses, patiently, shelve_usage, unshelve_usage};
 pub use upgrade::{prepare, this_program};

@@ -40,6 +40,7 @@ use crate::setup::sizing::{Machine, Sizing};
 use crate::setup::{secret_key, token};
 use crate::sockets::HeldSockets;
 use crate::stop::{self, Killable, Serving, Signals};
+use crate::stored_logs::{self, LogKeeper};
 use crate::upgrade::{Follower, Found, Places, Sockets};
 use crate::workers::Workers;
 use crate::{log, net};
@@ -126,7 +127,7 @@ fn serve(
     sizing: Sizing,
     opened: Opened,
     files: Arc<CodeFiles>,
-    (places, mut inherited, killable): Inheritance,
+    (places, inherited, killable): Inheritance,
 ) -> anyhow::Result<Successor> {
     let (workers, call_threads) = Workers::start(sizing.call_threads, sizing.main_call_threads)?;
     let accepting = runtime("accept", 1)?;
@@ -194,7 +195,15 @@ fn serve(
         files: Pool::start("upgrade-files", 1)?,
     };
     let paths = Paths::new(inputs.clone(), secret_key.clone(), control.handle().clone());
-    let recorder = start_recorder(&config, sizing, inputs.clone(), paths)?;
+    let logs = stored_logs::Setup {
+        data: &config.data,
+        config: config.logs,
+        key: secret_key.clone(),
+        is_disk_lost: !matches!(opened.condition, Condition::Intact | Condition::Unwitnessed),
+        buffer_bytes: sizing.memory.caches / 4,
+    };
+    let logs = LogKeeper::start(logs, inputs.clone())?;
+    let recorder = start_recorder(&config, sizing, inputs.clone(), paths, logs)?;
     let outbound = Outbound::start(&config.outbound, sizing, inputs.clone())?;
     let outbound_budgets = outbound.budgets();
     let held_sockets = HeldSockets::start(&workers, inputs.clone(), room.bodies.clone());
@@ -210,8 +219,7 @@ fn serve(
         read_ahead,
         metrics: metrics.clone(),
     };
-    let (state, queues) =
-        ((core_config, opened.recovered, inherited.logs.take()), (inputs.clone(), inbox));
+    let (state, queues) = ((core_config, opened.recovered), (inputs.clone(), inbox));
     let core = driver::start(state, queues, host_lives, outputs, &workers)?;
 
     let names = Names::new(inputs.clone());
@@ -265,6 +273,7 @@ fn serve(
         certificates,
         orderer,
         exporter: recorder.exporter.clone(),
+        logs: recorder.logs.clone(),
     };
     let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
@@ -319,11 +328,9 @@ fn serve(
         recorder.finish_export();
     }
     drop((accepting, call_threads, control_thread, control, peers, heartbeats));
-    let logs = core.stop();
-    Ok(successor.map(|(program, mut sockets)| {
-        sockets.logs = logs;
-        (program, sockets)
-    }))
+    core.stop().into_iter().for_each(|it| recorder.logs.add_output(&it));
+    recorder.finish();
+    Ok(successor)
 }
 
 fn core_config(
@@ -356,10 +363,13 @@ fn start_recorder(
     sizing: Sizing,
     inputs: Inputs,
     paths: Paths,
+    logs: LogKeeper,
 ) -> anyhow::Result<Recorder> {
     let bytes = sizing.memory.records / if config.otlp.is_some() { 2 } else { 1 };
     let exporter = config.otlp.as_ref().map(|it| Exporter::start(it, &config.name, bytes, paths));
-    Ok(Recorder::start(sizing.call_threads, bytes, exporter.transpose()?, inputs)?)
+    let history =
+        torpor_core::telemetry::calls::History::new(config.name.clone(), torpor_cell::now(), bytes);
+    Ok(Recorder::start(sizing.call_threads, history, exporter.transpose()?, logs, inputs)?)
 }
 
 fn child(role: &str) -> ChildCommand {

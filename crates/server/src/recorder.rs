@@ -11,29 +11,34 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use torpor_cell::{Heap, now};
 use torpor_core::event::Event;
 use torpor_core::telemetry::calls::{Batch, Clock, History, Record, Survey};
+use torpor_core::telemetry::stored;
 use torpor_model::activity::SLOT_SECONDS;
 use torpor_model::logs::CallOutput;
 use torpor_model::{Generation, MachineTime, Name, ServiceId};
 
 use crate::driver::Inputs;
 use crate::otlp::Exporter;
+use crate::stored_logs::LogKeeper;
 use crate::workers;
 
 /// Beyond it a task is dropped. Its reader then names this node as silent, and each later read repeats a `Forget`.
 const TASKS_MAX: usize = 1024;
+const COLLECT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Recorder {
     batches: Arc<[OpenBatch]>,
     tasks: Sender<Task>,
     pub exporter: Option<Arc<Exporter>>,
+    pub logs: LogKeeper,
 }
 
 #[repr(align(128))]
 struct OpenBatch(Mutex<Batch>);
 
 pub(crate) enum Task {
-    Collect,
+    /// A sender is dropped once that is done.
+    Collect(Option<Sender<()>>),
     Survey(Box<Survey>),
     Forget(Name, Generation),
     Doubt(RangeInclusive<MachineTime>),
@@ -55,19 +60,24 @@ impl Recorder {
     /// Its thread ends with the last clone.
     pub fn start(
         call_threads: usize,
-        bytes_max: usize,
+        history: History,
         exporter: Option<Exporter>,
+        logs: LogKeeper,
         inputs: Inputs,
     ) -> std::io::Result<Recorder> {
         let exporter = exporter.map(Arc::new);
         let batches: Arc<[_]> =
             (0..call_threads).map(|_| OpenBatch(Batch::new(exporter.is_some()).into())).collect();
         let (tasks, queue) = crossbeam_channel::bounded(TASKS_MAX);
-        let recorder = Recorder { batches: batches.clone(), tasks, exporter: exporter.clone() };
-        let history = History::new(now(), bytes_max);
+        let recorder = Recorder {
+            batches: batches.clone(),
+            tasks,
+            exporter: exporter.clone(),
+            logs: logs.clone(),
+        };
         std::thread::Builder::new().name("records".into()).spawn(move || {
             Heap::enable_thread_cache();
-            keep(history, (&batches, exporter.as_deref()), &queue, &inputs);
+            keep(history, (&batches, exporter.as_deref()), &logs, &queue, &inputs);
         })?;
         Ok(recorder)
     }
@@ -75,11 +85,12 @@ impl Recorder {
     pub fn add(&self, service: Option<ServiceId>, record: Record) {
         let is_due = self.batches[workers::index().unwrap_or(0)].lock().add(service, record);
         if is_due {
-            self.ask(Task::Collect);
+            self.ask(Task::Collect(None));
         }
     }
 
     pub fn add_output(&self, output: CallOutput) {
+        self.logs.add_output(&output);
         if let Some(exporter) = &self.exporter {
             exporter.add_output(output);
         }
@@ -89,10 +100,22 @@ impl Recorder {
         let _is_full = self.tasks.try_send(task);
     }
 
+    fn collect(&self) {
+        let (done, collected) = crossbeam_channel::bounded(1);
+        self.ask(Task::Collect(Some(done)));
+        let _is_done = collected.recv_timeout(COLLECT_WAIT);
+    }
+
+    /// For a node whose core has stopped.
+    pub fn finish(&self) {
+        self.collect();
+        self.logs.close();
+    }
+
     /// For a node that has answered its last call.
     pub fn finish_export(&self) {
         if let Some(exporter) = &self.exporter {
-            self.batches.iter().for_each(|open| _ = open.collect(Some(exporter)));
+            self.collect();
             exporter.drain();
         }
     }
@@ -105,6 +128,7 @@ pub(crate) fn clock() -> Clock {
 fn keep(
     mut history: History,
     (batches, exporter): (&[OpenBatch], Option<&Exporter>),
+    logs: &LogKeeper,
     tasks: &Receiver<Task>,
     inputs: &Inputs,
 ) {
@@ -115,15 +139,26 @@ fn keep(
         let task = tasks.recv_timeout(collected.now + (slot_ends - collected.unix) - now());
         collected = clock();
         for open in batches {
-            history.add(open.collect(exporter), clock());
+            logs.add_records(history.add(open.collect(exporter), clock()));
         }
         match task {
+            Ok(Task::Survey(survey)) if survey.wants_records() => {
+                logs.ask(stored::Task::ReadRecords(survey))
+            }
             Ok(Task::Survey(survey)) => {
                 inputs.complete_blocking(Event::Surveyed(history.survey(&survey, clock())))
             }
-            Ok(Task::Forget(tenant, up_to)) => history.forget(&tenant, up_to),
-            Ok(Task::Doubt(span)) => history.doubt(span),
-            Ok(Task::Collect) | Err(RecvTimeoutError::Timeout) => {}
+            Ok(Task::Forget(tenant, up_to)) => {
+                history.forget(&tenant, up_to);
+                logs.ask(stored::Task::Forget(tenant, up_to));
+            }
+            Ok(Task::Doubt(span)) => {
+                let [from, to] = [span.start(), span.end()].map(|it| collected.unix_at(it.0));
+                logs.ask(stored::Task::Doubt(from, to));
+                history.doubt(span);
+            }
+            Ok(Task::Collect(done)) => drop(done),
+            Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
     }

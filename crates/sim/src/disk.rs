@@ -8,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use torpor_logs::MemoryFolder;
 use torpor_model::Digest;
 use torpor_store::{Blocks, Part};
 
@@ -75,6 +76,8 @@ pub struct Contents {
     /// The witness in memory, which lasts until the machine's next boot.
     pub memory: u64,
     pub code: Code,
+    /// Of guests' lines, and of records of calls.
+    pub logs: [MemoryFolder; 2],
     /// What goes wrong, after how many more operations that it applies to.
     pub trouble: Option<(Trouble, u64)>,
     /// What the database may take, if that is little.
@@ -236,6 +239,7 @@ impl Code {
 impl Contents {
     /// Returns whether a write was lost.
     pub fn drop_cache(&mut self, dice: &mut Dice) -> bool {
+        self.logs.iter().for_each(|it| it.cut_power(|unsynced| unsynced / 2));
         self.database.drop_cache(dice) | self.witness.drop_cache(dice)
     }
 

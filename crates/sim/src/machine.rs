@@ -216,8 +216,13 @@ impl World {
         };
         let mut core = Node::new(config, recovered, self.clock(node));
         core.resume_usage(&self.machines[node].usage_journal);
-        self.machines[node].process =
-            Some(Process::new(core, store, bounds, self.machines.0.len(), self.clock(node)));
+        self.machines[node].process = Some(Process::new(
+            core,
+            store,
+            bounds,
+            self.machines.0.len(),
+            self.open_recorder(node, knows_loss),
+        ));
         self.machines[node].starts += 1;
         self.record_fault(node, FaultKind::Down, false);
         self.start_with_notices(node, knows_loss);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use torpor_core::Node;
 use torpor_core::config::Bounds;
 use torpor_core::event::{Effect, Event, Port};
-use torpor_core::telemetry::calls::History;
+use torpor_core::telemetry::stored::Task;
 use torpor_model::Instant;
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::stream::{Frame, GuestEnd};
@@ -24,6 +24,7 @@ use crate::files::FileCalls;
 use crate::hosts::Host;
 use crate::observer::Heard;
 use crate::rare::{Rare, State};
+use crate::recorder::Recorder;
 use crate::trace::trace;
 use crate::world::{Happening, World};
 
@@ -43,7 +44,7 @@ pub struct Process {
     pub store: Store,
     pub hosts: Vec<Host>,
     pub file_calls: FileCalls,
-    pub calls: History,
+    pub recorder: Recorder,
     pub heard: Rc<Heard>,
     pub inbox: VecDeque<Input>,
     /// Set while it is frozen.
@@ -66,11 +67,17 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(node: Node, store: Store, bounds: Bounds, nodes: usize, now: Instant) -> Process {
+    pub fn new(
+        node: Node,
+        store: Store,
+        bounds: Bounds,
+        nodes: usize,
+        recorder: Recorder,
+    ) -> Process {
         Process {
             node,
             store,
-            calls: History::new(now, crate::recorder::BYTES_MAX),
+            recorder,
             hosts: (0..bounds.hosts).map(|_| Host::new(bounds.cells_per_host)).collect(),
             file_calls: FileCalls::new(),
             heard: Rc::new(Heard::new(nodes)),
@@ -290,14 +297,14 @@ impl World {
                 self.set_connecting(node, id, false);
                 self.disconnect_server(node, id);
             }
-            Effect::Map(_) | Effect::Printed(_) => {}
+            Effect::Map(_) => {}
+            Effect::Printed(output) => self.record_output(node, &output),
+            Effect::ReadLines(read) => self.use_logs(node, Task::ReadLines(read)),
             Effect::Upgrade(effect) => self.upgrade_effect(node, effect),
             Effect::Called(service, record) => self.record_call(node, service, *record),
-            Effect::Survey(survey) => self.survey_calls(node, &survey),
-            Effect::ForgetCalls { tenant, up_to } => {
-                self.process(node).calls.forget(&tenant, up_to)
-            }
-            Effect::ClockDoubted(span) => self.process(node).calls.doubt(span),
+            Effect::Survey(survey) => self.survey_calls(node, survey),
+            Effect::ForgetCalls { tenant, up_to } => self.forget_calls(node, tenant, up_to),
+            Effect::ClockDoubted(span) => self.doubt_calls(node, span),
             Effect::Announce(notice) => self.announce(node, &notice),
             Effect::Note { note, .. } => self.count(State::Note(note)),
         }

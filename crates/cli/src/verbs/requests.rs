@@ -3,13 +3,18 @@
 use std::time::Duration;
 
 use torpor_model::call::CallUid;
-use torpor_model::call::requests::{Parts, RequestRecord, Requests};
+use torpor_model::call::requests::{Parts, Place, RequestRecord, Requests};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Digest, Name};
 
-use crate::client::service_path;
+use super::logs::warn_of_gaps;
+use crate::client::{Client, service_path};
+use crate::moment::Moment;
 use crate::output;
 use crate::settings::{Service, Settings};
+
+/// They are all in memory, to be laid out as a table.
+const RECORDS_MAX: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,18 +31,21 @@ pub struct Arguments {
     canary: bool,
     #[command(flatten)]
     selection: Selection,
+    /// Only calls that ended by then
+    #[arg(long, value_name = "TIME")]
+    until: Option<Moment>,
     /// How many of the latest to show
     #[arg(long, short = 'n', value_name = "N", default_value_t = 20,
-        value_parser = clap::value_parser!(u64).range(1..=PAGE_ITEMS_MAX as u64))]
+        value_parser = clap::value_parser!(u64).range(1..=RECORDS_MAX))]
     limit: u64,
 }
 
 /// The flags that `torpor stats` has too.
 #[derive(clap::Args)]
 pub(super) struct Selection {
-    /// Only calls that ended within this time, up to 1h
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    pub since: Option<Duration>,
+    /// Only calls that ended since then: how long ago, such as 1h, or a time in UTC
+    #[arg(long, value_name = "TIME")]
+    pub since: Option<Moment>,
     /// Only calls of this generation
     #[arg(long, value_name = "N")]
     pub generation: Option<u64>,
@@ -57,7 +65,10 @@ fn status(text: &str) -> Result<String, &'static str> {
 impl Selection {
     pub fn query(&self) -> Vec<String> {
         let parameters = [
-            self.since.map(|it| format!("seconds={}", it.as_millis().div_ceil(1000))),
+            self.since.map(|it| match it {
+                Moment::Ago(span) => format!("seconds={}", span.as_millis().div_ceil(1000)),
+                Moment::At(_) => format!("since_unix_ms={}", it.unix_ms()),
+            }),
             self.generation.map(|it| format!("generation={it}")),
             self.revision.map(|it| format!("revision={it}")),
             self.status.as_ref().map(|it| format!("status={it}")),
@@ -69,18 +80,22 @@ impl Selection {
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let (client, path) = (settings.client()?, service_path(&arguments.service.id(settings)?));
     let mut query = arguments.selection.query();
-    query.push(format!("limit={}", arguments.limit));
+    query.extend(arguments.until.map(|it| format!("until_unix_ms={}", it.unix_ms())));
     query.extend(arguments.id.map(|id| format!("id={id}")));
     query.extend(arguments.slower_than.map(|it| format!("min_ms={}", it.as_millis())));
     query.extend(arguments.canary.then(|| "canary=true".into()));
-    let requests: Requests = client.get(format!("{path}/requests?{}", query.join("&"))).await?;
+    let url = format!("{path}/requests?{}", query.join("&"));
+    let requests = read(&client, &url, arguments.limit as usize).await?;
     warn_of(&requests.silent);
+    if arguments.selection.since.is_some() {
+        warn_of_gaps(&requests.gaps, "records");
+    }
     if requests.items.is_empty() {
         // A mistyped name should not look like a quiet service.
         client.get::<serde::de::IgnoredAny>(path).await?;
         if let Some(id) = arguments.id {
             anyhow::bail!(
-                "no record of the call {id} was found: nodes keep only recent ones, and none over a restart"
+                "no record of the call {id} was found: nodes keep records for some days, and only a sample of a busy service's"
             );
         }
     }
@@ -89,6 +104,28 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         "REQUEST",
     ];
     output::result(settings.json, &requests, output::table(heading, requests.items.iter().map(row)))
+}
+
+/// As many pages as it takes to find so many.
+async fn read(client: &Client, url: &str, count: usize) -> anyhow::Result<Requests> {
+    let page = async |wanted: usize, after: Option<Place>| {
+        let after = after.map(|it| it.to_string()).unwrap_or_default();
+        client
+            .get::<Requests>(format!("{url}&limit={}&after={after}", wanted.min(PAGE_ITEMS_MAX)))
+            .await
+    };
+    let mut all = page(count, None).await?;
+    while all.items.len() < count && all.next.is_some() {
+        let Requests { items, next, mut gaps, mut silent } =
+            page(count - all.items.len(), all.next).await?;
+        gaps.retain(|it| !all.gaps.contains(it));
+        silent.retain(|it| !all.silent.contains(it));
+        all.items.extend(items);
+        all.gaps.extend(gaps);
+        all.silent.extend(silent);
+        all.next = next;
+    }
+    Ok(all)
 }
 
 pub(super) fn warn_of(silent: &[Name]) {

@@ -232,9 +232,8 @@ fn a_bad_query_is_told_its_fault_and_records_need_the_scope_of_logs() {
     for query in [
         "x=1",
         "seconds=0",
-        "seconds=3601",
-        &huge,
-        "since_unix_ms=0",
+        "until_unix_ms=",
+        "after=1",
         "status=5x",
         "status=xx",
         "status=0xx",
@@ -251,6 +250,11 @@ fn a_bad_query_is_told_its_fault_and_records_need_the_scope_of_logs() {
                 .send()
                 .problem(400, "invalid_request");
         }
+    }
+    for query in ["seconds=3601", &huge, "since_unix_ms=0"] {
+        let read = |list| cluster.control(0, &path(&format!("{list}?{query}"))).send();
+        read("stats").problem(400, "invalid_request");
+        read("requests").json(200);
     }
     assert!(
         records(&cluster, "hello", &format!("min_ms={0}&limit={0}&since_unix_ms={0}", u64::MAX))

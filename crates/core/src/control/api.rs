@@ -151,10 +151,12 @@ pub enum ControlRequest {
         tenant: Name,
         token: Digest,
     },
-    /// `Logs`: the lines after a cursor, or without one the latest. `limit` is at least 1.
+    /// `Logs`: the lines after a cursor, or from the start of `times`, or else the latest. `limit` is at least 1.
     Logs {
         service: ServiceId,
         after: Option<Cursor>,
+        /// In microseconds since the Unix epoch.
+        times: torpor_logs::Span,
         limit: usize,
         /// As for `Calls`.
         for_operator: bool,

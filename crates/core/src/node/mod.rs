@@ -227,6 +227,7 @@ impl Node {
             Event::WallClock(unix) => io.wall_clocks.set(io.config.node, unix, now),
             Event::DiskSpace(disk) => io.disk = disk,
             Event::Surveyed(surveyed) => Gathering::surveyed(surveyed, io),
+            Event::LinesRead(read) => Logs::read(*read, io),
             Event::Remark(output) => self.logs.add(*output, io),
             Event::Written(written) => self.written(written),
             Event::Read { id, result } => self.read(id, result),

@@ -100,8 +100,13 @@ impl Node {
                 Signal::SealDeletions(shard) => self.control.seal_deletions(shard, io),
                 Signal::Retire(retirement) => self.names.retirements.carry_out(retirement, io.now),
                 Signal::Gather(id, request, floor) => match *request {
-                    ControlRequest::Logs { service, after, limit, .. } => {
-                        self.logs.request(id, (service, floor), after, limit, io);
+                    ControlRequest::Logs { service, after, times, limit, .. } => {
+                        self.logs.request(
+                            id,
+                            torpor_logs::Query { service, floor, times, limit },
+                            after,
+                            io,
+                        );
                     }
                     ControlRequest::Calls { question, .. } => {
                         self.gathering.request(id, question, floor, io);

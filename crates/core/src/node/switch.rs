@@ -5,24 +5,21 @@
 use std::sync::Arc;
 
 use torpor_model::Instant;
+use torpor_model::logs::CallOutput;
 use torpor_state::map::{NodeId, Shard};
 
 use super::Node;
 use crate::event::{Effect, Event};
-use crate::upgrade::{PassedLogs, UpgradeEffect, UpgradeEvent, Wait};
+use crate::upgrade::{UpgradeEffect, UpgradeEvent, Wait};
 
 const CUT: &str = "its node switched to another program";
 
 impl Node {
-    /// The node's end. The logs tell of all work that is cut short by it.
-    pub fn pass_logs(mut self, now: Instant) -> PassedLogs {
+    /// The node's end. Returns its last lines, which tell of all work that is cut short by it.
+    pub fn end(mut self, now: Instant) -> Vec<CallOutput> {
         self.handle(now, Event::Upgrade(UpgradeEvent::Cut));
-        self.logs.pass_on(&self.io)
-    }
-
-    /// Before the first event.
-    pub fn resume_logs(&mut self, logs: PassedLogs) {
-        self.logs.resume(logs);
+        let printed = |it| if let Effect::Printed(output) = it { Some(*output) } else { None };
+        self.io.effects.into_iter().filter_map(printed).collect()
     }
 
     pub(super) fn upgrade_event(&mut self, event: UpgradeEvent) {

@@ -1,5 +1,6 @@
 //! What a node shows of its work. No decision depends on it.
 
 pub mod calls;
-pub(crate) mod logs;
+pub mod logs;
 pub mod note;
+pub mod stored;

@@ -1,11 +1,14 @@
 //! What readers are told of one service's recent calls: `GET S/requests` and `GET S/stats`.
 
+use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::CallUid;
-use crate::logs::TraceId;
+use crate::logs::{Gap, TraceId};
+use crate::text::{Invalid, serde_as_text};
 use crate::{Code, Digest, Generation, Name, OutcomeKind};
 
 /// Stands for the answer that a call never got, as its client had hung up.
@@ -52,9 +55,33 @@ pub enum Start {
 pub struct RecordFilter {
     pub id: Option<CallUid>,
     pub total_min: Duration,
+    pub until_unix_ms: Option<u64>,
+    pub before: Option<Place>,
     pub limit: usize,
 }
 
+/// Orders the records of all nodes: when a call ended, in microseconds since the Unix epoch, and a hash of its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(pub (u64, u64));
+serde_as_text!(Place);
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}-{:x}", self.0.0, self.0.1)
+    }
+}
+
+impl FromStr for Place {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Place, Invalid> {
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        let place = text.split_once('-').and_then(|(a, b)| Some(Place((number(a)?, number(b)?))));
+        place.ok_or_else(|| Invalid("\"after\" must be the \"next\" of an earlier page".into()))
+    }
+}
+
+/// Nodes also store it, positionally.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestRecord {
     pub id: CallUid,
@@ -104,6 +131,10 @@ impl Parts {
 pub struct Requests {
     /// Newest first.
     pub items: Vec<RequestRecord>,
+    /// For the calls that ended before these, if there may be any.
+    pub next: Option<Place>,
+    /// What may be missing from the time that this page covers.
+    pub gaps: Vec<Gap>,
     /// The members that did not answer.
     pub silent: Vec<Name>,
 }

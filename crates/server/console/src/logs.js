@@ -7,17 +7,18 @@ import { live } from "./live.js";
 import { card, empty, notice, silence } from "./widgets.js";
 
 const PAGE_LINES = 1000;
-/** About what a node keeps of one service. */
 const LINES_MAX = 4000;
 const FOLLOW_MS = 1500;
 /** A search waits for the next key this long. */
 const TYPING_MS = 300;
-/** A cursor that has no place on any node. */
-const OLDEST = "c";
+/** A search reads so far back from the newest line. */
+const SEARCHED_MS = 3_600_000;
 const GAP_CAUSES = {
   overflow: "it dropped them to make room before they were read",
   restart: "it has restarted",
   removed: "it was removed",
+  expired: "they were older than it keeps",
+  damaged: "it cannot read their file",
 };
 
 /** What one refresh adds, in order. @typedef {{entries: (LogLine | LogGap)[], silent: string[], ownership?: number}} Batch */
@@ -124,7 +125,7 @@ export function logs(tenant, path, signal) {
   let searching = new AbortController();
   const searchNews = h("div", { role: "status" });
   /** @param {string | null} after @returns {Promise<LogPage>} */
-  const read = (after, until = signal) => get(`${path}/logs`, until, { after, limit: PAGE_LINES });
+  const read = (after) => get(`${path}/logs`, signal, { after, limit: PAGE_LINES });
   const isAtEnd = () => lines.scrollTop + lines.clientHeight >= lines.scrollHeight - 8;
 
   /** @param {() => void} change */
@@ -182,7 +183,8 @@ export function logs(tenant, path, signal) {
         merge(lines, found, "before");
         sift();
       });
-      fill(searchNews, silence(silent, "Earlier lines"));
+      const reach = "The last hour of lines was searched. For older ones use torpor logs --since.";
+      fill(searchNews, silence(silent, "Earlier lines"), notice("plain", reach));
     } catch (error) {
       if (!(error instanceof Problem)) throw error;
       if (!until.aborted)
@@ -197,14 +199,20 @@ export function logs(tenant, path, signal) {
     let earlier = [];
     /** @type {string[]} */
     let silent = [];
-    for (let after = OLDEST, goesOn = true; goesOn; ) {
-      const page = await read(after, until);
+    const since_unix_ms = Math.floor(newestUs / 1000) - SEARCHED_MS;
+    for (let after = "", goesOn = true; goesOn; ) {
+      /** @type {LogPage} */
+      const page = await get(`${path}/logs`, until, { after, since_unix_ms, limit: PAGE_LINES });
       const items = page.items.filter((it) => it.unix_us <= newestUs);
       // As many are shown as there are latest lines, which may all be among them.
       earlier = [...earlier, ...items.map(row).filter((it) => matches(it, wanted))].slice(
         -2 * LINES_MAX,
       );
-      [after, silent, goesOn] = [page.next, page.silent, items.length === PAGE_LINES];
+      [after, silent, goesOn] = [
+        page.next,
+        page.silent,
+        page.more && items.length === page.items.length,
+      ];
     }
     return { earlier, silent };
   }
@@ -215,7 +223,7 @@ export function logs(tenant, path, signal) {
     let page = await read(cursor);
     const entries = [...page.gaps, ...page.items];
     isCut ||= !last && page.items.length === PAGE_LINES;
-    while (last && page.items.length === PAGE_LINES && entries.length < LINES_MAX) {
+    while (last && page.more && entries.length < LINES_MAX) {
       page = await read(page.next);
       entries.push(...page.gaps, ...page.items);
     }

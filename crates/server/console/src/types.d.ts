@@ -200,11 +200,12 @@ interface LogLine {
 }
 interface LogGap {
   node: string;
-  cause: "overflow" | "restart" | "removed";
+  cause: "overflow" | "restart" | "removed" | "expired" | "damaged";
 }
 interface LogPage {
   items: LogLine[];
   gaps: LogGap[];
+  more: boolean;
   next: string;
   silent: string[];
 }

@@ -61,3 +61,15 @@ export async function signIn(page, token = cluster.token) {
 /** Waits for a text inside the card or the figure with that name. @param {Tab} page @param {string} name @param {string | RegExp} text */
 export const shows = (page, name, text) =>
   page.getByLabel(name, { exact: true }).filter({ hasText: text }).first().waitFor();
+
+/** Answers a read of a log as nodes do that have dropped the lines with this word. Each tells of its gap once.
+ * @param {import("playwright-core").Route} route @param {string} word @param {Set<string>} told */
+export async function dropLines(route, word, told) {
+  const response = await route.fetch();
+  /** @type {{items: {node: string, text: string}[], gaps: object[]}} */
+  const json = await response.json();
+  for (const { node } of json.items.filter((it) => it.text.startsWith(word)))
+    if (told.size < told.add(node).size) json.gaps.push({ node, cause: "overflow" });
+  json.items = json.items.filter((it) => !it.text.startsWith(word));
+  await route.fulfill({ response, json });
+}

@@ -1,7 +1,7 @@
 // What the console shows is the signed-in user's to see, and is current or marked as old.
 
 import assert from "node:assert/strict";
-import { cluster, shows, signIn, visit } from "./suite.js";
+import { cluster, dropLines, shows, signIn, visit } from "./suite.js";
 
 /** @typedef {import("playwright-core").Page} Tab */
 
@@ -127,10 +127,9 @@ visit("a log shows where lines were dropped", "#/tenants/acme/services/flood", a
   /** @type {Promise<import("playwright-core").Route>} */
   const held = new Promise((resolve) => page.route("**/logs?*", resolve, { times: 1 }));
   const route = await held;
-  // Each line takes over 4 KiB, so this is more than all three nodes keep.
-  for (let count = 0; count < 60; count++) await print("flood", "x".repeat(4096), 15);
+  await print("flood", "dropped", 15);
   await print("flood", "after", 1);
-  await route.continue();
+  await dropLines(route, "dropped", new Set());
   await shows(page, "Lines", "after 0.");
   await shows(page, "Lines", /before 0\.Lines from n\d may be missing here: it dropped them/);
   await page.getByLabel("Filter the lines").fill("no such text");

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { request } from "node:http";
-import { cluster, shows, signIn, visit } from "./suite.js";
+import { cluster, dropLines, shows, signIn, visit } from "./suite.js";
 
 const { api, call, deploy } = cluster;
 
@@ -20,10 +20,13 @@ visit("a gap stays marked while lines around it show", "#/tenants/a/services/gap
   /** @type {import("playwright-core").Route} */
   const route = await new Promise((resolve) => page.route("**/logs?*", resolve, { times: 1 }));
   // The first node drops its oldest lines, and the second keeps those from the same time.
-  const long = "y".repeat(200);
-  for (let turn = 0; turn < 28; turn++) await print(turn % 2, "gap.a", turn % 2 ? "short" : long);
+  for (let turn = 0; turn < 28; turn++)
+    await print(turn % 2, "gap.a", turn % 2 ? "short" : turn < 10 ? "dropped" : "kept");
   await print(0, "gap.a", "last", 1);
-  await route.continue();
+  /** @type {Set<string>} */
+  const told = new Set();
+  await page.route("**/logs?*", (later) => dropLines(later, "dropped", told));
+  await dropLines(route, "dropped", told);
   await shows(page, "Lines", "last 0.");
   await shows(page, "Logs", "earlier lines are left out");
   assert.match(await page.getByRole("log").innerText(), /short.*Lines from n1 may be missing/s);

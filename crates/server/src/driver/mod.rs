@@ -27,8 +27,9 @@ use torpor_cell::{Heap, HostEvent, Hosts, now};
 use torpor_core::Node;
 use torpor_core::config::{Bounds, Config, TICK};
 use torpor_core::event::{Effect, Event, RequestId};
-use torpor_core::upgrade::PassedLogs;
+use torpor_core::telemetry::stored;
 use torpor_model::activation::HostId;
+use torpor_model::logs::CallOutput;
 use torpor_model::{Digest, Instant};
 use torpor_state::disk::Recovered;
 use torpor_state::map::NodeId;
@@ -69,12 +70,12 @@ pub(crate) struct Outputs {
 
 pub(crate) struct CoreThread {
     stop: oneshot::Sender<()>,
-    thread: JoinHandle<Option<PassedLogs>>,
+    thread: JoinHandle<Vec<CallOutput>>,
 }
 
 impl CoreThread {
-    /// Returns once the cell hosts are reaped.
-    pub fn stop(self) -> Option<PassedLogs> {
+    /// Returns once the cell hosts are reaped, with the node's last lines.
+    pub fn stop(self) -> Vec<CallOutput> {
         drop(self.stop);
         self.thread.join().expect("a panic ends the process")
     }
@@ -101,7 +102,7 @@ struct Driver {
 
 /// `host_lives` tells of hosts that come and go.
 pub(crate) fn start(
-    (config, recovered, logs): (Config, Recovered, Option<PassedLogs>),
+    (config, recovered): (Config, Recovered),
     (inputs, inbox): (Inputs, Inbox),
     host_lives: mpsc::Receiver<HostEvent>,
     outputs: Outputs,
@@ -112,7 +113,6 @@ pub(crate) fn start(
     let (usage, usage_left) = UsageJournal::open(cluster, config.node);
     let (bounds, mut node) = (config.bounds, Node::new(config, recovered, now()));
     node.resume_usage(&usage_left);
-    logs.into_iter().for_each(|logs| node.resume_logs(logs));
     node.share_body_budget(outputs.room.bodies.clone());
     node.handle(now(), Event::Notices(outputs.links.notices.known().notices.clone()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
@@ -155,7 +155,7 @@ pub(crate) fn start(
                 () = executor.keep(alarm_listener, host_lives) => {}
             }
         });
-        executor.close().map(|driver| driver.node.pass_logs(now()))
+        executor.close().map(|driver| driver.node.end(now())).unwrap_or_default()
     })?;
     Ok(CoreThread { stop, thread })
 }
@@ -308,6 +308,9 @@ impl Driver {
             Effect::Announce(notice) => self.outputs.links.announce(notice),
             Effect::Called(service, record) => self.outputs.recorder.add(Some(service), *record),
             Effect::Printed(output) => self.outputs.recorder.add_output(*output),
+            Effect::ReadLines(read) => {
+                self.outputs.recorder.logs.ask(stored::Task::ReadLines(read))
+            }
             Effect::Survey(survey) => self.outputs.recorder.ask(Task::Survey(survey)),
             Effect::ForgetCalls { tenant, up_to } => {
                 self.outputs.recorder.ask(Task::Forget(tenant, up_to))

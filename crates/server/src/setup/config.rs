@@ -15,6 +15,7 @@ use super::sizing::{hosts_for, machine_cores};
 use crate::durable::{folder_of, write_durably};
 use crate::otlp::OtlpConfig;
 use crate::outbound::OutboundConfig;
+use crate::stored_logs::LogsConfig;
 
 pub const DEFAULT_DOMAIN: &str = "localhost";
 
@@ -73,9 +74,11 @@ pub struct NodeConfig {
     pub next_program: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "OutboundConfig::is_default")]
     pub outbound: OutboundConfig,
-    /// Where records of calls and guests' lines are sent, so that they outlast an hour and a restart. It is off because
+    /// Where records of calls and guests' lines are sent, so that they outlast a machine. It is off because
     /// it needs a receiver, and costs CPU for each call. `journal/export.md` has the figures.
     pub otlp: Option<OtlpConfig>,
+    #[serde(default, skip_serializing_if = "LogsConfig::is_default")]
+    pub logs: LogsConfig,
     #[serde(default, skip_serializing_if = "CollectionConfig::is_default")]
     pub collection: CollectionConfig,
     /// The address that this node dials for a member, in place of the one in the cluster map.
@@ -159,6 +162,7 @@ impl NodeConfig {
 
     pub fn validate(&self) -> anyhow::Result<()> {
         self.collection.resolve()?;
+        self.logs.validate()?;
         self.otlp.iter().try_for_each(OtlpConfig::validate)?;
         let longest = torpor_model::limits::TIMEOUT_MAX;
         ensure!(self.stream_time <= Some(longest), "stream_time may be at most {longest}");

@@ -180,6 +180,7 @@ impl Founder {
             next_program: None,
             outbound: Default::default(),
             otlp: None,
+            logs: Default::default(),
             peers: BTreeMap::new(),
         };
         config.inside(Path::new(""))

@@ -79,7 +79,6 @@ impl Sizing {
             queue_calls: calls / 4,
             unsent_body_bytes: self.memory.to_peers / 2,
             route_cache_bytes: self.memory.caches / 4,
-            guest_log_bytes: self.memory.caches / 4,
             log_bytes: most.log_bytes.min(self.memory.logs / FULL_LOGS),
             ..most
         }

@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use torpor_cell::descriptors::inherit;
 use torpor_cell::stop_signals;
-use torpor_core::upgrade::PassedLogs;
 
 use super::{Found, Places};
 use crate::edge::{ConnectionTable, History, Leaving, Lobby, Passed, Timeouts};
@@ -37,8 +36,6 @@ struct List {
     listeners: Vec<RawFd>,
     calls: Vec<(RawFd, History)>,
     control: Vec<(RawFd, History)>,
-    /// In a file of their own, so that a release which cannot read them loses nothing else.
-    logs: Option<RawFd>,
     /// For connections of callers.
     room: usize,
 }
@@ -51,7 +48,6 @@ pub(crate) struct Sockets {
     control: Vec<Passed>,
     /// Of calls and of control, once they pass their connections on.
     tables: Option<[Arc<ConnectionTable>; 2]>,
-    pub logs: Option<PassedLogs>,
 }
 
 pub(super) fn has_taken_over() -> bool {
@@ -72,8 +68,7 @@ impl Sockets {
         let Ok(number) = std::env::var(SOCKETS_VARIABLE) else { return Ok(Sockets::default()) };
         // The `exec` has killed whatever children were left.
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
-        let List { listeners, calls, control, logs, room } = read(number.parse()?)?;
-        let logs = logs.and_then(|number| read(number).ok());
+        let List { listeners, calls, control, room } = read(number.parse()?)?;
         let take = |(number, history)| Ok(Passed { socket: inherit(number)?.into(), history });
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(take).collect::<io::Result<_>>());
@@ -81,7 +76,7 @@ impl Sockets {
         let listeners: Vec<_> = listeners.collect::<io::Result<_>>()?;
         let of_calls = listeners.first().context("there is no listener")?;
         let lobby = Some(Lobby::open(of_calls, (calls?, room), None)?);
-        Ok(Sockets { listeners, lobby, control: control?, logs, ..Sockets::default() })
+        Ok(Sockets { listeners, lobby, control: control?, ..Sockets::default() })
     }
 
     /// The connections of calls and of control, if any sockets were inherited. Take them just before they are served.
@@ -125,7 +120,6 @@ impl Sockets {
     }
 
     fn leave_open(self) -> io::Result<RawFd> {
-        let logs = self.logs.and_then(|logs| write(&logs).ok());
         let tables = self.tables.expect("the node has paused");
         let (room, waited) = (tables[0].room(), self.lobby.map(Lobby::close));
         let [mut calls, control] = tables.map(|table| table.take_passed());
@@ -134,7 +128,7 @@ impl Sockets {
         let [calls, control] =
             [calls, control].map(|it| it.into_iter().map(leave).collect::<io::Result<_>>());
         let listeners = self.listeners.into_iter().map(leave_open).collect::<io::Result<_>>()?;
-        write(&List { listeners, calls: calls?, control: control?, logs, room })
+        write(&List { listeners, calls: calls?, control: control?, room })
     }
 }
 

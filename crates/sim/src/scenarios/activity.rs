@@ -52,6 +52,7 @@ pub fn play(world: &mut World) -> Script {
     let logs = ControlRequest::Logs {
         service: services[0].clone(),
         after: None,
+        times: torpor_logs::Span::ALL,
         limit: 1,
         for_operator: true,
     };
@@ -72,7 +73,13 @@ pub fn play(world: &mut World) -> Script {
     // Each of these waits for the frozen node.
     let logs = |tenant| {
         let service = ServiceId { tenant: name(tenant), service: name("s") };
-        ControlRequest::Logs { service, after: None, limit: 1, for_operator: true }
+        ControlRequest::Logs {
+            service,
+            after: None,
+            times: torpor_logs::Span::ALL,
+            limit: 1,
+            for_operator: true,
+        }
     };
     (0..100).for_each(|_| world.control(reader, logs("busy"), Box::new(|_, _| {})));
     ask(world, reader, logs("calm"))?;
@@ -205,7 +212,13 @@ mod tests {
     /// To a reader of logs at the first node.
     fn silent(world: &mut World) -> Vec<Name> {
         let service = ServiceId { tenant: name("t"), service: name("s") };
-        let logs = ControlRequest::Logs { service, after: None, limit: 1, for_operator: true };
+        let logs = ControlRequest::Logs {
+            service,
+            after: None,
+            times: torpor_logs::Span::ALL,
+            limit: 1,
+            for_operator: true,
+        };
         let Ok(ControlReply::Logs(page)) = ask(world, NodeId(1), logs) else { panic!() };
         page.silent
     }

@@ -35,6 +35,7 @@ pub fn play(world: &mut World) -> Script {
     let records = read_all(world, &service, made, "Miscounted")?;
     world.setup.weather = weather;
     check_log(world, &service, &records)?;
+    outlast_restarts(world, &service, &records)?;
 
     let reader = world.map.replicas(world.shard_of(&service))[0];
     // A replica hears of the deletion from its log, so it is another node if there is one.
@@ -130,10 +131,42 @@ fn read_all(
     Ok(records)
 }
 
+/// What has been read is on the disks. So it is there after each node has been killed, with a gap for each.
+fn outlast_restarts(world: &mut World, service: &ServiceId, records: &[RequestRecord]) -> Script {
+    for node in world.nodes() {
+        world.stop(node, secs(1));
+        world.run_for(secs(2));
+        world.wait_until_ready()?;
+    }
+    let all = Selection { age: secs(600), ..Selection::default() };
+    let (mut filter, mut again) =
+        (RecordFilter { limit: 7, ..Default::default() }, BTreeSet::new());
+    let mut gaps = BTreeSet::new();
+    while again.is_empty() || filter.before.is_some() {
+        let question = Question::Requests(service.clone(), all.clone(), filter);
+        let page =
+            match world.ask(None, &ControlRequest::Calls { question, for_operator: false })? {
+                Ok(ControlReply::Calls(ref answer)) if let Answer::Requests(page) = &**answer => {
+                    page.clone()
+                }
+                other => return Err(failure("Scenario", format_args!("{other:?}"))),
+            };
+        if page.items.is_empty() || !page.items.iter().all(|it| again.insert((it.id, it.unix_us))) {
+            return Err(failure("Miscounted", format_args!("an empty page or a repeat: {page:?}")));
+        }
+        gaps.extend(page.gaps.into_iter().map(|it| it.node));
+        filter.before = page.next;
+    }
+    measure(world, "records lost in restarts", (records.len() - again.len()) as u64, 0)?;
+    measure(world, "restarts with no gap", (world.nodes().count() - gaps.len()) as u64, 0)?;
+    check_log(world, service, records)
+}
+
 fn check_log(world: &mut World, service: &ServiceId, records: &[RequestRecord]) -> Script {
     let logs = ControlRequest::Logs {
         service: service.clone(),
         after: None,
+        times: torpor_logs::Span::ALL,
         limit: 1000,
         for_operator: false,
     };

@@ -47,6 +47,7 @@ pub fn play(world: &mut World) -> Script {
     let logs = ControlRequest::Logs {
         service: services[0].clone(),
         after: None,
+        times: torpor_logs::Span::ALL,
         limit: 10,
         for_operator: false,
     };

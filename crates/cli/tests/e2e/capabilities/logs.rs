@@ -84,6 +84,8 @@ fn a_follower_sees_each_line_of_each_node_once_while_one_restarts() {
 #[test]
 fn a_follower_that_falls_behind_is_shown_the_gap_once() {
     let mut cluster = Cluster::start(1);
+    cluster.configure(0, "logs", toml::toml! { disk = "0B" });
+    cluster.power_cut();
     cluster.deploy("p2", GUESTS[0].1, "");
     let print = |cluster: &Cluster, text: &str| result(cluster, "p2", &format!("print\n{text}"));
     let page = |cluster: &Cluster, earlier: &Value| {
@@ -101,7 +103,10 @@ fn a_follower_that_falls_behind_is_shown_the_gap_once() {
 
     signal(follower.pid(), Signal::STOP);
     wait_until("the follower to stop", || is_stopped(follower.pid()));
-    (0..30).for_each(|_| _ = print(&cluster, &("x".repeat(4000) + "\n").repeat(15)));
+    wait_until("lines to be dropped", || {
+        print(&cluster, &("x".repeat(4000) + "\n").repeat(15));
+        page(&cluster, &first)["gaps"] != json!([])
+    });
     print(&cluster, "after");
     signal(follower.pid(), Signal::CONT);
     wait_until("the last line", || followed().contains("stdout: after"));

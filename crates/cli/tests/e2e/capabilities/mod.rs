@@ -3,6 +3,7 @@
 mod abandoned;
 pub mod databases;
 mod drafts;
+mod kept_logs;
 mod limits;
 mod logs;
 mod outbound;

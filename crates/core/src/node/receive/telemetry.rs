@@ -26,7 +26,6 @@ impl Node {
                 let is_first_hand = from == io.config.node;
                 self.end_calls_of(&tenant, next_owner, is_first_hand);
                 let io = &mut self.io;
-                self.logs.forget(&tenant, up_to);
                 io.accounts.meter.forget(&tenant, next_owner, io.now);
                 io.effects.push(Effect::ForgetCalls { tenant, up_to });
             }

@@ -39,7 +39,7 @@ pub(super) struct Row {
 }
 
 impl Batch {
-    /// With `keeps_all` it has a record of each call, and not only those that a history would keep.
+    /// With `keeps_all` it has a record of each call, and not only those that a node would store.
     pub fn new(keeps_all: bool) -> Batch {
         Batch { keeps_all, ..Batch::default() }
     }

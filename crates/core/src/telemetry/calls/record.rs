@@ -18,8 +18,8 @@ const METHOD_BYTES_MAX: usize = 16;
 pub const TEXT_BYTES_MAX: usize = 200;
 /// Calls that neither failed nor were turned down are in a class for each of these, and one beyond.
 const SPEEDS_US: [u64; 6] = [4_000, 16_000, 64_000, 250_000, 1_000_000, 4_000_000];
-pub(super) const CLASSES: usize = SPEEDS_US.len() + 3;
-/// A service keeps its latest records of each class. So quick successes push out neither slow nor failed calls.
+const CLASSES: usize = SPEEDS_US.len() + 3;
+/// A batch keeps a service's latest records of each class. So quick successes push out neither slow nor failed calls.
 pub(super) const CLASS_RECORDS_MAX: usize = 128;
 
 /// What is known of a call at its arrival.
@@ -162,6 +162,11 @@ impl Record {
         }
     }
 
+    /// Whether only its driver's copy of a name lease says whose it is.
+    pub(in crate::telemetry) fn is_guessed(&self) -> bool {
+        self.begun.is_by_domain && self.kind.generation.is_none()
+    }
+
     pub(super) fn count_in(&self, tally: &mut Tally) {
         tally.count(self.kind.status, self.kind.code);
         if !self.replayed {
@@ -208,6 +213,11 @@ impl Record {
 }
 
 impl Kind {
+    pub(in crate::telemetry) fn of(record: &RequestRecord) -> Kind {
+        let RequestRecord { generation, revision, canary, status, code, .. } = *record;
+        Kind { generation, side: revision.map(|revision| Side { revision, canary }), status, code }
+    }
+
     /// Whether such a call may have hung or failed in the revision that is chosen, and its counts do not show that.
     pub(super) fn is_in_doubt(&self, selection: &Selection) -> bool {
         let is_lost = self.code.is_some_and(|it| it.executed() == Executed::Maybe);
@@ -219,7 +229,7 @@ impl Kind {
             && self.is_in(&Selection { generation, revision: None, canary: None, ..*selection })
     }
 
-    pub(super) fn is_in(&self, selection: &Selection) -> bool {
+    pub(in crate::telemetry) fn is_in(&self, selection: &Selection) -> bool {
         let Selection { generation, revision, canary, statuses, .. } = *selection;
         generation.is_none_or(|it| self.generation == Some(it))
             && revision.is_none_or(|it| self.side.is_some_and(|side| side.revision == it))

@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use torpor_logs::Found;
 use torpor_model::activity::{
     Activity, FailingService, FailingTenant, NodeActivity, Tally, TenantActivity, Unsuccessful,
     Window,
 };
 use torpor_model::api::NodeStatus;
 use torpor_model::call::requests::{
-    RecordFilter, RequestRecord, Requests, RevisionStats, Selection, Stats, StatusStats,
+    Place, RecordFilter, RequestRecord, Requests, RevisionStats, Selection, Stats, StatusStats,
 };
+use torpor_model::logs::Gap;
 use torpor_model::{Generation, Name, ServiceId};
 use torpor_state::map::NodeId;
 
@@ -45,9 +47,9 @@ pub enum Answer {
 /// A question as each node gets it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {
-    pub(super) question: Question,
+    pub(in crate::telemetry) question: Question,
     /// The generations up to this were those of a tenant that has been deleted.
-    pub(super) floor: Generation,
+    pub(in crate::telemetry) floor: Generation,
     /// Since the Unix epoch. The reader's clock sets it for all nodes, so that their steps agree. One
     /// whose clock is far from the reader's goes by its own.
     pub(super) settled_seconds: u64,
@@ -56,17 +58,17 @@ pub struct Inquiry {
 /// An inquiry as a driver gets it, with what only the core knows.
 #[derive(Debug)]
 pub struct Survey {
-    pub(super) reader: (NodeId, RequestId),
-    pub(super) inquiry: Inquiry,
-    pub(super) status: NodeStatus,
+    pub(in crate::telemetry) reader: (NodeId, RequestId),
+    pub(in crate::telemetry) inquiry: Inquiry,
+    pub(in crate::telemetry) status: NodeStatus,
     /// Since the Unix epoch. The calls that a removed member counted are in nobody's history.
     pub(super) last_removal: Duration,
 }
 
 #[derive(Debug)]
 pub struct Surveyed {
-    pub(super) reader: (NodeId, RequestId),
-    pub(super) report: Box<Report>,
+    pub(in crate::telemetry) reader: (NodeId, RequestId),
+    pub(in crate::telemetry) report: Box<Report>,
 }
 
 /// Of one node, or of several. Each question fills in only its own fields.
@@ -84,7 +86,11 @@ pub struct Report {
     pub(super) kinds: BTreeMap<Kind, Tally>,
     pub(super) partial: bool,
 
-    pub(super) records: Vec<RequestRecord>,
+    /// Newest first. Those before `complete_from` may have been left out.
+    pub(super) records: Vec<(Place, RequestRecord)>,
+    pub(super) complete_from: Option<Place>,
+    /// Each with the last time that it concerns.
+    pub(super) gaps: Vec<(Gap, u64)>,
 }
 
 impl Question {
@@ -93,6 +99,13 @@ impl Question {
             Question::Activity(tenant, _) => tenant.as_ref(),
             Question::Stats(service, _) | Question::Requests(service, ..) => Some(&service.tenant),
         }
+    }
+}
+
+impl Survey {
+    /// Then the stored log answers it, and not the history.
+    pub fn wants_records(&self) -> bool {
+        matches!(self.inquiry.question, Question::Requests(..))
     }
 }
 
@@ -108,6 +121,28 @@ impl Inquiry {
 }
 
 impl Report {
+    pub(in crate::telemetry) fn of_records(found: Found<RequestRecord>, node: &Name) -> Report {
+        let last_gap = found.gaps.into_iter().max_by_key(|it| it.1);
+        Report {
+            records: found.items.into_iter().map(|(at, record)| (Place(at), record)).collect(),
+            complete_from: found.complete_from.map(Place),
+            gaps: Vec::from_iter(
+                last_gap.map(|(cause, at)| (Gap { node: node.clone(), cause }, at)),
+            ),
+            ..Report::default()
+        }
+    }
+
+    fn into_requests(mut self, silent: Vec<Name>) -> Requests {
+        let next = self.complete_from;
+        self.records.retain(|(place, _)| Some(*place) >= next);
+        let mut items = Vec::from_iter(self.records.into_iter().map(|(_, record)| record));
+        items.sort_by_key(|record| Reverse(record.unix_us));
+        self.gaps.retain(|(_, last_us)| next.is_none_or(|it| *last_us >= it.0.0));
+        self.gaps.sort_by(|a, b| a.0.node.cmp(&b.0.node));
+        Requests { items, next, gaps: self.gaps.into_iter().map(|it| it.0).collect(), silent }
+    }
+
     pub(super) fn count(&mut self, kind: Kind, tally: &Tally) {
         self.kinds.entry(kind).or_default().add(tally);
         if self.kinds.len() > KINDS_MAX {
@@ -136,7 +171,10 @@ impl Report {
             }
             Question::Requests(.., filter) => {
                 self.records.extend(other.records);
-                self.records.sort_by_key(|record| Reverse(record.unix_us));
+                self.records.sort_by_key(|(place, _)| Reverse(*place));
+                self.gaps.extend(other.gaps);
+                let last = self.records.get(filter.limit).map(|_| self.records[filter.limit - 1].0);
+                self.complete_from = self.complete_from.max(other.complete_from).max(last);
                 self.records.truncate(filter.limit);
             }
         }
@@ -150,7 +188,7 @@ impl Report {
                 Answer::Activity(self.into_activity(inquiry.starts(window), silent))
             }
             Question::Stats(_, ref selection) => Answer::Stats(self.into_stats(selection, silent)),
-            Question::Requests(..) => Answer::Requests(Requests { items: self.records, silent }),
+            Question::Requests(..) => Answer::Requests(self.into_requests(silent)),
         }
     }
 

@@ -13,7 +13,7 @@ use torpor_model::{Generation, Invalid, Name, Problem, ServiceId};
 
 use crate::edge::{headers, invalid};
 
-const PAGE_ITEMS_DEFAULT: usize = 100;
+pub(super) const PAGE_ITEMS_DEFAULT: usize = 100;
 
 fn without_bom(body: &[u8]) -> &[u8] {
     body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii_end()

@@ -29,6 +29,10 @@ pub(super) fn stats(service: ServiceId, head: &Parts) -> Result<Question, Proble
             return Err(invalid(format!(
                 "this takes only the parameters made_unix_ms, {SELECTORS}"
             )));
+        } else if selection.age > AGE_MAX {
+            return Err(invalid(format!(
+                "\"{name}\" reaches back too far: counts are kept for {KEPT_SECONDS} s"
+            )));
         }
     }
     if matches!(selection.start, Some(Start::Made(_))) && selection.generation.is_none() {
@@ -63,17 +67,20 @@ impl ControlEdge {
 }
 
 fn records(service: ServiceId, head: &Parts) -> Result<Question, Problem> {
-    let mut selection = Selection { age: AGE_MAX, ..Selection::default() };
+    let mut selection = Selection { age: Duration::MAX, ..Selection::default() };
     let mut filter = RecordFilter { limit: RECORDS_DEFAULT, ..RecordFilter::default() };
     for (name, value) in parameters(head) {
         match &*name {
             "id" => filter.id = Some(value.parse().map_err(invalid)?),
+            "after" if value.is_empty() => filter.before = None,
+            "after" => filter.before = Some(value.parse().map_err(invalid)?),
+            "until_unix_ms" => filter.until_unix_ms = Some(number(&name, &value, 0)?),
             "min_ms" => filter.total_min = Duration::from_millis(number(&name, &value, 0)?),
             "limit" => filter.limit = number(&name, &value, 1)?.min(PAGE_ITEMS_MAX as u64) as usize,
             _ if select(&mut selection, &name, &value)? => {}
             _ => {
                 return Err(invalid(format!(
-                    "this takes only the parameters id, min_ms, limit, {SELECTORS}"
+                    "this takes only the parameters id, min_ms, limit, after, until_unix_ms, {SELECTORS}"
                 )));
             }
         }
@@ -81,7 +88,7 @@ fn records(service: ServiceId, head: &Parts) -> Result<Question, Problem> {
     Ok(Question::Requests(service, selection, filter))
 }
 
-fn parameters(head: &Parts) -> form_urlencoded::Parse<'_> {
+pub(super) fn parameters(head: &Parts) -> form_urlencoded::Parse<'_> {
     form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes())
 }
 
@@ -107,15 +114,10 @@ fn select(selection: &mut Selection, name: &str, value: &str) -> Result<bool, Pr
         }
         _ => return Ok(false),
     }
-    if selection.age > AGE_MAX {
-        return Err(invalid(format!(
-            "\"{name}\" reaches back too far: calls are kept for {KEPT_SECONDS} s"
-        )));
-    }
     Ok(true)
 }
 
-fn number(name: &str, value: &str, least: u64) -> Result<u64, Problem> {
+pub(super) fn number(name: &str, value: &str, least: u64) -> Result<u64, Problem> {
     let number = headers::whole_number(value).filter(|it| *it >= least);
     number.ok_or_else(|| invalid(format!("\"{name}\" must be a whole number, {least} or more")))
 }

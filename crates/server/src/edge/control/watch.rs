@@ -16,6 +16,7 @@ use crate::links::Links;
 use crate::metrics::{self, Level, Metrics};
 use crate::otlp::Exporter;
 use crate::responses::Room;
+use crate::stored_logs::LogKeeper;
 
 /// The parts that the control listener only reads.
 pub(crate) struct Watched {
@@ -30,6 +31,7 @@ pub(crate) struct Watched {
     pub orderer: Arc<Orderer>,
     pub outbound_budgets: [(&'static str, torpor_fair::Budget); 2],
     pub exporter: Option<Arc<Exporter>>,
+    pub logs: LogKeeper,
 }
 
 impl ControlEdge {
@@ -46,6 +48,7 @@ impl ControlEdge {
             orderer,
             outbound_budgets,
             exporter,
+            logs,
         } = &self.watched;
         self.inputs.greet_members().await;
         let Inspection { status, cluster, tables, job_backlog, mut levels, .. } =
@@ -102,9 +105,9 @@ impl ControlEdge {
             (data.clone(), certificates.clone(), orderer.first_expiry());
         let of_files = self.files.run(move || vitals::of_files(&data, &certificates, expiry)).await;
         let of_cluster = vitals::of_cluster(&cluster);
-        let of_export = exporter.iter().flat_map(|it| it.readings()).collect();
+        let of_logs = exporter.iter().flat_map(|it| it.readings()).chain(logs.readings()).collect();
         let readings =
-            [readings.into(), of_cluster, of_files, orderer.readings().into(), of_export].concat();
+            [readings.into(), of_cluster, of_files, orderer.readings().into(), of_logs].concat();
         let accept = head.headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let (content_type, text) =
             metrics::negotiate(metrics.render(&tables, &levels, &readings), accept);

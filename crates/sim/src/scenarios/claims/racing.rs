@@ -60,6 +60,7 @@ fn duplicates(world: &mut World, service: &ServiceId) -> Script {
     let logs = ControlRequest::Logs {
         service: service.clone(),
         after: None,
+        times: torpor_logs::Span::ALL,
         limit: 100,
         for_operator: true,
     };

@@ -472,7 +472,13 @@ fn a_run_is_logged_if_its_claim_recorded_it_and_the_answer_was_lost() {
             assert_eq!(answer(world, holder, &draft)?.outcome, OutcomeKind::Undecided);
             world.run_for(cut + secs(10));
             assert!(answer(world, holder, &draft)?.replayed);
-            let logs = ControlRequest::Logs { service, after: None, limit: 9, for_operator: true };
+            let logs = ControlRequest::Logs {
+                service,
+                after: None,
+                times: torpor_logs::Span::ALL,
+                limit: 9,
+                for_operator: true,
+            };
             let Ok(ControlReply::Logs(page)) = world.ask(Some(holder), &logs)? else {
                 panic!("no logs")
             };

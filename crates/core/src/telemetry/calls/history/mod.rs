@@ -1,4 +1,4 @@
-//! The last hour of one node's calls, in memory and within one bound.
+//! The counts of one node's calls in the last hour, in memory and within one bound.
 //!
 //! The node's totals are whole from its start, or from when its clock was last set. Tenants and services
 //! share the room. Whichever loses counts remembers up to when, so no sum passes for whole that is not.
@@ -15,6 +15,7 @@ mod tests;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use torpor_logs::Entry;
 use torpor_model::activity::{KEPT_SECONDS, SLOT_SECONDS, STEP_SECONDS_MAX};
 use torpor_model::{Generation, Instant, MachineTime, Name, ServiceId};
 
@@ -22,6 +23,7 @@ use self::series::{MINUTE, Place, Series};
 use self::sharing::fit;
 use self::tenant::{TENANT_BYTES, Tenant};
 use super::{Batch, Record};
+use crate::telemetry::stored::entry_of_record;
 use crate::timed::NameTable;
 
 /// The oldest step that can be asked for began up to this long before the last hour did.
@@ -38,6 +40,7 @@ const LEVEL_PARTS_MAX: usize = 128;
 const DOUBTS_MAX: usize = 64;
 
 pub struct History {
+    node: Name,
     started: Instant,
     bytes_max: usize,
     /// As of the last sweep, and what may have been added since.
@@ -80,8 +83,9 @@ pub(super) fn settled_seconds(unix: Duration) -> u64 {
 }
 
 impl History {
-    pub fn new(started: Instant, bytes_max: usize) -> History {
+    pub fn new(node: Name, started: Instant, bytes_max: usize) -> History {
         History {
+            node,
             started,
             bytes_max,
             bytes: 0,
@@ -97,7 +101,9 @@ impl History {
     }
 
     /// A batch counts toward the slot in which it was opened. So add each at the end of every slot, even if it is empty.
-    pub fn add(&mut self, batch: Batch, clock: Clock) {
+    /// Returns its records, for the stored log.
+    pub fn add(&mut self, batch: Batch, clock: Clock) -> Vec<(ServiceId, Entry)> {
+        let mut entries = Vec::new();
         self.follow(clock);
         if let Batch { rows, nameless: mut all, crowded_out, opened: Some(opened), .. } = batch {
             let start = slot_of(clock.unix_at(opened));
@@ -105,13 +111,19 @@ impl History {
                 self.uncrowded_from = slot_of(clock.unix) + SLOT_SECONDS;
             }
             all.add(&crowded_out);
-            for ((ServiceId { tenant, service }, kind, _), row) in rows {
+            for ((id, kind, _), row) in rows {
                 all.add(&row.tally);
-                let tenant = self.tenants.entry(tenant).or_insert_with(|| {
+                let tenant = self.tenants.entry(id.tenant.clone()).or_insert_with(|| {
                     self.bytes += TENANT_BYTES;
                     Tenant::new(self.absent_whole_from.0, self.absent_whole_from.1)
                 });
-                self.bytes += tenant.add((service, kind), row, start, clock.now);
+                let (bytes, owner) = tenant.add((&id.service, kind), &row, start, clock.now);
+                self.bytes += bytes;
+                let Some(owner) = owner else { continue };
+                let own = row.records.iter().filter(|it| !self.may_be_foreign(it));
+                entries.extend(
+                    own.map(|it| (id.clone(), entry_of_record(it, owner, &self.node, clock))),
+                );
             }
             self.all.add(Place { start, owner: Generation(0), key: () }, &all);
         }
@@ -121,6 +133,7 @@ impl History {
         } else if self.bytes > self.bytes_max {
             self.make_room();
         }
+        entries
     }
 
     /// The tenant that had the generations `up_to` this is deleted. Add all batches first.
@@ -140,10 +153,9 @@ impl History {
     }
 
     /// Whether the call may have been meant for another tenant, who had taken over its domain.
-    fn may_be_foreign(&self, Record { begun, kind, .. }: &Record) -> bool {
-        begun.is_by_domain
-            && kind.generation.is_none()
-            && self.doubts.iter().any(|span| span.contains(&MachineTime(begun.arrived)))
+    fn may_be_foreign(&self, record: &Record) -> bool {
+        record.is_guessed()
+            && self.doubts.iter().any(|span| span.contains(&MachineTime(record.begun.arrived)))
     }
 
     fn follow(&mut self, clock: Clock) {
@@ -162,10 +174,10 @@ impl History {
         let seconds = clock.unix.as_secs();
         // Later slots are from before the wall clock was set back.
         let kept = seconds.saturating_sub(KEPT_SECONDS + SLACK_SECONDS)..=seconds;
-        let records_from = clock.now - Duration::from_secs(KEPT_SECONDS + SLACK_SECONDS);
+        let called_from = clock.now - Duration::from_secs(KEPT_SECONDS + SLACK_SECONDS);
         self.all.retain(|place| kept.contains(&place.start));
         self.tenants
-            .retain(|_, it| it.expire(&kept, seconds.saturating_sub(FINE_SECONDS), records_from));
+            .retain(|_, it| it.expire(&kept, seconds.saturating_sub(FINE_SECONDS), called_from));
         self.tenants.shrink_to(2 * self.tenants.len());
         self.swept = clock.now;
     }

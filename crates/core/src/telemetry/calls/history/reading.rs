@@ -1,11 +1,10 @@
 //! One node's part of the answer to each question.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use torpor_model::activity::{KEPT_SECONDS, NodeActivity, SLOT_SECONDS, Tally, Window};
 use torpor_model::api::NodeStatus;
-use torpor_model::call::requests::{RecordFilter, Selection, Start};
+use torpor_model::call::requests::{Selection, Start};
 use torpor_model::{Name, ServiceId};
 
 use super::series::MINUTE;
@@ -32,9 +31,7 @@ impl History {
                 self.activity(tenant.as_ref(), *window, survey, clock)
             }
             Question::Stats(service, selection) => self.stats(service, selection, clock),
-            Question::Requests(service, selection, filter) => {
-                self.requests(service, (selection, filter), &survey.status.name, clock)
-            }
+            Question::Requests(..) => unreachable!("the stored log has the records"),
         }
     }
 
@@ -71,27 +68,6 @@ impl History {
             .filter(|(kind, _)| kind.is_in(selection) || kind.is_in_doubt(selection))
             .for_each(|(kind, tally)| report.count(kind, tally));
         report
-    }
-
-    pub(super) fn requests(
-        &self,
-        id: &ServiceId,
-        (selection, filter): (&Selection, &RecordFilter),
-        node: &Name,
-        clock: Clock,
-    ) -> Report {
-        let kept =
-            self.service(id).into_iter().flat_map(|it| &it.records).map(|(_, record)| record);
-        let mut chosen = Vec::from_iter(kept.filter(|record| {
-            record.kind.is_in(selection)
-                && clock.now - record.ended() <= selection.age
-                && Duration::from_micros(record.total_us) >= filter.total_min
-                && filter.id.is_none_or(|id| id == record.id)
-                && !self.may_be_foreign(record)
-        }));
-        chosen.sort_by_key(|record| Reverse(record.begun.arrived));
-        let records = chosen.iter().take(filter.limit).map(|it| it.show(node, clock)).collect();
-        Report { records, ..Report::default() }
     }
 
     /// The calls of a tenant, or all calls, and whether some may be missing.

@@ -43,7 +43,9 @@ impl<K: Copy + Ord> Series<K> {
         start + if start < self.fine_from { MINUTE } else { SLOT_SECONDS }
     }
 
-    pub fn add(&mut self, place: Place<K>, tally: &Tally) {
+    /// Returns by how many bytes its list of steps has grown.
+    pub fn add(&mut self, place: Place<K>, tally: &Tally) -> usize {
+        let capacity = self.steps.capacity();
         let found = self.steps.binary_search_by(|(it, _)| it.cmp(&place));
         match found {
             Ok(at) => self.steps[at].1.add(tally),
@@ -52,6 +54,7 @@ impl<K: Copy + Ord> Series<K> {
         if self.steps.len() >= STEPS_MAX {
             self.drop_oldest(STEPS_MAX / 4);
         }
+        self.steps.capacity().saturating_sub(capacity) * size_of::<(Place<K>, Tally)>()
     }
 
     pub fn within(&self, seconds: Range<u64>) -> impl Iterator<Item = (K, &Tally)> {

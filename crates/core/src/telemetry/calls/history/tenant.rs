@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use torpor_model::{Code, Generation, Instant, Name};
 
 use super::series::{Place, Series};
-use super::service::{RECORD_BYTES, SERVICE_BYTES, Service};
+use super::service::{SERVICE_BYTES, Service};
 use super::sharing::{Sharer, fit};
 use crate::telemetry::calls::batch::Row;
 use crate::telemetry::calls::record::Kind;
@@ -19,7 +19,7 @@ use crate::timed::NameTable;
 pub(super) const TENANT_BYTES: usize = 2 * size_of::<(Name, Tenant)>() + SERVICE_BYTES;
 /// A step of each series, with its marks.
 const STEPS_BYTES: usize = 400;
-/// Five minutes of two statuses, and some records.
+/// Five minutes of two statuses.
 const SERVICE_LEVEL_MIN: usize = 64 << 10;
 
 pub(super) struct Tenant {
@@ -50,8 +50,14 @@ impl Tenant {
         self.newest.0 > Generation(0)
     }
 
-    /// Returns about how many bytes that has added at most.
-    pub fn add(&mut self, (name, kind): (Name, Kind), row: Row, start: u64, now: Instant) -> usize {
+    /// Returns about how many bytes that has added at most, and the row's owner unless its service does not exist.
+    pub fn add(
+        &mut self,
+        (name, kind): (&Name, Kind),
+        row: &Row,
+        start: u64,
+        now: Instant,
+    ) -> (usize, Option<Generation>) {
         let (newest, since) = self.newest;
         let owner = kind.generation.unwrap_or(if row.first_arrival >= since {
             newest
@@ -62,20 +68,18 @@ impl Tenant {
             self.newest = (owner, row.records.back().map_or(now, |it| it.ended()));
         }
         self.last_called = now;
-        self.counts.add(Place { start, owner, key: () }, &row.tally);
-        let is_new = !self.services.contains_key(&name);
+        let mut bytes = STEPS_BYTES + self.counts.add(Place { start, owner, key: () }, &row.tally);
+        let is_new = !self.services.contains_key(name);
         if is_new && kind.generation.is_none() && kind.code == Some(Code::ServiceNotFound) {
-            return STEPS_BYTES;
+            return (bytes, None);
         }
-        let service =
-            self.services.entry(name).or_insert_with(|| Service::new(self.services_whole_from));
+        let service = self
+            .services
+            .entry(name.clone())
+            .or_insert_with(|| Service::new(self.services_whole_from));
         service.last_called = now;
-        service.counts.add(Place { start, owner, key: kind }, &row.tally);
-        let texts: usize = row.records.iter().map(|it| it.text_bytes()).sum();
-        let capacity = if is_new { 0 } else { service.records.capacity() };
-        row.records.into_iter().for_each(|record| service.keep(owner, record));
-        let records = (service.records.capacity() - capacity) * RECORD_BYTES + texts;
-        usize::from(is_new) * SERVICE_BYTES + STEPS_BYTES + row.tally.heap_bytes() + records
+        bytes += service.counts.add(Place { start, owner, key: kind }, &row.tally);
+        (usize::from(is_new) * SERVICE_BYTES + bytes + row.tally.heap_bytes(), Some(owner))
     }
 
     /// No service of it has a call from then on.
@@ -88,15 +92,15 @@ impl Tenant {
         &mut self,
         kept: &RangeInclusive<u64>,
         fine_from: u64,
-        records_from: Instant,
+        called_from: Instant,
     ) -> bool {
         self.counts.retain(|place| kept.contains(&place.start));
         self.services.retain(|_, service| {
             service.counts.coarsen(fine_from);
-            service.expire(kept, records_from)
+            service.expire(kept, called_from)
         });
         self.services.shrink_to(2 * self.services.len());
-        self.last_called > records_from
+        self.last_called > called_from
     }
 
     pub fn forget(&mut self, up_to: Generation) {

@@ -1,5 +1,5 @@
 use torpor_model::activity::Window;
-use torpor_model::call::requests::{RecordFilter, Selection};
+use torpor_model::call::requests::{RequestRecord, Selection};
 use torpor_model::call::{CallIds, LedgerStatus, Reply, Response, Timing};
 use torpor_model::{Code, Outcome};
 
@@ -13,6 +13,7 @@ const BYTES_MAX: usize = 4 << 20;
 struct Node {
     history: History,
     batch: Batch,
+    records: Vec<(ServiceId, Entry)>,
     clock: Clock,
     collects: bool,
 }
@@ -42,8 +43,9 @@ impl Node {
     fn new() -> Node {
         let clock = Clock { now: Instant(0), unix: Duration::from_secs(1000) };
         let mut node = Node {
-            history: History::new(clock.now, BYTES_MAX),
+            history: History::new(id("a.n1").tenant, clock.now, BYTES_MAX),
             batch: Batch::default(),
+            records: Vec::new(),
             clock,
             collects: true,
         };
@@ -52,7 +54,7 @@ impl Node {
     }
 
     fn collect(&mut self) {
-        self.history.add(std::mem::take(&mut self.batch), self.clock);
+        self.records.extend(self.history.add(std::mem::take(&mut self.batch), self.clock));
         assert!(self.history.tenants.values().map(Sharer::bytes).sum::<usize>() <= BYTES_MAX);
     }
 
@@ -71,19 +73,16 @@ impl Node {
         }
     }
 
-    /// Each one's status and milliseconds.
-    fn records(&mut self, service: &str) -> Vec<(u16, u64)> {
+    /// Each one's status and milliseconds, of those whose owner is above `floor`.
+    fn records(&mut self, service: &str, floor: u64) -> Vec<(u16, u64)> {
         self.collect();
-        let (all, filter) = (
-            Selection { age: Duration::MAX, ..Default::default() },
-            RecordFilter { limit: 9999, ..Default::default() },
-        );
-        let records = self
-            .history
-            .requests(&id(service), (&all, &filter), &id("a.n1").tenant, self.clock)
-            .records;
-        assert!(records.iter().all(|it| it.path == "/a"));
-        records.iter().map(|it| (it.status, it.total_us / 1000)).collect()
+        let own = self.records.iter().filter(|it| it.0 == id(service) && it.1.owner.0 > floor);
+        let records =
+            own.map(|(_, it)| postcard::from_bytes::<RequestRecord>(&it.payload).unwrap());
+        records
+            .inspect(|it| assert_eq!(it.path, "/a"))
+            .map(|it| (it.status, it.total_us / 1000))
+            .collect()
     }
 
     /// With whether they are partial.
@@ -107,15 +106,15 @@ fn quick_successes_push_out_no_slow_or_failed_call_and_all_are_counted() {
     let mut node = Node::new();
     node.call("s.t", &ran(1, 500), 1);
     node.call("s.t", &ran(1, 200), 2000);
+    (0..5000).for_each(|number| node.call("s.t", &ran(1, [200, 404][number % 2]), 1));
+    let records = node.records("s.t", 0);
+    assert!(records.contains(&(500, 1)) && records.contains(&(200, 2000)) && records.len() < 400);
     for _ in 0..600 {
         (0..50).for_each(|number| node.call("s.t", &ran(1, [200, 404][number % 2]), 1));
         node.pass(5);
     }
-    let records = node.records("s.t");
-    assert!(records.contains(&(500, 1)) && records.contains(&(200, 2000)) && records.len() < 400);
-    assert_eq!([3600, 300].map(|it| node.calls("s.t", it)), [(30_002, false), (3000, false)]);
+    assert_eq!([3600, 300].map(|it| node.calls("s.t", it)), [(35_002, false), (3000, false)]);
     node.history.tenants[0].services[0].shrink(4000);
-    assert!(node.records("s.t").ends_with(&[(500, 1), (200, 2000)]));
     assert!(node.calls("s.t", 300).1);
 }
 
@@ -137,7 +136,7 @@ fn no_flood_costs_a_quiet_tenant_anything_and_the_totals_stay_whole() {
             }
         }
         assert_eq!(
-            (node.records("s.quiet").len(), node.calls("s.quiet", 300)),
+            (node.records("s.quiet", 0).len(), node.calls("s.quiet", 300)),
             (100, (100, false))
         );
         assert_eq!(
@@ -192,8 +191,8 @@ fn a_names_next_owner_keeps_only_its_own_calls_on_a_node_that_hears_late() {
     node.collect();
     node.history.forget(&id("s.t").tenant, Generation(3));
     assert_eq!(
-        (node.records("s.t"), node.records("private.t")),
-        (vec![(503, 7), (202, 1)], vec![])
+        (node.records("s.t", 3), node.records("private.t", 3)),
+        (vec![(202, 1), (503, 7)], vec![])
     );
     assert_eq!((node.calls("s.t", 300), node.activity(Some("t"), 5000)), ((2, false), (2, false)));
 }

@@ -1,21 +1,20 @@
-//! Guests' output: kept by the node that ran them, and gathered from all nodes for a reader.
+//! Guests' output: [stored](super::stored) by the node that ran them, and gathered from all nodes for a reader.
 //!
-//! Printing sends nothing between nodes and writes nothing to disk. A reader's cursor holds its place
-//! on each node, so following a log repeats no line, and skips none without telling of a gap.
-
-mod kept;
+//! Printing sends nothing between nodes. A reader's cursor holds its place on each node, so following a log
+//! repeats no line, and skips none without telling of a gap.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use torpor_logs::Query;
 use torpor_model::logs::{
     CallOutput, Cursor, Gap, GapCause, LINE_BYTES_MAX, LogLine, LogPage, Position,
 };
-use torpor_model::{Code, Generation, Instant, Name, ServiceId};
+use torpor_model::{Code, Generation, Instant, Name};
 use torpor_state::map::NodeId;
 
-use self::kept::{Excerpt, Kept, Line, Packed};
+use super::stored::Printed;
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::Io;
@@ -29,19 +28,41 @@ const READERS_MAX: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogMessage {
-    /// The generations up to `floor` were those of a tenant that has been deleted.
-    Read {
-        id: RequestId,
-        service: ServiceId,
-        floor: Generation,
-        from: Start,
-        limit: usize,
-    },
-    Lines {
-        id: RequestId,
-        incarnation: u32,
-        excerpt: Excerpt,
-    },
+    Read(RequestId, Query, Start),
+    Lines(RequestId, Excerpt),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    pub(super) number: u64,
+    pub(super) unix_us: u64,
+    pub(super) generation: Generation,
+    pub(super) printed: Printed,
+}
+
+/// One node's part of a page, as in [`torpor_logs::Excerpt`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub(super) lines: Vec<Line>,
+    pub(super) boot: u32,
+    pub(super) number: u64,
+    pub(super) gap: Option<GapCause>,
+    pub(super) has_more: bool,
+}
+
+/// A read as a driver gets it.
+#[derive(Debug)]
+pub struct LineRead {
+    pub(super) reader: (NodeId, RequestId),
+    pub(super) boot: u32,
+    pub(super) query: Query,
+    pub(super) from: Start,
+}
+
+#[derive(Debug)]
+pub struct LinesRead {
+    pub(super) reader: (NodeId, RequestId),
+    pub(super) excerpt: Excerpt,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,22 +74,14 @@ pub enum Start {
 
 #[derive(Default)]
 pub(crate) struct Logs {
-    kept: Kept,
-    /// That of the program which began them, if it was not this one.
-    boot: Option<u32>,
+    /// Their keys are drawn, so that a late excerpt cannot reach another tenant's reader after a restart.
     readers: Shared<RequestId, Reader>,
 }
 
-/// What one program leaves to the next, in which a reader's cursor stays good. It passes between releases as JSON.
-#[derive(Serialize, Deserialize)]
-pub struct PassedLogs {
-    boot: u32,
-    kept: Packed,
-}
-
 struct Reader {
+    id: RequestId,
     tenant: Name,
-    /// Without a cursor it wants the last lines, and with one the first.
+    /// It wants the last lines, unless it has a cursor or a time to start from.
     wants_last: bool,
     limit: usize,
     next: Cursor,
@@ -79,6 +92,8 @@ struct Reader {
     /// keeps each node's in their order.
     lines: Vec<(NodeId, u32, Line)>,
     gaps: BTreeMap<NodeId, GapCause>,
+    /// Lines were left out, and those of the page are whole only up to this time.
+    whole_until_us: Option<u64>,
 }
 
 impl OfTenant for Reader {
@@ -100,88 +115,59 @@ impl Logs {
         for (_, text) in &mut output.output.lines {
             text.truncate(text.floor_char_boundary(LINE_BYTES_MAX));
         }
-        let unix = io.wall_clocks.read(io.config.node, io.now).unwrap_or_default();
-        self.kept.add(output.clone(), unix.as_micros() as u64, io.config.bounds.guest_log_bytes);
         io.effects.push(Effect::Printed(output.into()));
     }
 
-    pub fn pass_on(self, io: &Io) -> PassedLogs {
-        PassedLogs { boot: self.boot(io), kept: self.kept.pack() }
-    }
-
-    pub fn resume(&mut self, PassedLogs { boot, kept }: PassedLogs) {
-        (self.boot, self.kept) = (Some(boot), Kept::unpack(kept));
-    }
-
-    fn boot(&self, io: &Io) -> u32 {
-        self.boot.unwrap_or(io.config.incarnation.0 as u32)
-    }
-
-    pub fn forget(&mut self, tenant: &Name, up_to: Generation) {
-        self.kept.forget(tenant, up_to);
-    }
-
-    pub fn request(
-        &mut self,
-        id: RequestId,
-        (service, floor): (ServiceId, Generation),
-        after: Option<Cursor>,
-        limit: usize,
-        io: &mut Io,
-    ) {
-        if !self.readers.has_room(&service.tenant, READERS_MAX) {
+    pub fn request(&mut self, id: RequestId, query: Query, after: Option<Cursor>, io: &mut Io) {
+        if !self.readers.has_room(&query.service.tenant, READERS_MAX) {
             let reply = Err(Code::Overloaded.because("this node has too many readers of logs"));
             return io.effects.push(Effect::ControlReply { id, reply });
         }
-        let (wants_last, next) = (after.is_none(), after.unwrap_or_default());
+        let (wants_last, next) = (after.is_none() && query.times.0 == 0, after.unwrap_or_default());
         let unanswered: BTreeSet<_> = io.config.map.members.iter().map(|it| it.id).collect();
-        let mut absent = 0;
+        let (key, mut absent) = (RequestId(io.draw_for(id)), 0);
         for &node in &unanswered {
             let unread = if wants_last { Start::Latest } else { Start::Oldest };
             let from = next.0.get(&node.0.into()).copied().map_or(unread, Start::After);
             match io.peers.is_linked(node, io.now) {
-                true => send(
-                    node,
-                    LogMessage::Read { id, service: service.clone(), floor, from, limit },
-                    io,
-                ),
+                true => send(node, LogMessage::Read(key, query.clone(), from), io),
                 false => absent += 1,
             }
         }
-        let (tenant, lines, gaps) = (service.tenant, Vec::new(), BTreeMap::new());
-        let reader = Reader { tenant, wants_last, limit, next, unanswered, absent, lines, gaps };
-        self.readers.insert(id, io.now + GATHER_WAIT, reader);
+        let reader = Reader {
+            next,
+            unanswered,
+            absent,
+            ..Reader::new(id, query.service.tenant, wants_last, query.limit)
+        };
+        self.readers.insert(key, io.now + GATHER_WAIT, reader);
     }
 
     pub fn receive(&mut self, node: NodeId, message: LogMessage, io: &mut Io) {
         match message {
-            LogMessage::Read { id, service, floor, from, limit } => {
-                self.forget(&service.tenant, floor);
-                let incarnation = self.boot(io);
-                let after = match from {
-                    Start::Latest => None,
-                    Start::After(position) if position.boot == incarnation => Some(position.number),
-                    Start::After(_) | Start::Oldest => Some(0),
-                };
-                let mut excerpt = self.kept.read(&service, after, limit);
-                if matches!(from, Start::After(position) if position.boot != incarnation) {
-                    excerpt.gap.get_or_insert(GapCause::Restart);
-                }
-                send(node, LogMessage::Lines { id, incarnation, excerpt }, io);
+            LogMessage::Read(key, query, from) => {
+                let boot = io.config.incarnation.0 as u32;
+                io.effects.push(Effect::ReadLines(
+                    LineRead { reader: (node, key), boot, query, from }.into(),
+                ));
             }
-            LogMessage::Lines { id, incarnation, excerpt } => {
-                let Some(reader) = self.readers.get_mut(id) else { return };
-                reader.merge(node, incarnation, excerpt);
+            LogMessage::Lines(key, excerpt) => {
+                let Some(reader) = self.readers.get_mut(key) else { return };
+                reader.merge(node, excerpt);
                 if reader.unanswered.len() == reader.absent {
-                    self.readers.remove(id).expect("just found").reply(id, io);
+                    self.readers.remove(key).expect("just found").reply(io);
                 }
             }
         }
     }
 
+    pub fn read(LinesRead { reader: (node, key), excerpt }: LinesRead, io: &mut Io) {
+        send(node, LogMessage::Lines(key, excerpt), io);
+    }
+
     pub fn poll(&mut self, io: &mut Io) {
-        while let Some((id, reader)) = self.readers.pop_due(io.now) {
-            reader.reply(id, io);
+        while let Some((_, reader)) = self.readers.pop_due(io.now) {
+            reader.reply(io);
         }
     }
 }
@@ -191,11 +177,33 @@ fn send(to: NodeId, message: LogMessage, io: &mut Io) {
 }
 
 impl Reader {
-    fn merge(&mut self, node: NodeId, incarnation: u32, Excerpt { lines, number, gap }: Excerpt) {
+    fn new(id: RequestId, tenant: Name, wants_last: bool, limit: usize) -> Reader {
+        let (next, unanswered, absent, lines, gaps, whole_until_us) = Default::default();
+        Reader {
+            id,
+            tenant,
+            wants_last,
+            limit,
+            next,
+            unanswered,
+            absent,
+            lines,
+            gaps,
+            whole_until_us,
+        }
+    }
+
+    fn merge(&mut self, node: NodeId, excerpt: Excerpt) {
+        let Excerpt { lines, boot: incarnation, number, gap, has_more } = excerpt;
         if !self.unanswered.remove(&node) {
             return;
         }
         self.gaps.extend(gap.map(|cause| (node, cause)));
+        if !self.wants_last && (has_more || self.lines.len() + lines.len() > self.limit) {
+            let last_us = lines.iter().map(|it| it.unix_us).max().filter(|_| has_more);
+            self.whole_until_us =
+                self.whole_until_us.into_iter().chain([last_us.unwrap_or(u64::MAX)]).min();
+        }
         self.next.0.insert(node.0.into(), Position { boot: incarnation, number });
         let mut lists = [
             std::mem::take(&mut self.lines),
@@ -221,7 +229,7 @@ impl Reader {
         }
     }
 
-    fn reply(mut self, id: RequestId, io: &mut Io) {
+    fn reply(mut self, io: &mut Io) {
         let map = &io.config.map;
         let name = |node: NodeId| {
             let member = map.member(node).or_else(|| map.removed.iter().find(|it| it.id == node));
@@ -229,8 +237,11 @@ impl Reader {
         };
         let mut items = Vec::new();
         for (node, incarnation, line) in self.lines {
-            let Line { number, unix_us, generation, call_id, activation, trace_id, stream, text } =
-                line;
+            let Line { number, unix_us, generation, printed } = line;
+            let Printed { call_id, activation, trace_id, stream, text } = printed;
+            if self.whole_until_us.is_some_and(|it| unix_us > it) {
+                break;
+            }
             // All lines are behind the reader of the last page already, also those that fell off its start.
             if !self.wants_last {
                 self.next.0.insert(node.0.into(), Position { boot: incarnation, number });
@@ -255,47 +266,42 @@ impl Reader {
         let silent = self.unanswered.into_iter().filter_map(name).collect();
         let gap = |(node, cause)| Some(Gap { node: name(node)?, cause });
         let gaps = self.gaps.into_iter().filter_map(gap).collect();
-        let reply = Ok(ControlReply::Logs(LogPage { items, gaps, next: self.next, silent }));
-        io.effects.push(Effect::ControlReply { id, reply });
+        let (next, more) = (self.next, self.whole_until_us.is_some());
+        let reply = Ok(ControlReply::Logs(LogPage { items, gaps, next, more, silent }));
+        io.effects.push(Effect::ControlReply { id: self.id, reply });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use torpor_model::Generation;
     use torpor_model::activation::ActivationId;
-    use torpor_model::logs::{Output, Stream};
+    use torpor_model::call::CallIds;
+    use torpor_model::logs::Stream;
 
     use super::*;
 
     /// The times on a page of three lines, if two nodes printed at these.
     fn page(wants_last: bool, printed: [&[u64]; 2]) -> Vec<u64> {
-        let service = ServiceId { tenant: "t".parse().unwrap(), service: "s".parse().unwrap() };
-        let (tenant, nodes) = (service.tenant.clone(), [NodeId(1), NodeId(2)]);
-        let (next, unanswered, lines) = (Cursor::default(), nodes.into(), Vec::new());
-        let mut reader = Reader {
-            tenant,
-            wants_last,
-            limit: 3,
-            next,
-            unanswered,
-            absent: 0,
-            lines,
-            gaps: [].into(),
-        };
+        let nodes = [NodeId(1), NodeId(2)];
+        let mut reader = Reader::new(RequestId(0), "t".parse().unwrap(), wants_last, 3);
+        reader.unanswered = nodes.into();
         for (node, times) in nodes.into_iter().zip(printed) {
-            let mut kept = Kept::default();
-            for unix_us in times {
-                let output = Output {
-                    service: service.clone(),
-                    generation: Generation(1),
-                    activation: ActivationId(1),
-                    trace_id: None,
-                    lines: vec![(Stream::Stdout, String::new())],
-                };
-                kept.add(CallOutput { ids: Default::default(), output }, *unix_us, usize::MAX);
-            }
-            reader.merge(node, 0, kept.read(&service, (!wants_last).then_some(0), 3));
+            let (call_id, activation) = (CallIds::default().own, ActivationId(1));
+            let printed = Printed {
+                call_id,
+                activation,
+                trace_id: None,
+                stream: Stream::Stdout,
+                text: String::new(),
+            };
+            let line = |(number, unix_us): (u64, &u64)| Line {
+                number,
+                unix_us: *unix_us,
+                generation: Generation(1),
+                printed: printed.clone(),
+            };
+            let lines = (1..).zip(times).map(line).collect();
+            reader.merge(node, Excerpt { lines, boot: 0, number: 0, gap: None, has_more: false });
         }
         reader.lines.iter().map(|(.., line)| line.unix_us).collect()
     }
