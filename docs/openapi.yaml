@@ -493,6 +493,74 @@ paths:
           description: The latest steps that are over
           content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/top:
+    get:
+      operationId: top
+      summary: Rank tenants or services (operator only)
+      parameters:
+        - {name: of, in: query, description: "By default tenants, or a tenant's services", schema: {enum: [tenants, services]}}
+        - {name: by, in: query, schema: {enum: [cpu, calls, failed, refused], default: cpu}}
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 60}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The highest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/top:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    get:
+      operationId: tenantTop
+      summary: Rank a tenant's services
+      parameters:
+        - {name: of, in: query, description: "By default tenants, or a tenant's services", schema: {enum: [tenants, services]}}
+        - {name: by, in: query, schema: {enum: [cpu, calls, failed, refused], default: cpu}}
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 60}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The highest first
+          content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/usage:
+    get:
+      operationId: dailyUsage
+      summary: List what every tenant has used on each day (operator only)
+      parameters:
+        - {name: from, in: query, description: The first day in UTC, schema: {type: string, format: date}}
+        - {name: to, in: query, description: The last day, schema: {type: string, format: date}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, by day and then by tenant
+          content: {application/json: {schema: {$ref: "#/components/schemas/DayPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/hold:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+    put:
+      operationId: hold
+      summary: Refuse the service's calls, and its tenant's changes (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: liftHold
+      summary: Serve it again (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: Every call that starts from now on runs this generation or a newer one
+          content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgment"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/audit:
     parameters:
       - $ref: "#/components/parameters/tenant"
@@ -1411,6 +1479,7 @@ components:
         deploys_per_minute: {type: [integer, "null"]}
         concurrent_calls: {type: [integer, "null"]}
         calls_per_second: {type: [integer, "null"]}
+        cpu_ms_per_second: {type: [integer, "null"]}
         max_memory_bytes: {type: [integer, "null"]}
         max_timeout_ms: {type: [integer, "null"]}
         max_cpu_ms: {type: [integer, "null"]}
@@ -1431,6 +1500,39 @@ components:
         request_bytes: {type: integer, minimum: 0}
         response_bytes: {type: integer, minimum: 0}
         key_value_operations: {type: integer, minimum: 0}
+    DayPage:
+      type: object
+      required: [items, next]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [day, tenant, ownership, usage]
+            properties:
+              day: {type: string, format: date}
+              tenant: {$ref: "#/components/schemas/Name"}
+              ownership: {type: integer, minimum: 0}
+              usage: {$ref: "#/components/schemas/Usage"}
+        next: {type: [string, "null"]}
+    Top:
+      type: object
+      required: [items, silent, partial]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [tenant, service, cpu_us, calls, failed, refused]
+            properties:
+              tenant: {$ref: "#/components/schemas/Name"}
+              service: {type: [string, "null"]}
+              cpu_us: {type: integer, minimum: 0}
+              calls: {type: integer, minimum: 0}
+              failed: {type: integer, minimum: 0, description: With a status of 500 or above}
+              refused: {type: integer, minimum: 0, description: Turned down by Torpor with a lower status}
+        silent: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        partial: {type: boolean}
     ServiceUsage:
       type: object
       required: [service, usage]
@@ -1490,7 +1592,7 @@ components:
         unix_ms: {type: integer, minimum: 0}
         token: {type: [string, "null"]}
         action:
-          enum: [deploy, rollout, rollback, delete, set_secret, delete_secret,
+          enum: [deploy, rollout, rollback, delete, hold, lift_hold, set_secret, delete_secret,
                  create_tenant, set_quotas, add_token, revoke_token, reinstate_token, prune,
                  suspend_tenant, resume_tenant, add_domain, remove_domain, lose_domain,
                  set_certificate, delete_certificate]
@@ -1676,7 +1778,7 @@ components:
         tenant: {$ref: "#/components/schemas/Name"}
         generation: {type: integer, minimum: 0}
         component: {$ref: "#/components/schemas/Digest"}
-        cause: {oneOf: [{enum: [deploy, rollout, delete, secret]}, {$ref: "#/components/schemas/RolledBack"}]}
+        cause: {oneOf: [{enum: [deploy, rollout, delete, hold, lift_hold, secret]}, {$ref: "#/components/schemas/RolledBack"}]}
         created_unix_ms: {type: integer, minimum: 0}
         release: {oneOf: [{$ref: "#/components/schemas/Release"}, {type: "null"}]}
     GenerationPage:

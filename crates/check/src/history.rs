@@ -157,6 +157,8 @@ pub enum Action {
     Delete,
     /// A delete that erases the data.
     Purge,
+    /// Or its end. It keeps the release.
+    Hold,
 }
 
 impl Action {

@@ -69,7 +69,7 @@ fn next(known: &Releases, generation: Generation, action: Action) -> Known<Relea
         Action::Canary { version } => Release { canary: Some(new(version)), ..live? },
         Action::Rollout { percent: 0 } => Release::of(live?.stable),
         Action::Rollout { percent: 100 } => Release::of(live?.canary?),
-        Action::Rollout { .. } => live?,
+        Action::Rollout { .. } | Action::Hold => live?,
         Action::Secret { value } => live?.with_secret(Some(value)),
         Action::Rollback { to } => (*known.get(&to)?)?.with_secret(present),
         Action::RollbackWithSecrets { to } => (*known.get(&to)?)?,

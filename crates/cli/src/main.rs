@@ -75,6 +75,12 @@ enum Verb {
     Requests(verbs::requests::Arguments),
     /// Show a service's calls and times by revision and status, or judge a canary by them
     Stats(verbs::stats::Arguments),
+    /// Rank tenants or services by their CPU, calls or failures
+    Top(verbs::top::Arguments),
+    /// Show what every tenant has used on each day, for billing (operator)
+    Usage(verbs::usage::Arguments),
+    /// Refuse a service's calls and its tenant's changes to it, and keep all that it has (operator)
+    Hold(verbs::hold::Arguments),
     /// Call a service and print the body of its answer
     Call(verbs::call::Arguments),
     /// Show the recorded outcome of a call with a key
@@ -143,6 +149,9 @@ fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Schedules(arguments) => block_on(verbs::schedules::run(arguments, settings)),
         Verb::Logs(arguments) => block_on(verbs::logs::run(arguments, settings)),
         Verb::Requests(arguments) => block_on(verbs::requests::run(arguments, settings)),
+        Verb::Top(arguments) => block_on(verbs::top::run(arguments, settings)),
+        Verb::Usage(arguments) => block_on(verbs::usage::run(arguments, settings)),
+        Verb::Hold(arguments) => block_on(verbs::hold::run(arguments, settings)),
         Verb::Stats(arguments) => block_on(verbs::stats::run(arguments, settings)),
         Verb::Call(arguments) => block_on(verbs::call::run(arguments, settings)),
         Verb::Outcome(arguments) => block_on(verbs::outcome::run(arguments, settings)),

@@ -288,6 +288,8 @@ pub enum Effect {
     ReadLines(Box<LineRead>),
     /// Gets `Event::Surveyed` from the driver's [history](crate::telemetry::calls::History), or from those logs. May be ignored.
     Survey(Box<Survey>),
+    /// The CPU time of the calls that have lately ended here, for that history. May be ignored.
+    Ran(Vec<((ServiceId, Generation), u64)>),
     /// For both. May be ignored.
     ForgetCalls {
         tenant: Name,

@@ -188,8 +188,7 @@ impl LogStore {
             weight += entries.iter().map(Entry::weight).sum::<u64>();
             found.gaps.extend(losses.iter().map(|it| (it.cause, it.times.1)));
             entries.sort_by_cached_key(|it| Reverse(it.place()));
-            let places =
-                entries.iter().map(|it| (it.place(), it)).filter(|it| it.0 < before);
+            let places = entries.iter().map(|it| (it.place(), it)).filter(|it| it.0 < before);
             let chosen = places.filter_map(|(place, it)| Some((place, choose(it)?)));
             found.items.extend(chosen.take(query.limit + 1));
             found.items.sort_by_key(|it| Reverse(it.0));

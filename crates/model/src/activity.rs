@@ -21,6 +21,8 @@ const BUCKET_BITS: u32 = 3;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub calls: u64,
+    /// Counted apart from the calls, by the nodes that ran them.
+    pub cpu_us: u64,
     /// In their order.
     marks: Vec<(Mark, u64)>,
     spent: Parts,
@@ -69,7 +71,7 @@ impl Tally {
     }
 
     pub fn add(&mut self, other: &Tally) {
-        self.calls += other.calls;
+        (self.calls, self.cpu_us) = (self.calls + other.calls, self.cpu_us + other.cpu_us);
         other.marks.iter().for_each(|(mark, count)| self.mark(*mark, *count));
         self.spent = self.spent.combine(other.spent, u64::saturating_add);
         self.max_us = self.max_us.max(other.max_us);
@@ -103,6 +105,11 @@ impl Tally {
     pub fn failed(&self) -> u64 {
         let failures = self.problems().filter(|(code, _)| is_failed(code.status()));
         self.marked(Mark::GuestError) + failures.map(|(_, count)| count).sum::<u64>()
+    }
+
+    /// By Torpor, with a status below 500.
+    pub fn turned_down(&self) -> u64 {
+        self.problems().filter(|(code, _)| !is_failed(code.status())).map(|(_, count)| count).sum()
     }
 
     pub fn problem_count(&self) -> u64 {

@@ -92,6 +92,10 @@ pub enum Change {
     },
     /// Deletes the service, unless it is deleted already, and erases its data.
     Purge,
+    /// Only the operator sends it. It keeps the release.
+    Hold {
+        is_on: bool,
+    },
 }
 
 impl TryFrom<ChangeBody> for Change {

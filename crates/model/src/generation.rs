@@ -65,6 +65,17 @@ pub enum Cause {
     RollbackTo(Generation),
     Delete,
     Secret,
+    /// The operator's. While it is the newest generation, the service takes no call and its tenant cannot change it.
+    Hold,
+    LiftHold,
+}
+
+impl Cause {
+    /// For a service whose newest generation has this cause.
+    pub fn refusal(self, service: &crate::ServiceId) -> Option<crate::Problem> {
+        let detail = format_args!("the operator has put {service} on hold");
+        (self == Cause::Hold).then(|| crate::Code::TenantSuspended.because(detail))
+    }
 }
 
 /// The weighted revisions that answer a service's calls.

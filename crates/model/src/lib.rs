@@ -37,6 +37,7 @@ pub mod tenant;
 mod text;
 pub mod text_file;
 mod time;
+pub mod top;
 pub mod upgrade;
 
 pub use cron::Cron;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::AddAssign;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,12 @@ pub enum Quota {
     DeploysPerMinute,
     ConcurrentCalls,
     CallsPerSecond,
-    /// This and the rest are ceilings on the limits of each new revision.
+    /// This and the next three are ceilings on the limits of each new revision.
     MaxMemoryBytes,
     MaxTimeoutMs,
     MaxCpuMs,
     MaxKeyRetentionMs,
+    CpuMsPerSecond,
 }
 
 impl Quota {
@@ -40,6 +41,7 @@ impl Quota {
             Quota::DeploysPerMinute => "deploys_per_minute",
             Quota::ConcurrentCalls => "concurrent_calls",
             Quota::CallsPerSecond => "calls_per_second",
+            Quota::CpuMsPerSecond => "cpu_ms_per_second",
             Quota::MaxMemoryBytes => "max_memory_bytes",
             Quota::MaxTimeoutMs => "max_timeout_ms",
             Quota::MaxCpuMs => "max_cpu_ms",
@@ -59,8 +61,10 @@ pub type Quotas = BTreeMap<Quota, u64>;
 pub type QuotaChanges = BTreeMap<Quota, Option<u64>>;
 
 pub fn validate(changes: &QuotaChanges) -> Result<(), Invalid> {
-    let needs_one =
-        |it: Quota| it.is_ceiling() || matches!(it, Quota::ConcurrentCalls | Quota::CallsPerSecond);
+    let needs_one = |it: Quota| {
+        it.is_ceiling()
+            || matches!(it, Quota::ConcurrentCalls | Quota::CallsPerSecond | Quota::CpuMsPerSecond)
+    };
     match changes.iter().find(|(quota, limit)| needs_one(**quota) && **limit == Some(0)) {
         Some((quota, _)) => Err(Invalid(format!("{} must be at least 1", quota.as_str()))),
         None => Ok(()),
@@ -248,6 +252,49 @@ pub struct ServiceUsage {
     pub usage: Usage,
 }
 
+/// In UTC, counted from the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Day(pub u32);
+serde_as_text!(Day);
+
+impl Day {
+    const SECONDS: u64 = 24 * 3600;
+    /// The end of the year 9999, beyond which RFC 3339 has no spelling.
+    pub const LAST: Day = Day(2_932_896);
+
+    pub fn at(unix: Duration) -> Day {
+        Day((unix.as_secs() / Day::SECONDS).min(Day::LAST.0.into()) as u32)
+    }
+}
+
+impl FromStr for Day {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Day, Invalid> {
+        let start = humantime::parse_rfc3339(&format!("{text}T00:00:00Z")).ok();
+        let unix = start.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        unix.map(Day::at)
+            .ok_or_else(|| Invalid(format!("{} is no day, such as 2027-01-31", quote(text))))
+    }
+}
+
+impl fmt::Display for Day {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let start = UNIX_EPOCH + Duration::from_secs(u64::from(self.0) * Day::SECONDS);
+        f.pad(&humantime::format_rfc3339_seconds(start).to_string()[..10])
+    }
+}
+
+/// An item of `GET /v1/usage`, which is ordered by day and then by tenant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantDay {
+    pub day: Day,
+    pub tenant: Name,
+    /// The number of its [`Ownership`].
+    pub ownership: u64,
+    pub usage: Usage,
+}
+
 /// The first eight bytes of a token's SHA-256. It names the token, and cannot stand in for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TokenId(pub u64);
@@ -407,4 +454,6 @@ pub enum AuditAction {
     LoseDomain,
     SetCertificate,
     DeleteCertificate,
+    Hold,
+    LiftHold,
 }

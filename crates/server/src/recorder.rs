@@ -40,6 +40,7 @@ pub(crate) enum Task {
     /// A sender is dropped once that is done.
     Collect(Option<Sender<()>>),
     Survey(Box<Survey>),
+    Ran(Vec<((ServiceId, Generation), u64)>),
     Forget(Name, Generation),
     Doubt(RangeInclusive<MachineTime>),
 }
@@ -148,6 +149,7 @@ fn keep(
             Ok(Task::Survey(survey)) => {
                 inputs.complete_blocking(Event::Surveyed(history.survey(&survey, clock())))
             }
+            Ok(Task::Ran(ran)) => _ = history.add(Batch::of_cpu(ran, collected.now), collected),
             Ok(Task::Forget(tenant, up_to)) => {
                 history.forget(&tenant, up_to);
                 logs.ask(stored::Task::Forget(tenant, up_to));

@@ -302,6 +302,7 @@ impl World {
             Effect::ReadLines(read) => self.use_logs(node, Task::ReadLines(read)),
             Effect::Upgrade(effect) => self.upgrade_effect(node, effect),
             Effect::Called(service, record) => self.record_call(node, service, *record),
+            Effect::Ran(ran) => self.record_cpu(node, ran),
             Effect::Survey(survey) => self.survey_calls(node, survey),
             Effect::ForgetCalls { tenant, up_to } => self.forget_calls(node, tenant, up_to),
             Effect::ClockDoubted(span) => self.doubt_calls(node, span),

@@ -73,6 +73,11 @@ impl World {
         recorder.append_if_due(clocks.unix);
     }
 
+    pub fn record_cpu(&mut self, node: NodeId, ran: Vec<((ServiceId, Generation), u64)>) {
+        let clocks = self.both_clocks(node);
+        self.process(node).recorder.history.add(Batch::of_cpu(ran, clocks.now), clocks);
+    }
+
     pub fn record_output(&mut self, node: NodeId, output: &CallOutput) {
         let (unix, recorder) = (self.both_clocks(node).unix, &mut self.process(node).recorder);
         add_lines(&mut recorder.lines, output, unix);

@@ -49,6 +49,8 @@ pub(super) fn describe(change: &Change) -> (AuditAction, String) {
             let secrets = if *with_secrets { ", with its secrets" } else { "" };
             (AuditAction::Rollback, format!("to the last stable revision{secrets}"))
         }
+        Change::Hold { is_on: true } => (AuditAction::Hold, String::new()),
+        Change::Hold { is_on: false } => (AuditAction::LiftHold, String::new()),
         Change::Delete => (AuditAction::Delete, String::new()),
         Change::Purge => (AuditAction::Delete, "with its data".into()),
         Change::Secret { name, value: Some(_) } => (AuditAction::SetSecret, name.clone()),

@@ -16,7 +16,7 @@ use torpor_model::{
 use super::catalog::{self, Route, StoredGeneration, generation_key};
 use super::domains::retirement::{self, Retirement};
 use super::expiry::GroupClock;
-use super::legacy::Rules;
+use super::legacy::{Rules, migration};
 use super::once::{Trace, used_by_earlier_owner};
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space, Stop};
@@ -244,13 +244,21 @@ impl ChangeCommand {
             .or(MissingStandings::refusal_of_change(rows)?)
             .map_or(Ok(()), Err)?;
         let standing = Standing::load(rows, &service.tenant)?;
-        let gives_up = matches!(self.change, Change::Delete | Change::Purge);
+        // A tenant that is stopped must not erase the evidence.
+        let gives_up = match self.change {
+            Change::Delete | Change::Hold { .. } => true,
+            Change::Purge => self.author.is_none() || !migration::has_begun(rows)?,
+            _ => false,
+        };
         if let Some(refusal) = standing.refusal(&service.tenant)
             && !(gives_up && standing.state == TenantState::Suspended)
         {
             return Err(refusal.into());
         }
         let current = catalog::current(rows, service)?;
+        if !(gives_up && self.author.is_none()) {
+            current.as_ref().and_then(|it| it.cause.refusal(service)).map_or(Ok(()), Err)?;
+        }
         let number = current.as_ref().map_or(Generation(0), |current| current.generation);
         let live = current.as_ref().and_then(|current| current.release.as_ref());
         if let Some(expected) = self.if_generation
@@ -326,6 +334,9 @@ impl ChangeCommand {
             }
             Change::RollbackToPrevious { .. } => {
                 rollback::to_previous(rows, service, live, rules, planted)?
+            }
+            Change::Hold { is_on } => {
+                (if *is_on { Cause::Hold } else { Cause::LiftHold }, existing?.clone())
             }
             Change::Purge if key_value::is_kept(rows, service)? => {
                 return Ok((Cause::Delete, None));

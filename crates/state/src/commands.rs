@@ -251,7 +251,9 @@ impl Command {
 fn describe_change(ChangeCommand { service, change, .. }: &ChangeCommand) -> Description<'_> {
     let (growth, reporter, work) = match change {
         Change::Deploy { .. } => (Growth::Admitted, Reporter::Sender, Work::Much),
-        Change::Delete | Change::Purge => (Growth::Admitted, Reporter::Leader, Work::Much),
+        Change::Delete | Change::Purge | Change::Hold { .. } => {
+            (Growth::Admitted, Reporter::Leader, Work::Much)
+        }
         Change::RollbackToPrevious { .. } => (Growth::OfRequest, Reporter::Leader, Work::History),
         Change::Rollout { .. }
         | Change::Rollback { .. }

@@ -181,7 +181,7 @@ fn has_long_trail(host: &Host, rows: &impl Rows) -> Result<bool, DiskError> {
 
 /// Whether a tenant with no room may make this change, which is no deploy.
 fn is_tolerated(change: &ChangeCommand, rows: &impl Rows) -> Result<bool, DiskError> {
-    if matches!(change.change, Change::Delete | Change::Purge)
+    if matches!(change.change, Change::Delete | Change::Purge | Change::Hold { .. })
         || rows.get(&change.receipt_key().0)?.is_some()
     {
         return Ok(true);

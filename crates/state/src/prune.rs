@@ -6,7 +6,7 @@ use torpor_model::tenant::{TenantState, TokenId};
 use torpor_model::{Code, Problem, ServiceId};
 
 use super::expiry::{GroupClock, GroupTime};
-use super::legacy::Rules;
+use super::legacy::{Rules, migration};
 use super::once::{KEYS_MAX, Once, is_one_too_many};
 use super::rows::{self, DiskError, Key, RowsMut, Space, Stop};
 use super::{Premise, ShardResponse, Standing, Terms, Token, audit, catalog, code, key_value};
@@ -97,6 +97,10 @@ impl PruneCommand {
             return Ok(Verdict::Missing);
         }
         let newest = catalog::generations(rows, service, catalog::NEWEST, keep.clamp(1, 2))?;
+        if self.author.is_some() && migration::has_begun(rows)? {
+            let hold = newest.first().and_then(|it| it.record.cause.refusal(service));
+            standing.refusal(&service.tenant).or(hold).map_or(Ok(()), Err)?;
+        }
         if newest.len() == 1 && rules == Rules::Current {
             key_value::protect(rows, service, "keeping only one generation")?;
         }

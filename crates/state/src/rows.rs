@@ -133,6 +133,8 @@ spaces! {
     OrderPace = 63,
     VoidToken = 64,
     Doubt = 65,
+    /// What a tenant has used on one day.
+    MeteredDay = 66,
     JobHead = 70,
     JobIndex = 71,
     ChannelEpoch = 85,

@@ -147,6 +147,8 @@ impl Space {
             Space::Token           => (Tenant,  FirstHash,    Nobody,                      Search,           SuspendToken),
             Space::QuotaAccount    => (Tenant,  FirstHash,    Nobody,                      Search,           Same),
             Space::Metered         => (Tenant,  FirstHash,    Nobody,                      Search,           Same),
+            // A bill needs it after its tenant is deleted.
+            Space::MeteredDay      => (Other,   LastHash,     Nobody,                      Stays,            Same),
             Space::AuditIndex      => (Tenant,  FirstHash,    Nobody,                      Search,           Same),
             Space::Stored          => (Name,    Recounted,    Nobody,                      WithParts,        Same),
             Space::Standing        => (Name,    Everywhere,   Nobody,                      Stays,            Same),

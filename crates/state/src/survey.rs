@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use torpor_model::Name;
 use torpor_model::domain::Host;
-use torpor_model::tenant::{AuditEntry, Holdings};
+use torpor_model::tenant::{AuditEntry, Day, Holdings, TenantDay};
 
 use super::audit::{self, StoredEntry};
 use super::rows::{self, DiskError, Key, Rows, Space};
@@ -46,6 +46,8 @@ pub enum Topic {
     Recount(Name),
     /// As each shard has them. A place is a name.
     UnsealedDeletions,
+    /// What all tenants have used on each of these days.
+    Days(RangeInclusive<Day>),
 }
 
 impl Topic {
@@ -73,6 +75,7 @@ pub enum Item {
     Unsealed(Name, UnsealedDeletion),
     /// In place of `Tenant`, from the tenant's own shard.
     TenantInDoubt,
+    Day(Box<TenantDay>),
 }
 
 /// By their places. Where two shards give one, they give the same item, holdings that add up, or what each knows of one tenant.
@@ -84,6 +87,7 @@ impl Survey {
             Topic::Tenants => self.tenants(rows)?,
             Topic::Holdings(tenant) | Topic::Recount(tenant) => self.holdings(rows, tenant)?,
             Topic::Audit(tenant) => self.audit(rows, tenant)?,
+            Topic::Days(days) => crate::tenants::usage::days(rows, days, &self.after, self.limit)?,
             Topic::Standings => self.standings(rows)?,
             Topic::CopiedStandings => Standing::copies(rows, &self.after, self.limit)?,
             Topic::UnsealedDeletions => UnsealedDeletion::page(rows, &self.after, self.limit)?,

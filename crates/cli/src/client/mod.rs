@@ -147,7 +147,13 @@ impl Client {
         loop {
             take(page.items)?;
             let Some(after) = page.next.filter(|_| !output::reader_left()) else { return Ok(()) };
-            page = self.get(format!("{path}?after={}", escape(&after))).await?;
+            page = self
+                .get(format!(
+                    "{path}{}after={}",
+                    if path.contains('?') { '&' } else { '?' },
+                    escape(&after)
+                ))
+                .await?;
             anyhow::ensure!(page.next != Some(after), "the server repeats a page of {path}");
         }
     }
@@ -201,6 +207,11 @@ impl Client {
     ) -> anyhow::Result<Acknowledgment> {
         let path = service_path(id) + if purge { "?purge=true" } else { "" };
         self.send_change(id, Ask::new(Method::DELETE, path), if_generation).await
+    }
+
+    pub async fn hold(&self, id: &ServiceId, is_on: bool) -> anyhow::Result<Acknowledgment> {
+        let method = if is_on { Method::PUT } else { Method::DELETE };
+        self.send_change(id, Ask::new(method, service_path(id) + "/hold"), None).await
     }
 
     async fn send_change(

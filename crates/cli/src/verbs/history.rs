@@ -34,6 +34,8 @@ pub fn cause(cause: Cause) -> String {
         Cause::Rollout => "rollout".into(),
         Cause::RollbackTo(generation) => format!("rollback to {generation}"),
         Cause::Delete => "delete".into(),
+        Cause::Hold => "hold".into(),
+        Cause::LiftHold => "hold lifted".into(),
         Cause::Secret => "secret".into(),
     }
 }

@@ -12,6 +12,7 @@ pub mod deploy;
 pub mod dev;
 pub mod domain;
 pub mod history;
+pub mod hold;
 pub mod internal;
 pub mod job;
 pub mod kv;
@@ -30,7 +31,9 @@ pub mod sim;
 pub mod stats;
 pub mod status;
 pub mod tenant;
+pub mod top;
 pub mod up;
+pub mod usage;
 
 use std::path::PathBuf;
 

@@ -114,6 +114,9 @@ pub struct Quotas {
     /// Calls that start in a second, in the whole cluster
     #[arg(long, value_name = "N", value_parser = count)]
     calls_per_second: Option<Limit>,
+    /// Milliseconds of CPU in a second, in the whole cluster: 1000 is one core
+    #[arg(long, value_name = "N", value_parser = count)]
+    cpu_ms_per_second: Option<Limit>,
     /// The highest `limits.memory` of a new revision
     #[arg(long, value_name = "SIZE", value_parser = size)]
     max_memory: Option<Limit>,
@@ -156,6 +159,7 @@ impl Quotas {
             (Quota::DeploysPerMinute, self.deploys_per_minute),
             (Quota::ConcurrentCalls, self.concurrent_calls),
             (Quota::CallsPerSecond, self.calls_per_second),
+            (Quota::CpuMsPerSecond, self.cpu_ms_per_second),
             (Quota::MaxMemoryBytes, self.max_memory),
             (Quota::MaxTimeoutMs, self.max_timeout),
             (Quota::MaxCpuMs, self.max_cpu),
@@ -273,6 +277,7 @@ fn describe(
         (Quota::DeploysPerMinute, count, None, None),
         (Quota::ConcurrentCalls, count, None, None),
         (Quota::CallsPerSecond, count, None, None),
+        (Quota::CpuMsPerSecond, count, None, None),
         (Quota::MaxMemoryBytes, size, None, None),
         (Quota::MaxTimeoutMs, count, None, None),
         (Quota::MaxCpuMs, count, None, None),
@@ -296,7 +301,10 @@ fn describe(
     )
 }
 
-fn figures(usage: &Usage) -> [String; 6] {
+pub(super) const USAGE_HEADING: [&str; 6] =
+    ["CALLS", "CPU (s)", "MEMORY (MiB-s)", "BYTES IN", "BYTES OUT", "KEY-VALUE"];
+
+pub(super) fn figures(usage: &Usage) -> [String; 6] {
     let seconds = |micros| format!("{:.3}", Duration::from_micros(micros).as_secs_f64());
     let [calls, received, sent, operations] =
         [usage.calls, usage.request_bytes, usage.response_bytes, usage.key_value_operations]
@@ -333,10 +341,8 @@ async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::R
         let [calls, cpu, memory, received, sent, operations] = figures(usage);
         [service.to_string(), calls, cpu, memory, received, sent, operations]
     });
-    let table = output::table(
-        ["SERVICE", "CALLS", "CPU (s)", "MEMORY (MiB-s)", "BYTES IN", "BYTES OUT", "KEY-VALUE"],
-        rows,
-    );
+    let [a, b, c, d, e, f] = USAGE_HEADING;
+    let table = output::table(["SERVICE", a, b, c, d, e, f], rows);
     output::result(settings.json, &services, table)
 }
 

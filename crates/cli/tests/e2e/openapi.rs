@@ -138,6 +138,9 @@ impl Described {
             ("T/usage", "/items/0"),
             ("/v1/activity", "/busiest/0"),
             ("T/activity", "/points/0"),
+            ("/v1/top", "/items/0"),
+            ("T/top", "/items/0"),
+            ("/v1/usage", "/items/0"),
         ] {
             wait_until(list, || {
                 self.ok(&format!("get {list}"), Value::Null).pointer(filled).is_some()
@@ -146,6 +149,8 @@ impl Described {
         for read in ["S", "S/calls/{key}", "S/generations/{generation}", "T/services"] {
             self.ok(&format!("get {read}"), Value::Null);
         }
+        self.ok("put S/hold", Value::Null);
+        self.ok("delete S/hold", Value::Null);
         self.ok("post S/prune", json!({"keep": 5}));
         self.ok("delete S", Value::Null);
         self.ok("get S/generations", Value::Null);

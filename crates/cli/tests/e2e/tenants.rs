@@ -1,5 +1,6 @@
 //! Tokens that end, quotas, the audit trail and usage.
 
+mod abuse;
 mod lifecycle;
 mod plans;
 mod tokens;

@@ -81,6 +81,6 @@ fn may_start_schedule(change: &Change) -> bool {
         Change::Rollback { .. }
         | Change::RollbackWithSecrets { .. }
         | Change::RollbackToPrevious { .. } => true,
-        Change::Delete | Change::Purge | Change::Secret { .. } => false,
+        Change::Delete | Change::Purge | Change::Hold { .. } | Change::Secret { .. } => false,
     }
 }

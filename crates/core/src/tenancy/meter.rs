@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::{Ending, Finished};
-use torpor_model::tenant::{EarlyUsage, Ownership, Usage};
+use torpor_model::tenant::{Day, EarlyUsage, Ownership, Usage};
 use torpor_model::{Executed, Generation, Instant, Name, ServiceId};
 use torpor_state::map::Hash;
 use torpor_state::{Command, Growth, ShardResponse, TenantAction, TenantCommand, Token};
 
 use self::rounds::Rounds;
-use super::{Purpose, Silence, quota_grant};
+use super::{Purpose, Silence, cpu, quota_grant};
 use crate::config::CONTROL_TIMEOUT;
 use crate::io::Io;
 use crate::timed::Table;
@@ -277,6 +277,9 @@ pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usag
 }
 
 pub(crate) fn record(payer: &Payer, usage: Usage, io: &mut Io) {
+    if usage.cpu_us > 0 {
+        cpu::charge(&payer.0, payer.1, usage.cpu_us, io);
+    }
     if usage != Usage::default() {
         io.accounts.meter.record(payer, usage, io.now);
     }
@@ -358,6 +361,8 @@ fn send(tenant: Name, guard: Guard, io: &mut Io) {
     };
     let action =
         TenantAction::Report { node, usage, oldest: tab.oldest.unwrap_or_default(), growth };
+    let day = Day::at(io.wall_clocks.median(io.now).unwrap_or_default());
+    let action = TenantAction::OnDay(day, action.into());
     let command = TenantCommand { tenant: tenant.clone(), token, action };
     let (hash, op) = (command.hash(), Op::Command(Command::Tenant(command), guard));
     super::ask(hash, op, Purpose::Report(tenant), io.now + CONTROL_TIMEOUT, io);

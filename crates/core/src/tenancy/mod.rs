@@ -4,6 +4,7 @@
 //! A call waits for none of this, unless it would pass its node's share of a quota. Nothing is kept for a
 //! tenant that has had no call for a minute.
 
+pub(crate) mod cpu;
 pub(crate) mod key_value;
 pub(crate) mod limited;
 pub(crate) mod meter;
@@ -39,6 +40,7 @@ pub(crate) struct Accounts {
     rpcs: Timed<RpcId, Purpose>,
     limited: Limited,
     rates: Rates,
+    cpu: cpu::CpuUse,
     pub read_habits: ReadHabits,
 }
 
@@ -113,6 +115,7 @@ pub(crate) fn tick(io: &mut Io) {
     }
     io.accounts.quota_grants.forget_idle(io.now);
     io.accounts.rates.tick(io.now);
+    cpu::tick(io);
     limited::tick(io);
     meter::report(io);
 }

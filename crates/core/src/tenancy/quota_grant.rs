@@ -94,8 +94,9 @@ struct Known {
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let QuotaGrant { share, per_second, storage_bytes, .. } = self.quota_grant;
-        let soon = share.is_some() || per_second.or(storage_bytes).is_some() || !self.answered;
+        let QuotaGrant { share, per_second, cpu_us, storage_bytes, .. } = self.quota_grant;
+        let soon =
+            share.is_some() || per_second.or(cpu_us).or(storage_bytes).is_some() || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asked.is_none_or(|(at, demand)| {
             now - at >= if demand.claims > 0 && self.answered { RESERVED_REFRESH } else { every }
@@ -166,6 +167,12 @@ impl QuotaGrants {
     pub fn rate_share(&self, tenant: &Name, now: Instant) -> Option<(u64, bool)> {
         let known = self.known.get(tenant)?;
         Some((known.quota_grant.per_second?, now < known.fresh_until))
+    }
+
+    /// The same of its CPU time in a second.
+    pub fn cpu_share(&self, tenant: &Name, now: Instant) -> Option<(u64, bool)> {
+        let known = self.known.get(tenant)?;
+        Some((known.quota_grant.cpu_us?, now < known.fresh_until))
     }
 
     pub fn forget_idle(&mut self, now: Instant) {
@@ -311,6 +318,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     }
     let was_unlimited = known.answered && known.quota_grant == QuotaGrant::USUAL;
     let still_at = (was_unlimited && !is_urgent).then(|| was_unlimited_at(tenant, io)).flatten();
+    calls.cpu_us = io.accounts.cpu.wanted_us(tenant);
     calls.per_second = io.accounts.rates.per_second(Hash::of_tenant(tenant));
     (calls.claims, calls.reserved_bytes) =
         io.accounts.quota_grants.reserved.get(tenant).copied().unwrap_or_default();

@@ -41,6 +41,9 @@ const REFUSALS = [
 const stepOf = (query) => STEPS.get(query.get("span") ?? "") ?? 5;
 
 /** @param {URLSearchParams} query */
+export const spanSeconds = (query) => stepOf(query) * POINTS;
+
+/** @param {URLSearchParams} query */
 export function spanChooser(query) {
   const choices = [...STEPS].map(([span, step]) =>
     h("a", { href: here({ span }), "aria-current": step === stepOf(query) && "true" }, span),

@@ -6,6 +6,7 @@ import { nodeTable, nodesOf, shardsOf } from "./cluster.js";
 import { fill, h } from "./dom.js";
 import { count, percent, plural, rate } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
+import { ranking } from "./top.js";
 import { card, empty, figure, heading, link, meter, remark, table } from "./widgets.js";
 
 const NODES_SHOWN = 6;
@@ -112,6 +113,12 @@ export function overviewPage(visit) {
   return [
     heading([], "Overview", spanChooser(visit.query)),
     activity("v1/activity", visit, heard),
+    h(
+      "div",
+      { class: "columns" },
+      ranking("v1/top", "tenants", visit),
+      ranking("v1/top", "services", visit),
+    ),
     h("div", { class: "columns" }, tenants, cluster),
   ];
 }

@@ -5,6 +5,7 @@ import { Problem, get, ownTenant, place } from "./api.js";
 import { fill, h } from "./dom.js";
 import { bytes, count, date, micros, visible, words } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
+import { ranking } from "./top.js";
 import {
   badge,
   card,
@@ -157,6 +158,7 @@ export function tenantPage(visit, tenant) {
     "div",
     { class: "stack" },
     activity(`${path}/activity`, visit),
+    ranking(`${path}/top`, "services", visit),
     h(
       "div",
       { class: "columns ragged" },

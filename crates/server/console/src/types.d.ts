@@ -198,6 +198,19 @@ interface LogLine {
   stream: string;
   text: string;
 }
+interface Top {
+  items: {
+    tenant: string;
+    service: string | null;
+    cpu_us: number;
+    calls: number;
+    failed: number;
+    refused: number;
+  }[];
+  silent: string[];
+  partial: boolean;
+}
+
 interface LogGap {
   node: string;
   cause: "overflow" | "restart" | "removed" | "expired" | "damaged";

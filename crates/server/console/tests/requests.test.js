@@ -41,6 +41,16 @@ visit("the overview leads to a failing canary, and to its failed calls", "", asy
   assert.equal(await rows.count(), 1);
 });
 
+visit("services are ranked by the measure that is chosen", "#/tenants/ranked", async (page) => {
+  for (const [name, calls] of Object.entries({ few: 1, many: 4 })) {
+    await cluster.deploy("ranked", name);
+    for (let count = 0; count < calls; count++) await cluster.call(0, `${name}.ranked`, "print\n");
+  }
+  await signIn(page);
+  await page.getByLabel("Rank services by").getByText("Calls").click();
+  await shows(page, "Top services", /ranked\/many.*ranked\/few/s);
+});
+
 visit(
   "a call of two seconds shows as that, beside its log line",
   "#/tenants/calm",

@@ -311,6 +311,7 @@ impl Driver {
             Effect::ReadLines(read) => {
                 self.outputs.recorder.logs.ask(stored::Task::ReadLines(read))
             }
+            Effect::Ran(ran) => self.outputs.recorder.ask(Task::Ran(ran)),
             Effect::Survey(survey) => self.outputs.recorder.ask(Task::Survey(survey)),
             Effect::ForgetCalls { tenant, up_to } => {
                 self.outputs.recorder.ask(Task::Forget(tenant, up_to))

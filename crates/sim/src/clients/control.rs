@@ -244,6 +244,7 @@ impl World {
             }
             Change::Delete => Action::Delete,
             Change::Purge => Action::Purge,
+            Change::Hold { .. } => Action::Hold,
         }
     }
 

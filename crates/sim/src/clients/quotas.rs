@@ -6,7 +6,7 @@ use torpor_check::history::Record;
 use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest};
 use torpor_model::api::Change;
 use torpor_model::limits::PAGE_ITEMS_MAX;
-use torpor_model::tenant::{Quota, QuotaChanges};
+use torpor_model::tenant::{Day, Quota, QuotaChanges};
 use torpor_model::{Code, Instant, Name, ServiceId};
 use torpor_state::TenantAction;
 use torpor_state::map::NodeId;
@@ -68,6 +68,7 @@ impl World {
             (Quota::StorageBytes, 200),
             (Quota::StorageBytes, 10_000),
             (Quota::DeploysPerMinute, 3),
+            (Quota::CpuMsPerSecond, 1),
         ]);
         self.clients.limited.tenants.insert(tenant.clone());
         let limit = self.dice.percent(80).then_some(limit);
@@ -155,9 +156,11 @@ impl World {
     }
 
     pub fn lift_quotas(&mut self) -> Script {
-        use Quota::{ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes};
-        let none =
-            [ConcurrentCalls, DeploysPerMinute, KeyValueBytes, StorageBytes].map(|it| (it, None));
+        use Quota::{
+            ConcurrentCalls, CpuMsPerSecond, DeploysPerMinute, KeyValueBytes, StorageBytes,
+        };
+        let none = [ConcurrentCalls, CpuMsPerSecond, DeploysPerMinute, KeyValueBytes, StorageBytes]
+            .map(|it| (it, None));
         for tenant in std::mem::take(&mut self.clients.limited.tenants) {
             self.set_quotas(tenant, none.into())?;
         }
@@ -187,6 +190,7 @@ impl World {
         if trail.next.is_none() && own.filter_map(|it| it.generation).max() < acknowledged {
             return Err(failure("LostAuditEntry", format_args!("{service}: {trail:?}")));
         }
+        self.audit_days(&tenant)?;
         let usage = TenantRequest::Usage { tenant, after: None, limit };
         let TenantReply::Usage(usage) = self.ask_about_tenant(usage)? else { unreachable!() };
         let billed = usage.items.iter().find(|it| it.service == service.service);
@@ -203,6 +207,38 @@ impl World {
         match (billed.map_or(0, |it| it.usage.calls), runs.count() as u64 + attempts) {
             (billed, runs) if billed <= runs => Ok(()),
             counts => Err(failure("Overbilled", format_args!("{service}: {counts:?}"))),
+        }
+    }
+
+    /// The days of the name's present owner add up to its total, which reports may raise between the readings.
+    fn audit_days(&mut self, tenant: &Name) -> Script {
+        let total = |world: &mut World| {
+            let usage =
+                TenantRequest::Usage { tenant: tenant.clone(), after: None, limit: PAGE_ITEMS_MAX };
+            let TenantReply::Usage(page) = world.ask_about_tenant(usage)? else { unreachable!() };
+            Script::Ok(
+                page.next
+                    .is_none()
+                    .then(|| page.items.iter().map(|it| it.usage.calls).sum::<u64>()),
+            )
+        };
+        let before = total(self)?;
+        let days =
+            TenantRequest::Days { days: Day(0)..=Day::LAST, after: None, limit: PAGE_ITEMS_MAX };
+        let TenantReply::Days(page) = self.ask_about_tenant(days)? else { unreachable!() };
+        let own = page.items.iter().filter(|it| it.tenant == *tenant);
+        let has_one_owner = page.next.is_none() && own.clone().all(|it| it.ownership == 0);
+        let calls = own.map(|it| it.usage.calls).sum();
+        match before.zip(total(self)?) {
+            Some((least, most))
+                if has_one_owner && least > 0 && !(least..=most).contains(&calls) =>
+            {
+                Err(failure(
+                    "Misbilled",
+                    format_args!("{tenant} has {calls} calls by day, of {least}"),
+                ))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use torpor_core::control::{ControlReply, ControlRequest, TenantRequest};
-use torpor_core::telemetry::calls::{Answer, Question};
+use torpor_core::telemetry::calls::{Answer, Question, TopQuestion};
 use torpor_model::activity::{SLOT_SECONDS, Window};
 use torpor_model::call::requests::{RecordFilter, RequestRecord, Selection};
 use torpor_model::tenant::TenantState;
@@ -88,7 +88,7 @@ fn await_free_name(world: &mut World, entry: NodeId, service: &ServiceId) -> Scr
     })
 }
 
-/// Activity, stats and records must each show so many calls, with no node silent.
+/// Activity, stats, the ranking and records must each show so many calls, with no node silent.
 fn read_all(
     world: &mut World,
     service: &ServiceId,
@@ -101,6 +101,13 @@ fn read_all(
     for question in [
         Question::Activity(Some(service.tenant.clone()), Window::new(SLOT_SECONDS, 120)),
         Question::Stats(service.clone(), all.clone()),
+        Question::Top(TopQuestion {
+            tenant: Some(service.tenant.clone()),
+            of_services: true,
+            by: Default::default(),
+            seconds: 600,
+            among: Vec::new(),
+        }),
         Question::Requests(
             service.clone(),
             all,
@@ -114,6 +121,7 @@ fn read_all(
             };
         let (shown, silent) = match &*answer {
             Answer::Activity(it) => (it.points.iter().map(|it| it.calls).sum(), &it.silent),
+            Answer::Top(it) => (it.items.iter().map(|it| it.calls).sum(), &it.silent),
             Answer::Stats(it) => (it.all.calls, &it.silent),
             Answer::Requests(it) => {
                 records.clone_from(&it.items);

@@ -1,5 +1,7 @@
 //! A tenant whose calls move between nodes, flood them, and get a larger quota.
 
+#[cfg(test)]
+mod cpu;
 mod crowd;
 #[cfg(test)]
 mod losses;

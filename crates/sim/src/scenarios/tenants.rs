@@ -8,6 +8,7 @@ use std::time::Duration;
 use torpor_check::history::Call;
 use torpor_core::control::{ControlReply, ControlRequest, TenantRequest};
 use torpor_core::wire::Lane;
+use torpor_model::api::Change;
 use torpor_model::tenant::TenantState;
 use torpor_model::{Code, Name, ServiceId};
 use torpor_state::map::{Hash, NodeId};
@@ -28,6 +29,15 @@ pub fn play(world: &mut World) -> Script {
     world.setup.workload.timeout = secs(300);
     world.wait_until_ready()?;
     let (services, others) = (add_tenant(world, TENANT, 4)?, add_tenant(world, "staying", 4)?);
+    for (is_on, state) in [(true, TenantState::Suspended), (false, TenantState::Active)] {
+        world.start_stream(world.stream(&services[..1], "/echo", 200), secs(2));
+        world.run_for(secs(1));
+        disturb(world, &services[0])?;
+        let hold = world.keyed_change(services[0].clone(), Change::Hold { is_on });
+        world.ask(None, &hold)?.map_err(|it| failure("NoProgress", it))?;
+        expect_in_force(world, &services[..1], state)?;
+        world.wait_until_ready()?;
+    }
     for state in [TenantState::Suspended, TenantState::Active, TenantState::Deleting] {
         world.start_stream(world.stream(&services[..1], "/echo", 200), secs(3));
         world.start_stream(Stream { keyed: true, ..world.stream(&services, "/echo", 20) }, secs(3));

@@ -11,6 +11,8 @@ pub struct Demand {
     pub wanted: u64,
     /// The calls that came in a second, with those that were refused.
     pub per_second: u64,
+    /// The CPU time that it wants for a second.
+    pub cpu_us: u64,
     /// The slow calls with keys that it runs, and the room that their claims have reserved.
     pub claims: u64,
     pub reserved_bytes: u64,
@@ -33,6 +35,8 @@ pub struct QuotaGrant {
     pub share: Option<Share>,
     /// The node's share of any quota on calls a second. At least one.
     pub per_second: Option<u64>,
+    /// The same of any quota on CPU, for a second.
+    pub cpu_us: Option<u64>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
     /// The quota on storage, how much of it seems to be left, and whether the tenant seems to have reached it.
@@ -55,6 +59,7 @@ impl QuotaGrant {
     pub const USUAL: QuotaGrant = QuotaGrant {
         share: None,
         per_second: None,
+        cpu_us: None,
         key_value_bytes: KEY_VALUE_BYTES_DEFAULT,
         storage_bytes: None,
         storage_left_bytes: 0,

@@ -11,10 +11,12 @@ mod reservations;
 pub(super) mod roster;
 mod standing;
 pub(super) mod tokens;
-mod usage;
+pub(super) mod usage;
 
 use serde::{Deserialize, Serialize};
-use torpor_model::tenant::{AuditAction, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage};
+use torpor_model::tenant::{
+    AuditAction, Day, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage,
+};
 use torpor_model::{Code, Digest, Generation, Name, Problem};
 
 pub use self::account::{Census, CensusBasis, Charge, Growth, LISTED_ACCOUNTS_MAX, QuotaAccount};
@@ -103,6 +105,8 @@ pub enum TenantAction {
     },
     /// As `Release`, for a deploy that was charged and then not made.
     Refund(Token),
+    /// A `Report`, which also counts toward that day.
+    OnDay(Day, Box<TenantAction>),
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -158,7 +162,11 @@ impl TenantAction {
     }
 
     fn without_basis(&self) -> &TenantAction {
-        if let TenantAction::Counted(_, action) = self { action } else { self }
+        if let TenantAction::Counted(_, action) | TenantAction::OnDay(_, action) = self {
+            action
+        } else {
+            self
+        }
     }
 
     /// The time of its entry in the audit trail.
@@ -312,7 +320,9 @@ impl TenantCommand {
                 lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)
             }
             TenantAction::EarlyReport(..) => unreachable!("it was updated"),
-            TenantAction::Counted(..) => unreachable!("an action has one basis at most"),
+            TenantAction::Counted(..) | TenantAction::OnDay(..) => {
+                unreachable!("an action is wrapped once at most")
+            }
             TenantAction::Put { quotas, unix_ms } => {
                 put(rows, tenant, quotas, (*unix_ms, rules), terms)
             }
@@ -368,6 +378,13 @@ impl TenantCommand {
             TenantAction::Report { usage, oldest, growth, .. } => {
                 if !lifecycle.standing.ownership().came_after(*oldest) {
                     usage::add(rows, tenant, usage)?;
+                    if let (TenantAction::OnDay(day, _), false) = (&self.action, usage.is_empty()) {
+                        usage::add_to_day(
+                            rows,
+                            (*day, tenant, lifecycle.standing.deletion),
+                            usage,
+                        )?;
+                    }
                 }
                 QuotaAccount::edit(rows, tenant, |account| account.report(*growth, now))?;
                 Ok(Verdict::Done { created: false })

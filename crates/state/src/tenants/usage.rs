@@ -1,11 +1,13 @@
-//! What a tenant has used: its total, and a row for each service.
+//! What a tenant has used: its total, a row for each service, and one for each day.
+
+use std::ops::RangeInclusive;
 
 use torpor_model::Name;
-use torpor_model::tenant::{EarlyUsage, ServiceUsage, Usage};
+use torpor_model::tenant::{Day, EarlyUsage, ServiceUsage, TenantDay, Usage};
 
-use crate::Token;
-use crate::map::NodeId;
+use crate::map::{Hash, NodeId};
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
+use crate::{Item, Items, Token};
 
 /// For so many incarnations of a node, the shard knows the last report that it has counted.
 const REPORTING_INCARNATIONS_MAX: usize = 4;
@@ -78,6 +80,36 @@ pub(super) fn add(
         store(rows, &key, service, usage)?;
     }
     store(rows, &usage_key(tenant), (), total)
+}
+
+fn day_key(day: u32) -> Key {
+    Key::new(Space::MeteredDay).number(day.into())
+}
+
+pub(super) fn add_to_day(
+    rows: &mut impl RowsMut,
+    (day, tenant, ownership): (Day, &Name, u64),
+    reported: &[(Name, Usage)],
+) -> Result<(), DiskError> {
+    let key =
+        day_key(day.0).name(tenant.as_str()).number(ownership).number(Hash::of_tenant(tenant).0);
+    let new = || TenantDay { day, tenant: tenant.clone(), ownership, usage: Usage::default() };
+    let mut row = key.get(rows)?.unwrap_or_else(new);
+    reported.iter().for_each(|(_, more)| row.usage += *more);
+    key.put(rows, &row)
+}
+
+/// A page of a survey. A place is a row's key.
+pub(crate) fn days(
+    rows: &impl Rows,
+    days: &RangeInclusive<Day>,
+    after: &[u8],
+    limit: usize,
+) -> Result<Items, DiskError> {
+    let start = day_key(days.start().0).0.max([after, &[0]].concat());
+    let end = day_key(days.end().0 + 1).0.max(start.clone());
+    let item = |row: rows::Row| Ok((row.key, Item::Day(rows::decode(&row.value)?)));
+    rows.scan(&start, &end, limit)?.into_iter().map(item).collect()
 }
 
 /// An entry of an earlier build must leave the same row on a replica that applies it late.

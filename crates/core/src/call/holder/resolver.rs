@@ -294,6 +294,9 @@ fn pin(
         let problem = state::not_found(service);
         return unrouted(accepted, problem, None, io);
     };
+    if let Some(refusal) = record.cause.refusal(service) {
+        return accepted.reject(refusal, io);
+    }
     let (schedules, request) = (&release.stable.schedules, &accepted.call.request);
     let own_listing = own_files::listing(request);
     let has_listing = |lot: &u64| {

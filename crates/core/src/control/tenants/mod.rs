@@ -353,7 +353,10 @@ impl Tasks {
 fn may_be_cached(quota: Quota, created: bool) -> bool {
     match quota {
         Quota::KeyValueBytes => true,
-        Quota::ConcurrentCalls | Quota::CallsPerSecond | Quota::StorageBytes => !created,
+        Quota::ConcurrentCalls
+        | Quota::CallsPerSecond
+        | Quota::CpuMsPerSecond
+        | Quota::StorageBytes => !created,
         Quota::Services | Quota::DeploysPerMinute => false,
         Quota::MaxMemoryBytes | Quota::MaxTimeoutMs => false,
         Quota::MaxCpuMs | Quota::MaxKeyRetentionMs => false,

@@ -1,13 +1,14 @@
 //! The control requests about tenants: what each asks, and what the answers mean to its client.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
 use torpor_model::api::Page;
 use torpor_model::tenant::{
-    AuditEntry, Holdings, ServiceUsage, TenantStanding, TenantState, TenantStatus, TenantSummary,
-    TokenId, TokenSummary,
+    AuditEntry, Day, Holdings, ServiceUsage, TenantDay, TenantStanding, TenantState, TenantStatus,
+    TenantSummary, TokenId, TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
 use torpor_state::map::RecoveryEpoch;
@@ -64,6 +65,12 @@ pub enum TenantRequest {
         after: Option<Bytes>,
         limit: usize,
     },
+    /// So it is here.
+    Days {
+        days: RangeInclusive<Day>,
+        after: Option<Bytes>,
+        limit: usize,
+    },
 }
 
 /// Each is the JSON body of its answer.
@@ -76,6 +83,7 @@ pub enum TenantReply {
     Tokens(Page<TokenSummary>),
     Usage(Page<ServiceUsage>),
     Audit(Page<AuditEntry>),
+    Days(Page<TenantDay>),
 }
 
 pub(super) struct Serving {
@@ -94,6 +102,7 @@ impl Serving {
             TenantRequest::Tenants { after, limit } => {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }
+            TenantRequest::Days { days, after, limit } => survey(Topic::Days(days), after, limit),
             TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
             // A count needs every shard, so it is made only if the tenant's own has never heard of it.
             TenantRequest::Order { tenant, .. } | TenantRequest::Standing { tenant } => {
@@ -189,7 +198,16 @@ impl Serving {
                 }
             }
             (TenantRequest::Tenants { limit, .. }, Heard::Gathered(all)) => tenants(all, *limit),
-            (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => audit(all, *limit),
+            (TenantRequest::Audit { limit, .. }, Heard::Gathered(all)) => {
+                TenantReply::Audit(placed(all, *limit, |it| {
+                    if let Item::Audit(it) = it { Some(it) } else { None }
+                }))
+            }
+            (TenantRequest::Days { limit, .. }, Heard::Gathered(all)) => {
+                TenantReply::Days(placed(all, *limit, |it| {
+                    if let Item::Day(it) = it { Some(*it) } else { None }
+                }))
+            }
             (
                 TenantRequest::Tokens { limit, .. },
                 Heard::ShardResponse(ShardResponse::Tokens(tokens)),
@@ -213,12 +231,10 @@ fn tenants(gathered: Gathering, limit: usize) -> TenantReply {
     TenantReply::Tenants(page(tenants, limit, |last| last.tenant.to_string()))
 }
 
-fn audit(gathered: Gathering, limit: usize) -> TenantReply {
+/// A page whose cursor is a place.
+fn placed<T>(gathered: Gathering, limit: usize, content: fn(Item) -> Option<T>) -> Page<T> {
     let placed: Vec<_> = gathered.items.into_iter().collect();
     let Page { items, next } = page(placed, limit, |(place, _)| format!("{place:x}"));
-    let entry = |(_, item)| match item {
-        Item::Audit(entry) => entry,
-        other => unreachable!("{other:?} is no audit entry"),
-    };
-    TenantReply::Audit(Page { items: items.into_iter().map(entry).collect(), next })
+    let items = items.into_iter().map(|(_, item)| content(item).expect("it is of the topic"));
+    Page { items: items.collect(), next }
 }

@@ -37,8 +37,8 @@ pub(super) struct Demands {
     /// Every tenant that may have a quota, unless they are too many to list.
     limited: Option<BTreeSet<Hash>>,
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
-    /// How many calls a second each node gets, and when it said so.
-    rates: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
+    /// How many calls or how much CPU each node wants in a second, and when it said so.
+    rates: BTreeMap<(Name, Quota), BTreeMap<NodeId, (u64, Instant)>>,
     /// Each node's claims and their bytes, and when it said so.
     reserved: BTreeMap<Name, BTreeMap<NodeId, (u64, u64, Instant)>>,
     /// When a node first asked for the quota grant of a tenant that has a quota on storage.
@@ -144,12 +144,15 @@ impl Demands {
             holdings.extend((wanted > 0).then_some((node, holding)));
             share
         });
-        let per_second = account.quota(Quota::CallsPerSecond).map(|quota| {
-            let rates = self.rates.entry(tenant.clone()).or_default();
-            rates.insert(node, (per_second, now));
+        let mut divide = |quota, wanted, scale: u64| {
+            let total = account.quota(quota)?.saturating_mul(scale);
+            let rates = self.rates.entry((tenant.clone(), quota)).or_default();
+            rates.insert(node, (wanted, now));
             let others = rates.iter().filter(|(other, _)| **other != node);
-            rate_share(quota, per_second, others.map(|(_, (rate, _))| *rate).collect())
-        });
+            Some(rate_share(total, wanted, others.map(|(_, (rate, _))| *rate).collect()))
+        };
+        let per_second = divide(Quota::CallsPerSecond, per_second, 1);
+        let cpu_us = divide(Quota::CpuMsPerSecond, demand.cpu_us, 1000);
         let full = account.is_storage_full();
         let (census, recount) =
             (account.last_census(), self.begin_recount(tenant, account, recovery_epoch, now));
@@ -163,6 +166,7 @@ impl Demands {
         QuotaGrant {
             share,
             per_second,
+            cpu_us,
             key_value_bytes,
             storage_bytes,
             storage_left_bytes,

@@ -36,6 +36,7 @@ impl Allowance {
                 }
                 // A service's older counts are kept by the minute.
                 Question::Stats(_, selection) => selection.age.as_secs() / 12,
+                Question::Top(question) => question.seconds / 12,
                 Question::Requests(.., filter) => filter.limit as u64,
             };
         let spent = self.spent.get(tenant).unwrap_or(&0) + cost;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use indexmap::map::Entry;
 use torpor_model::activity::Tally;
-use torpor_model::{Instant, Name, ServiceId};
+use torpor_model::{Generation, Instant, Name, ServiceId};
 
 use super::record::{CLASS_RECORDS_MAX, Kind, Record};
 use crate::timed::NameTable;
@@ -42,6 +42,17 @@ impl Batch {
     /// With `keeps_all` it has a record of each call, and not only those that a node would store.
     pub fn new(keeps_all: bool) -> Batch {
         Batch { keeps_all, ..Batch::default() }
+    }
+
+    /// For [`Effect::Ran`](crate::event::Effect::Ran). It has no calls.
+    pub fn of_cpu(ran: Vec<((ServiceId, Generation), u64)>, now: Instant) -> Batch {
+        let row = |((service, generation), cpu_us)| {
+            let kind = Kind { generation: Some(generation), side: None, status: 0, code: None };
+            let mut tally = Tally::default();
+            tally.cpu_us = cpu_us;
+            ((service, kind, 0), Row { tally, first_arrival: now, records: VecDeque::new() })
+        };
+        Batch { rows: ran.into_iter().map(row).collect(), opened: Some(now), ..Batch::default() }
     }
 
     /// Returns true once, when the batch becomes due.

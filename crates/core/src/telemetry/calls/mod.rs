@@ -14,6 +14,7 @@ mod history;
 mod own;
 mod record;
 mod report;
+mod top;
 
 pub use self::batch::Batch;
 pub use self::gather::GatherMessage;
@@ -23,3 +24,4 @@ pub(crate) use self::own::OwnCalls;
 pub(super) use self::record::Kind;
 pub use self::record::{Begun, Record, TEXT_BYTES_MAX};
 pub use self::report::{Answer, Inquiry, Question, Report, Survey, Surveyed};
+pub use self::top::TopQuestion;

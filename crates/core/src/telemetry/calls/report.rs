@@ -15,10 +15,12 @@ use torpor_model::call::requests::{
     Place, RecordFilter, RequestRecord, Requests, RevisionStats, Selection, Stats, StatusStats,
 };
 use torpor_model::logs::Gap;
+use torpor_model::top::Top;
 use torpor_model::{Generation, Name, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::record::Kind;
+use super::top::{Figures, NODE_CANDIDATES_MAX, Subject, TopQuestion, highest, show};
 use crate::event::RequestId;
 
 const RANKED_MAX: usize = 10;
@@ -33,6 +35,7 @@ pub enum Question {
     Activity(Option<Name>, Window),
     Stats(ServiceId, Selection),
     Requests(ServiceId, Selection, RecordFilter),
+    Top(TopQuestion),
 }
 
 /// The answer to a question of the same name.
@@ -42,6 +45,7 @@ pub enum Answer {
     Activity(Activity),
     Stats(Stats),
     Requests(Requests),
+    Top(Top),
 }
 
 /// A question as each node gets it.
@@ -84,6 +88,7 @@ pub struct Report {
     pub(super) failing_services: Vec<(ServiceId, [u64; 2])>,
 
     pub(super) kinds: BTreeMap<Kind, Tally>,
+    pub(super) top: Vec<(Subject, Figures)>,
     pub(super) partial: bool,
 
     /// Newest first. Those before `complete_from` may have been left out.
@@ -96,7 +101,9 @@ pub struct Report {
 impl Question {
     pub fn tenant(&self) -> Option<&Name> {
         match self {
-            Question::Activity(tenant, _) => tenant.as_ref(),
+            Question::Activity(tenant, _) | Question::Top(TopQuestion { tenant, .. }) => {
+                tenant.as_ref()
+            }
             Question::Stats(service, _) | Question::Requests(service, ..) => Some(&service.tenant),
         }
     }
@@ -165,6 +172,10 @@ impl Report {
                 self.failing_tenants.extend(other.failing_tenants);
                 self.failing_services.extend(other.failing_services);
             }
+            Question::Top(_) => {
+                self.top.extend(other.top);
+                self.partial |= other.partial;
+            }
             Question::Stats(..) => {
                 other.kinds.iter().for_each(|(kind, tally)| self.count(*kind, tally));
                 self.partial |= other.partial;
@@ -188,6 +199,13 @@ impl Report {
                 Answer::Activity(self.into_activity(inquiry.starts(window), silent))
             }
             Question::Stats(_, ref selection) => Answer::Stats(self.into_stats(selection, silent)),
+            Question::Top(ref question) => {
+                let items = highest(self.top, question.by, NODE_CANDIDATES_MAX)
+                    .into_iter()
+                    .map(show)
+                    .collect();
+                Answer::Top(Top { items, partial: self.partial || !silent.is_empty(), silent })
+            }
             Question::Requests(..) => Answer::Requests(self.into_requests(silent)),
         }
     }

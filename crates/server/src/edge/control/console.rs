@@ -25,7 +25,7 @@ const FILES: &[(&str, &str, &str)] = files! {
     "text/javascript; charset=utf-8": "main.js" "api.js" "dom.js" "format.js" "live.js"
         "widgets.js" "chart.js" "activity.js" "jump.js" "sign-in.js" "overview.js" "cluster.js"
         "tenants.js" "service.js" "release.js" "logs.js" "requests.js" "rollback.js" "domains.js"
-        "jobs.js";
+        "jobs.js" "top.js";
 };
 
 #[derive(Debug, PartialEq, Eq)]

@@ -27,6 +27,7 @@ mod secrets;
 mod stores;
 mod tenants;
 mod terms;
+mod top;
 mod upgrade;
 mod vitals;
 mod watch;
@@ -250,6 +251,9 @@ impl ControlEdge {
             Route::Activity(tenant) => {
                 calls(Question::Activity(tenant, parse::window(head)?), &seat)
             }
+            Route::Top(tenant) => return top::answer(tenant, seat, head).await,
+            Route::DailyUsage => tenants::days(head)?,
+            Route::Hold(service, is_on) => change(head, &seat, service, Change::Hold { is_on })?,
             Route::Stats(service) => calls(requests::stats(service, head)?, &seat),
             Route::Requests(service) => return self.requests(service, seat, head).await,
             Route::Credentials => return Ok(self.holder()),

@@ -33,6 +33,10 @@ pub(super) enum Route {
     Console(ConsoleRoute),
     /// Of one tenant, or of all.
     Activity(Option<Name>),
+    Top(Option<Name>),
+    DailyUsage,
+    /// On or off.
+    Hold(ServiceId, bool),
     Node,
     Credentials,
     UpdateCredentials,
@@ -88,6 +92,7 @@ impl Route {
             Route::Service(service)
             | Route::Delete(service)
             | Route::Prune(service)
+            | Route::Hold(service, _)
             | Route::Upload(service, _)
             | Route::Download(service, _)
             | Route::UploadFiles(service, _)
@@ -114,7 +119,10 @@ impl Route {
     pub fn owner(&self) -> Option<&Name> {
         match self {
             Route::List(owner) => Some(owner),
-            Route::Activity(owner) | Route::Certificate(owner, ..) => owner.as_ref(),
+            Route::Hold(..) => None,
+            Route::Activity(owner) | Route::Top(owner) | Route::Certificate(owner, ..) => {
+                owner.as_ref()
+            }
             Route::Tenant(owner, route) => Some(owner).filter(|_| route.is_the_tenants()),
             _ => self.service().map(|service| &service.tenant),
         }
@@ -145,9 +153,11 @@ impl Route {
             Route::Store(..) | Route::Jobs(..) | Route::Publish(..) => Scope::Data,
             Route::Domains(_, DomainRoute::List) => Scope::Read,
             Route::Domains(..) => Scope::Deploy,
-            Route::Activity(_) | Route::Tenant(..) | Route::List(_) | Route::Service(_) => {
-                Scope::Read
-            }
+            Route::Activity(_)
+            | Route::Top(_)
+            | Route::Tenant(..)
+            | Route::List(_)
+            | Route::Service(_) => Scope::Read,
             Route::Stats(_) | Route::History(_) | Route::Generation(..) | Route::Schedules(_) => {
                 Scope::Read
             }
@@ -164,6 +174,8 @@ impl Route {
             | Route::Cluster
             | Route::Map
             | Route::Upgrade
+            | Route::DailyUsage
+            | Route::Hold(..)
             | Route::Member(_)
             | Route::Acme(_)
             | Route::Recovery(_)
@@ -210,6 +222,9 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         }
         ("GET", ["v1", "activity"]) => Route::Activity(None),
         ("GET", ["v1", "tenants", tenant, "activity"]) => Route::Activity(Some(tenant.parse()?)),
+        ("GET", ["v1", "top"]) => Route::Top(None),
+        ("GET", ["v1", "tenants", tenant, "top"]) => Route::Top(Some(tenant.parse()?)),
+        ("GET", ["v1", "usage"]) => Route::DailyUsage,
         ("GET", ["v1", "node"]) => Route::Node,
         ("GET", ["v1", "node", "credentials"]) => Route::Credentials,
         ("PUT", ["v1", "node", "credentials"]) => Route::UpdateCredentials,
@@ -256,6 +271,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
                     let invalid = || Invalid("a generation is a whole number".into());
                     Route::Generation(id()?, parse::generation(number).ok_or_else(invalid)?)
                 }
+                ("PUT" | "DELETE", ["hold"]) => Route::Hold(id()?, method == "PUT"),
                 ("POST", ["prune"]) => Route::Prune(id()?),
                 ("POST", ["channels", name]) => Route::Publish(id()?, Some(name.parse()?)),
                 ("POST", ["publish"] | ["publish", ""]) => Route::Publish(id()?, None),

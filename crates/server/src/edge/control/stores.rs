@@ -58,6 +58,8 @@ pub(super) struct Store<'a> {
     service: ServiceId,
     generation: Generation,
     name: String,
+    /// Why its tenant may not write.
+    hold: Option<Problem>,
 }
 
 impl ControlEdge {
@@ -109,12 +111,14 @@ impl<'a> Store<'a> {
         seat: ControlSeat<'a>,
         service: ServiceId,
     ) -> Result<(Store<'a>, Release), Problem> {
-        let steps = seat.steps();
+        let (steps, is_tenant) = (seat.steps(), super::author(&seat).is_some());
         let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
         let ControlReply::Generation(record) = reply else {
             unreachable!("{reply:?} for a service")
         };
-        let store = Store { steps, service, generation: record.generation, name: String::new() };
+        let hold = record.cause.refusal(&service).filter(|_| is_tenant);
+        let store =
+            Store { steps, service, generation: record.generation, name: String::new(), hold };
         Ok((store, record.release.expect("a deleted service is not found")))
     }
 
@@ -183,6 +187,7 @@ impl<'a> Store<'a> {
         op: KeyValueOp,
         key: Option<CallKey>,
     ) -> Result<KeyValueReply, Problem> {
+        self.hold.clone().map_or(Ok(()), Err)?;
         let access = self.access(op)?;
         let reply = self
             .steps

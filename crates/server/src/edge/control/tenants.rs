@@ -4,10 +4,12 @@ use http::StatusCode;
 use http::request::Parts;
 use serde_json::json;
 use torpor_core::control::{ControlRequest, TenantRequest};
-use torpor_model::tenant::{self, TenantState, TokenBody, TokenId};
+use torpor_model::limits::PAGE_ITEMS_MAX;
+use torpor_model::tenant::{self, Day, TenantState, TokenBody, TokenId};
 use torpor_model::{Code, Invalid, Name, Problem};
 use torpor_state::{TenantAction, TokenTerms};
 
+use super::requests::{number, parameters};
 use super::route::Route;
 use super::{ControlEdge, parse, render, unix_ms};
 use crate::driver::ControlSeat;
@@ -60,6 +62,26 @@ impl TenantRoute {
 pub(super) fn list(head: &Parts) -> Result<ControlRequest, Problem> {
     let (after, limit) = parse::page(head, |text| text.parse().ok())?;
     Ok(ControlRequest::Tenant(TenantRequest::Tenants { after, limit }))
+}
+
+pub(super) fn days(head: &Parts) -> Result<ControlRequest, Problem> {
+    let (mut from, mut to, mut after, mut limit) = (Day(0), Day::LAST, None, PAGE_ITEMS_MAX);
+    for (name, value) in parameters(head) {
+        match &*name {
+            "from" => from = value.parse().map_err(invalid)?,
+            "to" => to = value.parse().map_err(invalid)?,
+            "after" => {
+                let rule = |_| invalid("\"after\" must be the \"next\" of an earlier page");
+                after = Some(hex::decode(&*value).map_err(rule)?.into());
+            }
+            "limit" => limit = number(&name, &value, 1)?.min(PAGE_ITEMS_MAX as u64) as usize,
+            _ => return Err(invalid("this takes only the parameters from, to, after and limit")),
+        }
+    }
+    if to < from {
+        return Err(invalid("\"to\" is before \"from\""));
+    }
+    Ok(ControlRequest::Tenant(TenantRequest::Days { days: from..=to, after, limit }))
 }
 
 fn act(head: &Parts, tenant: Name, action: TenantAction) -> Result<ControlRequest, Problem> {

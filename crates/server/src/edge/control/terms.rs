@@ -34,6 +34,8 @@ impl Route {
             Route::Tenants
                 | Route::Tenant(_, Tokens | Usage | Audit)
                 | Route::Activity(_)
+                | Route::Top(_)
+                | Route::DailyUsage
                 | Route::List(_)
                 | Route::History(_)
                 | Route::Logs(_)
@@ -50,7 +52,11 @@ impl Route {
     fn reads_guard(&self) -> bool {
         matches!(
             self,
-            Route::Change(_) | Route::Delete(_) | Route::SetSecret(..) | Route::DeleteSecret(..)
+            Route::Change(_)
+                | Route::Delete(_)
+                | Route::SetSecret(..)
+                | Route::DeleteSecret(..)
+                | Route::Hold(..)
         )
     }
 

@@ -52,7 +52,9 @@ impl Cells {
             return refuse(pinned, Code::TenantSuspended.because(BEING_DELETED), io);
         }
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
-        if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io) {
+        if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io)
+            .and_then(|()| crate::tenancy::cpu::admit(tenant, || self.calls_of(tenant), io))
+        {
             return refuse(pinned, problem, io);
         }
         if pinned.submission.is_some() {

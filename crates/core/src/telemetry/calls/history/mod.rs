@@ -11,6 +11,7 @@ mod sharing;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod top;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -31,6 +31,7 @@ impl History {
                 self.activity(tenant.as_ref(), *window, survey, clock)
             }
             Question::Stats(service, selection) => self.stats(service, selection, clock),
+            Question::Top(question) => self.top(question, clock),
             Question::Requests(..) => unreachable!("the stored log has the records"),
         }
     }
@@ -65,6 +66,7 @@ impl History {
         let first = counts.first_with(ran).map_or(first, |start| start.min(first));
         counts
             .within(first..u64::MAX)
+            .filter(|(_, tally)| tally.calls > 0)
             .filter(|(kind, _)| kind.is_in(selection) || kind.is_in_doubt(selection))
             .for_each(|(kind, tally)| report.count(kind, tally));
         report
