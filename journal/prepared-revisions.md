@@ -55,3 +55,38 @@ We had refused random numbers, as two draws often agree on a rare event. But a r
 A warm-up that keeps anything is now dropped, where it used to fail the build: a `secret set` should not be refused for an optimisation.
 
 A warm-up runs its timers to the end. Clearing them, as a call's end does, would leave `if (!timer) timer = setTimeout(flush)` waiting for ever in every call.
+
+## What it costs
+
+Three nodes on four cores of a very busy machine, with a development build. Each row is one run.
+
+| | A script of one line | better-auth, 2 MB |
+|---|---|---|
+| A deploy that sets no name which it reads, with its upload | 7.2 s, with the engine's compile | 0.32 s |
+| A secret that it does not read | 23 ms | 32 ms |
+| A secret that it reads, the first time for this engine | 6.2 s, and 5 MB of disk | |
+| The same afterwards | 375, 349, 309 ms | 1.36, 1.51, 1.25, 1.57 s |
+| Disk for each such generation | Under 4 KiB | 3.6 MiB |
+
+Those 0.3 s are overhead: the component is put together, sent to a new process with its native code, and taken apart again. It was not profiled. Nor was the cost of opening a sealed image in a wake measured.
+
+## Repeating warm-ups
+
+Fuel counts each round, in millions, so a build stays reproducible.
+
+| App | First | Later rounds | |
+|---|---|---|---|
+| Hono with zod | 13.4 | 2.7, 8.1, 2.6, 2.6 | |
+| Nuxt, `GET /` | 48.9 | 35.7 each | |
+| TanStack Start | 17.1 | 13.0 each | |
+| React Router | 111.6 | 108.9 each | |
+| Next | 224 | | Dropped: it keeps 2.7 KB of random bytes, which look like a pool for IDs |
+| SvelteKit | 34.7 | | Dropped: it keeps 16 random bytes |
+| Astro | | | Fails, as the page writes to the store |
+
+**A wrong guess.** We first chose the earliest of the cheapest rounds. For zod that is the state just before it compiles, from which a call that uses a validator twice compiles it each time. Now the rounds go on until four in a row cost the same.
+
+**Metering everything failed.** A build took about 2.5 s more of CPU, though that run also had a slightly larger engine. And a Python test's warm-up was repeated, so its app showed a list twice.
+So only JavaScript builds with warm-ups are metered. They write the repeats into the component, and a node just plays those.
+
+**No default warm-up yet.** `GET /` would save Nuxt and TanStack a quarter. But an app may keep the origin of its first request, so such a guess must also be run for another host, and dropped if that shows.
