@@ -49,6 +49,8 @@ three cores of a machine whose load was over 100. These figures show that the co
 
 ## Left open
 
+- A node reads the wall clock every 100 ms, and counts on from there. So a job that is sent just after its machine's clock stood still is dated too early. One of about 650 random seeds
+  with jobs showed that as `JobTooEarly`, by 8.5 ms after a pause of 14 ms. A delay should be dated by a reading from after the job's arrival.
 - New jobs are not slowed while a replica is far behind.
 - No planted bug shows that an attempt stops with its claim while its holder keeps a lease. One was tried, and ten or so seeds of `jobs` with three nodes did not catch it. It needs attempts that spill to another holder.
 - Key-value data has no expiry, listing by prefix or batch with conditions yet.
