@@ -72,6 +72,8 @@ The simulator has the same case as a test, with one tenant and with 200.
 | Before | 92 | 86 | 79 | 40 |
 | The rule | 76 | 91 | 86 | 65 |
 
+With those changes and a build without LTO, the same loads had no late answer either. It served 121, 112, 74 and 55 thousand, where 0.5.0 served 140, 168, 119 and 83. Its refusals had a p99 of 190 to 780 ms, against at most 270.
+
 **The rig** ([`busy-machines`](../docs/load-tool.md#busy-machines)) with the hop at 1,200 calls a second was a true overload on that machine. 0.5.0 failed 6, 36 and 39%, and a build without LTO 52 and 48%.
 That build also took more CPU for each call, so the rule's part in this is not known.
 

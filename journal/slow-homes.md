@@ -25,6 +25,20 @@ A position's second is fixed, so a service's code is warm on two nodes at most, 
 HAProxy chooses only when a connection opens. A node that loses all its services therefore ends its balancers' connections, each after an answer. It learns of that in the check itself, so a node with no balancer never does.
 A node that loses only some of its services ends none, as it would end the others' connections too.
 
+## Figures
+
+These are the wakes' p99 in ms in `scenario busy-machines`, on a machine with a load average of 55 to 120. The new build had no LTO at all, and took 1,520 to 1,960 µs for a call by the map, where 0.5.0 took about 1,010.
+So they do not show what the choice gains. That needs two release builds on a quiet machine.
+
+| | Calls a second for each machine | 0.5.0 | With the choice |
+|---|---|---|---|
+| Weak, through HAProxy | 450 | 638 | 299 |
+| Weak, by the map | 600 | 231, 132 | 561, 264 |
+| Busy, by the map | 600 | 72, 54 | 108, 91 |
+
+In three of the four runs by the map, one call of 14,000 got no answer, and in one of them five were late. Neither is traced.
+We suspect that the load tool gave that call to a connection which had just had its `GOAWAY`, and did not send it on a new one. With curl, the end-to-end test loses none.
+
 ## Not done
 
 A custom domain still takes the hop. Its service's position would have to reach the balancer in a list of all domains, and those lie in every shard.
