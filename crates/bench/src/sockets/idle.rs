@@ -20,6 +20,7 @@ use super::{Target, host};
 use crate::figures::{Ms, show};
 
 const BYSTANDER_GAP: Duration = Duration::from_millis(1);
+const ACCEPTED_WITHIN: Duration = Duration::from_millis(200);
 /// For routes, records and code to leave the caches' first tiers, and for sessions to be quiet.
 const SETTLING: Duration = Duration::from_secs(5);
 
@@ -88,12 +89,14 @@ pub async fn measure(options: &Options, target: &Target) -> Result<()> {
     println!("{busy:.3} cores with them, and {cores:.3} without");
     order_all(&mut all, "check")?;
 
-    let (began, mut first) = (Instant::now(), all.swap_remove(0));
-    let storm = spawn_blocking(move || first.order("storm").and_then(|()| first.wait()));
+    // It connects first, or it would wait behind them all to be accepted.
     let (mut calls, socket) = (JoinSet::new(), TcpStream::connect(target.calls[0]).await?);
     socket.set_nodelay(true)?;
     let (sender, connection) = http2::handshake(TokioExecutor::new(), TokioIo::new(socket)).await?;
     tokio::spawn(connection);
+    sleep(ACCEPTED_WITHIN).await;
+    let (began, mut first) = (Instant::now(), all.swap_remove(0));
+    let storm = spawn_blocking(move || first.order("storm").and_then(|()| first.wait()));
     let mut pace = tokio::time::interval(BYSTANDER_GAP);
     while !storm.is_finished() {
         let (start, mut sender) = (pace.tick().await, sender.clone());

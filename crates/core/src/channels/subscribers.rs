@@ -43,8 +43,8 @@ pub(crate) struct Subscribers {
     /// The sessions that may have something to send.
     touched: BTreeSet<GroupId>,
     unchecked: VecDeque<ServiceId>,
-    /// The publishes that were delivered lately, which the cluster's pace bounds.
-    delivered: Timed<(Incarnation, u64), ()>,
+    /// The publishes that were delivered lately, which the cluster's pace bounds, and to how many sockets.
+    delivered: Timed<(Incarnation, u64), u64>,
     unconfirmed: Timed<u64, (NodeId, ChannelMessage)>,
     /// Those that a drain has yet to close, and how many in each tick.
     departing: (Vec<SocketId>, usize),
@@ -342,10 +342,9 @@ impl Subscribers {
         now: Instant,
     ) -> (Option<DeliveryId>, u64) {
         let token = (publish.token.incarnation, publish.token.number);
-        if self.delivered.get(token).is_some() && !self.planted.has(Bug::DeliverRepeats) {
-            return (None, 0);
+        if let Some(&count) = self.delivered.get(token) {
+            return (None, count);
         }
-        self.delivered.insert(token, now + REMEMBER_FOR, ());
         let (mut items, mut count, mut bytes) = (Vec::new(), 0, 0);
         for (item, topic) in publish.items.iter().zip(publish.topics()) {
             let is_meant = |it: &&mut Audience| it.is_live && it.service == publish.service;
@@ -362,6 +361,9 @@ impl Subscribers {
             count += sockets.len() as u64;
             bytes += (sockets.len() * if websocket > 0 { websocket } else { stream }) as u64;
             items.push((item.clone(), sockets.clone()));
+        }
+        if !self.planted.has(Bug::DeliverRepeats) {
+            self.delivered.insert(token, now + REMEMBER_FOR, count);
         }
         if items.is_empty() {
             return (None, 0);
