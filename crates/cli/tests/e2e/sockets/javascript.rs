@@ -51,12 +51,13 @@ fn the_example_chat_tells_a_room_who_joins_speaks_and_leaves() {
     let mut bob = open(&cluster, 0, "/rooms/a?name=bob");
     assert_eq!(bob.ask("hi"), event("bob", "said", "hi"));
     drop(bob);
-    listener.expect(&format!("data: {}\n\n", event("ann", "joined", "")));
+    let mut heard = format!("data: {}\n\n", event("ann", "joined", ""));
     for event in [event("bob", "joined", ""), event("bob", "said", "hi"), event("bob", "left", "")]
     {
-        listener.expect(&format!("data: {event}\n\n"));
+        heard += &format!("data: {event}\n\n");
         assert_eq!(ann.next(), Ok(event));
     }
+    listener.expect(&heard);
     let nameless = upgrade(raw::connect(&cluster.file.nodes[0].calls), (HOST, "/rooms/a"), &[]);
     assert_eq!(nameless.err(), Some(400));
 }
