@@ -3,6 +3,7 @@
 mod endings;
 mod faults;
 mod javascript;
+mod python;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
