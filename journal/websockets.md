@@ -53,16 +53,16 @@ An entry confirms a publish once its threads have handed it out, which paces the
 
 ## Figures
 
-They are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a busy machine.
+They are from `torpor-bench sockets`, one run each but for the last, with a development build. One node and its clients shared three cores of a busy machine.
 
 | What | Torpor | Debian's Pushpin 1.36, before the same guest |
 |---|---|---|
 | 5,000 idle connections | 3.6 KiB each. The node took 0.024 cores with them, and 0.040 without. | Not measured |
 | Echoes on 64 connections | 14,600 a second, with a median of 3.7 ms and 90 µs of CPU each | 1,200 a second, with a median of 50 ms |
 | Deliveries to two channels of 1,000 | 56,000 a second of the 200,000 that were due, with 10 µs of CPU each | Not measured |
-| All 5,000 reconnect at once | Only 989 of another tenant's 1,859 calls succeeded, with a p99 of 807 ms | Not measured |
+| All 5,000 reconnect at once | It takes 0.9 to 1.4 s. In five runs, 20% to 100% of another tenant's calls succeeded, with a p99 of 0.8 to 1.5 s. | Not measured |
 
-The last is a miss, and its cause is not known. It was measured before calls were refused by their deadlines.
+The last is a miss, also when the storm is one tenant's. The likely cause is that new connections take the call thread in their order of arrival, before their tenant is known.
 A node may open 20,000 files on that machine, and so holds about 9,800 connections. The target's 200,000 were not tried.
 
 Autobahn's suite passes 240 cases and fails none. Four are "non-strict", as text is checked once its message is whole. Its cases for speed and compression were not run.

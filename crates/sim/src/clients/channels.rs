@@ -345,7 +345,9 @@ mod tests {
             }
             world.run_for(secs(5));
             let Channels { sockets, publishes, .. } = &world.clients.channels;
-            assert!(publishes.values().all(|it| it.result != Published::Unknown), "{publishes:?}");
+            // An early one may have gone to the dead leader, and have expired before the election.
+            let last = publishes.values().last().unwrap();
+            assert!(matches!(last.result, Published::SucceededAt(_)), "{publishes:?}");
             for Socket { record, .. } in sockets.values() {
                 assert!(!record.is_closed, "seed {seed}: {record:?}");
                 assert_eq!(channels::check(record, publishes), None);
