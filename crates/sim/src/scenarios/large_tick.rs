@@ -15,6 +15,7 @@ use crate::clock::true_unix_ms;
 use crate::dice::{ms, secs};
 use crate::restart::Restart;
 use crate::schedules::add_schedule;
+use crate::setup::Setup;
 use crate::world::{Script, World, failure};
 
 const SERVICES: usize = 64;
@@ -24,6 +25,12 @@ const SLOW: &str = "/sleep/6000";
 const QUICK: &str = "/work/1000";
 /// Those that the leader had claimed and not called, and as many whose calls were on their way.
 const LOST_MAX: usize = 2 * 32;
+
+/// Firings that find no cell are refused soon, so that a leader has many refused ticks.
+pub fn setup(mut calm: Setup) -> Setup {
+    calm.bounds.iter_mut().for_each(|bounds| bounds.queue_wait = ms(100));
+    calm
+}
 
 pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;

@@ -123,7 +123,7 @@ pub fn setup(plan: &Plan, dice: &mut Dice) -> Setup {
         Scenario::DiskAfterDisk | Scenario::MachineAfterMachine => calm(&[2, 3]),
         Scenario::Quotas => calm(&[3, 5]),
         Scenario::Schedules | Scenario::WrongClock | Scenario::TroubledTicks => calm(&[3]),
-        Scenario::LargeTick => hot::without(calm(&[3])),
+        Scenario::LargeTick => large_tick::setup(hot::without(calm(&[3]))),
         Scenario::CrowdedSchedules => schedules::crowded_setup(calm(&[1, 3])),
         Scenario::Churn => placement::always(Setup::draw(dice, plan.nodes), dice),
         Scenario::Resize | Scenario::LeftBehind => placement::setup(calm(&[3, 5])),
