@@ -23,6 +23,7 @@ for folder in examples/hello-js examples/notes examples/shortener/front guests/a
   prepare_npm $folder
   (cd "$root/$folder" && npm run --silent lint)
 done
+"$root/guests/apps/node_modules/.bin/oxlint" --deny-warnings "$root/guests/workers" "$root/crates/cli/src/bundle.mjs"
 
 mypy_flags=()
 check_python() {

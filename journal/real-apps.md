@@ -43,8 +43,30 @@ Random seeds ask for such a path beside every fault, and the existing checkers o
 `env.ASSETS` is a call to the service itself, with its caller's listing in a header. With only the service's name, a call that outlasts a deploy would mix two generations.
 Patterns have one wildcard in a segment, so matching cannot backtrack: they are a tenant's, and run on a call thread. They are compared without escapes, or `/%61dmin` would get past `component_first`.
 
+## Figures
+
+From one run each, on four cores of a machine with a load of 70 to 100, with a development build. They were not taken beside workerd. Times are the guest's, in ms, for the first page of a small app.
+
+| App | First call: wake and run | Median of 21 later runs | Component, with the engine's 16 MiB |
+|---|---|---|---|
+| React Router | Not cold | 17.2 | 19 MiB |
+| SvelteKit | Not cold | 5.3 | 17 MiB |
+| Next.js | 29.7 and 63.2 | 42.3 | 38 MiB |
+| Astro | 3.0 and 15.4 | 3.1 | 19 MiB |
+| Nuxt | 4.1 and 16.7 | 9.5 | 20 MiB |
+| TanStack Start | 5.6 and 23.2 | 6.8 | 21 MiB |
+| Express | 4.8 and 3.1 | 1.3 | 23 MiB |
+
+All six frameworks hydrate in Chromium with no error. With the engine compiled, `deploy --build` took 3 to 8 s. A change of better-auth's secret took 1.5 s, and its sign-up and sign-in 0.33 to 0.52 s, where they took 35 s.
+
+**A plain Hono app.** With Node's modules alone, its memory differed from an empty service's in 1,616 KiB of pages, against 1,528 before, and from another Hono app's in 444 against 440. Compressed, both differences were smaller.
+Four alternating rounds of 1,000 warm calls took 554, 615, 324 and 486 µs of CPU, against 584, 687, 353 and 433. So noise hides any cost.
+Its disk and its cold call were measured fairly only together with the faster engine: 111 KB against 160 KB, and wakes of 0.5 to 0.9 ms against 0.5 to 0.8.
+When the engine's base came from Express and other large apps, and not from an empty service, it took 405 KB and woke in 1.1 to 2.3 ms. The old engine was not tried with such a base.
+
 ## Wrong guesses
 
+- Express logs an error in an immediate, and a call dropped those at its end. So a 500 left no line.
 - Express hung on every body. Node's `IncomingMessage` starts with `readingMore` set, which its own `_read` clears and ours did not. The client's cases passed, as they read with an iterator.
 - Refusing every timer in top-level code stopped Fastify, which sets one as a guard and clears it. Now only a timer that is left fails the build.
 - Without Brotli, `compression` would have thrown for every browser, since a stub passes its test for the function.

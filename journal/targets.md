@@ -19,7 +19,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
 | | A waiting JavaScript stream: a third of its memory | 926 KiB | Open |
-| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | 8 of 28 | Open |
+| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
 | | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
 | Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL. Top-level code has no network, and `psycopg2` does not load. | Met |
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
