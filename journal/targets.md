@@ -6,7 +6,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 
 | Area | Target | Figure | Result |
 |---|---|---|---|
-| Correctness | No known loss or wrong answer | The known losses are mended. The [known issues](../README.md#known-issues) have what testers found beside them, and top-level code is only guarded. | Met in part |
+| Correctness | No known loss or wrong answer | The known losses are mended. The [known issues](../README.md#known-issues) have what testers found beside them. Top-level code [has its settings](prepared-revisions.md). | Met in part |
 | | What every release stored opens whole, and 0.5.0 switches under load with nothing lost | Three stores of 0.5.0 open. Nine [switches under load](one-format.md), four of them with faults, lost nothing. None had Python services or another engine. | Met |
 | The peak, on 400 machines | By the map: 99.99% | 99.991% in 15 s, and 99.88% in the first 5 s after a cold restart | Open |
 | | Its wake p99: 1.2 times the floor's | 3.3 times: 83 ms against 25 | Open |
@@ -21,6 +21,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A waiting JavaScript stream: a third of its memory | 926 KiB | Open |
 | JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
 | | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
+| | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
 | Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL. Top-level code has no network, and `psycopg2` does not load. | Met |
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
 | A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. Ten nodes were not measured. | Met, but for stolen cores |
