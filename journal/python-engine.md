@@ -98,6 +98,7 @@ None of those has a warm-up. The setup imports what a first request would, and c
 - The zones of the package `tzdata` have only the newer tables. dateutil found them under `/usr/share/zoneinfo`, and took New York for UTC. Those of `pytz` have both.
 - We gave SQLite a `/dev/urandom`, and its `random()` stayed the same in every call: it was built with a fixed seed. `connect` now replaces that function.
 - For a syntax error the compiler opens the source, and the instance that made bytecode had no archive for that path.
+- A clean build in another folder gave an engine of the same size in another order. Cargo hashes the absolute path of a package outside its workspace into the symbols. Behind a link inside it, two folders gave the same bytes.
 - Stripe's client asks for `Path.home()`, which raised.
 
-**Left.** A warm-up that logs is dropped: a time in ns has two digits of Python's in 2001 and three today, which moves later objects. SQLAlchemy and Django's `contrib` are in no family's base. An image ends at 64 MiB, and Flask with boto3, Stripe and Sentry has 50.
+**Left.** A warm-up that logs is dropped, probably because a time in ns has two digits of Python's in 2001 and three today, which moves later objects. SQLAlchemy and Django's `contrib` are in no family's base. An image ends at 64 MiB, and Flask with boto3, Stripe and Sentry has 50.

@@ -21,7 +21,7 @@ source libraries.sh
 
 # engine_cargo SUBCOMMAND ARGUMENTS...
 engine_cargo() {
-  local pic="-Crelocation-model=pic --remap-path-prefix=$sources=/crates"
+  local pic="-Crelocation-model=pic --remap-path-prefix=$engine=/engine"
   PYO3_CONFIG_FILE=$engine/pyo3.txt wasm_cargo "$(remapping) $pic" "$1" --release --target-dir "$work/rust" "${@:2}"
 }
 
@@ -61,6 +61,8 @@ if [[ ${1:-} == check ]]; then
 fi
 
 fetch_sources
+# Cargo names the symbols of a package outside this folder by its absolute path, and that would order the code.
+ln -sfn "$sources/pypi" packages
 build_libraries
 engine_cargo build
 engine_cargo clippy -- -D warnings
