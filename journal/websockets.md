@@ -59,7 +59,8 @@ They are from `torpor-bench sockets`, one run each but for the last, with a deve
 |---|---|---|
 | 5,000 idle connections | 3.6 KiB each. The node took 0.024 cores with them, and 0.040 without. | Not measured |
 | Echoes on 64 connections | 14,600 a second, with a median of 3.7 ms and 90 µs of CPU each | 1,200 a second, with a median of 50 ms |
-| Deliveries to two channels of 1,000 | 56,000 a second of the 200,000 that were due, with 10 µs of CPU each | Not measured |
+| Two channels of 1,000, at 40,000 deliveries a second | It keeps up, with a p99 of 22 ms | 15,000 a second |
+| The same, at 200,000 | 56,000 a second, with 10 µs of CPU each | Not measured |
 | All 5,000 reconnect at once | It takes 0.9 to 1.4 s. In five runs, 20% to 100% of another tenant's calls succeeded, with a p99 of 0.8 to 1.5 s. | Not measured |
 
 The last is a miss, also when the storm is one tenant's. The likely cause is that new connections take the call thread in their order of arrival, before their tenant is known.
