@@ -30,7 +30,7 @@ Each row has the patches above it too. The three figures are three runs.
 | Pages written, before | 279 | 276 | 234 | 136 | 298 |
 | After | 247 | 164 | 71 | 25 | 63 |
 
-The API of these runs compiled zod's validators in every call, which is a matter of [its warm-up](warm-up.md). The page's own strings and objects are most of what it writes.
+The API of these runs compiled zod's validators in every call. Most of its pages have [another cause](#the-pages-that-were-left). The page's own strings and objects are most of what it writes.
 
 ## Choices
 
@@ -46,6 +46,19 @@ The price is that a call cannot free a snapshot's object.
 
 **The two stacks.** QuickJS sees only the stack in linear memory, and must find its end before the host finds its own. Inlining shrank two linear frames, and `flat` of a deep array trapped.
 We ran 60 kinds of recursion on ever smaller stacks, before and after. Five had trapped before too, in chains of proxies and of iterator helpers. With patch 48 none does, with an eighth of the host's stack to spare.
+
+## The pages that were left
+
+With all that, a waiting stream still took 793 KiB of its host's own memory, against 878 with 0.5.0. The same script wrote to only 35 pages in the rig.
+
+| Step | Pages of a first route | A waiting stream, KiB |
+|---|---|---|
+| Built-in functions are made before the snapshot (patch 49) | The stream 35 to 26, and a route of the login 146 to 23 | |
+| libc's small holes are given up (`src/heap.rs`) | In a trial in C: the page 165 to 90, and Markdown 77 to 35 | 734, with the step above |
+| The tables of shapes and atoms get room at the seal (patch 49) | The API 242 to 61 | **174** |
+
+We blamed the holes, and were wrong. A table that grows links all its entries anew, and whether one was about to grow was chance: so it hit the API and the real stream, and spared the rig's.
+The streams' figure is the growth of a host's anonymous memory over 300 more streams, each with an event every second. Page tables add 20 to 28 KiB.
 
 ## What gained nothing
 

@@ -56,6 +56,35 @@ static HEAP: Heap = Heap;
 pub fn immortalize(context: &Context) {
     // SAFETY: the runtime is alive.
     unsafe { JS_Immortalize(context.get_runtime_ptr()) }
+    fill_holes();
+}
+
+/// Gives up libc's free blocks that are smaller than a chunk. Later blocks would be strewn over those,
+/// and a service or a call needs a copy of each page that it writes to.
+fn fill_holes() {
+    let end = core::arch::wasm32::memory_size(0) << 16;
+    // SAFETY: libc gets back only what it has given, and each such block has room for an address.
+    unsafe {
+        let take_old = |size: usize| {
+            let block = std::hint::black_box(malloc(size));
+            if block.is_null() || block.addr() + size > end {
+                free(block);
+                return None;
+            }
+            Some(block)
+        };
+        let mut large = null_mut();
+        while let Some(block) = take_old(CHUNK_BYTES) {
+            block.cast::<*mut u8>().write(std::mem::replace(&mut large, block));
+        }
+        for bits in (ALIGN.ilog2()..CHUNK_BYTES.ilog2()).rev() {
+            while take_old(1 << bits).is_some() {}
+        }
+        while !large.is_null() {
+            let next = std::hint::black_box(large).cast::<*mut u8>().replace(null_mut());
+            free(std::hint::black_box(std::mem::replace(&mut large, next)));
+        }
+    }
 }
 
 /// The same for names and prototypes alone, which lets the shapes with those be kept.
