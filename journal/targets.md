@@ -14,11 +14,11 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
 | The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | | Open |
-| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: 1.2 times so far, with [a collapse in one run](#the-waking-load) | Open |
-| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | | Open |
+| Calls for each core | The waking mix 3 times, and the settled mix twice | Calls that load code [fell from 54% to 26%](kept-images.md), with 0.5.0's components. JavaScript alone made 1.6 times the calls, in single runs on a busy machine. The mixes were not timed. | Not shown |
+| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [In a rig](faster-javascript.md) on a busy machine, the page takes 0.55 times the CPU, and the API 0.75. | Missed |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
-| | A waiting JavaScript stream: a third of its memory | 926 KiB | Open |
+| | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
 | JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
 | | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
 | | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
@@ -63,7 +63,7 @@ Three alternating runs of [`torpor-bench apps --loads waking`](../docs/app-loads
 
 Half of all calls load code, while the node uses a sixth of its memory. The gain was not timed change by change.
 
-**The third run collapsed, and that is not traced.** The machine's cores waited 6 s for their host in that run, against at most 2.1 s in the others. The tool sends refused calls again, which may have kept an overload going.
+**The third run collapsed.** [Three feedbacks](kept-images.md#the-collapse) that could have caused it are gone since. The machine's cores waited 6 s for their host in that run, against at most 2.1 s in the others. The tool sends refused calls again, which may have kept an overload going.
 The later build also gets a fifth more calls in that step. A regression is not ruled out.
 
 # Earlier targets
