@@ -20,6 +20,8 @@ const ticks: (() => void)[] = [];
 const immediates = new Map<number, () => void>();
 /** Later ones wait for the next poll. */
 let lastDueImmediate = 0;
+/** Those that the work leaves still run. Express logs its errors in one. */
+let lastOwedImmediate = 0;
 /** Top-level code may set a timer as a guard, if it clears that again. Each has the error for if it does not. */
 const guards = new Map<number, Error>();
 const waiters = new Map<Handle, () => void>();
@@ -46,7 +48,7 @@ WeakRef.prototype.constructor = WeakRef;
 export function runUntil(promise: Promise<unknown>): void {
   work = "runs";
   promise.then(
-    () => (work = "done"),
+    () => ((work = "done"), (lastOwedImmediate = lastTimerId)),
     (error) => (work = { error }),
   );
 }
@@ -76,7 +78,7 @@ export function turn(): boolean {
     throw located(inspect(guards.values().next().value));
   }
   // A warm-up runs all its timers, or calls would wait for one that its globals remember.
-  if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait) && !(immediate && isBuilding)) {
+  if (work === "done" && !pauses && !((uploads || isWarmingUp) && canWait) && !(immediate && (isBuilding || immediate <= lastOwedImmediate))) {
     polledMs = -1;
     rethrowRefusal();
     return false;
