@@ -12,7 +12,9 @@ fn deploy_miner(cluster: &Cluster) {
 }
 
 fn dig(cluster: &Cluster, node: usize) -> crate::harness::Answer {
-    crate::harness::Ask::new(&cluster.file.nodes[node].calls, "dig.miner.localhost", "/spin").send()
+    crate::harness::Ask::new(&cluster.file.nodes[node].calls, "dig.miner.localhost", "/spin")
+        .once()
+        .unwrap()
 }
 
 #[test]
