@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use torpor_model::Instant;
 
-use super::{Leader, NEXT};
+use super::{Confirmable, Leader};
 use crate::io::Io;
 
 /// When each round for leases began that has yet to be confirmed.
@@ -18,7 +18,7 @@ impl Leader {
     /// Renewals usually bring a round in each tick, but the root has none.
     pub(super) fn ask_about_expiries(&mut self, now: Instant) {
         if self.grantor.awaits_round(now) || self.claims.awaits_round(now) {
-            self.unconfirmed.entry(NEXT).or_default();
+            self.confirm_first(Confirmable::Expiries);
         }
     }
 

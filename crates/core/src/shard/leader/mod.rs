@@ -157,6 +157,7 @@ enum Confirmable {
     Lingering { holder: NodeId, incarnation: Incarnation, ancestor: GroupId, asked: Instant },
     Claims { holder: NodeId, incarnation: Incarnation, claims: Vec<Claim>, asked: Instant },
     Publishes(u64),
+    Expiries,
 }
 
 impl Leader {
@@ -413,7 +414,7 @@ impl Leader {
                 | Command::Sweep
                 | Command::Jobs(_)
                 | Command::Finish(_)
-                | Command::Tenant(TenantCommand { action: TenantAction::Report { .. }, .. })
+                | Command::Tenant(TenantCommand { action: TenantAction::OnDay(..), .. })
         );
         let time = self.clock.stamp(io.now);
         let data = state::encode_with(time, command, terms, limit);
@@ -541,7 +542,8 @@ impl Leader {
                 Confirmable::Publishes(serial) => self.relay.confirmed(serial),
                 Confirmable::Grant { .. }
                 | Confirmable::Lingering { .. }
-                | Confirmable::Claims { .. } => {}
+                | Confirmable::Claims { .. }
+                | Confirmable::Expiries => {}
             }
         }
         self.send_for_relay(io);
