@@ -47,6 +47,16 @@ impl Lag {
         self.is_level = (self.is_level || is_near) && !is_far && applied >= self.must_apply;
     }
 
+    /// For a successor whose log goes on from `base`. It lacks what its parent committed after that, and may never get as far.
+    pub fn up_to(self, base: u64) -> Lag {
+        Lag {
+            committed: self.committed.min(base),
+            must_apply: self.must_apply.min(base),
+            goal: self.goal.filter(|(goal, _)| *goal <= base),
+            ..self
+        }
+    }
+
     /// Whether it has heard from a leader lately.
     pub fn is_informed(&self, now: Instant) -> bool {
         self.heard_at.is_some_and(|at| now - at < LEASE)
@@ -82,5 +92,18 @@ mod tests {
         assert!(!follow(&mut lag, 130..150, &mut last, 0)[19]);
         assert!(follow(&mut lag, 150..160, &mut last, 1000)[9]);
         assert!(!follow(&mut lag, 200..201, &mut last, 20)[0], "a silence");
+    }
+
+    #[test]
+    fn a_quiet_successor_is_level_although_its_parent_committed_more() {
+        let mut parent = Lag::default();
+        parent.hear(10, Instant(0));
+        parent.advance(7, 7, Instant(0));
+        let mut lag = parent.up_to(7);
+        for now in (1..50).map(|tick| Instant(0) + TICK * tick) {
+            lag.hear(8, now);
+            lag.advance(8, 8, now);
+            assert!(lag.is_level(now), "{now:?}");
+        }
     }
 }

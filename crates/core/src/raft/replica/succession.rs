@@ -201,8 +201,8 @@ impl Replica {
     pub fn successor(&self, group: GroupId, base: Option<LogPosition>, io: &mut Io) -> Replica {
         let mut successor =
             Replica::new(group, RecoveredGroup::of_successor(self.trust(), base), io);
-        if base.is_some() {
-            successor.lag = self.lag;
+        if let Some(base) = base {
+            successor.lag = self.lag.up_to(base.index);
         }
         if let Some(base) = base.filter(|_| self.is_ready() && !self.self_cleared) {
             successor.raft.raft.election_elapsed = ELECTION_TICKS - FIRST_SUCCESSOR_TICKS;
