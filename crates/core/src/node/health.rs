@@ -20,6 +20,8 @@ const HANDOVER_TICKS: u32 = 3;
 const OUTPACED_MIN: Duration = Duration::from_millis(125);
 /// The usual waits outlast a move on disks that are quicker.
 const SLOW_MIN: Duration = Duration::from_millis(40);
+/// Disks that take so long have stalled, and may stay so for any time.
+const STALLED_MIN: Duration = Duration::from_secs(2);
 /// One after another, from its pause to the first command of its successor.
 const SYNCS_IN_A_MOVE: u32 = 10;
 const SLOWNESS_MAX: Duration = Duration::from_secs(8);
@@ -43,8 +45,8 @@ impl Io {
         delays.sort_unstable();
         // Outside its pool a node hears few statuses, and goes by its own.
         let own = self.peers.peer_status(self.config.node, self.now).map(|it| &it.delay);
-        let delay =
-            delays.get(self.config.map.quorum(group) - 1).or(own).filter(|it| **it >= SLOW_MIN);
+        let delay = delays.get(self.config.map.quorum(group) - 1).or(own);
+        let delay = delay.filter(|it| (SLOW_MIN..STALLED_MIN).contains(*it));
         delay.map_or(Duration::ZERO, |it| (*it * SYNCS_IN_A_MOVE).min(SLOWNESS_MAX))
     }
 }
