@@ -32,7 +32,7 @@ A round begins with the node keeping whatever is pushed, fetched or named from t
 The node sweeps once it has applied its own `Collect` in each of its groups, as learner too. The planted bugs
 `NoUploadFence` and `CollectWhileBehind` each remove one half of this. Random faults caught the first within 100 seeds,
 and did not catch the second in several hundred. It needs a bare quorum of copies and a disk that is seconds behind, so it has a
-scenario of its own.
+scenario of its own. Once random seeds had more to choose from, 1,000 of them missed the first too. So that scenario now also freezes an upload.
 
 ## What had to be added
 

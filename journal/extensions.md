@@ -29,7 +29,7 @@ A leader no longer takes a grant or a claim for ended by its clock. It does so o
 ## Waits
 
 A move on slow disks takes about ten syncs in a row, from its pause to its successor's first command. That is why keys were `undecided`: they waited 3.5 s at most. Keys
-now wait longer by ten times the delay that a quorum [announces](health.md), and by 8 s at most. Their deadlines still hold. A guest's read or write still waits 5 s, as a write must not outlast its receipt.
+now wait longer by ten times the delay that a quorum [announces](health.md), and by 8 s at most. Their deadlines still hold. A sync of 2 s or more counts as a stall and adds nothing: on a single node, one had made a key wait 11.6 s for nothing. A guest's read or write still waits 5 s, as a write must not outlast its receipt.
 
 ## What failed
 
@@ -38,3 +38,20 @@ by seconds, at a node that had counted a pause as a sync. So that was taken back
 
 Five of the test's eight calls still failed at first, as they had with an earlier draft. A holder drops an answer until a peer has echoed the time of its question, and its own answer came before any echo.
 Three nodes less one need that answer for a quorum. Our new scenario had five nodes, and passed. It now has three as well.
+
+## What a second reader found
+
+No history breaks the promise. By induction, a lease that runs at the start of a round rests on a grant that the leader knows, or on an extension that a quorum gave before then. One of that quorum answers the round.
+A lease that has ended by then is never extended.
+
+| Tried | Why it holds |
+|---|---|
+| A voter restarts, or has an old or empty disk | It reports an extension from its start, and agrees to none before it votes and has had a grant |
+| A move or a split | A committed release is in a quorum's logs, so each extension came before it. The successor waits a lease from its first commit. |
+| The leader is alive and cut off | It confirms no round, and so ends no lease |
+| The leader's clock stands still during a round | The late answer makes it leap before it reads the report |
+| The holder's clock stands still | It takes no peer's extension before a peer has checked its clock |
+
+The planted bug `IgnoreExtensions` takes each round for clear, and seed 1 of `slow-election` catches it.
+
+One slip came from a merge. A round that only expiries asked for was taken for a publish's, and never counted. So the root's leader asked for one in each tick, and ended none of the leases that it had presumed.

@@ -200,9 +200,9 @@ Two rare states were reached once in 2,000 seeds, so a sweep of that size failed
 | Failure | Change |
 |---|---|
 | The audit wanted all replicas at one position at one instant | It compares their rows at the first position that it has seen each of them at |
-| `sites` called 17 to 39 ms after something else had freed the disks | It waits the three ticks in which a node measures its disk and tells its peers |
+| `sites` called 17 to 39 ms after something else had freed the disks | It waits the three ticks in which a node measures its disk and tells its peers. The early call is still a known issue, and has an expected failure of its own. |
 | The caller of `stop-all` could end before its callee's slowest wake | It lives longer by that wake |
-| `resize` excused a hurried key's refusal, but not its replay | A replay is excused only if each first request with that key was hurried |
+| `resize` excused a hurried key's refusal, but not its replay | A replay is excused only if each first request with that key was hurried, also one that got no answer |
 
 ## Fresh seeds beside sick nodes
 
@@ -211,5 +211,5 @@ About 1,300 random seeds from 60,000,000 ran on a very busy machine, and four fa
 | Seeds | Rule | Cause |
 |---|---|---|
 | 61000058, 61000335 | `LateAnswer` | The nodes': [a longer wait for a holder](extensions.md#what-failed), which was taken back |
-| 61000619 | `LateAnswer` | Traced in part. A key waited longer for its ledger, at a node that had a slow disk and was cut off. Its answer came 82 ms late, just as a peer was heard again. Such a node now waits no longer than before. |
-| 61000750 | `NoProgress` | Open. A node came back with another engine while a member was removed. It served all its shards, and was not ready after 20 s. It also named the removed member as one that it could not reach, which is mended. |
+| 61000619 | `LateAnswer` | The same. We first blamed a key's longer wait for its ledger, but the trace has no lookup of that key. The call waited for a holder until its own node had a lease again. |
+| 61000750 | `NoProgress` | The nodes', and older: [a quiet successor never caught up](bugs/quiet-successor-stays-unready.md) |

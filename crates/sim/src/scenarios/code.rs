@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use torpor_core::code::repair::CodeEvent;
 use torpor_core::config::Collection;
 use torpor_core::event::Event;
+use torpor_model::ServiceId;
 use torpor_model::api::Change;
 use torpor_state::Retention;
 use torpor_state::map::NodeId;
@@ -122,5 +123,25 @@ pub fn slow_collector(world: &mut World) -> Script {
         world.run_for(secs(12));
     }
     world.machines[full].disk.contents().code.no_room = false;
+    world.wait_until_ready()?;
+    freeze_an_upload(world, &services[0])
+}
+
+/// Its entry freezes once the code is stored, and asks for the row only when the others have collected that.
+fn freeze_an_upload(world: &mut World, service: &ServiceId) -> Script {
+    let stored = |world: &World, node| world.machines[node].disk.contents().code.present.clone();
+    for entry in world.nodes() {
+        let others: Vec<_> =
+            world.nodes().filter(|it| *it != entry).map(|it| (it, stored(world, it))).collect();
+        let ((upload, _), end) = (world.draft_deploy(service, 100), world.now + secs(1));
+        world.control(entry, upload, Box::new(|_, _| {}));
+        while others.iter().all(|(it, before)| stored(world, *it).is_subset(before))
+            && world.now < end
+        {
+            world.run_for(us(20));
+        }
+        world.freeze(entry, secs(5), false);
+        world.run_for(secs(8));
+    }
     world.wait_until_ready()
 }

@@ -92,10 +92,12 @@ pub fn resize(world: &mut World) -> Script {
     let replays_hurried = |call: &Call| {
         let is_first = |it: &Call| {
             (&it.service, &it.key) == (&call.service, &call.key)
-                && it.answer().is_some_and(|answer| !answer.replayed)
+                && it.answer().is_none_or(|answer| !answer.replayed)
         };
+        let mut firsts = calls(world).filter(|it| is_first(it)).peekable();
         call.answer().is_some_and(|it| it.replayed)
-            && calls(world).filter(|it| is_first(it)).all(hurries)
+            && firsts.peek().is_some()
+            && firsts.all(hurries)
     };
     forbid(world, "a call failed", |call| {
         let code = call.answer().and_then(|answer| answer.code);

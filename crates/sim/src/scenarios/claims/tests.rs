@@ -193,6 +193,23 @@ fn a_key_that_never_ran_is_new_after_a_long_stall() {
 }
 
 #[test]
+fn known_issue_a_key_is_turned_away_just_after_full_disks_were_freed() {
+    run(3, |world| {
+        let service = prepare(world)?.remove(0);
+        world.call_until_success(NodeId(1), &service)?;
+        world.nodes().for_each(|node| world.machines[node].disk.contents().fill());
+        world.run_for(secs(2));
+        world.nodes().for_each(|node| world.machines[node].disk.contents().filled_bytes = 0);
+        let draft = writer(world, &service, world.shard_of(&service));
+        let code = answer(world, NodeId(1), &draft)?.code;
+        torpor_check::expect_failure("their room is measured once a tick", || {
+            assert_ne!(code, Some(Code::QuotaExceeded))
+        });
+        Ok(())
+    });
+}
+
+#[test]
 fn a_key_whose_deadline_passed_in_a_long_stall_says_that_it_never_ran() {
     run(10, |world| {
         let (service, holder, ledger) = far_ledger(world)?;
