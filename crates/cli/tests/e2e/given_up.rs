@@ -41,21 +41,24 @@ fn with_bare_entry() -> (Cluster, Network) {
 
 #[test]
 fn a_keyed_guest_stops_writing_before_its_key_is_lost() {
-    let mut cluster = Cluster::start(3);
+    let mut cluster = Cluster::start(5);
     let network = Network::between(&mut cluster);
     cluster.deploy("a", CAPABLE, STORES);
     let mut lost = 0;
-    // One of the two leads a ledger and not the service's shard, so the holder keeps its route lease.
-    for other in [1, 2] {
+    // One of these leads a ledger and not the service's shard, so the holder keeps its route lease.
+    for other in [1, 2, 3] {
         let (keys, third) =
-            ((0..12).map(|it| format!("k{other}-{it}")).collect::<Vec<_>>(), 3 - other);
+            ((0..20).map(|it| format!("k{other}-{it}")).collect::<Vec<_>>(), other % 3 + 1);
         let ask = |node, key: &str| cluster.call(node, "a", "/").key(key).post(ticker(key));
         for key in &keys {
             let first = ask(0, key).header("torpor-timeout-ms", "15000");
             std::thread::spawn(move || first.once());
             wait_until("a guest to count", || read(&cluster, third, key) != "absent");
         }
-        network.set(&[0, other], Link::Cut);
+        // The holder's only neighbour has no link to that node either, so there is no detour.
+        for ends in [[0, 1], [0, 2], [0, 3], [4, other]] {
+            network.set(&ends, Link::Cut);
+        }
         std::thread::sleep(Duration::from_secs(3));
         let is_lost = |key: &&String| {
             ask(third, key).header("torpor-timeout-ms", "200").once().is_ok_and(|it| is_lost(&it))

@@ -42,7 +42,8 @@ fn a_throttled_leader_hands_over_and_is_named_and_returns_when_it_is_well() {
         let detail =
             cluster.anonymous(sick, "/readyz").once().unwrap().json(503)["detail"].to_string();
         assert!(detail.contains("sick: it waits for its processor"), "{detail}");
-        assert!(cluster.control(sick, "/metrics").send().text().contains("\ntorpor_sick_cpu 1\n"));
+        let metrics = cluster.control(sick, "/metrics").send().body;
+        assert!(String::from_utf8_lossy(&metrics).contains("\ntorpor_sick_cpu 1\n"));
         let printed = cluster.cli(&["cluster", "status"]).ok();
         assert!(printed.contains(&format!("n{} is sick: it waits", sick + 1)), "{printed}");
         assert_eq!(cluster.call(well, "probe", "/nonce").key("k").send().status, 200);
