@@ -74,9 +74,8 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::SwitchUnchecked | Bug::ForgetSwitch | Bug::BackPastFormat => Scenario::Switch,
         Bug::NoReservation => Scenario::Quotas,
         Bug::NoReserve => Scenario::FullDisks,
-        Bug::NoUploadFence => Scenario::Collection,
         Bug::ReadyAfterWait | Bug::TrustCodeFolder | Bug::SilenceDenies => Scenario::SlowRebuilds,
-        Bug::CollectWhileBehind => Scenario::SlowCollector,
+        Bug::NoUploadFence | Bug::CollectWhileBehind => Scenario::SlowCollector,
         Bug::HostCallWithoutLease => Scenario::NestedCalls,
         Bug::RewindRefires => Scenario::Schedules,
         Bug::FireReserved | Bug::ClaimAhead | Bug::DropRefusedTick => Scenario::LargeTick,
@@ -95,6 +94,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::NoTokenLease | Bug::EarlyRevocation => Scenario::RevokedToken,
         Bug::LetGoOfSubleases => Scenario::ChangeAfterMove,
         Bug::NoLeadershipCheck | Bug::LeaseFromReceipt => Scenario::LeaderInMinority,
+        Bug::IgnoreExtensions => Scenario::SlowElection,
         Bug::NoParentWait => Scenario::LeftBehind,
         Bug::InterimWithoutQuorum | Bug::NeverBegun => Scenario::CutOffSuccessor,
         Bug::ReplayExpired | Bug::UncheckedReplay => Scenario::StaleReplay,
@@ -113,6 +113,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::PausedHolder if matches!(bug, Bug::CachedNow) => Some(10),
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
+        Scenario::SlowElection => Some(5),
         Scenario::ForgottenAck
         | Scenario::Channels
         | Scenario::ExpiredClaim

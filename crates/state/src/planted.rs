@@ -114,6 +114,8 @@ bugs! {
     RewindRefires,
     /// A successor forgets that its parent's route leases may still run.
     NoParentWait,
+    /// A leader takes a lease for ended by its own clock, although a quorum has extended it.
+    IgnoreExtensions,
     /// A replica that leaves a shard says that it has let go, while its subleases still run.
     LetGoOfSubleases,
     /// A holder prolongs its leases on the word of one replica that a successor has not begun.

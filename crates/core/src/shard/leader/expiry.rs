@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use torpor_model::Instant;
+use torpor_state::planted::Bug;
 
 use super::{Confirmable, Leader};
 use crate::io::Io;
@@ -25,7 +26,8 @@ impl Leader {
     pub(super) fn expire(&mut self, round: u64, extensions_end: Instant, io: &mut Io) {
         let later = self.rounds.0.split_off(&(round + 1));
         let began = std::mem::replace(&mut self.rounds.0, later).into_values().next_back();
-        let is_clear = |began: &Instant| *began >= extensions_end;
+        let is_clear =
+            |began: &Instant| *began >= extensions_end || io.planted(Bug::IgnoreExtensions);
         if let Some(began) = began.filter(is_clear) {
             self.grantor.expire(began);
             self.claims.expire(began);
