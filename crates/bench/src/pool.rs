@@ -1,8 +1,9 @@
-//! Connections to one listener. A request is written at most once, and never waits for another: it
+//! Connections to one listener. A request is taken by its server at most once, and never waits for another: it
 //! takes an idle connection, or an idle stream of one, or opens one.
 
 mod gathering;
 
+use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,8 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::client::conn::{http1, http2};
+use hyper::body::Incoming;
+use hyper::client::conn::{TrySendError, http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::TcpStream;
 use torpor_tls::{Authority, Dialer, Stream};
@@ -26,6 +28,8 @@ const IDLE_MAX: Duration = Duration::from_secs(4);
 const RESPONSE_BYTES_MAX: usize = 64 << 20;
 /// Well under what the server allows, so that no request waits for a stream.
 const HTTP2_STREAMS: usize = 1024;
+/// How many `GOAWAY`s one request may cross.
+const RESENDS_MAX: usize = 3;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Protocol {
@@ -171,17 +175,87 @@ impl Pool {
     }
 }
 
+/// Whether HTTP/2 guarantees that the server has not taken the request: it was never written, or came after a `GOAWAY`.
+fn was_not_taken<T>(failure: &TrySendError<T>) -> bool {
+    let cause = failure.error().source().and_then(|it| it.downcast_ref::<h2::Error>());
+    failure.message().is_some()
+        || cause.is_some_and(|it| {
+            it.is_go_away() && it.is_remote() && it.reason() == Some(h2::Reason::NO_ERROR)
+        })
+}
+
 impl Connection {
     pub async fn send(mut self, request: Request<Bytes>) -> Result<Response<Bytes>> {
-        let request = request.map(Full::new);
-        let response = match &mut self.seat.sender {
-            Sender::Http1(sender) => sender.send_request(request).await,
-            Sender::Http2(sender) => sender.send_request(request).await,
-        };
-        let (head, body) = response?.into_parts();
+        let (head, body) = self.exchange_heads(request.map(Full::new)).await?.into_parts();
         let body = Limited::new(body, RESPONSE_BYTES_MAX).collect().await;
         let body = body.map_err(|error| anyhow!(error))?.to_bytes();
         self.pool.give_back(self.seat);
         Ok(Response::from_parts(head, body))
+    }
+
+    async fn exchange_heads(
+        &mut self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>> {
+        let mut resends = 0;
+        loop {
+            let sender = match &mut self.seat.sender {
+                Sender::Http1(sender) => return Ok(sender.send_request(request).await?),
+                Sender::Http2(sender) => sender,
+            };
+            match sender.try_send_request(request.clone()).await {
+                Err(failure) if resends < RESENDS_MAX && was_not_taken(&failure) => resends += 1,
+                response => return Ok(response.map_err(TrySendError::into_error)?),
+            }
+            // Boxed, so that each call's future does not grow for this rare case.
+            self.seat = Box::pin(self.pool.connect()).await?.seat;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    const PREFACE_BYTES: usize = 24;
+    const HEADERS: u8 = 1;
+    const SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+
+    async fn read_request(socket: &mut TcpStream) {
+        socket.read_exact(&mut [0; PREFACE_BYTES]).await.unwrap();
+        let mut head = [0; 9];
+        while head[3] != HEADERS {
+            socket.read_exact(&mut head).await.unwrap();
+            socket.read_exact(&mut vec![0; head[2].into()]).await.unwrap();
+        }
+    }
+
+    /// The first connection reads the request, which is stream 1, and ends with a `GOAWAY`. A second would answer it.
+    async fn is_answered(last_stream_taken: u8) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let pool = Pool::new(listener.local_addr().unwrap(), Protocol::Http2);
+        tokio::spawn(async move {
+            let mut first = listener.accept().await.unwrap().0;
+            read_request(&mut first).await;
+            let goaway = [0, 0, 8, 7, 0, 0, 0, 0, 0, 0, 0, 0, last_stream_taken, 0, 0, 0, 0];
+            first.write_all(&[&SETTINGS[..], &goaway].concat()).await.unwrap();
+            first.shutdown().await.unwrap();
+            let second = listener.accept().await.unwrap().0;
+            let mut second = h2::server::handshake(second).await.unwrap();
+            while let Some(Ok((_, mut answer))) = second.accept().await {
+                answer.send_response(Response::new(()), true).unwrap();
+            }
+        });
+        let request = Request::get("http://localhost/").body(Bytes::new()).unwrap();
+        pool.connect().await.unwrap().send(request).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_request_is_sent_again_only_if_a_goaway_says_that_it_was_not_taken() {
+        assert!(is_answered(0).await);
+        assert!(!is_answered(1).await);
     }
 }
