@@ -57,8 +57,8 @@ pub(crate) struct Forwarding<T> {
 
 struct Waiting<T> {
     call: T,
-    /// Only a trial lets it wait.
-    is_excess: bool,
+    /// In the line, as it joined. None if that was too far back, so that only a trial lets it wait.
+    place: Option<usize>,
 }
 
 struct Limit {
@@ -115,8 +115,8 @@ impl<T> Forwarding<T> {
     pub fn wait(&mut self, call: T, tenant: &Name, give_up: Instant, now: Instant) {
         let account =
             self.limit.as_ref().map_or(Some(tenant), |it| it.names.account(tenant)).cloned();
-        let is_excess = self.is_excess(&account, now);
-        if is_excess && self.is_closed() {
+        let place = self.place(&account, now);
+        if place.is_none() && self.is_closed() {
             return self.refuse(call, now);
         }
         // A surge may only be queueing at its holders. No result then makes room for as long as that takes.
@@ -126,7 +126,7 @@ impl<T> Forwarding<T> {
                 && !it.delayed.holds_much(&account)
         });
         let due = if is_bystander { now } else { now + TICK.min((give_up - now) / 2) };
-        self.waiting.push_until(&account, Waiting { call, is_excess }, 1, now, due);
+        self.waiting.push_until(&account, Waiting { call, place }, 1, now, due);
     }
 
     /// A call whose wait is over, and whether it may go.
@@ -221,7 +221,10 @@ impl<T> Forwarding<T> {
                 // The results of the trial have cut nothing yet.
                 let excess = self.transits.unwanted_part(limit.target(now)).unwrap_or_default();
                 limit.window.cut_to(self.under_way.len() as f64 * (1.0 - excess / 3.0), now);
-                let excess = self.waiting.remove_where(|it| is_flood && it.is_excess);
+                // Calls joined by the transit of the flood's start, which promised many more turns.
+                let turns = self.turns(now);
+                let is_excess = |it: &Waiting<T>| it.place.is_none_or(|place| place >= turns);
+                let excess = self.waiting.remove_where(|it| is_flood && is_excess(it));
                 self.refused.extend(excess.into_iter().map(|it| it.call));
             }
             None if now - limit.refused_at.max(limit.window.cut_at) >= OPENS_AFTER => {
@@ -231,22 +234,28 @@ impl<T> Forwarding<T> {
         }
     }
 
-    /// Counts a call that has found no room, and says whether its turn is too far off.
-    fn is_excess(&mut self, account: &Tenant, now: Instant) -> bool {
-        // Its turn should come within most of the target, or twice that for a modest tenant.
+    /// How many calls will get their turn within most of the target.
+    fn turns(&mut self, now: Instant) -> usize {
+        // By Little's law, the calls under way all end within one transit.
         let patience = self.target(now) * 3 / 4;
-        let Some(Limit { delayed, .. }) = &mut self.limit else { return false };
+        let part = patience.div_duration_f64(self.transits.latest.max(QUEUE_TARGET));
+        ((self.under_way.len() as f64 * part) as usize).max(TURNS_MIN)
+    }
+
+    /// Counts a call that has found no room, and gives its place in the line unless that is beyond the turns.
+    /// The calls ahead of a modest tenant's count half.
+    fn place(&mut self, account: &Tenant, now: Instant) -> Option<usize> {
+        let turns = self.turns(now);
+        let Some(Limit { delayed, .. }) = &mut self.limit else { return Some(0) };
         if delayed.total() >= COUNTED_CALLS_MAX {
             delayed.halve();
         }
         delayed.add(account);
-        // By Little's law, the calls under way all end within one transit.
-        let part = patience.div_duration_f64(self.transits.latest.max(QUEUE_TARGET));
-        let turns = ((self.under_way.len() as f64 * part) as usize).max(TURNS_MIN);
-        let turns = if delayed.holds_much(account) { turns } else { 2 * turns };
+        let calls_per_place = if delayed.holds_much(account) { 1 } else { 2 };
         let rounds = self.waiting.len_of(account) + 1;
-        let lines = self.waiting.tenants().take(turns);
-        lines.map(|(_, calls, _)| calls.min(rounds)).sum::<usize>() >= turns
+        let lines = self.waiting.tenants().take(turns * calls_per_place);
+        let ahead: usize = lines.map(|(_, calls, _)| calls.min(rounds)).sum();
+        Some(ahead / calls_per_place).filter(|place| *place < turns)
     }
 
     fn pass(&mut self, now: Instant) {

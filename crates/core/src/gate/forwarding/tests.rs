@@ -84,6 +84,27 @@ fn a_gate_that_closes_refuses_no_call_of_a_modest_tenant() {
 }
 
 #[test]
+fn a_flood_that_is_found_pushes_no_overdue_call_into_its_queue() {
+    let (mut gate, mut queue) = (Forwarding::default(), VecDeque::new());
+    let (mut overdue, mut refused) = (0, 0);
+    for at in 0..3000 {
+        let now = Instant(0) + ms(at);
+        // The way carries one call every 2 ms, and then gets six times that from many tenants.
+        let calls = if at < 2000 { u64::from(at % 3 == 0) } else { 3 };
+        let new = (0..calls).map(|it| (at, format!("t{}", (3 * at + it) % 80).parse().unwrap()));
+        for (since, admits) in gate.judge(new.collect(), now) {
+            queue.extend(admits.then_some(now));
+            overdue += u32::from(admits && gate.is_closed() && ms(at - since) >= TICK);
+            refused += u32::from(!admits);
+        }
+        if let Some(sent) = queue.pop_front_if(|_| at % 2 == 0) {
+            gate.observe(HOLDER, (sent, true), Transit::Exact(now - sent), now);
+        }
+    }
+    assert!(overdue == 0 && refused > 2000, "{overdue} {refused}");
+}
+
+#[test]
 fn a_modest_tenant_is_served_beside_the_floods_of_many() {
     let name = |tenant, at| if tenant == 0 { format!("t{}", at % 40) } else { "t".into() };
     assert_eq!(admitted_as(name, &[1, 200], |_| 1, 2000).0[1], 100);
