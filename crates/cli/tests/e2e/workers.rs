@@ -152,7 +152,7 @@ fn express_answers_and_both_drivers_reach_postgresql_with_and_without_tls() {
         format!("capabilities.allowed_outbound_hosts = ['postgres://localhost:{}']", postgres.port);
     fs::write(cluster.path("torpor.toml"), grant).unwrap();
     deploy(&stranger);
-    assert_eq!(call("/pg?tls").send().status, 500);
+    fails("/pg?tls", "invalid peer certificate");
     deploy(&postgres.read("data/server.crt"));
     for (path, has_tls) in
         [("/pg", false), ("/pg?tls", true), ("/postgres", false), ("/postgres?tls", true)]
