@@ -35,8 +35,8 @@ function eitherWay(work: (...given: any[]) => unknown): Callback {
 class Collector extends Transform {
   #parts: Bytes[] | undefined;
 
-  constructor(parts: Bytes[] = []) {
-    super();
+  constructor(parts: Bytes[] = [], options?: Options) {
+    super(options);
     this.#parts = parts;
   }
 
@@ -60,13 +60,13 @@ class Collector extends Transform {
 class Hash extends Collector {
   #digest: (data: Bytes) => Bytes;
 
-  constructor(digest: (data: Bytes) => Bytes, parts?: Bytes[]) {
-    super(parts);
+  constructor(digest: (data: Bytes) => Bytes, parts?: Bytes[], options?: Options) {
+    super(parts, options);
     this.#digest = digest;
   }
 
-  copy(): Hash {
-    return new Hash(this.#digest, [...this[INNER]()]);
+  copy(options?: Options): Hash {
+    return new Hash(this.#digest, [...this[INNER]()], options);
   }
 
   digest(encoding?: string): unknown {
@@ -78,14 +78,14 @@ class Hash extends Collector {
   }
 }
 
-function createHash(name: string): Hash {
+function createHash(name: string, options?: Options): Hash {
   const hash = hashOf(name);
-  return new Hash((data) => native.digest(hash, data));
+  return new Hash((data) => native.digest(hash, data), [], options);
 }
 
 function createHmac(name: string, key: unknown, options?: Options): Hash {
   const [hash, secret] = [hashOf(name), secretOf(key, options?.encoding)];
-  return new Hash((data) => native.hmac(hash, secret, data));
+  return new Hash((data) => native.hmac(hash, secret, data), [], options);
 }
 
 /** The lengths that the salt of an RSA signature may have: none without PSS, and otherwise the likeliest first. */

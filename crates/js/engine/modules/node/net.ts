@@ -71,6 +71,11 @@ class Socket extends Duplex {
     return listener ? this[delay ? "once" : "removeListener"]("timeout", listener) : this;
   }
 
+  /** `close` says whether an error caused it. */
+  emit(name: string, ...given: unknown[]): boolean {
+    return name === "close" ? super.emit(name, Boolean(this.errored)) : super.emit(name, ...given);
+  }
+
   destroySoon(): void {
     this.end(() => this.destroy());
   }
@@ -83,7 +88,8 @@ class Socket extends Duplex {
         if (bytes === undefined || (bytes && bytes.length)) {
           this.bytesRead += bytes?.length ?? 0;
           this.#moved();
-          return engine.nextTick(() => this.push(bytes ?? null));
+          // The end must be noticed even if nobody reads.
+          return engine.nextTick(() => (bytes ? this.push(bytes) : (this.push(null), this.read(0))));
         }
       }
     };

@@ -9,7 +9,9 @@ class Timeout {
 
   constructor(start: (work: Callback, delay: unknown) => number, work: Callback, delay: unknown, given: unknown[]) {
     validateFunction(work, "callback");
-    this.#start = () => start(() => work.apply(this, given), delay);
+    // A refresh keeps the stores of `AsyncLocalStorage` that the timer was made with.
+    const context = engine.native.async_context();
+    this.#start = () => start(() => (engine.native.set_async_context(context), work.apply(this, given)), delay);
     this.refresh();
   }
 

@@ -6,6 +6,7 @@ const { Socket, [INNER]: optionsOf } = require("net");
 class TLSSocket extends Socket {
   encrypted = true;
   authorized = false;
+  authorizationError = null;
   alpnProtocol = false;
 }
 

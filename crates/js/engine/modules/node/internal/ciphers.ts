@@ -120,8 +120,8 @@ class Cipher extends Transform {
     }
   }
 
-  #output(bytes: Bytes, encoding = "buffer"): unknown {
-    return encoding === "buffer" ? toBuffer(bytes) : (this.#decoder ??= new StringDecoder(encoding))[this.#hasEnded ? "end" : "write"](bytes);
+  #output(bytes: Bytes, encoding?: string): unknown {
+    return !encoding || encoding === "buffer" ? toBuffer(bytes) : (this.#decoder ??= new StringDecoder(encoding))[this.#hasEnded ? "end" : "write"](bytes);
   }
 }
 

@@ -82,6 +82,9 @@ class Connection {
   /** It takes the options of `node:tls`. No read may be under way. */
   async secure(options: Options): Promise<void> {
     LACKING_TLS_OPTIONS.forEach((name) => options[name] && stub(`the option ${name} of node:tls`)());
+    if (options.minVersion === "TLSv1.3") {
+      stub("the option minVersion of node:tls")();
+    }
     const { ca, servername, host, rejectUnauthorized } = options;
     const trusted = [ca ?? process.env.EXTRA_CA_CERTS ?? ""].flat().map((it) => (typeof it === "string" ? it : engine.exactText(bytesOf(it))));
     const step = native.tls(servername || host || this.host, trusted.join("\n"), !ca, rejectUnauthorized !== false);
