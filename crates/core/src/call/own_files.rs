@@ -5,6 +5,7 @@
 //! whatever has been deployed since.
 
 use torpor_model::call::Request;
+use torpor_model::channel::socket_call::SocketCall;
 use torpor_model::{Code, Digest, Problem, Revision, Route};
 
 const HEADER: &str = "torpor-files";
@@ -24,6 +25,10 @@ pub(super) fn listing(request: &Request) -> Option<Digest> {
 pub(super) fn first_route<'a>(revision: &'a Revision, request: &Request) -> Option<&'a Route> {
     match listing(request) {
         Some(_) => revision.files_for(&request.target),
+        // A WebSocket's handshake is a `GET` that no file could answer.
+        None if revision.websockets && SocketCall::of(request).is_some() => {
+            revision.route(&request.target)
+        }
         None => revision.first_route(request),
     }
 }

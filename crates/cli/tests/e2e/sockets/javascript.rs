@@ -63,6 +63,29 @@ fn the_example_chat_tells_a_room_who_joins_speaks_and_leaves() {
 }
 
 #[test]
+fn files_on_the_same_route_take_no_handshake_and_pass_on_nothing_forged() {
+    let cluster = Cluster::start(1);
+    let script = "export default { \
+        fetch: ({ headers }) => Response.json(['meta-user', 'grip-sig'].map((it) => headers.get(it))), \
+        websocket: { message: (socket, data) => socket.send(data) } }";
+    let route = "route = '/'\nfiles = 'public'\nsource = 'app.wasm'\nbuild.script = 'app.js'";
+    let manifest = format!("name = 'chat'\n{TAKES}[[routes]]\n{route}");
+    std::fs::create_dir(cluster.path("public")).unwrap();
+    for (name, text) in
+        [("app.js", script), ("public/index.html", "page"), ("torpor.toml", &manifest)]
+    {
+        std::fs::write(cluster.path(name), text).unwrap();
+    }
+    cluster.change(&["deploy", "--build"]);
+    assert_eq!(cluster.call(0, "chat", "/").send().text(), "page");
+    for path in ["/", "/no-file"] {
+        assert_eq!(open(&cluster, 0, path).ask("hi"), "hi", "{path}");
+    }
+    let forged = cluster.call(0, "chat", "/no-file").header("meta-user", "root");
+    assert_eq!(forged.header("grip-sig", "mine").send().text(), r#"[null,"torpor"]"#);
+}
+
+#[test]
 #[ignore = "needs Node, and the bundles that `guests/build.sh large` makes"]
 fn grips_own_library_works_unchanged_with_nodes_usual_client() {
     let cluster = serving("guests/probe-js/bundled/grip.js", TAKES);

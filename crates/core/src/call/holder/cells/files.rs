@@ -7,6 +7,7 @@ use std::sync::Arc;
 use torpor_fair::Tally;
 use torpor_model::activation::{ActivationId, HostId};
 use torpor_model::call::Request;
+use torpor_model::channel::socket_call;
 use torpor_model::files::{FileOrder, Files};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
@@ -64,6 +65,9 @@ impl PinnedCall {
     /// From now on it is a call to that component, under the same generation and lease.
     pub(super) fn fall_through(&mut self) {
         self.component = self.component_behind_files().expect("its order named one");
+        let (websockets, ownership) = (self.revision().websockets, self.record.ownership);
+        socket_call::present(&mut self.accepted.call.request, websockets, ownership)
+            .expect("no call of a WebSocket goes to files");
         if !self.revision().streaming {
             let streams = &mut self.accepted.call.request.streams;
             *streams = Streams::Announced.min(*streams);
