@@ -14,12 +14,14 @@ use torpor_model::{Code, Generation, ServiceId};
 use super::{Project, logs, up};
 use crate::builds::{self, Build};
 use crate::client::{Address, Client, service_path};
+use crate::input::MANIFEST_NAME;
 use crate::local::{Folder, Shape, Walls};
 use crate::manifest::{Manifest, Source};
 use crate::output;
 use crate::package::Package;
 use crate::settings::Settings;
 use crate::site::rules;
+use crate::worker::config;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -74,7 +76,7 @@ impl Session<'_> {
     async fn deploy_all(&self, mut manifest: Manifest, watch: bool) -> anyhow::Result<()> {
         loop {
             // Inputs are stamped before the build, so that an edit during it is not missed.
-            let mut seen = stamp([self.path.into()]);
+            let mut seen = self.manifests();
             let read = Manifest::read(self.path).map(|read| manifest = read);
             seen.extend(inputs(&manifest));
             let built = match read {
@@ -103,6 +105,12 @@ impl Session<'_> {
         }
     }
 
+    /// A Worker's folder may get a manifest at any time.
+    fn manifests(&self) -> Stamps {
+        let beside = config::project_of(self.path).join(MANIFEST_NAME);
+        stamp(config::is_config(self.path).then_some(beside).into_iter().chain([self.path.into()]))
+    }
+
     async fn deploy(&self) -> anyhow::Result<Generation> {
         let package = Package::of_manifest(self.path, None)?;
         ensure!(package.name == self.id.service, "the name changed: start `torpor dev` again");
@@ -126,7 +134,7 @@ impl Session<'_> {
         let mut last = seen.clone();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let mut now = stamp([self.path.into()]);
+            let mut now = self.manifests();
             now.extend(inputs(manifest).into_iter().chain(sources(manifest)));
             if now != seen && now == last {
                 return;

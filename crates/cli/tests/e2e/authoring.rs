@@ -172,6 +172,19 @@ fn dev_follows_edits_and_outlives_mistakes() {
 }
 
 #[test]
+fn dev_notices_a_manifest_that_is_added_to_a_worker() {
+    let folder = Cluster::unfounded(1);
+    let save = |name: &str, text: &str| fs::write(folder.path(name), text).unwrap();
+    fs::create_dir(folder.path("public")).unwrap();
+    save("public/index.html", "page");
+    save("wrangler.json", r#"{"name": "a", "assets": {"directory": "public"}}"#);
+    let mut dev = Dev::start(&folder, &["--watch"]);
+    dev.wait_for("err.log", "Watching for changes");
+    save("torpor.toml", "limits.cpu = '1s'");
+    dev.wait_for("out.log", "\"generation\":2,");
+}
+
+#[test]
 fn dev_gives_a_url_that_answers_and_shows_the_logs() {
     let folder = Cluster::unfounded(1);
     folder.manifest("probe", "guests/capable.wasm", "");
