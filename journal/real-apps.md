@@ -62,7 +62,8 @@ All six frameworks hydrate in Chromium with no error. With the engine compiled, 
 **A plain Hono app.** With Node's modules alone, its memory differed from an empty service's in 1,616 KiB of pages, against 1,528 before, and from another Hono app's in 444 against 440. Compressed, both differences were smaller.
 Four alternating rounds of 1,000 warm calls took 554, 615, 324 and 486 µs of CPU, against 584, 687, 353 and 433. So noise hides any cost.
 Its disk and its cold call were measured fairly only together with the faster engine: 111 KB against 160 KB, and wakes of 0.5 to 0.9 ms against 0.5 to 0.8.
-When the engine's base came from Express and other large apps, and not from an empty service, it took 405 KB and woke in 1.1 to 2.3 ms. The old engine was not tried with such a base.
+When the engine's base came from Express and other large apps, and not from an empty service, it took 405 KB and woke in 1.1 to 2.3 ms. 0.5.0 has this too. After an empty first upload and after one of 1.7 MB, a node's packs grew by 135 and 228 KiB for a later Hono app there, and by 108 and 264 KiB now.
+For the first Hono app after the large one they grew by 1.4 MiB there and 6.9 MiB now, in one run each. That was not traced.
 
 ## Wrong guesses
 
@@ -72,6 +73,18 @@ When the engine's base came from Express and other large apps, and not from an e
 - Without Brotli, `compression` would have thrown for every browser, since a stub passes its test for the function.
 - `jsonwebtoken` takes for an HMAC secret whatever `createPublicKey` refuses. With a stub there, anyone with the public key could have signed tokens. So keys are real, and a public key that we cannot read is no secret either.
 - `ring` takes random bytes through WASI 0.1, which would add an adapter to every component. A crate of three lines stands in.
+
+## What a comparison with Node found
+
+| Difference | Cause |
+|---|---|
+| A cipher with `null` or `""` for its encoding gave spoiled text for bytes. | A default parameter covers only `undefined`. |
+| A refreshed timer ran with the store of whoever refreshed it. | It was set anew, in the present context. |
+| A socket's `close` did not say whether an error caused it, and never came if nobody read. | Node's own socket does both, and not its stream. |
+| A hash ignored its stream's options, and TLS its `minVersion`. | Neither was passed on. The latter now throws. |
+| On a route with files and a component, WebSockets did not upgrade, and a `GET` kept a client's `Meta-` headers. | Whether a call speaks the protocol was decided by its first route, which was the files'. |
+
+Expired KV keys stay. A read cannot delete one, as that could delete another call's new value, and the store has no expiry of its own.
 
 ## The AI SDK's stream: missed
 

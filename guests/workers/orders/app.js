@@ -1,7 +1,10 @@
 import { httpServerHandler } from "cloudflare:node";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { generateKeyPairSync } from "node:crypto";
+import { once } from "node:events";
+import net from "node:net";
 import { Readable } from "node:stream";
+import tls from "node:tls";
 import compression from "compression";
 import express from "express";
 import jwt from "jsonwebtoken";
@@ -36,6 +39,15 @@ app.get("/postgres", async (request, response) => {
   const [{ ssl, text }] = await sql.unsafe(QUERY);
   await sql.end();
   response.json([ssl, text.length]);
+});
+
+// Both drivers use `cloudflare:sockets`. This asks PostgreSQL for TLS by hand, with the query as the options.
+app.get("/tls", async (request, response) => {
+  const socket = net.connect(Number(new URL(`${process.env.DATABASE_URL}`).port), "localhost");
+  socket.write("0000000804d2162f", "hex");
+  await once(socket, "data");
+  const secured = tls.connect({ socket, ...request.query });
+  response.json(await once(secured, "secureConnect").then(() => secured.authorized, (error) => error.message));
 });
 
 app.listen(3000);

@@ -153,7 +153,15 @@ fn express_answers_and_both_drivers_reach_postgresql_with_and_without_tls() {
     fs::write(cluster.path("torpor.toml"), grant).unwrap();
     deploy(&stranger);
     fails("/pg?tls", "invalid peer certificate");
+    let refuses = |path: &str, cause: &str| {
+        let said = call(path).send();
+        assert!(said.text().contains(cause), "{}", said.text());
+    };
+    refuses("/tls", "invalid peer certificate");
     deploy(&postgres.read("data/server.crt"));
+    assert_eq!(call("/tls").send().json(200), true);
+    refuses("/tls?servername=other.test", "not valid for name");
+    refuses("/tls?minVersion=TLSv1.3", "does not have the option minVersion");
     for (path, has_tls) in
         [("/pg", false), ("/pg?tls", true), ("/postgres", false), ("/postgres?tls", true)]
     {
@@ -162,10 +170,14 @@ fn express_answers_and_both_drivers_reach_postgresql_with_and_without_tls() {
 }
 
 #[test]
-#[ignore = "needs Node, its registry and Chromium"]
+#[ignore = "needs Chromium, npm's registry, and Node 22 or what `crates/js/engine/build.sh` installs"]
 fn a_page_of_sveltekit_is_rendered_and_then_hydrated() {
     let cluster = Cluster::start(1);
-    copy(&cluster, "sveltekit", "npm install --no-audit --no-fund && npx vite build");
+    let version = fs::read_to_string(repo("crates/js/engine/modules/node-version")).unwrap();
+    let node = repo(&format!("guests/target/node-{}/bin", version.trim()));
+    let build =
+        format!("PATH='{node}':$PATH && npm install --no-audit --no-fund && npx vite build");
+    copy(&cluster, "sveltekit", &build);
     cluster.change(&["deploy", "--build"]);
     let get = |path| cluster.call(0, "counter", path).send();
     assert!(
@@ -178,6 +190,10 @@ fn a_page_of_sveltekit_is_rendered_and_then_hydrated() {
         "--headless",
         "--no-sandbox",
         "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-quic",
+        "--disable-sync",
+        "--no-first-run",
         "--virtual-time-budget=20000",
     ]);
     chromium.arg(format!("--user-data-dir={}", cluster.path("chromium").display()));
