@@ -69,6 +69,7 @@ CHECKS: dict[str, Callable[[], object]] = {
     "requests": lambda: requests.get(f"{ORIGIN}/bytes/2", verify="origin.pem").text,
     "httpx": lambda: httpx.get(f"{ORIGIN}/bytes/3", verify=CONTEXT).text,
     "by the node": lambda: httpx.get(f"{ORIGIN}/bytes/3"),
+    "requests by the node": lambda: requests.get(f"{ORIGIN}/bytes/3"),
     # The vectors of RFC 6070, 7914 and 4231.
     "pbkdf2 sha1": lambda: hashlib.pbkdf2_hmac(
         "sha1", b"password", b"salt", 4096, 6

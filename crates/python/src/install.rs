@@ -17,6 +17,10 @@ pub const FOLDER: &str = ".packages";
 pub const REQUIREMENTS: &str = "requirements.txt";
 /// The packages whose native code the engine has.
 pub const NATIVE: &str = include_str!("../native.txt");
+/// The version that fits the engine's `pydantic-core`.
+const PYDANTIC: &str = "pydantic==2.14.4";
+pub const FOR_PSYCOPG2: &str = "In place of psycopg2, require psycopg: Django finds that by itself, and SQLAlchemy \
+    by a URL that starts with postgresql+psycopg://";
 const UV: &str = "uv==0.14.1";
 /// psycopg then calls the engine's libpq.
 const NEEDLESS: &str =
@@ -42,10 +46,10 @@ pub fn install(build: &Build, cache: &Cache) -> Result<()> {
     }
     let stamp = folder.join(".installed");
     if lines.iter().any(|it| names_local_files(it)) {
-        return run_uv(build, cache, &stamp);
+        return run_uv(build, cache, &stamp, &lines);
     }
     let inputs = Digest::of_parts(&[&bytes, NATIVE.as_bytes(), UV.as_bytes()]);
-    kept(&stamp, inputs, || run_uv(build, cache, &stamp).map(|()| Vec::new())).map(drop)
+    kept(&stamp, inputs, || run_uv(build, cache, &stamp, &lines).map(|()| Vec::new())).map(drop)
 }
 
 /// Those may change while the line does not.
@@ -61,7 +65,7 @@ fn names_local_files(line: &str) -> bool {
         || starts.iter().any(|it| line.starts_with(it))
 }
 
-fn run_uv(build: &Build, cache: &Cache, stamp: &Path) -> Result<()> {
+fn run_uv(build: &Build, cache: &Cache, stamp: &Path, lines: &[&str]) -> Result<()> {
     let tools = tools(build, cache)?;
     (build.progress)(&format!("Installing {REQUIREMENTS}"));
     // An install that fails halfway must not pass for the one before.
@@ -70,6 +74,8 @@ fn run_uv(build: &Build, cache: &Cache, stamp: &Path) -> Result<()> {
     // Without `--reinstall`, a local package would stay as it was.
     uv.args(["pip", "install", "--quiet", "--exact", "--reinstall", "--python-version", "3.14"]);
     uv.args(["--link-mode", "copy", "--target", FOLDER, "-r", REQUIREMENTS]);
+    // Its source would be compiled, for nothing.
+    uv.args(["--only-binary", "psycopg2"]);
     // A value of these options ends at a space, unless it is a URL.
     let url = |name| {
         format!(
@@ -80,11 +86,15 @@ fn run_uv(build: &Build, cache: &Cache, stamp: &Path) -> Result<()> {
     uv.args(["--constraint", &url("constraints.txt"), "--override", &url("overrides.txt")]);
     uv.arg("--python").arg(tools.join("bin/python-for-wasi"));
     if !succeeds(build, &mut uv)? {
-        bail!(
-            "cannot install {REQUIREMENTS}: the output above says why. If that names a version of one of these, \
-             require what fits it, as the engine has their native code: {}",
+        let mut text = format!(
+            "cannot install {REQUIREMENTS}: the output above says why. Of these, only one version works, as the \
+             engine has their native code: {PYDANTIC}, {}",
             NATIVE.trim().replace('\n', ", ")
         );
+        if lines.iter().any(|it| it.to_lowercase().starts_with("psycopg2")) {
+            text = format!("{text}. {FOR_PSYCOPG2}");
+        }
+        bail!(text);
     }
     Ok(fs::write(build.folder.join(FOLDER).join(".gitignore"), "*\n")?)
 }

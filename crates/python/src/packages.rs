@@ -14,7 +14,7 @@ use crate::cache::kept;
 use crate::engine::{Engine, evaluate};
 use crate::format::MOUNTS;
 use crate::frameworks::{FRAMEWORKS, has_plugin};
-use crate::install::{FOLDER, NATIVE, REQUIREMENTS};
+use crate::install::{FOLDER, FOR_PSYCOPG2, NATIVE, REQUIREMENTS};
 use crate::{Build, selection};
 
 const FRAMEWORK: &str = MOUNTS[0];
@@ -137,7 +137,7 @@ fn report_unusable(
     installed: &[Distribution],
     errors: &BTreeMap<String, String>,
 ) -> Result<()> {
-    let mut wanted = Vec::new();
+    let (mut wanted, mut advice) = (Vec::new(), String::new());
     for package in installed {
         let Some(error) = package.native_modules().into_iter().find_map(|it| errors.get(it)) else {
             continue;
@@ -148,12 +148,17 @@ fn report_unusable(
             .any(|it| it.name != package.name && it.requires.contains(&package.name))
         {
             true => (build.progress)(&format!("warning: {text}, so the app cannot import it")),
-            false => wanted.push(text),
+            false => {
+                wanted.push(text);
+                if package.name.starts_with("psycopg2") {
+                    advice = format!(". {FOR_PSYCOPG2}");
+                }
+            }
         }
     }
     if !wanted.is_empty() {
         bail!(
-            "{}. Take it out of {REQUIREMENTS}, or use a package in pure Python",
+            "{}. Take it out of {REQUIREMENTS}, or use a package in pure Python{advice}",
             wanted.join(", and ")
         );
     }

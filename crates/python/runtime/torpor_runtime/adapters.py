@@ -18,6 +18,7 @@ from . import (
 
 ALL: dict[str, Callable[[Any], None]] = {
     "anyio._backends._asyncio": threads.adapt_anyio,
+    "asgiref.sync": threads.adapt_asgiref,
     "asyncio.base_events": threads.adapt_loop,
     "asyncio.selector_events": loops.adapt,
     "concurrent.futures.thread": threads.adapt_pools,

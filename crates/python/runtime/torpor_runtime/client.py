@@ -201,6 +201,8 @@ class Pool:
         except OSError as error:
             if str(error).startswith(UNSENT):
                 raise errors.NewConnectionError(None, str(error)) from None
+            if str(error).startswith("Tls"):
+                raise errors.SSLError(str(error)) from None
             raise errors.ProtocolError(str(error)) from None
         answer = self.urllib3.HTTPResponse(
             sent,

@@ -36,6 +36,18 @@ COMMON = """
     unicodedata urllib.request uuid weakref zoneinfo _strptime torpor.key_value
 """.split()
 
+# These packages load their native code only from such a module.
+CORES = {
+    "PIL": "PIL.Image",
+    "cryptography": "cryptography.exceptions",
+    "lxml": "lxml.etree",
+    "nacl": "nacl.bindings",
+}
+NO_NETWORK = (
+    "Top-level code has no network. Move such work, as `create_all()` or a migration, "
+    "into a view, or run it from your own machine."
+)
+
 application: Application
 
 
@@ -64,7 +76,10 @@ def load(target: str) -> bool:
         host.refusals.clear()
         heap.freeze()
 
-    return top_level.attempt(import_app)
+    is_loaded = top_level.attempt(import_app)
+    if not is_loaded and host.refusals:
+        print(NO_NETWORK, file=sys.stderr)
+    return is_loaded
 
 
 def warm_up(request: str) -> bool:
@@ -111,7 +126,7 @@ def import_errors(modules: bytes) -> bytes:
     errors = {}
     for name in modules.decode().split():
         try:
-            import_module(name)
+            import_module(CORES.get(name, name))
         except ImportError as error:
             errors[name] = traceback.format_exception_only(error)[0].partition("\n")[0]
         except Exception:

@@ -38,15 +38,28 @@ def adapt_pools(module: Any) -> None:
 
 
 def adapt_loop(base_events: Any) -> None:
+    # Of each busy executor with one worker. Its work may turn the loop, and the next piece must not start meanwhile.
+    queues: dict[object, list[Callable[[], object]]] = {}
+
     def run_in_executor(loop: Any, executor: Any, function: Any, *given: Any) -> Any:
         """It starts between tasks, so the function may run a loop of its own."""
         result = loop.create_future()
 
         def run() -> None:
-            if not result.cancelled():
+            if result.cancelled():
+                return
+            if executor in queues:
+                queues[executor].append(partial(loop.call_soon, run))
+                return
+            if executor and getattr(executor, "_max_workers", 1) == 1:
+                queues[executor] = []
+            try:
                 work = partial(function, *given)
                 done = executor.submit(work) if executor else outside_loop(work)
                 asyncio.futures._chain_future(done, result)  # type: ignore[attr-defined]
+            finally:
+                for resume in queues.pop(executor, []):
+                    resume()
 
         loop.call_soon(run)
         return result
@@ -59,6 +72,35 @@ def adapt_loop(base_events: Any) -> None:
         run_in_executor,
         shut_nothing_down,
     )
+
+
+def run_until(loop: Any, future: Future[Any]) -> None:
+    """Turns the loop from within one of its own callbacks."""
+    waiting = len(loop._ready)
+    asyncio._set_running_loop(loop)
+    try:
+        while not future.done():
+            loop._run_once()
+    finally:
+        asyncio._set_running_loop(None)
+        # The turn around this one has counted its callbacks, and will take as many.
+        filler = asyncio.Handle(int, (), loop)
+        filler.cancel()
+        loop._ready.extend([filler] * waiting)
+
+
+def adapt_asgiref(sync: Any) -> None:
+    """Django goes back and forth between plain and async code, and would leave a thread waiting at each step."""
+
+    def submit(_: object, function: Any, /, *given: Any, **named: Any) -> Future[Any]:
+        return outside_loop(partial(function, *given, **named))
+
+    def run_until_future(_: object, future: Future[Any]) -> None:
+        if not future.done():
+            run_until(sync.SyncToAsync.threadlocal.main_event_loop, future)
+
+    executor = sync.CurrentThreadExecutor
+    executor.submit, executor.run_until_future = submit, run_until_future
 
 
 def adapt_anyio(backends: Any) -> None:

@@ -279,10 +279,18 @@ fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     build("app.py", "application = print").fails(1, "has no attribute 'app'");
     build("app.py", "app = 1").fails(1, "app:app is a int, and no WSGI or ASGI app");
     build("app.py", "import os; os.environ['unset']").fails(1, "KeyError: 'unset'");
-    build("app.py", "import socket; socket.socket()")
-        .fails(1, "only a real call can use the network");
+    let refused = build("app.py", "import socket; socket.socket()");
+    assert!(refused.stderr.contains("into a view, or run it from your own machine"), "{refused:?}");
+    refused.fails(1, "only a real call can use the network");
     build("requirements.txt", "\u{feff}bcrypt==5.0.0\r\n").fails(1, "bcrypt has native code");
-    build("requirements.txt", "pydantic==2.12.5").fails(1, "the engine has their native code");
+    // Their top modules load without it.
+    build("requirements.txt", "cryptography").fails(1, "cryptography has native code");
+    build("requirements.txt", "Pillow").fails(1, "pillow has native code");
+    for driver in ["psycopg2", "psycopg2-binary"] {
+        build("requirements.txt", driver).fails(1, "In place of psycopg2, require psycopg");
+    }
+    build("requirements.txt", "pydantic==2.12.5")
+        .fails(1, "the engine has their native code: pydantic==2.14.4");
 }
 
 #[test]
@@ -305,7 +313,7 @@ fn tls_checks_certificates_and_no_two_calls_share_its_randomness() {
         "public roots": "True", "asyncio": r"b'HTTP/1.1 200 OK\r\n'", "urllib": "b'x'", "requests": "xx",
         "httpx": "xxx", "by the node": "ConnectError", "pbkdf2 sha1": "4b007901b765", "pbkdf2": "62b397f33c8d",
         "scrypt": "fdbabe1c9d34", "hmac": "164b7a7bfcf8", "store": r"(b'\xc3\xa9!', None, ['a'])",
-        "other store": "StoreError",
+        "other store": "StoreError", "requests by the node": "SSLError",
     });
     assert_eq!(fresh_state(&cluster)["same"], expected);
 }
@@ -376,6 +384,20 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
     );
     append(&cluster, "app.py", "conf.settings.USE_TZ = False");
     cluster.cli(&["build", "app"]).fails(1, "local time is always UTC");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn django_mixes_plain_and_async_code_under_either_server() {
+    let (cluster, _) = project("guests/probe-py/async_django.py");
+    append(&cluster, "requirements.txt", "django==5.2.7");
+    for server in ["asgi", "wsgi"] {
+        append(&cluster, "app.py", &format!("app = {server}.get_{server}_application()\n"));
+        cluster.cli(&["deploy", "--build", "app"]).ok();
+        let answer = cluster.call(0, "app", "/").send();
+        assert_eq!(answer.whole(), "[1, 2, 3] Ja KeyError", "{server}");
+        assert_eq!(answer.header("x-plain"), Some("yes"));
+    }
 }
 
 #[test]
