@@ -47,11 +47,29 @@ three cores of a machine whose load was over 100. These figures show that the co
 - The simulator took a guest to run for its whole sleep after its response, and saw too many at once. Its host had died, which ends the attempt as a success.
 - JavaScript gave each message a header with the time of its sending. That counted as a credential, so a repeat with its key was refused.
 
+## A delay after a hidden pause
+
+A node read the wall clock every 100 ms, and counted on from there. So a job that was sent just after its machine's clock had stood still was dated too early. One of about 650
+random seeds with jobs showed that as `JobTooEarly`, by 8.5 ms after a pause of 14 ms.
+
+| Option | Verdict |
+|---|---|
+| Hold each delayed job until the next reading | It adds up to 100 ms to each 202 |
+| Let each turn's reading replace the node's vote | It changes the time of schedules too, which have no such promise |
+| Read the wall clock in each turn, for the start of delays alone | Chosen. It costs one read of the clock in a turn. |
+
+That is not enough where the peers paused too, as on one machine: after more than a second their stale readings outvote the fresh one. So for a lease after its own clock has jumped
+ahead, a leader dates no delay until the others agree. A clock that is really set ahead holds up delayed sends for that long, once.
+
+## An attempt without its claim
+
+A leader that is cut off is usually its own holder, and loses its route lease too, which hid the lack of this guard from the first scenario. Now the leader's cell hosts die first, so
+that its attempts run elsewhere. It then loses only the lane that keeps it leader.
+
 ## Left open
 
-- A node reads the wall clock every 100 ms, and counts on from there. So a job that is sent just after its machine's clock stood still is dated too early. One of about 650 random seeds
-  with jobs showed that as `JobTooEarly`, by 8.5 ms after a pause of 14 ms. A delay should be dated by a reading from after the job's arrival.
 - New jobs are not slowed while a replica is far behind.
-- No planted bug shows that an attempt stops with its claim while its holder keeps a lease. One was tried, and ten or so seeds of `jobs` with three nodes did not catch it. It needs attempts that spill to another holder.
 - Key-value data has no expiry, listing by prefix or batch with conditions yet.
-- Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused.
+- Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused. On three nodes with a quota of 12 and 60 slow jobs, that hit every call through the shard's leader.
+  Leaving callers a part needs shares that tell attempts from calls.
+- A text message of `torpor:jobs` loses a byte order mark at its start, as the consumer reads it with `text()`.

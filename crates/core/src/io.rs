@@ -30,7 +30,7 @@ use crate::membership::peers::Peers;
 use crate::node::Stopping;
 use crate::recovery::History;
 use crate::recovery::exports::Exports;
-use crate::schedule::{FormerFirings, Leaps, WallClocks};
+use crate::schedule::{FormerFirings, FreshClock, Leaps, WallClocks};
 use crate::shard::leader::Requester;
 use crate::shard::lease::HeldClaims;
 use crate::shard::rpc::{RpcCaller, Rpcs};
@@ -177,6 +177,7 @@ pub(crate) struct Io {
     pub peers: Peers,
     pub gossip: Gossip,
     pub wall_clocks: WallClocks,
+    pub fresh_clock: FreshClock,
     pub leaps: Leaps,
     pub disk: DiskSpace,
     pub rpcs: Rpcs,
@@ -210,6 +211,7 @@ impl Io {
             upgrade: Upgrade::new(config.program),
             config,
             wall_clocks: WallClocks::default(),
+            fresh_clock: FreshClock::default(),
             leaps: Leaps::default(),
             disk: DiskSpace::AMPLE,
             claims: HeldClaims::default(),

@@ -18,7 +18,7 @@ use torpor_state::disk::Track;
 use torpor_state::map::NodeId;
 use torpor_store::Store;
 
-use crate::dice::us;
+use crate::dice::{ms, us};
 use crate::faults::Moment;
 use crate::files::FileCalls;
 use crate::hosts::Host;
@@ -174,7 +174,8 @@ impl World {
     }
 
     fn handle(&mut self, node: NodeId, input: Input) {
-        let now = self.clock(node);
+        let (now, unix) = (self.clock(node), ms(self.machines[node].clock.unix_ms(self.now)));
+        self.process(node).node.note_wall_clock(now, unix);
         match input {
             Input::Event(event, heard) => return self.handle_event(node, event, heard),
             Input::Frame(from, frame) => {

@@ -50,6 +50,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,
+        Bug::AttemptWithoutClaim => Scenario::Jobs,
         Bug::EndlessChange => Scenario::ThawedChange,
         Bug::EarlyDomainChange | Bug::NameLeaseFromReceipt | Bug::UncheckedNameLease => {
             Scenario::Domains

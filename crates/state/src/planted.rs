@@ -311,6 +311,8 @@ bugs! {
     LostAttemptIsFree,
     /// A new leader tries jobs again although its predecessor renews their claims.
     RetryLiveAttempts,
+    /// An attempt acts whether or not another leader has recorded it as lost.
+    AttemptWithoutClaim,
     /// A leader does not look for the jobs of a tenant that is resumed.
     ResumptionForgetsJobs,
     /// A tick that fails is not tried again, although its schedule has attempts.

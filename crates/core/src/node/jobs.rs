@@ -5,6 +5,7 @@ use torpor_model::call::requests::Origin;
 use torpor_model::{Code, Instant};
 use torpor_state::jobs::{JobsCommand, Visit};
 use torpor_state::map::Hash;
+use torpor_state::planted::Bug;
 use torpor_state::{Command, Token};
 
 use super::Node;
@@ -57,6 +58,7 @@ impl Node {
     /// Until when the guest of an attempt may act, unless its claim is renewed.
     pub(super) fn attempt_claimed_until(&mut self, id: RequestId) -> Instant {
         let until = match self.attempts.claim_of(id) {
+            _ if self.io.planted(Bug::AttemptWithoutClaim) => Some(Instant::NEVER),
             Some((_, Some(term))) => self.dispatcher(term).map(|it| it.leads_until()),
             Some((claim, None)) => self.io.claims.ends(Claim::Job(claim), self.io.now),
             None => None,
@@ -125,6 +127,9 @@ impl Node {
             self.release_claims(claims);
         }
         let io = &mut self.io;
+        if io.planted(Bug::AttemptWithoutClaim) {
+            return;
+        }
         let has_ended = |claim| io.claims.ends(Claim::Job(claim), io.now).is_none();
         self.attempts.unclaimed(has_ended).into_iter().for_each(|id| self.entry.lose(id, io));
     }

@@ -21,6 +21,11 @@ impl Node {
         self.io.peers.clock.reading_at(MachineTime(time))
     }
 
+    /// Tells what the wall clock reads at `now`. Read it after events were received, and tell it before them.
+    pub fn note_wall_clock(&mut self, now: Instant, unix: Duration) {
+        self.io.fresh_clock.set(unix, MachineTime(now));
+    }
+
     pub(super) fn leap(&mut self, by: Duration) {
         let io = &mut self.io;
         io.now = io.now + by;

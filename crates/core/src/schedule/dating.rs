@@ -63,7 +63,10 @@ impl Scheduler {
             }
             Err(_) => return Err(Undated::ForNow),
         };
-        *unix_ms = if is_delayed { time.no_earlier_ms(io) } else { time.unix_ms() };
+        *unix_ms = match is_delayed {
+            true => time.no_earlier_ms(io).ok_or(Undated::ForNow)?,
+            false => time.unix_ms(),
+        };
         Ok(())
     }
 }

@@ -34,7 +34,7 @@ pub(crate) use self::firings::Firings;
 pub(crate) use self::former::{FormerFirings, former_recorded, poll_former, with_former};
 pub(crate) use self::leaps::Leaps;
 use self::read_ahead::ReadAhead;
-pub(crate) use self::wall::{Doubt, WallClocks, WallTime};
+pub(crate) use self::wall::{Doubt, FreshClock, WallClocks, WallTime};
 use crate::config::TICK;
 use crate::io::{Io, Signal};
 use crate::jobs::Dispatcher;

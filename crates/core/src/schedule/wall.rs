@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use torpor_model::Instant;
 use torpor_model::cron::UNIX_SECONDS_MAX;
+use torpor_model::{Instant, MachineTime};
 use torpor_state::map::{GroupId, NodeId};
 
 use crate::config::{LEASE, TICK, max_elapsed};
@@ -33,6 +33,15 @@ struct Reading {
     arrived: Instant,
     /// Since when later readings have been far behind this one.
     contradicted: Option<Instant>,
+}
+
+/// This node's wall clock as it read after the latest event had arrived. The readings above are counted on by the
+/// machine's clock, so they miss a pause in which that stood still.
+#[derive(Default)]
+pub(crate) struct FreshClock {
+    last: Option<(Duration, MachineTime)>,
+    /// When it last got far ahead of the machine's clock, by such a pause or by being set.
+    jumped: Option<MachineTime>,
 }
 
 #[derive(Clone, Copy)]
@@ -148,6 +157,17 @@ impl WallClocks {
     }
 }
 
+impl FreshClock {
+    pub fn set(&mut self, unix: Duration, now: MachineTime) {
+        let unix = unix.min(Duration::from_secs(UNIX_SECONDS_MAX));
+        if let Some((last, at)) = self.last.replace((unix, now))
+            && unix > last + (now.0 - at.0) + DISPUTE / 2
+        {
+            self.jumped = Some(now);
+        }
+    }
+}
+
 impl Voters {
     /// None until a quorum of the group's replicas has been heard.
     fn of(group: GroupId, io: &Io) -> Option<Voters> {
@@ -227,11 +247,16 @@ impl WallTime {
     }
 
     /// For the start of a delay, which must not end early. Peers' readings are late by their transit, and this
-    /// node's own is not, so that counts if it agrees with them.
-    pub fn no_earlier_ms(self, io: &Io) -> u64 {
-        let own =
-            io.wall_clocks.read(io.config.node, self.at).filter(|it| *it <= self.unix + DISPUTE);
-        own.map_or(0, |it| it.as_millis() as u64).max(self.latest_ms) + 1
+    /// node's own is not, so that counts if it agrees with them. None if it has jumped ahead of readings that may
+    /// be from before a pause.
+    pub fn no_earlier_ms(self, io: &Io) -> Option<u64> {
+        let FreshClock { last, jumped } = io.fresh_clock;
+        let own = match last.map_or(Duration::ZERO, |(unix, _)| unix) {
+            own if own <= self.unix + DISPUTE => own,
+            _ if jumped.is_some_and(|at| io.on_machine(io.now).0 - at.0 < LEASE) => return None,
+            _ => Duration::ZERO,
+        };
+        Some((own.as_millis() as u64).max(self.latest_ms) + 1)
     }
 
     /// How long after `unix_ms` it is `at`. That may be longer than this machine has been up.

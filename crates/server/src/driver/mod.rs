@@ -162,10 +162,10 @@ pub(crate) fn start(
 
 impl Driver {
     fn turn(&mut self, deferred: &mut DeferredWork) {
-        let mut taken = now();
+        let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let taken = now();
+        self.node.note_wall_clock(taken, unix);
         if taken >= self.wall_clock_due {
-            let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            taken = now();
             self.wall_clock_due = taken + TICK;
             self.node.handle(taken, Event::WallClock(unix));
         }

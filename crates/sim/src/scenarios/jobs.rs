@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_core::wire::Lane;
 use torpor_model::api::Change;
 use torpor_model::call::job::JobSettings;
 use torpor_model::schedule::ScheduleEvent;
@@ -28,7 +29,9 @@ pub fn play(world: &mut World) -> Script {
     at_rest_and_across_an_election(world, &service)?;
     through_a_suspension(world, &service)?;
     behind_a_backlog(world, &service)?;
+    with_work_after_the_response(world, &service)?;
     with_a_leader_cut_off(world, &service)?;
+    with_holders_that_outlast_their_leader(world, &service)?;
     of_a_schedule(world, &service)?;
     through_moves(world, &service)
 }
@@ -105,6 +108,21 @@ fn behind_a_backlog(world: &mut World, service: &ServiceId) -> Script {
     world.audit_jobs()
 }
 
+/// That is part of the attempt. The audit cannot hold it against the concurrency, as a host's death may cut it short.
+fn with_work_after_the_response(world: &mut World, service: &ServiceId) -> Script {
+    let first = world.clients.jobs.all.len();
+    for _ in 0..12 {
+        send(world, JobDraft::of(service, "/sleep/2000/after/data"))?;
+    }
+    world.audit_jobs()?;
+    let runs = world.clients.jobs.all[first..].iter().flat_map(|it| &it.runs);
+    let starts = Vec::from_iter(runs.map(|it| it.start));
+    let running =
+        |at: &Instant| starts.iter().filter(|it| *it <= at && *at < **it + ms(1800)).count();
+    let most = starts.iter().map(running).max().unwrap_or(0);
+    measure(world, "guests at once that had responded", most as u64, 8)
+}
+
 /// Its guests go on writing. They may be tried again, but only once they can no longer act.
 fn with_a_leader_cut_off(world: &mut World, service: &ServiceId) -> Script {
     for _ in 0..6 {
@@ -113,9 +131,28 @@ fn with_a_leader_cut_off(world: &mut World, service: &ServiceId) -> Script {
     let shard = world.shard_of(service);
     let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
     let (from, to) = world.nodes().partition(|node| *node == leader);
-    let lane = world.dice.pick(&[None, Some(torpor_core::wire::Lane::Log)]);
+    let lane = world.dice.pick(&[None, Some(Lane::Log)]);
     let span = world.dice.between(secs(1), secs(6));
     world.raise(Barrier { from, to, both_ways: true, lane, holds: false }, span);
+    world.run_for(secs(10));
+    world.audit_jobs()
+}
+
+/// The leader has no cell, so its attempts run on other nodes. It then loses its shard, and still reaches them.
+fn with_holders_that_outlast_their_leader(world: &mut World, service: &ServiceId) -> Script {
+    world.wait_until_ready()?;
+    let shard = world.shard_of(service);
+    let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
+    for _ in 0..4 {
+        world.hosts(leader).for_each(|host| world.kill_host(leader, host));
+        let number = world.add_job(JobDraft::of(service, "/sleep/9000/data"));
+        world.send_job(leader, number, false, Box::new(|_, _| {}));
+        world.run_for(ms(10));
+    }
+    world.run_for(ms(200));
+    let (from, to) = world.nodes().partition(|node| *node == leader);
+    let lane = Some(Lane::Control);
+    world.raise(Barrier { from, to, both_ways: false, lane, holds: true }, secs(8));
     world.run_for(secs(10));
     world.audit_jobs()
 }
@@ -161,4 +198,75 @@ fn through_moves(world: &mut World, service: &ServiceId) -> Script {
     world.audit_jobs()?;
     let repeated = world.clients.jobs.all[first..].iter().filter(|it| it.runs.len() != 1).count();
     measure(world, "jobs that did not run once while shards moved", repeated as u64, 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use torpor_model::OutcomeKind;
+    use torpor_model::tenant::Quota;
+
+    use super::*;
+    use crate::clients::CallDraft;
+    use crate::dice::Dice;
+    use crate::setup::Setup;
+    use crate::{Plan, Scenario};
+
+    #[test]
+    fn attempts_leave_a_part_of_the_quota_on_concurrent_calls_to_callers() {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        let service = deployed(&mut world).unwrap();
+        let quotas = [(Quota::ConcurrentCalls, Some(2))].into();
+        world.set_quotas(service.tenant.clone(), quotas).unwrap();
+        world.run_for(secs(11));
+        let is_served = |world: &mut World| {
+            let (entry, draft) = (world.any_entry().unwrap(), CallDraft::plain(&service));
+            let answer = world.wait_on(secs(35), |world, then| _ = world.call(entry, draft, then));
+            answer.unwrap().unwrap().outcome == OutcomeKind::Success
+        };
+        assert!(is_served(&mut world));
+        for _ in 0..10 {
+            send(&mut world, JobDraft::of(&service, "/sleep/3000")).unwrap();
+        }
+        world.run_for(secs(1));
+        let is_served = is_served(&mut world);
+        torpor_check::expect_failure("attempts take the whole quota", || assert!(is_served));
+    }
+
+    /// All nodes pause together with their clocks, as on one machine, and a job is sent as soon as they go on.
+    #[test]
+    fn a_job_that_is_sent_just_after_a_hidden_pause_waits_out_its_delay() {
+        for (seed, nodes) in (0..3).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+            let plan = Plan { seed, scenario: Scenario::HiddenPause, ..Plan::default() };
+            let mut world = World::new(plan, Setup::calm(nodes), Dice::new(seed), None);
+            send_after_pauses(&mut world).unwrap();
+        }
+    }
+
+    fn deployed(world: &mut World) -> Script<ServiceId> {
+        world.nodes().for_each(|node| world.start(node));
+        world.clients.jobs.settings = Some(JobSettings { public: true, ..JobSettings::default() });
+        world.wait_until_ready()?;
+        let service = world.name_services_of("t0", 1).remove(0);
+        world.deploy(&service, None)?;
+        Ok(service)
+    }
+
+    fn send_after_pauses(world: &mut World) -> Script {
+        let service = deployed(world)?;
+        for pause in [ms(14), ms(300), ms(990), secs(3), secs(60)] {
+            world.run_for(secs(3));
+            for node in world.nodes() {
+                world.machines[node].clock.stand_still(world.now, world.now + pause);
+                world.freeze(node, pause, true);
+            }
+            world.run_for(pause);
+            let number =
+                send(world, JobDraft { delay: secs(5), ..JobDraft::of(&service, "/echo") })?;
+            let late = lateness(world, number)?;
+            let job = &world.clients.jobs.all[number];
+            assert!(job.runs[0].start >= job.first_sent + secs(5), "after {pause:?}: {job:?}");
+            assert!(late < secs(1), "after {pause:?}: {job:?}");
+        }
+        Ok(())
+    }
 }
