@@ -213,3 +213,11 @@ About 1,300 random seeds from 60,000,000 ran on a very busy machine, and four fa
 | 61000058, 61000335 | `LateAnswer` | The nodes': [a longer wait for a holder](extensions.md#what-failed), which was taken back |
 | 61000619 | `LateAnswer` | The same. We first blamed a key's longer wait for its ledger, but the trace has no lookup of that key. The call waited for a holder until its own node had a lease again. |
 | 61000750 | `NoProgress` | The nodes', and older: [a quiet successor never caught up](bugs/quiet-successor-stays-unready.md) |
+
+After those fixes, 150 random seeds from 62,000,000 held. These are open:
+
+| Seeds | Rule | Cause |
+|---|---|---|
+| `slow-election`, 100, the only one of 40 | `Scenario` | The election took 11 s, and leases are extended for 8 s at most. Calls got `lease_lost`, and none a wrong answer. |
+| `sick-node`, 2 of 8 on three nodes and none of 8 on five | `Scenario` | Beside a throttled leader, the p99 after 3 s was 40 ms, against a bound of 15 |
+| `random`, 806 of an earlier build | `StoppedByLink` | Not traced. It does not repeat in later builds. |
