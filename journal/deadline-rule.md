@@ -94,3 +94,25 @@ So both stay as they are, until a quiet machine has weighed the two.
 
 A flood's first half second is served slowly, after up to a third of each call's time. Where thousands of tenants overload a host with one call each, no tenant has a line to judge by. Calls then wait until half of their time is gone.
 A guest that needs over half of its time can now miss its deadline where it was refused.
+
+## A second look
+
+**The start of a flood** in the simulator's `traffic` had a p99 of 189 to 225 ms, against a limit of 220. In a trace, the slowest calls had waited 75 to 100 ms in the gate's trial, and were then pushed into a transit of 140 ms.
+They had been promised their turns by the transit from before the queue. So a trial that finds a flood now judges their places again, by the transit that it has seen. Five seeds give 181 to 193 ms.
+Ending the trial sooner was not tried, as it would take more bursts for floods.
+
+**A stall on starved cores** does end. One node shared its two cores with two spinning processes, at about 60% of what it could then serve. Its hosts were stopped for 3 s, and clients repeated refused calls. It refused none from 5 s after the stall.
+
+**A lasting overload keeps a long tail, which is open.** These are a development build and the release 0.5.0, on one node with two cores and a machine with a load average over 100. Deadlines are 1 s.
+
+| Guest | Times | Successes, 0.5.0 and now | Their p99, ms | Refusals' p99, ms |
+|---|---|---|---|---|
+| 1 ms | 3 | 9,011; 10,516 | 83; 488 | 86; 502 |
+| | 10 | 9,907; 10,307 | 82; 485 | 25; 5 |
+| 1 ms with keys | 3 | 8,754; 9,182 | 84; 487 | 83; 503 |
+| | 10 | 9,117; 8,511 | 85; 497 | 85; 510 |
+
+Most slow refusals come in the first half second, but the slow successes go on. We take it that the door refuses so much that the hosts' lines refuse little, and so never count as overloaded. A host does not count the calls that run out of their wait either.
+
+Six more floods had trivial guests. None collapsed, though their worst seconds had 41 to 85% of the best.
+One of them answered 16 calls late, at three times the capacity, where the successes' p99 reached 930 ms. That was not traced. The waits of the call thread, the core and the host can add up.

@@ -36,8 +36,13 @@ So they do not show what the choice gains. That needs two release builds on a qu
 | Weak, by the map | 600 | 231, 132 | 561, 264 |
 | Busy, by the map | 600 | 72, 54 | 108, 91 |
 
-In three of the four runs by the map, one call of 14,000 got no answer, and in one of them five were late. Neither is traced.
-We suspect that the load tool gave that call to a connection which had just had its `GOAWAY`, and did not send it on a new one. With curl, the end-to-end test loses none.
+To tell the choice from the build, one development build was then loaded by the map with the choice and without it, alternately, on two weak machines with 375 calls a second each.
+The wakes' p99 was 215, 258, 273 and 104 ms without it, and 217, 115, 132 and 106 with it. Four earlier runs with it gave 118 to 360. So the choice is not seen to do harm, and the dearer build is the likelier cause above.
+The rig is unkind to it in one way: only homes are warmed, so each service that moves wakes again at its second.
+
+In three of the four runs in the table, one call of 14,000 got no answer, and in one of them five were late. The load tool did not send a request again that had crossed a `GOAWAY`, although HTTP/2 then says that it was not taken.
+It now does, and eight further runs of 8,000 calls lost none. That is the likely cause, as the lost calls themselves were not traced. Nor were the late ones.
+Node's own clients lost none of 37,666 calls through HAProxy, over both versions of HTTP with and without TLS, while each node in turn was throttled. They met 33 closes and 12 changes of an HTTP/2 connection.
 
 ## Not done
 
