@@ -43,10 +43,12 @@ CORES = {
     "lxml": "lxml.etree",
     "nacl": "nacl.bindings",
 }
-NO_NETWORK = (
-    "Top-level code has no network. Move such work, as `create_all()` or a migration, "
-    "into a view, or run it from your own machine."
-)
+ADVICE = {
+    "only a real call can use the network": (
+        "Top-level code has no network. Move such work, as `create_all()` or a migration, "
+        "into a view, or run it from your own machine."
+    )
+}
 
 application: Application
 
@@ -76,10 +78,7 @@ def load(target: str) -> bool:
         host.refusals.clear()
         heap.freeze()
 
-    is_loaded = top_level.attempt(import_app)
-    if not is_loaded and host.refusals:
-        print(NO_NETWORK, file=sys.stderr)
-    return is_loaded
+    return top_level.attempt(import_app, ADVICE)
 
 
 def warm_up(request: str) -> bool:

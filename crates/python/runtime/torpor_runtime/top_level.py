@@ -4,7 +4,7 @@ import os
 import random
 import sys
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from importlib.machinery import SourceFileLoader
 from types import CodeType
@@ -45,8 +45,8 @@ def value_from(function: Any, first: object) -> str | None:
     return None
 
 
-def attempt(work: Callable[[], object]) -> bool:
-    """A failure is printed."""
+def attempt(work: Callable[[], object], advice: Mapping[str, str] = {}) -> bool:
+    """A failure is printed, with the advice for each cause that it names."""
     try:
         work()
     except SystemExit as end:
@@ -61,7 +61,9 @@ def attempt(work: Callable[[], object]) -> bool:
         report.stack[:] = [
             it for it in report.stack if not it.filename.startswith(OF_RUNTIME)
         ]
-        report.print(file=sys.stderr)
+        text = "".join(report.format())
+        sys.stderr.write(text)
+        sys.stderr.writelines(f"{it}\n" for key, it in advice.items() if key in text)
     else:
         return True
     return False

@@ -279,6 +279,10 @@ fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     build("app.py", "application = print").fails(1, "has no attribute 'app'");
     build("app.py", "app = 1").fails(1, "app:app is a int, and no WSGI or ASGI app");
     build("app.py", "import os; os.environ['unset']").fails(1, "KeyError: 'unset'");
+    // urllib3 does so as it is imported.
+    let other = build("app.py", "import socket\ntry: socket.socket()\nexcept OSError: pass\n1 / 0");
+    assert!(!other.stderr.contains("network"), "{other:?}");
+    other.fails(1, "ZeroDivisionError");
     let refused = build("app.py", "import socket; socket.socket()");
     assert!(refused.stderr.contains("into a view, or run it from your own machine"), "{refused:?}");
     refused.fails(1, "only a real call can use the network");
