@@ -162,6 +162,17 @@ impl Workers {
         self.main
     }
 
+    /// Returns once each main thread has polled the kernel, and has served what was ready.
+    pub async fn await_pass(&self) {
+        let pass = || async {
+            // One poll can be cut short.
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
+        };
+        let passes = self.all[..self.main].iter().map(|worker| worker.runtime.spawn(pass()));
+        futures_util::future::join_all(passes).await;
+    }
+
     pub fn without_spares(&self) -> Workers {
         Workers::of(self.all[..self.main].iter().map(|worker| worker.runtime.clone()))
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,6 +16,10 @@ use crate::workers::{Workers, is_flooded};
 
 /// Without it the kernel would take megabytes of answers for each client that reads none.
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// For each thread. The others wait in the kernel, where they delay no connection that is being served.
+const ACCEPTS_PER_PASS: usize = 64;
+/// So a thread that is busy with a flood cannot keep newcomers out.
+const PASS_WAIT_MAX: Duration = Duration::from_millis(50);
 
 pub(crate) struct Listener {
     socket: TcpListener,
@@ -89,10 +94,19 @@ impl Listener {
 
     async fn accept(&self, mut inherited: Vec<Passed>, edge: Arc<impl Edge>, workers: Workers) {
         let http = Arc::new(connection::protocols());
+        let mut accepted = 0;
         loop {
+            if accepted == ACCEPTS_PER_PASS * workers.main_threads() {
+                let _it_may_be_busy =
+                    tokio::time::timeout(PASS_WAIT_MAX, workers.await_pass()).await;
+                accepted = 0;
+            }
             let (socket, history) = match inherited.pop() {
                 Some(Passed { socket, history }) => (Ok(socket), history),
-                None => (net::accept(&self.socket).await.into_std(), History::default()),
+                None => {
+                    accepted += 1;
+                    (net::accept(&self.socket).await.into_std(), History::default())
+                }
             };
             let Ok(socket) = socket else { continue };
             let slot = self.table.admit().await;

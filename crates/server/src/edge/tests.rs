@@ -332,3 +332,22 @@ async fn a_head_that_cannot_be_parsed_gets_a_problem_even_after_a_good_request()
         }
     }
 }
+
+#[tokio::test]
+async fn a_crowd_waits_in_the_kernel_while_its_thread_is_busy() {
+    const CROWD: usize = 300;
+    let ((listener, address), (workers, _threads)) =
+        (bind(1000).await, Workers::start(1, 1).unwrap());
+    let (_free, freed) = std::sync::mpsc::channel::<()>();
+    workers.runtime(0).spawn(async move { freed.recv() });
+    let _crowd = Vec::from_iter((0..CROWD).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    let (table, began) = (listener.connection_table(), std::time::Instant::now());
+    tokio::spawn(listener.serve(Measuring(Budget::new(MIB)), workers));
+    let accepted = || Vec::from_iter(table.levels([""; 3])).into_iter().nth_back(1).unwrap().depth;
+    while accepted() < CROWD {
+        assert!(began.elapsed() < WAIT_MAX, "a busy thread keeps newcomers out");
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    // Five batches, and four waits for the thread.
+    assert!(began.elapsed() >= Duration::from_millis(200));
+}

@@ -1,13 +1,15 @@
-//! Subscribers beside nodes that die and freeze.
+//! Subscribers beside nodes that die and freeze, and calls beside many that hang up.
 
 use std::collections::BTreeMap;
+use std::net::Shutdown;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use torpor_check::channels::{self, Publish, Published, Socket, Subscription};
 use torpor_model::{Instant, ServiceId};
 
-use super::{HOST, open, publish, serving};
+use super::{HOST, open, open_with, publish, serving};
 use crate::harness::process::{Signal, signal};
-use crate::harness::{expect_refusals, wait_until};
+use crate::harness::{expect_refusals, raw, wait_until};
 
 #[test]
 fn quiet_and_busy_sockets_outlast_the_death_of_each_other_node() {
@@ -77,4 +79,29 @@ fn a_socket_on_a_frozen_node_gets_every_publish_that_succeeded_or_is_closed() {
             assert!(socket.is_closed || node != frozen, "{socket:?}");
         }
     }
+}
+
+#[test]
+fn known_issue_another_tenant_waits_behind_sockets_that_hang_up_at_once() {
+    const CROWD: usize = 1000;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = serving(1);
+    cluster.cli(&["tenant", "create", "second"]).ok();
+    cluster.change(&["deploy", "--tenant", "second"]);
+    expect_refusals();
+    let address = &cluster.file.nodes[0].calls;
+    let mut bystander = open_with(|| raw::connect(address), "chat.second.localhost", "/ws/");
+    let crowd = Vec::from_iter((0..CROWD).map(|_| open(&cluster, 0, "/ws/").0.into_inner()));
+    signal(cluster.pid(0), Signal::STOP);
+    for socket in &crowd {
+        socket.shutdown(Shutdown::Write).and(socket.set_nonblocking(true)).unwrap();
+    }
+    bystander.send("hi");
+    signal(cluster.pid(0), Signal::CONT);
+    assert_eq!(bystander.next().unwrap(), "hi");
+    let served = crowd.iter().filter(|it| it.peek(&mut [0]).is_ok()).count();
+    torpor_check::expect_failure("hang-ups take no turns", || {
+        assert!(served < CROWD / 10, "{served}")
+    });
 }
