@@ -2,10 +2,11 @@
 //!
 //! An entry does not know whether a service takes WebSockets. So it passes a handshake on as the `GET` that it is,
 //! with a header that no client can set. The holder knows the revision, and makes of that what the guest is to see.
+//! It also marks the response, and the entry holds a connection only for one that is marked.
 
 use bytes::Bytes;
 
-use crate::call::Request;
+use crate::call::{Request, Response, header};
 use crate::removed_headers::is_of_grip;
 use crate::stream::Streams;
 use crate::tenant::Ownership;
@@ -89,6 +90,20 @@ pub fn present(
     Ok(())
 }
 
+/// The mark is the holder's word, whatever the guest has set or passed on.
+pub fn mark_response(response: &mut Response, takes_websockets: bool) {
+    match (takes_websockets, may_hold(response)) {
+        (true, false) => response.headers.push(HEADER, "1"),
+        (false, true) => response.headers.retain(|name| name != HEADER),
+        _ => {}
+    }
+}
+
+/// Whether its revision has asked for the protocols. To any other, their headers mean nothing.
+pub fn may_hold(response: &Response) -> bool {
+    response.headers.get(HEADER).is_some()
+}
+
 /// Libraries look for the header. It needs no signature, as nothing reaches a guest but through its node.
 const SIGNATURE: &str = "torpor";
 
@@ -110,7 +125,8 @@ fn carry_events(request: &mut Request, id: u64) {
         ("sec-websocket-extensions", "grip"),
         ("grip-sig", SIGNATURE),
     ];
-    let others = request.headers.iter().filter(|(name, _)| own.iter().all(|it| it.0 != *name));
+    let is_kept = |name: &str| name != header::DELAY_MS && own.iter().all(|it| it.0 != name);
+    let others = request.headers.iter().filter(|(name, _)| is_kept(name));
     request.headers = others.chain(own.map(|(name, value)| (name, value.as_bytes()))).collect();
     (request.method, request.streams) = ("POST".into(), Streams::Neither);
 }
@@ -145,6 +161,16 @@ mod tests {
         assert_eq!((&*open.method, &open.body[..]), ("POST", &b"OPEN\r\n"[..]));
         assert_eq!(open.header("connection-id"), Some(&b"0000000000000007"[..]));
         assert_eq!(open.header("meta_user"), None);
+    }
+
+    #[test]
+    fn a_guest_cannot_mark_its_own_response() {
+        let mut response =
+            Response { status: 200, headers: [(HEADER, "1")].into(), body: Bytes::new() };
+        for takes_websockets in [false, true] {
+            mark_response(&mut response, takes_websockets);
+            assert_eq!(may_hold(&response), takes_websockets);
+        }
     }
 
     #[test]

@@ -174,7 +174,7 @@ fn a_publish_reaches_its_channels_sockets_and_streams_on_every_node_and_no_other
 #[test]
 fn a_service_that_streams_can_hold_and_its_deliveries_are_billed() {
     let cluster = Cluster::start(1);
-    cluster.deploy("chat", GUEST, "streaming = true");
+    cluster.deploy("chat", GUEST, &format!("{TAKES}streaming = true"));
     let mut streams = [(); 3].map(|()| hold(&cluster, 0, "/events/a", Version::HTTP_11));
     let message = "x".repeat(100_000);
     assert_eq!(publish(&cluster, 0, "a", &message), 3);
@@ -183,6 +183,39 @@ fn a_service_that_streams_can_hold_and_its_deliveries_are_billed() {
         let usage = cluster.cli(&["tenant", "usage", "--json"]).json();
         usage[0]["usage"]["response_bytes"].as_u64() >= Some(300_000)
     });
+}
+
+#[test]
+fn a_service_that_has_not_asked_passes_the_protocols_headers_on() {
+    let cluster = Cluster::start(1);
+    for settings in ["", "streaming = true"] {
+        cluster.deploy("chat", GUEST, settings);
+        let mut flow = hold(&cluster, 0, "/events/a", Version::HTTP_11);
+        assert_eq!(publish(&cluster, 0, "a", "unheard"), 0);
+        assert_eq!([flow.header("grip-hold"), flow.header("grip-channel")], ["stream", "a"]);
+        assert_eq!(flow.read_to_end(), (vec![], true));
+    }
+}
+
+#[test]
+fn a_recorded_response_is_held_again() {
+    let cluster = serving(1);
+    let ask = cluster.call(0, "chat", "/events/a").header("idempotency-key", "one");
+    let mut streams = [(); 2].map(|()| Flow::admitted(&ask, Flow::finish));
+    assert_eq!(publish(&cluster, 0, "a", "news"), 2);
+    streams.iter_mut().for_each(|it| it.expect(": held\n\ndata: news\n\n"));
+}
+
+#[test]
+fn neither_a_handshake_nor_a_message_becomes_a_job() {
+    let cluster = serving(1);
+    let open = || {
+        let socket = raw::connect(&cluster.file.nodes[0].calls);
+        upgrade(socket, (HOST, "/ws/"), &[("prefer", "respond-async")]).unwrap()
+    };
+    let mut earlier = open();
+    cluster.deploy("chat", GUEST, &format!("{TAKES}jobs.public = true"));
+    assert_eq!([earlier.ask("one"), open().ask("two")], ["one", "two"]);
 }
 
 #[test]

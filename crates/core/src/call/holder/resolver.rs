@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use torpor_model::call::{Reply, Side, never_started};
-use torpor_model::channel::socket_call;
+use torpor_model::channel::socket_call::{self, SocketCall};
 use torpor_model::overload::Overload;
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Digest, Generation, Instant, Name, Problem, Release, ServiceId};
@@ -315,11 +315,13 @@ fn pin(
     let route = own_files::first_route(revision, request);
     let has_files = route.is_some_and(|it| it.files.is_some());
     let may_fall_through = has_files && revision.route(&request.target) != route;
+    let takes_websockets = revision.websockets && route.is_some_and(|it| it.files.is_none());
     let is_submission = match Submission::is_wanted(request, &release.stable) {
+        // Each of a connection's calls has its handshake's headers, and none can wait as a job.
+        _ if takes_websockets && SocketCall::of(request).is_some() => false,
         Ok(is_wanted) => is_wanted,
         Err(problem) => return accepted.reject(problem, io),
     };
-    let takes_websockets = revision.websockets && route.is_some_and(|it| it.files.is_none());
     let allowed = match accepted.call.key {
         _ if is_submission => Streams::Neither,
         Some(_) => Streams::Neither,

@@ -4,6 +4,7 @@
 //! that it has put on a write or a callee has passed, unless those were answered.
 
 use torpor_model::call::{LedgerStatus, Reply, Response, Side, Timing, header};
+use torpor_model::channel::socket_call;
 use torpor_model::logs::{CallOutput, Output, Stream, TraceId};
 use torpor_model::tenant::Ownership;
 use torpor_model::{Code, Instant, Name, Outcome, Problem};
@@ -157,9 +158,12 @@ pub(super) fn refuse(pinned: Box<PinnedCall>, problem: Problem, io: &mut Io) {
     conclude(&pinned, reply(&pinned, problem.into(), timing), Instant::NEVER, false, io);
 }
 
-pub(super) fn reply(pinned: &PinnedCall, outcome: Outcome, timing: Timing) -> Reply {
+pub(super) fn reply(pinned: &PinnedCall, mut outcome: Outcome, timing: Timing) -> Reply {
     if let Some(submission) = &pinned.submission {
         return submission.reply(outcome, timing);
+    }
+    if let Outcome::Success(response) = &mut outcome {
+        socket_call::mark_response(response, pinned.revision().websockets);
     }
     let canary =
         pinned.record.release.iter().any(|it| !std::ptr::eq(&it.stable, pinned.revision()));

@@ -21,7 +21,7 @@ use torpor_core::upgrade::DRAIN_MAX;
 use torpor_fair::{Limit, Permit};
 use torpor_grip::{Conversation, frames, hold};
 use torpor_model::call::{Call, Reply, Response};
-use torpor_model::channel::socket_call::SocketCall;
+use torpor_model::channel::socket_call::{SocketCall, may_hold};
 use torpor_model::channel::{Channel, Closure};
 use torpor_model::domain::Host;
 use torpor_model::{Generation, Outcome, Problem, ServiceId};
@@ -101,6 +101,9 @@ pub(super) fn mark(call: &mut Call, head: &Parts, slot: &ConnectionSlot) -> Resu
 impl Wish {
     pub fn of(head: &Parts, opened: &Opened, reply: &Reply) -> Option<Box<Wish>> {
         let Outcome::Success(response) = &reply.outcome else { return None };
+        if !may_hold(response) {
+            return None;
+        }
         let kind = match handshake(head) {
             Some(Ok(_)) if Conversation::is_answered_by(response) => Kind::WebSocket,
             _ => response.headers.get(hold::HOLD).map(|_| Kind::Stream)?,
