@@ -28,7 +28,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | 4,000, 3,200 and 99 ms, but [in a debug build on three cores of a busy machine](jobs.md#figures). All were accounted for. | Not measured |
 | | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs, on that machine | Not measured |
-| WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a busy machine: 5,000 take 3.6 KiB each and no CPU that shows, and a core makes 97,000 deliveries a second. Half of another tenant's calls failed while all reconnected. [More](websockets.md#figures) | Memory is met. The rest is open |
+| WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a busy machine: 5,000 take 3.6 KiB each and no CPU that shows, and a core makes 97,000 deliveries a second. In five runs, 0 to 80% of another tenant's calls failed while all reconnected. [More](websockets.md#figures) | Memory is met. The rest is open |
 | Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
 | The release | New features cost a plain call at most 3% | On two full cores, 7% fewer calls in one series and 3% more in a longer one: [see below](#what-the-fixes-cost) | Not shown |
 | | A dormant service takes under 256 bytes | 289 to 322 | Open |

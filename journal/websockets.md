@@ -15,6 +15,9 @@ The entry does not know a service's revision, and asking would add a round trip 
 can set, and the holder turns that into `OPEN` if the revision has `websockets`. The same place removes forged headers, so calls between services are covered too.
 Removing them at the edge for everybody would have taken `Meta-*` from services that have nothing to do with this.
 
+At first `Grip-Hold` acted for every service. That changed programs which have a Pushpin in front, and let a server whose response a guest passes on subscribe that guest's clients.
+So the holder also marks the responses of a revision that has `websockets`, and the entry holds no other.
+
 ## No silent gap
 
 The first design kept everything in the leader's memory: it sends a publish to each node that has subscribers, drops a node that does not confirm, and tells it so at its next renewal.
@@ -33,7 +36,7 @@ Within a term, a table of 65,536 classes of channels says which have had a publi
 
 Nothing is retransmitted. A gap, a silence, a broken link and a new leader all lead to the same step: join again, and close what was missed.
 
-- **A deposed leader** could succeed without a subscriber that has joined its successor. So each publish waits for a round of heartbeats, beside its deliveries. Publishes share rounds, and no clock is involved.
+- **A deposed leader** could succeed without a subscriber that has joined its successor. So each publish waits for a round of heartbeats, [before its deliveries](bugs/unsubscribing-hid-a-gap.md). Publishes share rounds, and no clock is involved.
 - **A young term's first publish** would close the sockets of every node that has yet to join, which far nodes do only at their next renewal. So it first tells all members, and waits 200 ms.
 - **A publish is sent again** after an election, within its fence, and entries know a repeat by its token. Otherwise each move of a shard would fail the publishes in flight, and their guests would close their connections.
   An entry remembers tokens for 8 s, and a delivery that is 3 s late counts as missed.
@@ -63,7 +66,15 @@ They are from `torpor-bench sockets`, one run each but for the last, with a deve
 | The same, at 200,000 | 56,000 a second, with 10 µs of CPU each | Not measured |
 | All 5,000 reconnect at once | It takes 0.9 to 1.4 s. In five runs, 20% to 100% of another tenant's calls succeeded, with a p99 of 0.8 to 1.5 s. | Not measured |
 
-The last is a miss, also when the storm is one tenant's. The likely cause is that new connections take the call thread in their order of arrival, before their tenant is known.
+The last is a miss, also when the storm is one tenant's. It has two causes, which show apart once the clients hang up a second after they have connected.
+
+| Another tenant's slowest call, in three runs | While 5,000 connect | While they hang up |
+|---|---|---|
+| The listener accepts all that it can | 155 to 243 ms | 220 to 490 ms |
+| It accepts 64 for each pass of a thread, or after 50 ms | 39 to 44 ms | 190 to 660 ms |
+
+New connections filled the call thread's queue before their tenant was known, plain ones too. The second cause is open: each socket that hangs up takes the thread in its order of arrival, and makes a call.
+The table's row of reconnects was not measured again.
 A node may open 20,000 files on that machine, and so holds about 9,800 connections. The target's 200,000 were not tried.
 
 Autobahn's suite passes 240 cases and fails none. Four are "non-strict", as text is checked once its message is whole. Its cases for speed and compression were not run.

@@ -1,14 +1,14 @@
 //! A shard leader's side of channels: which nodes have which topics, and the publishes that wait for them.
 //!
-//! A publish succeeds once
-//! - each session that had one of its topics has confirmed it, or has ended,
-//! - the epoch has risen since the term began, and since any session last ended, and
-//! - a quorum has confirmed the leader since it was sent, so that no later relay had a session before.
+//! A publish is sent once a quorum has confirmed the leader since it came. So no later relay had a session before it
+//! began, nor a publish that it would overtake. It succeeds once
+//! - each session that had one of its topics has confirmed it, or has ended, and
+//! - the epoch has risen since the term began, and since any session last ended.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,12 +44,15 @@ pub(crate) struct Relay {
     /// The last serial for each of 65,536 classes of topics.
     published: BTreeMap<u16, u64>,
     gathering: Gathering,
+    /// Those that wait for a quorum, each with its number among all that have.
+    unsent: VecDeque<(u64, Unsent)>,
     /// By serial.
     open: BTreeMap<u64, Open>,
-    /// Of those, and of the gathered ones.
+    /// Of all those, and of the gathered ones.
     tokens: BTreeSet<Token>,
     bytes: Tally,
-    /// The serials up to which a quorum was asked to confirm the leader, and has done so.
+    /// The last such number, and those up to which a quorum was asked to confirm the leader, and has done so.
+    queued: u64,
     asked: u64,
     confirmed: u64,
     /// Each `valid_until` is still on this node's clock.
@@ -58,9 +61,12 @@ pub(crate) struct Relay {
 
 enum Gathering {
     Unbegun,
-    Until(Instant, Vec<(NodeId, Arc<Publish>, Instant)>),
+    Until(Instant, Vec<Unsent>),
     Over,
 }
+
+/// With its publisher and its fence.
+type Unsent = (NodeId, Arc<Publish>, Instant);
 
 struct Session {
     incarnation: Incarnation,
@@ -102,9 +108,11 @@ impl Relay {
             subscriptions: BTreeSet::new(),
             published: BTreeMap::new(),
             gathering: Gathering::Unbegun,
+            unsent: VecDeque::new(),
             open: BTreeMap::new(),
             tokens: BTreeSet::new(),
             bytes: Tally::default(),
+            queued: 0,
             asked: 0,
             confirmed: 0,
             outbox: Vec::new(),
@@ -139,8 +147,13 @@ impl Relay {
         }
         match &mut self.gathering {
             Gathering::Until(_, gathered) => gathered.push((publisher, publish, fence)),
-            _ => self.send(publisher, publish, fence, now),
+            _ => self.queue((publisher, publish, fence)),
         }
+    }
+
+    fn queue(&mut self, unsent: Unsent) {
+        self.queued += 1;
+        self.unsent.push_back((self.queued, unsent));
     }
 
     fn announce(&mut self, members: impl Iterator<Item = NodeId>) {
@@ -149,7 +162,7 @@ impl Relay {
         self.outbox.extend(absent.map(|node| (node, ChannelMessage::Leads { group, term })));
     }
 
-    fn send(&mut self, publisher: NodeId, publish: Arc<Publish>, fence: Instant, now: Instant) {
+    fn send(&mut self, (publisher, publish, fence): Unsent, now: Instant) {
         if now >= fence {
             return self.forget(&publish);
         }
@@ -168,6 +181,7 @@ impl Relay {
         }
         let open = Open { publisher, publish, sent_at: now, awaited, sockets: 0 };
         self.open.insert(self.cursor.serial, open);
+        self.answer_if_done(self.cursor.serial);
     }
 
     fn forget(&mut self, publish: &Publish) {
@@ -290,7 +304,7 @@ impl Relay {
     }
 
     pub fn wants_epoch_raised(&self) -> bool {
-        self.must_raise && !self.open.is_empty()
+        self.must_raise && !(self.open.is_empty() && self.unsent.is_empty())
     }
 
     pub fn epoch_raised(&mut self, epoch: u64) {
@@ -299,17 +313,23 @@ impl Relay {
         self.answer_done();
     }
 
-    /// A serial for [`Relay::confirmed`], if a quorum is to be asked now. Publishes that come meanwhile share the next round.
+    /// A number for [`Relay::confirmed`], if a quorum is to be asked now. Publishes that come meanwhile share the next round.
     pub fn take_unconfirmed(&mut self) -> Option<u64> {
-        (self.asked == self.confirmed && self.asked < self.cursor.serial).then(|| {
-            self.asked = self.cursor.serial;
+        (self.asked == self.confirmed && self.asked < self.queued).then(|| {
+            self.asked = self.queued;
             self.asked
         })
     }
 
-    pub fn confirmed(&mut self, serial: u64) {
-        self.confirmed = self.confirmed.max(serial);
-        self.answer_done();
+    pub fn confirmed(&mut self, number: u64) {
+        self.confirmed = self.confirmed.max(number);
+        self.asked = self.asked.max(number);
+    }
+
+    pub fn send_confirmed(&mut self, now: Instant) {
+        while let Some((_, unsent)) = self.unsent.pop_front_if(|it| it.0 <= self.confirmed) {
+            self.send(unsent, now);
+        }
     }
 
     fn answer_done(&mut self) {
@@ -318,7 +338,7 @@ impl Relay {
     }
 
     fn answer_if_done(&mut self, serial: u64) {
-        if self.open[&serial].awaited.is_empty() && serial <= self.confirmed && !self.must_raise {
+        if self.open[&serial].awaited.is_empty() && !self.must_raise {
             let Open { publisher, publish, sockets, .. } =
                 self.open.remove(&serial).expect("just found");
             self.forget(&publish);
@@ -330,9 +350,7 @@ impl Relay {
     pub fn tick(&mut self, members: impl Iterator<Item = NodeId>, now: Instant) {
         match std::mem::replace(&mut self.gathering, Gathering::Over) {
             Gathering::Until(end, gathered) if now >= end => {
-                for (publisher, publish, fence) in gathered {
-                    self.send(publisher, publish, fence, now);
-                }
+                gathered.into_iter().for_each(|it| self.queue(it))
             }
             // A node that was never met has been hailed by now.
             gathering @ Gathering::Until(..) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_model::{Instant, ServiceId};
 use torpor_state::map::NodeId;
 
-use super::{Cursor, FromEntry, RENEW_AFTER, Topic};
+use super::{Cursor, FromEntry, RENEW_AFTER, SocketId, Topic};
 
 /// After this, the entry joins anew, with whichever node leads by then.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -23,6 +23,9 @@ pub(super) struct Session {
     pub link: Option<Link>,
     /// What the relay has yet to be told.
     changes: BTreeMap<Topic, bool>,
+    /// Sockets that give up channels: those that wait for the next join or change, and those that wait for its answer.
+    pub leaving: Vec<SocketId>,
+    pub leaving_asked: Vec<SocketId>,
     /// Joins since the last that was answered.
     joins: u32,
     /// Since when it has not been joined.
@@ -59,6 +62,7 @@ impl Session {
         let topics = Vec::from_iter(self.topics.iter().copied());
         let unanswered = Some(topics.clone());
         self.changes.clear();
+        self.leaving_asked.append(&mut self.leaving);
         self.joins += 1;
         self.link =
             Some(Link { leader, term, number, sequence: 0, changes: 0, sent_at: now, unanswered });
@@ -68,9 +72,10 @@ impl Session {
     /// One at a time, so that a storm of subscriptions goes in few messages.
     pub fn next_change(&mut self, now: Instant) -> Option<FromEntry> {
         let link = self.link.as_mut().filter(|link| link.unanswered.is_none())?;
-        if self.changes.is_empty() && now - link.sent_at < RENEW_AFTER {
+        if self.changes.is_empty() && self.leaving.is_empty() && now - link.sent_at < RENEW_AFTER {
             return None;
         }
+        self.leaving_asked.append(&mut self.leaving);
         let topics = Vec::from_iter(std::mem::take(&mut self.changes));
         let added = topics.iter().filter(|(_, is_wanted)| *is_wanted).map(|(topic, _)| *topic);
         link.unanswered = Some(added.collect());

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use torpor_fair::Tally;
 use torpor_model::channel::{Channel, Closure, SUBSCRIPTIONS_MAX};
-use torpor_model::{Code, Generation, Instant, Name, ServiceId};
+use torpor_model::{Cause, Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_state::planted::{Bug, Planted};
 use torpor_state::{Incarnation, ShardResponse};
@@ -60,6 +60,8 @@ struct Socket {
     service: ServiceId,
     generation: Generation,
     topics: Vec<Topic>,
+    /// It keeps these of them until the relay has answered again, since it may have missed a publish to one.
+    unwanted: Vec<Topic>,
     /// Its driver waits for `Subscribed`.
     waits: bool,
 }
@@ -141,6 +143,9 @@ impl Subscribers {
                 session.cursor = earlier.cursor;
                 session.services.insert(service);
             }
+            for id in earlier.leaving.into_iter().chain(earlier.leaving_asked) {
+                self.ask_to_leave(id);
+            }
             for topic in earlier.topics {
                 self.session_of(&self.topics[&topic].service.clone()).want(topic, true);
             }
@@ -157,8 +162,9 @@ impl Subscribers {
                 if self.services[&service].sockets.len() == 1 {
                     self.recheck(&service);
                 }
-                let topics = Vec::new();
-                self.sockets.insert(socket, Socket { service, generation, topics, waits: false });
+                let (topics, unwanted) = Default::default();
+                self.sockets
+                    .insert(socket, Socket { service, generation, topics, unwanted, waits: false });
                 if self.is_closed {
                     self.close(socket, Closure::DRAINING);
                 }
@@ -185,15 +191,15 @@ impl Subscribers {
             let Some(socket) = self.sockets.get_mut(&id) else { return };
             let (service, generation) = (socket.service.clone(), socket.generation);
             let topic = Topic::of(&service, &channel);
-            match socket.topics.iter().position(|it| *it == topic) {
-                Some(place) if !is_wanted => {
-                    socket.topics.swap_remove(place);
-                    self.leave(id, topic);
-                }
-                None if is_wanted && socket.topics.len() == SUBSCRIPTIONS_MAX => {
+            socket.unwanted.retain(|it| *it != topic);
+            let (has_it, wanted) =
+                (socket.topics.contains(&topic), socket.topics.len() - socket.unwanted.len());
+            match has_it {
+                true if !is_wanted => socket.unwanted.push(topic),
+                _ if is_wanted && wanted + usize::from(!has_it) > SUBSCRIPTIONS_MAX => {
                     self.close(id, Closure::OVERSUBSCRIBED)
                 }
-                None if is_wanted => {
+                false if is_wanted => {
                     let is_another =
                         self.topics.get(&topic).is_some_and(|it| it.service != service);
                     let tenant = &service.tenant;
@@ -208,8 +214,23 @@ impl Subscribers {
         }
         if let Some(socket) = self.sockets.get_mut(&id) {
             socket.waits = true;
+            self.ask_to_leave(id);
             self.tell_if_subscribed(id);
         }
+    }
+
+    fn ask_to_leave(&mut self, id: SocketId) {
+        if let Some(socket) = self.sockets.get(&id).filter(|it| !it.unwanted.is_empty()) {
+            self.session_of(&socket.service.clone()).leaving.push(id);
+        }
+    }
+
+    fn leave_unwanted(&mut self, id: SocketId) {
+        let Some(socket) = self.sockets.get_mut(&id) else { return };
+        let unwanted = std::mem::take(&mut socket.unwanted);
+        socket.topics.retain(|it| !unwanted.contains(it));
+        unwanted.into_iter().for_each(|topic| self.leave(id, topic));
+        self.tell_if_subscribed(id);
     }
 
     fn enter(&mut self, id: SocketId, topic: Topic, service: ServiceId, oldest: Generation) {
@@ -238,7 +259,10 @@ impl Subscribers {
 
     fn tell_if_subscribed(&mut self, id: SocketId) {
         let socket = self.sockets.get_mut(&id).expect("it is open");
-        if socket.waits && socket.topics.iter().all(|topic| self.topics[topic].is_live) {
+        if socket.waits
+            && socket.unwanted.is_empty()
+            && socket.topics.iter().all(|topic| self.topics[topic].is_live)
+        {
             socket.waits = false;
             self.effects.push(ChannelEffect::Subscribed(id));
         }
@@ -294,11 +318,13 @@ impl Subscribers {
         let leader = link.leader;
         match message {
             FromRelay::Accepted { missed, refused } => {
-                let added = session.accepted();
+                let (added, leaving) =
+                    (session.accepted(), std::mem::take(&mut session.leaving_asked));
                 let joined = session.services.iter().filter(|_| sequence == 0).cloned();
                 Vec::from_iter(joined).iter().for_each(|service| self.recheck(service));
                 self.touched.insert(group);
                 self.accepted(added, missed, refused);
+                leaving.into_iter().for_each(|id| self.leave_unwanted(id));
             }
             FromRelay::Deliver { publish, valid_until } => {
                 let (id, sockets) = self.deliver(publish, now >= valid_until, now);
@@ -468,6 +494,7 @@ impl Subscribers {
         const ALL: Generation = Generation(u64::MAX);
         let (up_to, closure) = match found {
             _ if self.planted.has(Bug::SocketOutlivesService) => return true,
+            ShardResponse::Route(Some(it)) if it.cause == Cause::Hold => (ALL, Closure::SUSPENDED),
             ShardResponse::Route(Some(it)) if it.release.is_some() => {
                 (it.ownership.floor, Closure::DELETED)
             }

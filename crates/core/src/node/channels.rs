@@ -104,7 +104,10 @@ impl Channels {
             (Purpose::Publish(id, service, items, fence), ShardResponse::Route(Some(route)))
                 if route.release.is_some() =>
             {
-                self.publish(Asker::Control(id), (service, &route), items, fence, io)
+                match route.cause.refusal(&service) {
+                    Some(problem) => answer(Asker::Control(id), Err(problem), io),
+                    None => self.publish(Asker::Control(id), (service, &route), items, fence, io),
+                }
             }
             (Purpose::Publish(id, ..), ShardResponse::Rejected(problem)) => {
                 answer(Asker::Control(id), Err(problem), io)

@@ -119,7 +119,7 @@ impl World {
         self.clients.channels.sockets.get_mut(&id).expect("it was opened")
     }
 
-    fn toggle(&mut self, id: SocketId, channel: Channel) {
+    pub fn toggle(&mut self, id: SocketId, channel: Channel) {
         let now = self.now;
         let Socket { entry, waits, record, .. } = self.socket(id);
         if std::mem::replace(waits, true) {
@@ -345,9 +345,13 @@ mod tests {
             }
             world.run_for(secs(5));
             let Channels { sockets, publishes, .. } = &world.clients.channels;
-            // An early one may have gone to the dead leader, and have expired before the election.
-            let last = publishes.values().last().unwrap();
-            assert!(matches!(last.result, Published::SucceededAt(_)), "{publishes:?}");
+            // The next leader answers no read of a route for a lease's time. The first publish after the stop expires meanwhile.
+            for (_, it) in publishes.values().enumerate().filter(|(place, _)| *place != 1) {
+                assert!(
+                    matches!(it.result, Published::SucceededAt(_)),
+                    "seed {seed}: {publishes:?}"
+                );
+            }
             for Socket { record, .. } in sockets.values() {
                 assert!(!record.is_closed, "seed {seed}: {record:?}");
                 assert_eq!(channels::check(record, publishes), None);

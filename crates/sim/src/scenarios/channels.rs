@@ -22,7 +22,13 @@ pub fn play(world: &mut World) -> Script {
     world.wait_until_ready()?;
     let service = add_tenant(world, "app", 1)?.remove(0);
     world.audit_channels_of(service.clone());
-    for plot in [miss_a_term, lose_the_leader_in_a_burst, delay_an_answer, reorder_a_burst] {
+    for plot in [
+        miss_a_term,
+        lose_the_leader_in_a_burst,
+        delay_an_answer,
+        reorder_a_burst,
+        leave_after_a_miss,
+    ] {
         let shard = world.shard_of(&service);
         let leader = world.wait_for("a leader", secs(10), |it| it.leader_of(shard))?;
         let entries = world.nodes().filter(|it| !world.map.replicas(shard).contains(it)).collect();
@@ -84,4 +90,14 @@ fn reorder_a_burst(world: &mut World, room: &Room) {
     room.burst(world, 20);
     world.run_for(ms(50));
     world.setup.weather.straggler_percent = usual;
+}
+
+/// The socket gives its channel up before its entry knows of the miss.
+fn leave_after_a_miss(world: &mut World, room: &Room) {
+    let socket = world.open_socket(room.entries[0], room.service.clone(), room.channel.clone());
+    world.run_for(secs(1));
+    world.strike(Fault::Isolate, room.entries[0], secs(5));
+    room.burst(world, 1);
+    world.run_for(secs(3));
+    world.toggle(socket.expect("the service is deployed"), room.channel.clone());
 }

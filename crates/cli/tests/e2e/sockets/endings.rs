@@ -54,7 +54,7 @@ fn a_slow_reader_is_closed_without_a_gap_and_holds_up_nobody() {
 }
 
 #[test]
-fn a_suspension_a_deletion_and_a_domains_move_close_idle_connections() {
+fn a_suspension_a_hold_a_deletion_and_a_domains_move_close_idle_connections() {
     let cluster = serving(3);
     cluster.deploy("other", GUEST, TAKES);
     let all = || {
@@ -74,6 +74,12 @@ fn a_suspension_a_deletion_and_a_domains_move_close_idle_connections() {
     assert_closed(held, 1008);
     cluster.control(0, "S/chat/channels/a").post("").send().problem(403, "tenant_suspended");
     cluster.cli(&["tenant", "resume", "default"]).ok();
+
+    let held = all();
+    cluster.cli(&["hold", "chat"]).ok();
+    assert_closed(held, 1008);
+    cluster.control(0, "S/chat/channels/a").post("").send().problem(403, "tenant_suspended");
+    cluster.cli(&["hold", "chat", "--lift"]).ok();
 
     let (held, address) = (all(), &cluster.file.nodes[0].calls);
     cluster.control(0, "S/chat/domains/chat.example").method("PUT").send();

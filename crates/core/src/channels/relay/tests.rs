@@ -35,20 +35,27 @@ fn has_succeeded(relay: &Relay) -> bool {
 fn nothing_is_sent_after_its_fence() {
     let mut relay = relay();
     relay.publish(NodeId(1), (publish(1), NOW), [].into_iter(), NOW);
+    relay.confirmed(1);
+    relay.send_confirmed(NOW);
     assert_eq!((relay.outbox.len(), relay.len()), (0, 0));
 }
 
 #[test]
-fn a_publish_waits_for_a_quorum_that_was_asked_after_it() {
+fn a_publish_is_not_even_sent_before_a_quorum_that_was_asked_after_it() {
     let mut relay = relay();
     relay.publish(NodeId(1), (publish(1), Instant::NEVER), [].into_iter(), NOW);
     let round = relay.take_unconfirmed().unwrap();
     relay.publish(NodeId(1), (publish(2), Instant::NEVER), [].into_iter(), NOW);
-    relay.receive((ENTRY, Incarnation(2)), 1, FromEntry::Confirm { serial: 2, sockets: 1 }, NOW);
+    relay.send_confirmed(NOW);
+    assert!(relay.outbox.is_empty());
     relay.confirmed(round);
-    assert!(!has_succeeded(&relay));
+    relay.send_confirmed(NOW);
+    assert_eq!(relay.outbox.len(), 1);
     let round = relay.take_unconfirmed().unwrap();
     relay.confirmed(round);
+    relay.send_confirmed(NOW);
+    assert!(relay.outbox.len() == 2 && !has_succeeded(&relay));
+    relay.receive((ENTRY, Incarnation(2)), 1, FromEntry::Confirm { serial: 2, sockets: 1 }, NOW);
     assert!(has_succeeded(&relay));
 }
 
@@ -57,6 +64,7 @@ fn a_publish_passes_a_silent_node_only_with_an_epoch_that_it_is_not_told() {
     let mut relay = relay();
     relay.publish(NodeId(1), (publish(1), Instant::NEVER), [].into_iter(), NOW);
     relay.confirmed(1);
+    relay.send_confirmed(NOW);
     relay.outbox.clear();
     relay.tick([].into_iter(), NOW + CONFIRM_WITHIN);
     assert!(relay.wants_epoch_raised() && !has_succeeded(&relay));

@@ -1,6 +1,7 @@
 //! What a leader does for its [relay](crate::channels): it raises the epoch, has a quorum confirm it, and tells of
 //! services that may have ended.
 
+use torpor_model::Cause;
 use torpor_model::tenant::TenantState;
 use torpor_state::map::NodeId;
 use torpor_state::{Applied, Command};
@@ -34,7 +35,9 @@ impl Leader {
         if let Some(epoch) = applied.channel_epoch {
             self.relay.epoch_raised(epoch);
         }
-        if let Some((id, _)) = applied.route.as_ref().filter(|(_, it)| it.release.is_none()) {
+        if let Some((id, route)) = &applied.route
+            && (route.release.is_none() || route.cause == Cause::Hold)
+        {
             self.relay.recheck(&id.tenant, Some(&id.service));
         }
         let is_end = |it: &&torpor_state::NewStanding| {
@@ -49,12 +52,13 @@ impl Leader {
         if self.relay.wants_epoch_raised() {
             self.start_chore(Chore::RaiseChannelEpoch, &Command::RaiseChannelEpoch, io);
         }
-        if let Some(serial) = self.relay.take_unconfirmed() {
-            self.confirm_first(Confirmable::Publishes(serial));
+        if let Some(number) = self.relay.take_unconfirmed() {
+            self.confirm_first(Confirmable::Publishes(number));
         }
     }
 
     pub(super) fn send_for_relay(&mut self, io: &mut Io) {
+        self.relay.send_confirmed(io.now);
         for (to, mut message) in self.relay.outbox.drain(..) {
             match &mut message {
                 ChannelMessage::FromRelay {
