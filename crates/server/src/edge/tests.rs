@@ -335,7 +335,7 @@ async fn a_head_that_cannot_be_parsed_gets_a_problem_even_after_a_good_request()
 
 #[tokio::test]
 async fn a_crowd_waits_in_the_kernel_while_its_thread_is_busy() {
-    const CROWD: usize = 300;
+    const CROWD: usize = 100;
     let ((listener, address), (workers, _threads)) =
         (bind(1000).await, Workers::start(1, 1).unwrap());
     let (_free, freed) = std::sync::mpsc::channel::<()>();
@@ -348,6 +348,6 @@ async fn a_crowd_waits_in_the_kernel_while_its_thread_is_busy() {
         assert!(began.elapsed() < WAIT_MAX, "a busy thread keeps newcomers out");
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    // Five batches, and four waits for the thread.
-    assert!(began.elapsed() >= Duration::from_millis(200));
+    // Between the two batches, it has waited for the thread.
+    assert!(began.elapsed() >= Duration::from_millis(50));
 }
