@@ -28,6 +28,8 @@ pub(crate) struct Instance {
     store: Store<Host>,
     instance: wasmtime::Instance,
     memory: Memory,
+    /// Zero until it is sealed.
+    stack_top: usize,
 }
 
 impl Instance {
@@ -40,7 +42,7 @@ impl Instance {
         let memory = instance.get_memory(&mut store, "memory").context("it exports no memory")?;
         memory.grow(&mut store, (contents.len() / PAGE_BYTES) as u64)?;
         memory.write(&mut store, 0, contents)?;
-        Ok(Instance { store, instance, memory })
+        Ok(Instance { store, instance, memory, stack_top: 0 })
     }
 
     pub fn memory(&self) -> &[u8] {
@@ -104,7 +106,13 @@ impl Instance {
         let stack_top: u32 = self.step("torpor_seal", Inputs::default(), ())?;
         let stack = self.memory.data_mut(&mut self.store).get_mut(..stack_top as usize);
         stack.context("its stack lies outside its memory")?.fill(0);
-        Ok(self)
+        Ok(Instance { stack_top: stack_top as usize, ..self })
+    }
+
+    /// Leaves these bytes where no code reads them, on a page that each call writes anyway.
+    pub fn leave_on_stack(&mut self, bytes: &[u8]) -> Result<()> {
+        let start = self.stack_top.saturating_sub(bytes.len());
+        Ok(self.memory.write(&mut self.store, start, bytes)?)
     }
 
     /// The export gives the address of its result's address and length.

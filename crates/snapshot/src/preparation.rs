@@ -1,6 +1,8 @@
 //! The custom section with which a node can run a component's top-level code again.
 //!
 //! Only a component whose code has looked for a setting has it. Components outlive releases, so another layout needs another name.
+//!
+//! Tools strip custom sections, and without this one a snapshot would miss its settings. So that also has a [`MARK`] in its memory.
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -12,11 +14,15 @@ use crate::WarmUp;
 use crate::origin::Origin;
 
 const SECTION: &str = "torpor:preparation";
+/// It is no text, so that no app has it by chance.
+pub(crate) const MARK: &[u8] = b"\xff\xfeneeds torpor:preparation\xfd\xfc";
 /// A build writes a shorter list of names.
 const HEAD_BYTES_MAX: usize = 32 << 10;
 const PARTS_MAX: usize = 64;
 const SECTIONS_MAX: usize = 20_000;
 const DAMAGED: &str = "its section for preparing is damaged: build it again";
+const STRIPPED: &str = "its custom sections were stripped, so its top-level code would miss its \
+                        variables and secrets: deploy it as `torpor build` wrote it";
 
 /// What an engine runs before its snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +86,7 @@ type Found<'a> = (bool, &'a [u8]);
 /// And the number of all sections.
 fn contents(component: &[u8]) -> Result<(Vec<Found<'_>>, usize)> {
     let (mut depth, mut found, mut sections) = (0, Vec::new(), 0);
+    let (mark, mut marks) = (memchr::memmem::Finder::new(MARK), 0);
     for payload in Parser::new(0).parse_all(component).map_while(Result::ok) {
         sections += usize::from(payload.as_section().is_some());
         match payload {
@@ -89,9 +96,14 @@ fn contents(component: &[u8]) -> Result<(Vec<Found<'_>>, usize)> {
                 ensure!(found.len() < PARTS_MAX, DAMAGED);
                 found.push((depth == 1, it.data()));
             }
+            Payload::DataSection(it) => {
+                marks +=
+                    usize::from(component.get(it.range()).and_then(|it| mark.find(it)).is_some())
+            }
             _ => {}
         }
     }
+    ensure!(marks <= found.len(), STRIPPED);
     Ok((found, sections))
 }
 

@@ -17,7 +17,7 @@ use crate::host::{self, Host, Inputs, World};
 use crate::instance::Instance;
 use crate::memory::{main_module, memory_of, module_with};
 use crate::origin::Origin;
-use crate::preparation::Preparation;
+use crate::preparation::{MARK, Preparation};
 use crate::run::Run;
 use crate::{Program, with_memory};
 
@@ -140,7 +140,7 @@ impl Preparer {
             let mut run = Run::start(&self.0, world, &origin, program, inputs(now, seed)?)?;
             let ran = run.load().and_then(|()| run.warm_up());
             let read = run.copy().and_then(|mut copy| copy.settings_read());
-            let (when, instance) = match (ran, read) {
+            let (when, mut instance) = match (ran, read) {
                 (Ok(()), read) => (read?, run.instance.seal()?),
                 // No call will start from this memory, but it is like that of the engine's other apps.
                 (Err(error), Ok(Some(_))) => {
@@ -152,6 +152,9 @@ impl Preparer {
                 }
                 (Err(error), _) => return Err(error),
             };
+            if when.is_some() {
+                instance.leave_on_stack(MARK)?;
+            }
             let mut component = with_memory(component, instance.memory())?;
             if let Some(when) = when {
                 let (mut program, origin) =

@@ -34,6 +34,7 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         output::progress(format_args!("Compiling {origin}"));
         torpor_cell::check_warnings_show(code).with_context(|| origin.clone())?;
         let warnings = warn_of(origin, code);
+        torpor_snapshot::prepare_when(code).with_context(|| origin.clone())?;
         let compiled = output::waiting(|| "compiling".into(), compiler.compile(code.clone())).await;
         let facts = compiled.with_context(|| origin.clone())?.facts;
         let needed = Size(facts.memory_bytes_min);
