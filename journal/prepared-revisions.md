@@ -90,3 +90,16 @@ Fuel counts each round, in millions, so a build stays reproducible.
 So only JavaScript builds with warm-ups are metered. They write the repeats into the component, and a node just plays those.
 
 **No default warm-up yet.** `GET /` would save Nuxt and TanStack a quarter. But an app may keep the origin of its first request, so such a guess must also be run for another host, and dropped if that shows.
+
+## What a second reader found
+
+**A stripped component kept its defaults.** Its only sign of needing preparation was a custom section. Now such a snapshot also has 28 bytes just under the top of its stack, and an upload with more marks than sections is refused.
+An empty data segment would be smaller, but optimisers drop those. A section in every build would have refused stripped components that read no setting.
+
+**The 64 MiB beyond a quota were counted in each shard, and from zero.** A shard's leader gives a full tenant the limit zero. So one with 270 MB under a quota of 250 MiB could not replace a secret,
+while one that was 100 MB over its quota took 63 MB more, in shards where it had little. The quota grant now says how far the tenant is over, and the leader decides by that. Images that several shards take at the same moment can each pass it once.
+
+**Open: a Python preparation does not fit the compilers' reserve.** On a node of one core, a `secret set` waited 50 s behind another tenant's `while True`. One for JavaScript took 0.4 s.
+The job asks for eight times its sources, about 520 MiB, and the reserve has 384 MiB. Its process held 160 MiB once the app ran. So it could first ask for no more than the reserve, where that is half of the estimate.
+
+**Open: `util.inspect(process.env)` gives `{}`.** Node's code asks for the target of a proxy, and ours is only filled by a read through the proxy. `console.log` is right.

@@ -16,8 +16,8 @@ use super::domains::{self, DOMAIN_BYTES, DomainCommand};
 use super::legacy::Rules;
 use super::rows::{DiskError, Key, Rows, Space};
 use super::{
-    ChangeCommand, CodeCommand, Command, Premise, ShardResponse, Standing, audit, catalog,
-    key_value, storage,
+    ChangeCommand, CodeCommand, Command, Premise, QuotaGrant, ShardResponse, Standing, audit,
+    catalog, key_value, storage,
 };
 
 /// With a canary, secrets and its receipt. While more is left, no change need be looked at.
@@ -51,6 +51,13 @@ impl Limit {
     pub fn bytes(self) -> u64 {
         let (Limit::Quota(bytes) | Limit::Disks(bytes)) = self;
         bytes
+    }
+
+    /// The quota for an image of `size_bytes`. Only the tenant's leader knows how far all shards together have passed that.
+    pub fn of_image(size_bytes: u64, grant: &QuotaGrant) -> Option<Limit> {
+        let room = IMAGES_BYTES_MAX.saturating_add(grant.storage_left_bytes);
+        let fits = grant.storage_excess_bytes.saturating_add(size_bytes) <= room;
+        grant.storage_bytes.map(|quota| Limit::Quota(if fits { quota.max(1) } else { 0 }))
     }
 
     fn left(self, rows: &impl Rows, tenant: &Name) -> Result<u64, DiskError> {
@@ -95,7 +102,8 @@ impl Limit {
             }
             Command::Code(CodeCommand::Record { facts, role: Role::Image(_), .. }) => {
                 let needed = storage::stored_by(rows, &tenant)? + facts.size_bytes;
-                match needed <= self.bytes().saturating_add(IMAGES_BYTES_MAX) {
+                let most = self.bytes().saturating_add(IMAGES_BYTES_MAX);
+                match self != Limit::Quota(0) && needed <= most {
                     true => Held::Free,
                     false => Held::Refused(self.refusal(&tenant)),
                 }

@@ -43,6 +43,8 @@ pub struct QuotaGrant {
     pub storage_bytes: Option<u64>,
     pub storage_left_bytes: u64,
     pub is_full: bool,
+    /// How far beyond that quota it seems to be.
+    pub storage_excess_bytes: u64,
     /// How much of what is left the slow calls with keys have reserved, and the mean for one of them. None from a
     /// leader that is too new to have heard their holders.
     pub reserved_bytes: Option<(u64, u64)>,
@@ -64,6 +66,7 @@ impl QuotaGrant {
         storage_bytes: None,
         storage_left_bytes: 0,
         is_full: false,
+        storage_excess_bytes: 0,
         reserved_bytes: None,
         census: 0,
         is_counting: false,

@@ -219,6 +219,76 @@ fn a_tenant_with_no_room_can_still_replace_a_secret() {
 }
 
 #[test]
+fn images_may_pass_a_quota_of_any_size_by_64_mib_in_all_shards_together() {
+    let cluster = Cluster::start(3);
+    deploy_script(&cluster, SHOUTS, "key", "").ok();
+    let mut component = fs::read(cluster.path("app.wasm")).unwrap();
+    let mut stored = component.len();
+    while stored < 66 << 20 {
+        // A custom section with no name makes it another upload.
+        component.extend([0, 1, 0]);
+        fs::write(cluster.path("app.wasm"), &component).unwrap();
+        cluster.change(&["deploy"]);
+        stored += component.len();
+    }
+    let set_quota = |bytes: usize| {
+        cluster.cli(&["tenant", "quota", "default", "--storage", &format!("{bytes}B")]).ok();
+    };
+    set_quota(stored - (1 << 20));
+    set_secret(&cluster, &["KEY"], "replaced").ok();
+    assert_all_answer(&cluster, "REPLACED");
+
+    // Some lie in shards where the tenant has little.
+    let others = ["a", "b", "c"];
+    set_quota(1 << 30);
+    others.iter().for_each(|name| _ = cluster.change(&["deploy", "--name", name]));
+    set_quota(1 << 20);
+    for name in others {
+        let ask = cluster.control(0, &format!("S/{name}/secrets/KEY")).post("new").method("PUT");
+        let mut answer = ask.once().unwrap();
+        while answer.status == 503 {
+            answer.problem(503, "preparing");
+            answer = ask.once().unwrap();
+        }
+        answer.problem(429, "quota_exceeded");
+    }
+}
+
+#[test]
+fn a_component_that_reads_settings_is_refused_without_its_custom_sections() {
+    let cluster = Cluster::start(1);
+    let deploy_stripped = |top: &str| {
+        deploy_script(&cluster, top, "key", "variables.KEY = 'set'").ok();
+        let built = fs::read(cluster.path("app.wasm")).unwrap();
+        let (mut stripped, mut rest) = (built[..8].to_vec(), &built[8..]);
+        while let [id, after @ ..] = rest {
+            let size = &after[..=after.iter().position(|it| *it < 0x80).unwrap()];
+            let bytes = size.iter().rfold(0, |sum, it| sum << 7 | usize::from(it & 0x7f));
+            let section = rest.split_off(..1 + size.len() + bytes).unwrap();
+            stripped.extend(if *id == 0 { &[][..] } else { section });
+        }
+        fs::write(cluster.path("app.wasm"), stripped).unwrap();
+        cluster.cli(&["deploy"])
+    };
+    deploy_stripped(SHOUTS).fails(1, "custom sections were stripped");
+    assert_all_answer(&cluster, "SET");
+    deploy_stripped("const key = process.env.KEY.length").fails(1, "custom sections were stripped");
+    deploy_stripped("const key = 'reads none'").ok();
+    assert_all_answer(&cluster, "reads none");
+}
+
+#[test]
+fn inspect_shows_the_settings() {
+    let cluster = Cluster::start(1);
+    let top = "import { inspect } from 'node:util'";
+    deploy_script(&cluster, top, "inspect(process.env)", "variables.KEY = 'set'").ok();
+    let shown = answer(&cluster, 0);
+    torpor_check::expect_failure("it looks behind the proxy", || {
+        assert_eq!(shown, "{ KEY: 'set' }")
+    });
+}
+
+#[test]
 fn a_preparation_that_outlasts_its_change_goes_on_for_the_repeat() {
     let cluster = Cluster::start(1);
     let top = "const rounds = Number(process.env.ROUNDS ?? 1), salt = new Uint8Array(8);

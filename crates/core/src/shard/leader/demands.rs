@@ -171,6 +171,7 @@ impl Demands {
             storage_bytes,
             storage_left_bytes,
             is_full,
+            storage_excess_bytes: storage_bytes.map_or(0, |quota| held.saturating_sub(quota)),
             reserved_bytes: storage_bytes
                 .and_then(|_| self.sum_reserved(tenant, node, demand, now)),
             census,

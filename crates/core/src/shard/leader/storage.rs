@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_model::files::Role;
 use torpor_model::{Digest, Instant, Name, ServiceId};
 use torpor_state::map::{GroupId, Hash};
 use torpor_state::planted::Bug;
@@ -214,9 +215,13 @@ impl Storage {
         let description = command.describe();
         let tenant = description.growing_tenant()?;
         let is_unchecked = description.cost.growth != commands::Growth::Admitted;
-        let quota = quota_grant::of_storage(tenant, io).and_then(|it| {
-            it.storage_bytes
-                .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota }))
+        let quota = quota_grant::of_storage(tenant, io).and_then(|it| match command {
+            Command::Code(CodeCommand::Record { facts, role: Role::Image(_), .. }) => {
+                Limit::of_image(facts.size_bytes, &it)
+            }
+            _ => it
+                .storage_bytes
+                .map(|quota| Limit::Quota(if it.is_full && is_unchecked { 0 } else { quota })),
         });
         // Its code is on the disks by now. An image has not asked for room before that.
         if matches!(command, Command::Code(_)) && !is_unchecked {
