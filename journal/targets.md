@@ -13,7 +13,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Random entries: 99.95%, and 180 ms | 99.60%, and 235 ms | Open |
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
-| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | | Open |
+| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | Only [unequal builds on an overloaded machine](slow-homes.md#figures). By the map, the p99 was 1.5 to 2.4 times 0.5.0's. In one build, the balancer's choice took it from 104 to 273 ms down to 106 to 217. The hop was itself an overload there. [One flood of ten](deadline-rule.md#a-second-look) had late answers, 16 of them. | Not shown |
 | Calls for each core | The waking mix 3 times, and the settled mix twice | Calls that load code [fell from 54% to 26%](kept-images.md), with 0.5.0's components. JavaScript alone made 1.6 times the calls, in single runs on a busy machine. The mixes were not timed. | Not shown |
 | | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [In a rig](faster-javascript.md) on a busy machine, the page takes 0.55 times the CPU, and the API 0.75. | Missed |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
