@@ -73,3 +73,5 @@ that its attempts run elsewhere. It then loses only the lane that keeps it leade
 - Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused. On three nodes with a quota of 12 and 60 slow jobs, that hit every call through the shard's leader.
   Leaving callers a part needs shares that tell attempts from calls.
 - A text message of `torpor:jobs` loses a byte order mark at its start, as the consumer reads it with `text()`.
+- One of about 400 random seeds with jobs breaks `TooManyAttempts`: a job that its owner had retried once ran three times. The likely cause is that a retry takes the default of 10 attempts while the generation has no `[jobs]` (`operations.rs`). It should then give the job as many as it had.
+- One of 90 seeds of `jobs` starts a delayed job 133 ms late after an election, where the scenario allows 100.
