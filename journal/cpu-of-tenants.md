@@ -34,3 +34,10 @@ The reporting node dates its report by the median of the wall clocks.
 ## Tests
 
 The scenario `tenants` holds and lifts beside its faults. Random seeds draw the quota, and check that each tenant's days add up to its total.
+
+## What a second reader found
+
+Under a quota of 20 ms a second, plain calls, calls with keys, hang-ups, bursts and new names each got 1.0 to 1.2 s in 40 s. Thirty jobs that began together got 3.3 s, and were then refused.
+
+Open: a hold does not cover domains and channels. With the tenant's token, `domain add other HOST` took a held service's domain, which then answered 200 again. `domain remove` and a publish worked too.
+A domain's row lies in its own shard, which cannot read the service's generation. So the edge has to ask for the present owner's generation first, as it does before a write of key-value data.

@@ -48,3 +48,11 @@ The simulator's nodes use the same code, and `call-records` reads all pages afte
 - Without its records, the history passed its bound on memory. Their room had hidden that its estimate left out the growth of a series.
 
 Three tests had made a gap by passing 1 MiB, which is now kept. One floods a node with no room on its disk instead. The console's two drop the lines from the node's answers.
+
+## What a second reader found
+
+A follower of 39,000 numbered lines saw none twice, and no skip without a gap, through stops, kills, a freeze and an emptied disk. Three things are open:
+
+- An empty folder counts as a first start, and an old copy ends with the mark of a clean stop. So a new reader gets no gap after the switch from 0.5.0, or if only `logs` was removed or put back. A follower gets one. The last number must be noted outside the folder.
+- If opening fails, as with a subfolder in `logs/lines`, the thread only tries again and takes no reads. The node is named as silent.
+- If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`.
