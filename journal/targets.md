@@ -13,14 +13,14 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Random entries: 99.95%, and 180 ms | 99.60%, and 235 ms | Open |
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
-| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | Only [unequal builds on an overloaded machine](slow-homes.md#figures). By the map, the p99 was 1.5 to 2.4 times 0.5.0's. In one build, the balancer's choice took it from 104 to 273 ms down to 106 to 217. The hop was itself an overload there. [One flood of ten](deadline-rule.md#a-second-look) had late answers, 16 of them. | Not shown |
-| Calls for each core | The waking mix 3 times, and the settled mix twice | Calls that load code [fell from 54% to 26%](kept-images.md), with 0.5.0's components. JavaScript alone made 1.6 times the calls, in single runs on a busy machine. The mixes were not timed. | Not shown |
+| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. | Met when weak. The rest is missed |
+| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. | Missed by a little |
 | | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [In a rig](faster-javascript.md) on a busy machine, the page takes 0.55 times the CPU, and the API 0.75. | Missed |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
 | | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
 | JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
-| | A sign-up and a sign-in with better-auth in 1 s | 35 s | Open |
+| | A sign-up and a sign-in with better-auth in 1 s | 0.33 to 0.52 s, on a busy machine | Met |
 | | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
 | Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL. Top-level code has no network, and `psycopg2` does not load. | Met |
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
@@ -29,9 +29,39 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | 4,000, 3,200 and 99 ms, but [in a debug build on three cores of a busy machine](jobs.md#figures). All were accounted for. | Not measured |
 | | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs, on that machine | Not measured |
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a busy machine: 5,000 take 3.6 KiB each and no CPU that shows, and a core makes 97,000 deliveries a second. In five runs, 0 to 80% of another tenant's calls failed while all reconnected. [More](websockets.md#figures) | Memory is met. The rest is open |
+| An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
+| | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Open |
 | Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
-| The release | New features cost a plain call at most 3% | On two full cores, 7% fewer calls in one series and 3% more in a longer one: [see below](#what-the-fixes-cost) | Not shown |
+| The release | New features cost a plain call at most 3% | [22% more CPU, and 23% fewer calls](#on-a-quiet-machine) on two full cores. It is not yet mended. | Missed |
 | | A dormant service takes under 256 bytes | 289 to 322 | Open |
+
+### On a quiet machine
+
+Three alternating runs of release builds on a 32-core AMD EPYC. The three benchmarks ran side by side, each on cores of its own, with the load tool of `c9baea5f`.
+
+```sh
+torpor-bench apps --loads waking --services 10000 --cores 4 --window-ms 4000
+torpor-bench scenario busy-machines --seed 1 --routes floor,map,double-hop
+torpor-bench versus examples/hello/hello.wasm --cores 2 --clients 32
+```
+
+| Measure | `994fd73c` | `c9baea5f` |
+|---|---|---|
+| Waking apps: calls a second for each core | 171; 186; 174 | 462; 567; 498 |
+| Their wake p99 at 70% of that, ms | 131; 123; 103 | 57; 61; 36 |
+| Their GiB | 2.4; 2.5; 2.5 | 6.2; 6.2; 6.3 |
+| Busy machines, by the map: wake p99, ms. The floor has 23 to 28. | 53; 48; 50 | 102; 52; 59 |
+| Weak machines. The floor has 69 to 82. | 166; 192; 203 | 65; 90; 56 |
+| Of those 35,006 calls, failed | 0; 0; 0 | 2; 2; 0 |
+| Busy, with the hop at twice the rate: failed, of 35,042 | 9,286; 14,236; 11,740 | 8,767; 4,909; 3,158 |
+| A plain call: calls a second on two cores | 28,898; 32,486; 30,915 | 23,014; 27,597; 23,949 |
+| Its µs of CPU | 57; 50; 52 | 69; 61; 64 |
+
+The waking load has half the services and half the cores of its full size, and each build ran apps that it had built itself. Its gain is of the engines and of kept images together.
+Every run of `c9baea5f` had two to five calls with no answer. The load tool then did not resend a request that crossed a `GOAWAY`, which is the likely cause, and is mended.
+
+**Where the time goes now.** With real apps a call takes 2 ms of a core, where it took 5.7. On weak machines the tail is at the floor. On evenly busy ones it is twice the floor, as before, and the hop still overloads them.
+The run on 400 machines has not been repeated.
 
 ### What the fixes cost
 

@@ -5,7 +5,7 @@ import { spanSeconds } from "./activity.js";
 import { h } from "./dom.js";
 import { count, micros } from "./format.js";
 import { REFRESH_MS, live } from "./live.js";
-import { card, empty, here, link, remark, silence, table } from "./widgets.js";
+import { card, empty, here, link, remark, table } from "./widgets.js";
 
 const SHOWN = 10;
 const MEASURES = new Map([
@@ -22,10 +22,11 @@ export function ranking(path, of, { query, signal }) {
   const choices = [...MEASURES].map(([name, title]) =>
     h("a", { href: here({ by: name }), "aria-current": name === by && "true" }, title),
   );
+  const chooser = h("nav", { class: "choices", "aria-label": `Rank ${of} by` }, ...choices);
   /** @returns {Promise<Top>} */
   const load = () => get(path, signal, { of, by, seconds: spanSeconds(query), limit: SHOWN });
   /** @param {Top} top */
-  function draw({ items, silent, partial }) {
+  function draw({ items, partial }) {
     const rows = items.map(({ tenant, service, cpu_us, calls, failed, refused }) => [
       link(place(tenant, service ?? undefined), service ? `${tenant}/${service}` : tenant),
       micros(cpu_us),
@@ -33,13 +34,15 @@ export function ranking(path, of, { query, signal }) {
     ]);
     const titles = [...MEASURES.values()].map((it) => `>${it}`);
     return [
-      silence(silent, "Calls"),
-      rows.length
-        ? table([of === "tenants" ? "Tenant" : "Service", ...titles], rows)
-        : empty("No calls in this time"),
-      partial && rows.length > 0 && remark("Figures may be low."),
+      card(
+        `Top ${of}`,
+        chooser,
+        rows.length
+          ? table([of === "tenants" ? "Tenant" : "Service", ...titles], rows)
+          : empty("No calls in this time"),
+        partial && remark("Figures may be low, as a node is silent or lacks some history."),
+      ),
     ];
   }
-  const chooser = h("nav", { class: "choices", "aria-label": `Rank ${of} by` }, ...choices);
-  return card(`Top ${of}`, chooser, live(signal, load, draw, REFRESH_MS));
+  return live(signal, load, draw, REFRESH_MS);
 }
