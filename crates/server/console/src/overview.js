@@ -113,12 +113,12 @@ export function overviewPage(visit) {
   return [
     heading([], "Overview", spanChooser(visit.query)),
     activity("v1/activity", visit, heard),
+    h("div", { class: "columns" }, tenants, cluster),
     h(
       "div",
       { class: "columns" },
       ranking("v1/top", "tenants", visit),
       ranking("v1/top", "services", visit),
     ),
-    h("div", { class: "columns" }, tenants, cluster),
   ];
 }
