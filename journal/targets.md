@@ -32,7 +32,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
 | | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Open |
 | Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
-| The release | New features cost a plain call at most 3% | [22% more CPU, and 23% fewer calls](#on-a-quiet-machine) on two full cores. It is not yet mended. | Missed |
+| The release | New features cost a plain call at most 3% | [22% more CPU, and 23% fewer calls](#on-a-quiet-machine) on two full cores. [Paired runs](plain-call.md) on a busy machine found 3.1% ± 1.4. The difference is not explained, and nothing is mended. | Missed |
 | | A dormant service takes under 256 bytes | 289 to 322 | Open |
 
 ### On a quiet machine
