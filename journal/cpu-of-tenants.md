@@ -41,3 +41,6 @@ Under a quota of 20 ms a second, plain calls, calls with keys, hang-ups, bursts 
 
 Open: a hold does not cover domains and channels. With the tenant's token, `domain add other HOST` took a held service's domain, which then answered 200 again. `domain remove` and a publish worked too.
 A domain's row lies in its own shard, which cannot read the service's generation. So the edge has to ask for the present owner's generation first, as it does before a write of key-value data.
+
+Open: `CpuUse` keeps a debt by the tenant's name alone. After a deletion, the name's next owner had a quota too, and got 429 on two of three nodes for 100 s with no call of its own.
+Usage by day stayed exact through nine kills and two restores.
