@@ -51,8 +51,11 @@ Three tests had made a gap by passing 1 MiB, which is now kept. One floods a nod
 
 ## What a second reader found
 
-A follower of 39,000 numbered lines saw none twice, and no skip without a gap, through stops, kills, a freeze and an emptied disk. Three things are open:
+A follower of 39,000 numbered lines saw none twice, and no skip without a gap, through stops, kills, a freeze and an emptied disk. These are open:
 
 - An empty folder counts as a first start, and an old copy ends with the mark of a clean stop. So a new reader gets no gap after the switch from 0.5.0, or if only `logs` was removed or put back. A follower gets one. The last number must be noted outside the folder.
 - If opening fails, as with a subfolder in `logs/lines`, the thread only tries again and takes no reads. The node is named as silent.
 - If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`.
+- On a full disk, a flood erased 240 of a quiet tenant's 261 lines, with a gap.
+- A tenant erased its held service's lines in 17 s, from 150 services that each stayed too small for an account of their own.
+- The console's two tests of gaps no longer reach from the node to the page, and the history's test of a name's next owner no longer checks that records are erased.
