@@ -51,11 +51,15 @@ Three tests had made a gap by passing 1 MiB, which is now kept. One floods a nod
 
 ## What a second reader found
 
-A follower of 39,000 numbered lines saw none twice, and no skip without a gap, through stops, kills, a freeze and an emptied disk. These are open:
+A follower of 39,000 numbered lines saw none twice, and no skip without a gap, through stops, kills, a freeze and an emptied disk. It found these:
 
-- An empty folder counts as a first start, and an old copy ends with the mark of a clean stop. So a new reader gets no gap after the switch from 0.5.0, or if only `logs` was removed or put back. A follower gets one. The last number must be noted outside the folder.
-- If opening fails, as with a subfolder in `logs/lines`, the thread only tries again and takes no reads. The node is named as silent.
-- If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`.
-- On a full disk, a flood erased 240 of a quiet tenant's 261 lines, with a gap.
-- A tenant erased its held service's lines in 17 s, from 150 services that each stayed too small for an account of their own.
-- The console's two tests of gaps no longer reach from the node to the page, and the history's test of a name's next owner no longer checks that records are erased.
+| Find | Cause, and the fix |
+|---|---|
+| No gap showed after the switch from 0.5.0, or if only `logs` was removed or put back | The mark of a clean stop lay in the folder that it vouched for. The last numbers now lie beside it, in `logs.closed`, and a start uses them up. |
+| A subfolder in `logs/lines` silenced the node | Opening could fail, and the thread then took no reads. It cannot fail now: what it cannot list is a gap. |
+| On a full disk, a flood erased 240 of a quiet tenant's 261 lines | A table that could not be written was dropped whole, and so was the oldest segment. The table is now cut by the usual rule, and a rewritten segment takes its own room. |
+| A tenant erased its held service's lines in 17 s, from 150 services that each stayed too small for an account of their own | They shared one account with it. Services now share one only with those that write about as much, within a factor of two. A tenant still displaces its own lines if it runs many services that each write as little. |
+
+If the end of the oldest segment is damaged, its gap has the cause `overflow`, and not `damaged`.
+
+The console's two tests of gaps no longer reached from the node to the page, so a third kills a real node. That a former owner's records leave the disk is checked in `crates/logs`.

@@ -1,7 +1,7 @@
 //! Whose entries go when the log is full.
 //!
 //! Tenants that keep more than one level are cut down to it, and lose their oldest entries. So a tenant that keeps less
-//! than an equal share loses nothing. A tenant's loud services and its other ones share its part by the same rule.
+//! than an equal share loses nothing. A tenant's services share its part by the same rule.
 
 use std::collections::BTreeMap;
 
@@ -13,9 +13,10 @@ use crate::table::{Entry, Loss, Run, Scope, Table};
 /// A service is loud in a segment of which it could fill this part.
 const LOUD_PARTS: u64 = 64;
 
-/// A loud service, a tenant's other services, or all names that may be invented.
+/// A loud service, those of a tenant's other services that write about as much, or all names that may be invented.
+/// An account for each service would make memory grow with their number.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Account(Option<Scope>);
+pub(crate) struct Account(Option<Scope>, u32);
 
 /// It looks at one segment at a time: first to count, and then to cut.
 #[derive(Default)]
@@ -28,9 +29,16 @@ pub(crate) struct Eviction {
 }
 
 impl Account {
-    fn of(scope: &Scope, is_loud: bool, entry: &Entry) -> Account {
-        let own = || if is_loud { scope.clone() } else { Scope::of_tenant(&scope.tenant) };
-        Account((entry.owner > Generation(0)).then(own))
+    fn of_run(scope: &Scope, run: &Run, weight_max: u64) -> Account {
+        match run.weight() {
+            weight if weight >= weight_max / LOUD_PARTS => Account(Some(scope.clone()), 0),
+            weight => Account(Some(Scope::of_tenant(&scope.tenant)), weight.ilog2()),
+        }
+    }
+
+    /// Of an entry in that run.
+    fn of_entry(&self, entry: &Entry) -> &Account {
+        if entry.owner > Generation(0) { self } else { &Account(None, 0) }
     }
 
     pub fn tenant(&self) -> Option<&Name> {
@@ -38,20 +46,16 @@ impl Account {
     }
 }
 
-fn is_loud(run: &Run, weight_max: u64) -> bool {
-    run.weight() >= weight_max / LOUD_PARTS
-}
-
 /// With the weight of each one's entries, which includes their part of their runs'.
 pub(crate) fn accounts_of(table: &Table, weight_max: u64) -> BTreeMap<Account, u64> {
     let mut accounts = BTreeMap::new();
     for (scope, run) in &table.runs {
-        let is_loud = is_loud(run, weight_max);
+        let account = Account::of_run(scope, run, weight_max);
         let mut overhead = run.weight() - run.entries.iter().map(Entry::weight).sum::<u64>();
         for alike in run.entries.chunk_by(|a, b| a.owner == b.owner) {
             let weight =
                 std::mem::take(&mut overhead) + alike.iter().map(Entry::weight).sum::<u64>();
-            *accounts.entry(Account::of(scope, is_loud, &alike[0])).or_default() += weight;
+            *accounts.entry(account.of_entry(&alike[0]).clone()).or_default() += weight;
         }
     }
     accounts
@@ -91,12 +95,15 @@ impl Eviction {
     pub fn cut(&self, table: &mut Table, weight_max: u64) {
         let mut losses = BTreeMap::<Scope, Loss>::new();
         table.runs.retain(|scope, run| {
-            let is_loud = is_loud(run, weight_max);
+            let account = Account::of_run(scope, run, weight_max);
             run.entries.retain(|entry| {
-                let account = Account::of(scope, is_loud, entry);
-                let is_cut = self.bytes.contains_key(&account);
-                if let (true, Some(scope), loss) = (is_cut, account.0, Loss::of(entry)) {
-                    losses.entry(scope).and_modify(|it| *it = it.join(loss)).or_insert(loss);
+                let account = account.of_entry(entry);
+                let is_cut = self.bytes.contains_key(account);
+                if let (true, Some(scope), loss) = (is_cut, &account.0, Loss::of(entry)) {
+                    losses
+                        .entry(scope.clone())
+                        .and_modify(|it| *it = it.join(loss))
+                        .or_insert(loss);
                 }
                 !is_cut
             });

@@ -23,7 +23,18 @@ pub struct MemoryFolder(Arc<Mutex<Files>>);
 struct Files {
     /// Each with how much of it is durable.
     by_name: BTreeMap<String, (Vec<u8>, usize)>,
-    is_full: bool,
+    /// What its files may take together.
+    bytes_max: Option<usize>,
+}
+
+impl Files {
+    fn bytes(&self) -> usize {
+        self.by_name.values().map(|it| it.0.len()).sum()
+    }
+
+    fn room(&self) -> usize {
+        self.bytes_max.map_or(usize::MAX, |it| it.saturating_sub(self.bytes()))
+    }
 }
 
 impl MemoryFolder {
@@ -57,8 +68,10 @@ impl MemoryFolder {
         }
     }
 
-    pub fn set_full(&self, is_full: bool) {
-        self.files().is_full = is_full;
+    /// Leaves so much room beside its files, or lifts the bound.
+    pub fn set_room(&self, bytes: Option<usize>) {
+        let mut files = self.files();
+        files.bytes_max = bytes.map(|it| it + files.bytes());
     }
 }
 
@@ -87,7 +100,7 @@ impl Folder for MemoryFolder {
 
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut files = self.files();
-        let written = if files.is_full { bytes.len() / 2 } else { bytes.len() };
+        let written = bytes.len().min(files.room());
         let (file, _) = files.by_name.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
         file.extend(&bytes[..written]);
         (written == bytes.len()).then_some(()).ok_or(io::ErrorKind::StorageFull.into())
@@ -95,7 +108,7 @@ impl Folder for MemoryFolder {
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut files = self.files();
-        if files.is_full {
+        if bytes.len() > files.room() {
             return Err(io::ErrorKind::StorageFull.into());
         }
         files.by_name.insert(name.into(), (bytes.to_vec(), bytes.len()));

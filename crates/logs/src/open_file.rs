@@ -17,8 +17,6 @@ pub(crate) struct Part<'a> {
     pub after: End,
     pub end: End,
     pub table: Cow<'a, Table>,
-    /// The node has stopped, and lost nothing.
-    pub is_last: bool,
 }
 
 impl Part<'_> {
@@ -48,6 +46,6 @@ pub(crate) fn read(size: u64, files: &Files) -> Option<Part<'static>> {
     });
     parts.reduce(|mut all, part| {
         all.table.to_mut().append(part.table.into_owned());
-        Part { end: part.end, is_last: part.is_last, ..all }
+        Part { end: part.end, ..all }
     })
 }

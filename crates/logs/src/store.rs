@@ -9,7 +9,7 @@ use torpor_model::secret::SecretKey;
 use crate::buffer::Buffer;
 use crate::codec::Codec;
 use crate::erasure::Erasures;
-use crate::eviction::Eviction;
+use crate::eviction::{Eviction, accounts_of};
 use crate::folder::Folder;
 use crate::open_file::{self, Part};
 use crate::segment::{End, Files, Segment, is_segment};
@@ -44,15 +44,16 @@ pub struct Opening {
     pub key: Option<SecretKey>,
     pub segment_bytes: u64,
     pub unix_us: u64,
-    /// The node's disk is known to be an old copy, or to have been replaced.
-    pub is_disk_lost: bool,
+    /// What the last process got from [`LogStore::close`], or zero if there was none. If the folder ends elsewhere,
+    /// entries were lost. So keep it outside the folder, and use it only once.
+    pub closed_at: Option<u64>,
 }
 
 impl LogStore {
     /// What it cannot read is a loss.
-    pub fn open(folder: Box<dyn Folder>, opening: Opening) -> io::Result<LogStore> {
+    pub fn open(folder: Box<dyn Folder>, opening: Opening) -> LogStore {
         let files = Files { folder, codec: Codec(opening.key) };
-        let mut names = files.folder.list()?;
+        let mut names = files.folder.list().unwrap_or_default();
         names.sort();
         let (mut segments, mut part) = (Vec::<Segment>::new(), None);
         for (name, size) in &names {
@@ -64,21 +65,17 @@ impl LogStore {
                 // What a merge had yet to remove.
                 while let Some(merged) = segments.pop_if(|it| it.end.number > segment.after.number)
                 {
-                    files.folder.remove(&merged.name())?;
+                    let _may_stay = files.folder.remove(&merged.name());
                 }
                 segments.push(segment);
             } else {
-                files.folder.remove(name)?;
+                let _may_stay = files.folder.remove(name);
             }
         }
         let sealed = segments.last().map(|it| it.end).unwrap_or_default();
-        let Part { after: sealed, end, table, is_last } =
-            (part.filter(|it| it.after.number >= sealed.number)).unwrap_or(Part {
-                after: sealed,
-                end: sealed,
-                table: Default::default(),
-                is_last: names.is_empty(),
-            });
+        let Part { after: sealed, end, table } = (part
+            .filter(|it| it.after.number >= sealed.number))
+        .unwrap_or(Part { after: sealed, end: sealed, table: Default::default() });
         let mut store = LogStore {
             files,
             weight_max: opening.segment_bytes,
@@ -96,7 +93,7 @@ impl LogStore {
             erasures: Erasures::default(),
             eviction: None,
         };
-        if !is_last || opening.is_disk_lost {
+        if opening.closed_at != Some(end.number) {
             let numbers = Span(end.number + 1, store.base + 1);
             let times = Span::at(end.unix_us).join(Span::at(opening.unix_us));
             let losses = vec![Loss { cause: GapCause::Restart, numbers, times }];
@@ -105,9 +102,9 @@ impl LogStore {
                 End { number: numbers.1, unix_us: opening.unix_us },
             );
         }
-        // The next start must not take an earlier stop for this process's. Upkeep tries again.
+        // Upkeep tries again.
         let _is_written = store.rewrite_open_file();
-        Ok(store)
+        store
     }
 
     /// The entries can be read from now on. After an error they are only in memory, until upkeep can write again.
@@ -119,7 +116,7 @@ impl LogStore {
         let mut table = buffer.into_table(&mut number);
         self.erasures.apply(&mut table);
         let end = End { number, unix_us };
-        let part = Part { after: self.end, end, table: Cow::Borrowed(&table), is_last: false };
+        let part = Part { after: self.end, end, table: Cow::Borrowed(&table) };
         let written = if self.must_rewrite { Ok(()) } else { part.append(&self.files) };
         self.must_rewrite |= written.is_err();
         self.add(table, end);
@@ -142,24 +139,22 @@ impl LogStore {
         self.segments.iter().map(Segment::charge).sum()
     }
 
-    /// Without this, the next start notes a loss.
-    pub fn close(mut self) -> io::Result<()> {
+    /// Returns the next start's [`Opening::closed_at`].
+    pub fn close(mut self) -> io::Result<u64> {
         if self.must_rewrite {
             self.rewrite_open_file()?;
         }
-        Part { after: self.end, end: self.end, table: Default::default(), is_last: true }
-            .append(&self.files)
+        Ok(self.end.number)
     }
 
     pub(crate) fn rewrite_open_file(&mut self) -> io::Result<()> {
         let table = Cow::Borrowed(&self.open);
-        Part { after: self.sealed, end: self.end, table, is_last: false }
-            .begin_file(&self.files)?;
+        Part { after: self.sealed, end: self.end, table }.begin_file(&self.files)?;
         self.must_rewrite = false;
         Ok(())
     }
 
-    /// A full table that cannot be written is dropped, so that later entries can still be read.
+    /// A full table that cannot be written is cut down, so that later entries can still be read.
     pub(crate) fn seal(&mut self) -> io::Result<()> {
         let written =
             Segment::write(&self.open, (self.sealed, self.end), self.weight_max, &self.files);
@@ -172,12 +167,23 @@ impl LogStore {
             }
             Err(error) if self.has_room() => Err(error),
             Err(error) => {
-                let numbers = Span(self.sealed.number + 1, self.end.number);
-                let loss = Loss { cause: GapCause::Overflow, numbers, times: self.open.times() };
-                self.open = Table { losses: vec![loss], ..Table::default() };
-                (self.open_weight, self.must_rewrite) = (self.open.weight(), true);
+                self.halve_open();
                 Err(error)
             }
         }
+    }
+
+    fn halve_open(&mut self) {
+        let bytes = accounts_of(&self.open, self.weight_max);
+        let mut eviction = Eviction { bytes, ..Eviction::default() };
+        eviction.plan(self.open.weight().saturating_sub(self.weight_max / 2));
+        eviction.cut(&mut self.open, self.weight_max);
+        // Only losses are left to take the room.
+        if self.open.weight() >= self.weight_max {
+            let numbers = Span(self.sealed.number + 1, self.end.number);
+            let loss = Loss { cause: GapCause::Overflow, numbers, times: self.open.times() };
+            self.open = Table { losses: vec![loss], ..Table::default() };
+        }
+        (self.open_weight, self.must_rewrite) = (self.open.weight(), true);
     }
 }

@@ -35,16 +35,16 @@ fn count_in(entry: &Entry) -> u64 {
     u64::from_le_bytes(*entry.payload.first_chunk().unwrap())
 }
 
-fn open(folder: &MemoryFolder, unix_us: u64, is_disk_lost: bool) -> LogStore {
+fn open(folder: &MemoryFolder, unix_us: u64, closed_at: Option<u64>) -> LogStore {
     let key = Some(SecretKey([7; 32]));
-    let opening = Opening { key, segment_bytes: SEGMENT_BYTES, unix_us, is_disk_lost };
-    LogStore::open(Box::new(folder.share()), opening).unwrap()
+    let opening = Opening { key, segment_bytes: SEGMENT_BYTES, unix_us, closed_at };
+    LogStore::open(Box::new(folder.share()), opening)
 }
 
 impl Node {
     fn new(seed: u64) -> Node {
         let (folder, unix_us) = (MemoryFolder::default(), 1 << 40);
-        let (store, buffer) = (open(&folder, unix_us, false), Buffer::new(32 << 10));
+        let (store, buffer) = (open(&folder, unix_us, Some(0)), Buffer::new(32 << 10));
         let (written, dice) = (BTreeMap::new(), ChaCha8Rng::seed_from_u64(seed));
         Node { folder, store, buffer, unix_us, boot: 0, written, dice }
     }
@@ -77,9 +77,9 @@ impl Node {
         }
         self.buffer.take();
         (self.unix_us, self.boot) = (self.unix_us + 1000, self.boot + 1);
-        let earlier = std::mem::replace(&mut self.store, open(&MemoryFolder::default(), 0, false));
-        let _may_be_full = is_clean.then(|| earlier.close());
-        self.store = open(&self.folder, self.unix_us, false);
+        let earlier = std::mem::replace(&mut self.store, open(&MemoryFolder::default(), 0, None));
+        let closed_at = is_clean.then(|| earlier.close().ok()).flatten();
+        self.store = open(&self.folder, self.unix_us, closed_at);
     }
 
     /// The counts on all pages, with a zero for each gap.
@@ -150,11 +150,11 @@ fn through_every_fault_no_entry_is_repeated_and_none_is_skipped_without_a_gap() 
                 }
                 95 if seed % 2 == 0 => node.folder.damage(|it| node.dice.random_range(0..it)),
                 96 => node.unix_us += node.dice.random_range(0..2_000_000_000),
-                97 if seed % 3 == 0 => node.folder.set_full(true),
-                _ => node.folder.set_full(false),
+                97 if seed % 3 == 0 => node.folder.set_room(Some(node.dice.random_range(0..100))),
+                _ => node.folder.set_room(None),
             }
         }
-        node.folder.set_full(false);
+        node.folder.set_room(None);
         node.settle();
         // Half of them read for the first time now.
         for (follower, service) in followers.iter_mut().zip(SERVICES.iter().cycle()) {
@@ -206,6 +206,56 @@ fn a_flood_erases_only_its_own_history() {
 }
 
 #[test]
+fn on_a_full_disk_a_flood_erases_only_its_own_history() {
+    let mut node = Node::new(0);
+    for number in 0..4000 {
+        node.write("s.loud", 200);
+        if number % 400 == 0 {
+            node.write("s.quiet", 20);
+        }
+        if number == 2000 {
+            node.folder.set_room(Some(0));
+        }
+        // The bound follows the disk's free room.
+        let bounds = Bounds { bytes: BOUNDS.bytes >> (number / 2000), ..BOUNDS };
+        node.append();
+        while node.store.step(bounds, node.unix_us).unwrap_or(false) {}
+    }
+    assert_eq!(node.read(&all_of("s.quiet")), Vec::from_iter(1..=10));
+    assert_eq!(node.read(&all_of("s.loud")).first(), Some(&0));
+}
+
+#[test]
+fn many_services_that_are_not_loud_leave_a_quieter_one_its_entries() {
+    let (mut node, segment_bytes) = (Node::new(0), 256 << 10);
+    let opening = Opening { key: None, segment_bytes, unix_us: node.unix_us, closed_at: Some(0) };
+    node.store = LogStore::open(Box::new(MemoryFolder::default()), opening);
+    node.write("quiet.t", 20);
+    for number in 0..1000 {
+        node.write(&format!("s{number}.t"), 3000);
+        node.append();
+        while node.store.step(Bounds { bytes: 1 << 20, ..BOUNDS }, node.unix_us).unwrap() {}
+    }
+    assert!(node.read(&all_of("quiet.t")).contains(&1));
+    assert_eq!(node.read(&all_of("s0.t")), [0]);
+}
+
+#[test]
+fn a_folder_that_is_removed_or_put_back_after_a_clean_stop_shows_a_gap() {
+    let mut node = Node::new(0);
+    node.write("s.t", 0);
+    node.restart(true);
+    let old = node.folder.clone();
+    node.write("s.t", 0);
+    node.append();
+    let closed_at = std::mem::replace(&mut node.store, open(&old.clone(), 0, None)).close().ok();
+    for (folder, counts) in [(old, &[1, 0][..]), (MemoryFolder::default(), &[0])] {
+        node.store = open(&folder, node.unix_us + 1000, closed_at);
+        assert_eq!(node.read(&all_of("s.t")), counts);
+    }
+}
+
+#[test]
 fn a_flood_leaves_room_in_the_buffer() {
     let mut node = Node::new(0);
     (0..1000).for_each(|number| node.write(&format!("s{}.loud", number % 9), 200));
@@ -232,9 +282,9 @@ fn a_gap_is_where_the_crash_was_and_a_clean_stop_leaves_none() {
     let last = node.store.read_last(&Query { limit: 3, ..all_of("s.t") });
     assert_eq!(Vec::from_iter(last.entries.iter().map(count_in)), [3, 5, 6]);
 
-    let mut emptied = open(&MemoryFolder::default(), node.unix_us, false);
+    let mut emptied = open(&MemoryFolder::default(), node.unix_us, Some(0));
     assert_eq!(emptied.read_after(&all_of("s.t"), last.number, true).gap, Some(GapCause::Restart));
-    let mut replaced = open(&MemoryFolder::default(), node.unix_us, true);
+    let mut replaced = open(&MemoryFolder::default(), node.unix_us, None);
     assert_eq!(replaced.read_after(&all_of("s.t"), 0, false).gap, Some(GapCause::Restart));
 }
 

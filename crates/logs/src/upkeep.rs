@@ -79,15 +79,17 @@ impl LogStore {
         self.unless_damaged(place, self.segments[place].table(&self.files))
     }
 
-    /// On a full disk the oldest segment goes instead, as nothing can be written until something does.
+    /// On a full disk the new file takes the room of the old one. If another writer is quicker, the hole shows as a loss.
     fn rewrite(&mut self, place: usize, table: &Table) -> io::Result<()> {
         let Segment { after, end, .. } = self.segments[place];
-        match Segment::write(table, (after, end), self.weight_max, &self.files) {
-            Ok(segment) => self.segments[place] = segment,
+        let write = |it: &LogStore| Segment::write(table, (after, end), it.weight_max, &it.files);
+        match write(self) {
             Err(error) if error.kind() == ErrorKind::StorageFull => {
-                return self.remove(0).and(Err(error));
+                self.remove(place)?;
+                let segment = write(self)?;
+                self.segments.insert(place, segment);
             }
-            Err(error) => return Err(error),
+            written => self.segments[place] = written?,
         }
         Ok(())
     }

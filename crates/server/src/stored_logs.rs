@@ -5,6 +5,7 @@
 
 mod config;
 mod folder;
+mod last_stop;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -23,10 +24,13 @@ use torpor_model::{Instant, Name, ServiceId};
 
 pub use self::config::LogsConfig;
 use self::folder::DiskFolder;
+use self::last_stop::Ends;
+pub(crate) use self::last_stop::note_first_start;
 use crate::driver::Inputs;
 use crate::metrics::Reading;
 use crate::recorder::clock;
 
+const FOLDER: &str = "logs";
 const SEGMENT_BYTES: u64 = 4 << 20;
 /// The logs take at most this part of the disk's room, counting their own.
 const ROOM_PARTS: u64 = 16;
@@ -90,24 +94,16 @@ impl LogKeeper {
         let (orders, queue) = crossbeam_channel::bounded(TASKS_MAX);
         let (keeper, data) = (LogKeeper { shared: shared.clone(), orders }, setup.data.to_owned());
         let Setup { config, key, is_disk_lost, .. } = setup;
-        let open = move |path| {
-            let opening = Opening {
-                key: key.clone(),
-                segment_bytes: SEGMENT_BYTES,
-                unix_us: unix_us(),
-                is_disk_lost,
-            };
-            LogStore::open(Box::new(DiskFolder(path)), opening)
-        };
         let run = move || {
             Heap::enable_thread_cache();
-            let logs = loop {
-                match ["lines", "calls"].map(|name| open(data.join("logs").join(name))) {
-                    [Ok(lines), Ok(calls)] => break StoredLogs { lines, calls },
-                    [Err(error), _] | [_, Err(error)] => warn(&error),
-                }
-                std::thread::sleep(RETRY_AFTER);
-            };
+            let ends = last_stop::take(&data).filter(|_| !is_disk_lost).unwrap_or_default();
+            let [lines, calls] =
+                [("lines", ends.lines), ("calls", ends.calls)].map(|(name, closed_at)| {
+                    let (key, segment_bytes, unix_us) = (key.clone(), SEGMENT_BYTES, unix_us());
+                    let folder = Box::new(DiskFolder(data.join(FOLDER).join(name)));
+                    LogStore::open(folder, Opening { key, segment_bytes, unix_us, closed_at })
+                });
+            let logs = StoredLogs { lines, calls };
             let (reads, now) = (FairQueue::default(), now());
             let (append_at, step_at, paced_to, has_failed) = (Instant::NEVER, now, now, false);
             Thread { logs, shared, data, config, reads, append_at, step_at, paced_to, has_failed }
@@ -258,7 +254,10 @@ impl Thread {
     fn step(&mut self) {
         let began = now();
         let held = self.logs.lines.bytes() + self.logs.calls.bytes();
-        let free = rustix::fs::statvfs(&self.data).map_or(u64::MAX, |it| it.f_bavail * it.f_frsize);
+        // The folder may be a disk of its own, and is made by the first write.
+        let disk = rustix::fs::statvfs(self.data.join(FOLDER))
+            .or_else(|_| rustix::fs::statvfs(&self.data));
+        let free = disk.map_or(u64::MAX, |it| it.f_bavail * it.f_frsize);
         let bytes = self.config.disk().min(free.saturating_add(held) / ROOM_PARTS);
         let stepped = self.logs.step(Bounds { bytes, keep: self.config.keep() }, clock().unix);
         self.shared.disk_bytes.store(self.logs.lines.bytes() + self.logs.calls.bytes(), Relaxed);
@@ -278,6 +277,7 @@ impl Thread {
     fn close(mut self) {
         self.append(true);
         let StoredLogs { lines, calls } = self.logs;
-        [lines, calls].into_iter().filter_map(|it| it.close().err()).for_each(|error| warn(&error));
+        let [lines, calls] = [lines, calls].map(|it| it.close().inspect_err(warn).ok());
+        let _is_noted = last_stop::note(&self.data, Ends { lines, calls }).inspect_err(warn);
     }
 }

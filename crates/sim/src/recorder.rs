@@ -51,8 +51,10 @@ impl World {
         let Clock { now, unix } = self.both_clocks(node);
         let [lines, calls] = self.machines[node].disk.contents().logs.each_ref().map(|folder| {
             let (key, unix_us) = (Some(crate::clients::SECRET_KEY), unix.as_micros() as u64);
-            let opening = Opening { key, segment_bytes: SEGMENT_BYTES, unix_us, is_disk_lost };
-            LogStore::open(Box::new(folder.share()), opening).expect("the folder can be listed")
+            // Its processes only ever crash.
+            let closed_at = (self.machines[node].starts == 0 && !is_disk_lost).then_some(0);
+            let opening = Opening { key, segment_bytes: SEGMENT_BYTES, unix_us, closed_at };
+            LogStore::open(Box::new(folder.share()), opening)
         });
         let name = format!("n{}", node.0).parse().expect("it is a label");
         Recorder {

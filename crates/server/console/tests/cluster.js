@@ -29,7 +29,7 @@ export async function startCluster() {
     assert.equal(up.exitCode, null, said);
     await setTimeout(50);
   }
-  /** @type {{token: string, nodes: {calls: string, control: string, pid: number}[]}} */
+  /** @type {{token: string, nodes: {calls: string, control: string, pid: number, command: string[]}[]}} */
   const { token, nodes } = JSON.parse(await readFile(clusterFile, "utf8"));
 
   /** As the operator. @param {string} method @param {string} path @param {object} [body] @returns {Promise<any>} */

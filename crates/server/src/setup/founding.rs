@@ -252,10 +252,10 @@ impl Founding {
             secret_key::pass_on(dir, &config.credentials)?;
             authority.issue(&charter, &founder.name, &config.credentials)?;
             let store = found_store(&config, &charter, node)?;
-            let restore = |backup: &Arc<Restoring>| {
-                backup.restore((&store, &config.data), &charter.map, node)
-            };
-            self.backup.iter().try_for_each(restore)
+            match &self.backup {
+                Some(backup) => backup.restore((&store, &config.data), &charter.map, node),
+                None => Ok(crate::stored_logs::note_first_start(&config.data)?),
+            }
         };
         for founders in self.members.chunks(NODES_WRITTEN_AT_ONCE) {
             thread::scope(|scope| {

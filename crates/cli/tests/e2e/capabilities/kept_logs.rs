@@ -104,6 +104,29 @@ fn a_crash_is_marked_as_a_gap_and_no_file_shows_a_line_or_a_path() {
 }
 
 #[test]
+fn a_folder_that_was_removed_or_cannot_be_used_shows_a_gap_and_later_lines() {
+    let mut cluster = Cluster::start(1);
+    cluster.deploy("p2", GUESTS[0].1, "");
+    let folder = cluster.file.nodes[0].data.join("logs");
+    for (text, is_blocked) in [("removed", false), ("blocked", true)] {
+        result(&cluster, "p2", "print\nlost");
+        wait_until("the line", || texts(&cluster, &["-n", "1"]) == ["lost"]);
+        signal(cluster.pid(0), Signal::TERM);
+        wait_gone(&[cluster.pid(0)]);
+        fs::remove_dir_all(&folder).unwrap();
+        if is_blocked {
+            fs::write(&folder, "").unwrap();
+        }
+        cluster.restart(0);
+        cluster.wait_ready(0);
+        result(&cluster, "p2", &format!("print\n{text}"));
+        wait_until("the line", || texts(&cluster, &[]) == [text]);
+        let page = cluster.control(0, "S/p2/logs?since_unix_ms=1").send().json(200);
+        assert_eq!(page["gaps"], json!([{"node": "n1", "cause": "restart"}]), "{text}");
+    }
+}
+
+#[test]
 fn a_flood_stays_within_the_bound_and_erases_only_its_own_lines() {
     const DISK_BYTES: usize = 4 << 20;
     let mut cluster = Cluster::start(1);
