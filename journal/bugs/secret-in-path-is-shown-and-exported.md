@@ -1,4 +1,4 @@
-# A secret in a call's path was shown and exported (partly open)
+# A secret in a call's path was shown and exported
 
 **Found by** an independent tester of tenants and domains.
 
@@ -14,17 +14,24 @@
 
 **After a prune** the mask knew only the generations that were left, so an old record showed its secret. A record is now `[unknown]` if its generation is older than all that the mask has read. One with no generation goes by its time.
 
-**That was not enough.** Clients go on sending a former secret to later generations, and a prune revealed it in records that had hidden it. Now `torpor requests` shows `[unknown]` for every record from before the service's last prune that dropped generations. The audit trail has that time already, so no stored format changes. It is read after the history, and only if that lacks its first generation and is shorter than 100. So a service whose history just rolls over reads no trail and keeps its paths.
-To hide all paths of a shortened history would need no clock, but would hide new calls too, until 100 generations are there again.
+**That was not enough.** Clients go on sending a former secret to later generations. The second try hid every record from before the last prune, by the audit trail.
+It missed calls after the prune, spans, and a history that rolls over. All had one cause: once no generation had the secret, nothing was left to compare a path with.
 
-**Open.** Once no generation in the history has a former secret, nothing of it is left to compare with. It then shows:
+**The fix** keeps a *fingerprint* of each secret that leaves the history, in one row for the service (`model/src/secret/fingerprints.rs`). A sealed value starts with a keyed hash of itself, so `apply` needs no key:
+it keeps 8 bytes of that hash, the name and the length. The mask hashes each part of a path that has such a length. The search of the audit trail is gone.
 
-- in calls that come after the prune, and in spans that are exported after it;
-- in calls that came while the prune was committed, or so shortly before that their node's clock dates them after it. A margin would hide the first calls after each prune;
-- in calls to generations that are still kept, when the history of 100 rolls over or has filled up again.
+| Option | Against it |
+|---|---|
+| Keep the sealed values | It needs no second kind of search. But a prune would no longer destroy a value, and keys of 3 KB would soon fill any bound. |
+| Hide all paths of a shortened history | A service with over 100 deploys would never show a path again. |
+| **Fingerprints** | A search costs a hash for each place and each length. A fingerprint matches a whole value, with or without its line ending, and not one line of it. |
 
-**Cost.** With export on, a node reads once from a shard's leader for each generation that it has calls of. Spans of calls with no generation lose their path.
-A read of a pruned service's records asks every shard for the trail, back to the oldest record and for 10,000 entries at most. If one is down, the paths are `[unknown]`.
+Both bounds fail closed. A path that would take over 2,048 hashes is `[unknown]`. Once the row has 64 KiB, or about 8,000 values, so is any path that could hold a value which found no room.
+A path that was cut loses as much of its end as the longest former secret has bytes.
 
-**Tests.** `no_record_or_span_shows_a_secret_in_its_path` and `no_record_or_span_shows_a_secret_whose_generations_are_pruned`.
-`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` was an expected failure, and `no_record_shows_a_former_secret_that_is_sent_after_its_prune` is one.
+**What cannot be mended.** A secret that left the history under 0.5.0 has left nothing behind.
+
+**Cost.** With export on, a node reads from a shard's leader for each generation that it has calls of: once, or twice if the history is shortened. Spans of calls with no generation lose their path.
+
+**Tests.** `no_record_or_span_shows_a_secret_in_its_path`, `no_record_or_span_shows_a_secret_whose_generations_are_pruned`,
+`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` and `no_record_or_span_shows_a_secret_that_is_sent_after_it_has_left_the_history`.

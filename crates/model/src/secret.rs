@@ -4,6 +4,8 @@
 //! AES-SIV bound to the service and the name, so a sealed value opens nowhere else. It has no
 //! nonce, so that a change which is sent again is still the same change.
 
+mod fingerprints;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -12,6 +14,7 @@ use aes_siv::siv::Aes128Siv;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::fingerprints::Fingerprints;
 use crate::activation::Secrets;
 use crate::preparation::{ImageKey, ImageRef};
 use crate::text::{Invalid, quote};

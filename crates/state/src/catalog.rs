@@ -16,7 +16,7 @@ use super::former_callers::FormerCallers;
 use super::legacy::Rules;
 use super::recovery::Resumed;
 use super::rows::{self, DiskError, Key, Rows, RowsMut, Space};
-use super::{MissingStandings, ShardResponse, Standing, audit};
+use super::{MissingStandings, ShardResponse, Standing, audit, secrets};
 
 /// No generation is newer.
 pub(super) const NEWEST: Generation = Generation(u64::MAX);
@@ -218,6 +218,7 @@ pub(super) fn store(
     for dropped in &dropped {
         forget_generation(rows, clock, (service, &dropped.record), rules)?;
     }
+    secrets::retire(rows, (service, &stored.record), dropped.iter().map(|it| &*it.record), rules)?;
 
     let listing = Key::new(Space::Listing).service(service);
     if stored.record.release.is_none() {

@@ -351,6 +351,14 @@ pub(super) fn drop_history(
         catalog::forget_generation(rows, clock, (service, &stored.record), rules)?;
         components(&stored.record).try_for_each(|it| note(rows, service, Some(it), clock.now))?;
     }
+    if let Some(newest) = catalog::current(rows, service)? {
+        super::secrets::retire(
+            rows,
+            (service, &newest),
+            dropped.iter().map(|it| &*it.record),
+            rules,
+        )?;
+    }
     if key_value::is_kept(rows, service)?
         && let [only] = &catalog::generations(rows, service, catalog::NEWEST, 2)?[..]
     {

@@ -17,6 +17,7 @@ impl Query {
     pub fn home(&self) -> Option<Hash> {
         Some(match self {
             Query::Generations { service, .. }
+            | Query::FormerSecrets { service }
             | Query::Route { service }
             | Query::Code { service, .. }
             | Query::Writes { service, .. }

@@ -63,6 +63,7 @@ use torpor_model::files::UploadKind;
 use torpor_model::key_value::KeyValueOp;
 use torpor_model::preparation::Recipe;
 use torpor_model::schedule::ScheduleStatus;
+use torpor_model::secret::Fingerprints;
 use torpor_model::tenant::{Holdings, Quotas, ServiceUsage, TokenSummary, Usage};
 use torpor_model::upgrade::Order;
 use torpor_model::{CallKey, Code, Digest, Generation, Name, Problem, ServiceId};
@@ -289,6 +290,9 @@ pub enum Query {
         until_ms: u64,
         limit: usize,
     },
+    FormerSecrets {
+        service: ServiceId,
+    },
 }
 
 /// What a query found, or what a command left behind.
@@ -365,6 +369,7 @@ pub enum ShardResponse {
     Sealable(Name, u64),
     Recipe(Box<Recipe>),
     JobIndex(jobs::IndexPage),
+    FormerSecrets(Fingerprints),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -605,6 +610,9 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
             let mut found = catalog::generations(rows, service, *from, *limit)?;
             found.retain(|it| !ownership.came_after(it.record.generation));
             ShardResponse::Generations(found)
+        }
+        Query::FormerSecrets { service } => {
+            ShardResponse::FormerSecrets(secrets::former(rows, service)?)
         }
         Query::Route { service } => Route::query(rows, service)?,
         Query::Services { tenant, after, limit } => {

@@ -135,6 +135,7 @@ spaces! {
     Doubt = 65,
     /// What a tenant has used on one day.
     MeteredDay = 66,
+    FormerSecrets = 69,
     JobHead = 70,
     JobIndex = 71,
     ChannelEpoch = 85,

@@ -1,7 +1,10 @@
-//! How sealed secrets pass from one generation to the next. No key is needed for that.
+//! How sealed secrets pass from one generation to the next, and what stays of them after the last. No key is needed for that.
 
-use torpor_model::secret::Sealed;
-use torpor_model::{Code, Problem, Release, Revision};
+use torpor_model::secret::{Fingerprints, Sealed};
+use torpor_model::{Code, GenerationRecord, Problem, Release, Revision, ServiceId};
+
+use super::legacy::{Rules, migration};
+use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 
 /// A new revision keeps the secrets of the newest live one, except where it brings its own.
 pub(super) fn inherit(new: &Revision, live: Option<&Release>) -> Result<Revision, Problem> {
@@ -28,4 +31,29 @@ pub(super) fn change(
         secrets.validate().map_err(|invalid| Code::InvalidRequest.because(invalid))?;
     }
     Ok(release)
+}
+
+/// Of the secrets that have left the service's history.
+pub(super) fn former(rows: &impl Rows, service: &ServiceId) -> Result<Fingerprints, DiskError> {
+    Ok(Key::of_service(Space::FormerSecrets, service).get(rows)?.unwrap_or_default())
+}
+
+/// Keeps fingerprints of the secrets of the `dropped` generations. Those that `newest` has get theirs when it goes.
+pub(super) fn retire<'a>(
+    rows: &mut impl RowsMut,
+    (service, newest): (&ServiceId, &'a GenerationRecord),
+    dropped: impl Iterator<Item = &'a GenerationRecord>,
+    rules: Rules,
+) -> Result<(), DiskError> {
+    let secrets = |record: &'a GenerationRecord| {
+        record.release.iter().flat_map(Release::revisions).flat_map(|it| &it.secrets.0)
+    };
+    let mut gone =
+        dropped.flat_map(secrets).filter(|it| !secrets(newest).any(|kept| kept == *it)).peekable();
+    if gone.peek().is_none() || rules != Rules::Current || !migration::has_begun(rows)? {
+        return Ok(());
+    }
+    let mut former = former(rows, service)?;
+    gone.for_each(|(name, sealed)| former.add(name, sealed));
+    Key::of_service(Space::FormerSecrets, service).put(rows, &former)
 }

@@ -124,6 +124,7 @@ impl Space {
 
             // Services and their code
             Space::Generation      => (Service, FirstHash,    TenantBySize,                Search,           Same),
+            Space::FormerSecrets   => (Service, FirstHash,    TenantBySize,                Search,           Same),
             Space::Listing         => (Name,    NamedService, Nobody,                      Search,           Same),
             Space::Code            => (Service, FirstHash,    TenantByValue(code_bytes),   Search,           Same),
             Space::Unused          => (Service, FirstHash,    Nobody,                      Search,           Same),

@@ -2,6 +2,8 @@
 //!
 //! Each line of a secret is masked by itself. So is the start of one where a limit may have cut it.
 
+use std::ops::Range;
+
 use torpor_model::activation::Secrets;
 use torpor_model::logs::LINE_BYTES_MAX;
 
@@ -48,17 +50,27 @@ impl Mask {
 
     /// For a line that a guest printed. One that is not `whole` may end in the middle of a secret.
     pub fn line(&self, line: &str, is_whole: bool) -> String {
-        self.hide(line, (!is_whole).then_some(line.len()).into_iter())
+        self.line_and(line, is_whole, &[])
+    }
+
+    /// As `line`, and hides `places` too.
+    pub fn line_and(&self, line: &str, is_whole: bool, places: &[Range<usize>]) -> String {
+        self.hide(line, (!is_whole).then_some(line.len()).into_iter(), places)
     }
 
     /// For a line that quotes the guest.
     pub fn quoted(&self, line: &str) -> String {
-        self.hide(line, line.match_indices(CUT).map(|(at, _)| at))
+        self.hide(line, line.match_indices(CUT).map(|(at, _)| at), &[])
     }
 
-    fn hide(&self, line: &str, cuts: impl Iterator<Item = usize>) -> String {
+    fn hide(
+        &self,
+        line: &str,
+        cuts: impl Iterator<Item = usize>,
+        places: &[Range<usize>],
+    ) -> String {
         let kept = &line[..line.floor_char_boundary(LINE_BYTES_MAX)];
-        if self.0.is_empty() {
+        if self.0.is_empty() && places.is_empty() {
             return kept.into();
         }
         let (mut text, mut hidden_until, mut cuts) = (String::new(), None, cuts.peekable());
@@ -67,6 +79,8 @@ impl Mask {
             let rest = &line.as_bytes()[at..];
             let start = cuts.peek().map(|cut| &rest[..cut - at]).filter(|it| self.is_start(it));
             let bytes = self.longest_at(rest).max(start.map_or(0, <[u8]>::len));
+            let given = places.iter().filter(|it| it.start == at);
+            let bytes = given.map(Range::len).fold(bytes, usize::max);
             if bytes > 0 {
                 if hidden_until < Some(at) {
                     text.push_str(MASK);

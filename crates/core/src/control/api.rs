@@ -107,6 +107,10 @@ pub enum ControlRequest {
         after: Option<Generation>,
         limit: usize,
     },
+    /// `FormerSecrets`: those that have left its history.
+    FormerSecrets {
+        service: ServiceId,
+    },
     /// `Services`. `limit` is at least 1.
     List {
         tenant: Name,
@@ -249,6 +253,7 @@ pub enum ControlReply {
     Acknowledged(Acknowledgment),
     Generation(Box<GenerationRecord>),
     History(Page<GenerationRecord>),
+    FormerSecrets(torpor_model::secret::Fingerprints),
     Services(Page<ServiceSummary>),
     Domains(Page<DomainSummary>),
     Seed(Digest),

@@ -89,6 +89,9 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             let from = after.map_or(u64::MAX, |after| after.0.saturating_sub(1));
             generations(&service, Generation(from), limit + 1)
         }
+        ControlRequest::FormerSecrets { service } => {
+            (Hash::of_service(&service), Op::Query(Query::FormerSecrets { service }))
+        }
         ControlRequest::Outcome { service, key } => {
             (Hash::of_call(&service, &key), Op::Query(Query::Call { service, key }))
         }
@@ -223,6 +226,7 @@ pub(super) fn reply(
             let replicas = map.replicas(map.shard_of(Hash::of_service(service))).to_vec();
             Ok(ControlReply::Component { size_bytes: facts.size_bytes, replicas })
         }
+        (_, ShardResponse::FormerSecrets(all)) => Ok(ControlReply::FormerSecrets(all)),
         (_, ShardResponse::Recipe(recipe)) => Ok(ControlReply::Recipe(Some(recipe))),
         (ControlRequest::Recipe { .. }, _) => Ok(ControlReply::Recipe(None)),
         (_, ShardResponse::KeyValue(accessed)) => Ok(ControlReply::KeyValue(accessed.reply)),

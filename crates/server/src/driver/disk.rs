@@ -227,6 +227,7 @@ fn tenant_of(read: &Read) -> Option<&Name> {
     let Read::Query { query, .. } = read else { return None };
     match query {
         Query::Generations { service, .. }
+        | Query::FormerSecrets { service }
         | Query::Route { service }
         | Query::Domains { service, .. }
         | Query::Call { service, .. }

@@ -56,7 +56,7 @@ impl Paths {
         }
         for Queued { item, .. } in items {
             let mask = self.mask_for(item).filter(|it| it.covers(item.1.generation(), 0));
-            let path = mask.map(|it| it.hide(&item.1.begun.path));
+            let path = mask.and_then(|it| it.hide(&item.1.begun.path));
             item.1.begun.path = path.as_deref().unwrap_or(UNKNOWN).into();
         }
     }

@@ -285,7 +285,7 @@ fn a_prune_reveals_no_former_secret_that_a_client_went_on_sending() {
     assert!(records().contains("/late/[secret]"));
     cluster.cli(&["prune", "hello"]).ok();
     let shown = records();
-    assert!(shown.contains("[unknown]") && !shown.contains("hush"), "{shown}");
+    assert!(shown.contains("/late/[secret]") && !shown.contains("hush"), "{shown}");
 
     // Neither a prune that drops no generation, nor another service's, hides a later path.
     cluster.call(0, "hello", "/later/hush-third").send().text();
@@ -298,18 +298,37 @@ fn a_prune_reveals_no_former_secret_that_a_client_went_on_sending() {
 }
 
 #[test]
-fn no_record_shows_a_former_secret_that_is_sent_after_its_prune() {
-    let cluster = Cluster::start(1);
+fn no_record_or_span_shows_a_secret_that_is_sent_after_it_has_left_the_history() {
+    let (mut cluster, receiver) = (Cluster::start(1), Origin::start("http"));
     cluster.deploy_hello("hi");
-    for value in ["hush-first", "hush-second", "hush-third"] {
-        crate::secrets::set_secret(&cluster, &["hello", "HOOK"], value).ok();
+    let set = |cluster: &Cluster, name, value: &str| {
+        crate::secrets::set_secret(cluster, &["hello", name], value).ok();
+    };
+    for value in ["hush first", "hush-second", "hush-third"] {
+        set(&cluster, "HOOK", value);
     }
     cluster.cli(&["prune", "hello"]).ok();
-    cluster.call(0, "hello", "/late/hush-first").send().text();
-    let shown = cluster.control(0, "S/hello/requests").send().json(200).to_string();
-    torpor_check::expect_failure("nothing is left to compare the path with", || {
-        assert!(!shown.contains("hush"), "{shown}");
-    });
+    export_to(&mut cluster, &format!("endpoint = '{}'", receiver.url));
+    let is_hidden = |cluster: &Cluster, start: &str, secret: &str| {
+        cluster.call(0, "hello", &format!("/{}/{secret}", "x".repeat(192))).send().text();
+        let last = cluster.call(0, "hello", &format!("{start}/{secret}/end")).send();
+        let shown = cluster.control(0, "S/hello/requests").send().json(200).to_string();
+        let exported = wait_for("the span", || {
+            Some(receiver.requests().concat()).filter(|it| it.contains(id(&last)))
+        });
+        for text in [shown, exported] {
+            assert!(
+                text.contains(&format!("{start}/[secret]/end")) && !text.contains("hush"),
+                "{text}"
+            );
+        }
+    };
+    is_hidden(&cluster, "/pruned", "hush%20first");
+
+    set(&cluster, "HOOK", "quiet-now");
+    (0..100).for_each(|it| set(&cluster, "OTHER", &format!("filler-{it:03}")));
+    is_hidden(&cluster, "/rolled-over", "hush-third");
+    is_hidden(&cluster, "/long-ago", "hush%20first");
 }
 
 #[test]

@@ -57,6 +57,7 @@ impl Scope {
                 | Query::LargeCall { .. }
                 | Query::KeyValue { .. }
                 | Query::Writes { .. }
+                | Query::FormerSecrets { .. }
                 | Query::Token { .. }
                 | Query::Tenant { .. }
                 | Query::Code { .. }

@@ -75,6 +75,7 @@ pub(super) fn reply(reply: ControlReply, service: Option<&ServiceId>, method: &M
         | ControlReply::KeyValueQuota { .. }
         | ControlReply::Replicas(_)
         | ControlReply::Recipe(_)
+        | ControlReply::FormerSecrets(_)
         | ControlReply::Seed(_)
         | ControlReply::Name(_)
         | ControlReply::Published(_)

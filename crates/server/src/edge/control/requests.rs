@@ -52,14 +52,13 @@ impl ControlEdge {
         let mut reply = seat.ask(request, None).await?;
         if let ControlReply::Calls(answer) = &mut reply
             && let Gathered::Requests(found) = &mut **answer
-            && let Some(since_unix_ms) = found.items.iter().map(|it| it.unix_us / 1000).min()
+            && !found.items.is_empty()
         {
-            let key = self.secret_key.as_ref();
-            let mask = PathMask::read_for_past(&service, &self.inputs, key, since_unix_ms).await;
+            let mask = PathMask::read(&service, &self.inputs, self.secret_key.as_ref()).await;
             for record in &mut found.items {
                 let mask =
                     mask.as_ref().filter(|it| it.covers(record.generation, record.unix_us / 1000));
-                record.path = mask.map_or(UNKNOWN.into(), |it| it.hide(&record.path));
+                record.path = mask.and_then(|it| it.hide(&record.path)).unwrap_or(UNKNOWN.into());
             }
         }
         Ok(render::reply(reply, Some(&service), &head.method))

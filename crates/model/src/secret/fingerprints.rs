@@ -1,0 +1,144 @@
+//! What is kept of a service's secrets once their generations have left its history.
+//!
+//! A client may send a former secret for years, so it must stay recognizable, while its value must go. A sealed value
+//! starts with a keyed hash of itself. Its *fingerprint* is a part of that hash, with its name and its length. So
+//! making one needs no key, and finding one in a text does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Sealed, SecretKey, binding};
+use crate::ServiceId;
+
+/// Of one service. Beyond it, only a secret's length is noted.
+const BYTES_MAX: usize = 64 << 10;
+/// What a name takes beside its text: three numbers.
+const NAME_OVERHEAD_BYTES: usize = 8;
+const TAG_BYTES: usize = 16;
+/// Hashes for one text, which take under a millisecond.
+const TRIES_MAX: usize = 2048;
+/// A value may have come from a file, while clients send it without its line ending.
+const ENDINGS: [&str; 3] = ["", "\n", "\r\n"];
+
+type Hash = [u8; 8];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprints {
+    /// By the secret's name and its length.
+    hashes: BTreeMap<(String, usize), BTreeSet<Hash>>,
+    /// The shortest secret that found no room.
+    unlisted_bytes: Option<usize>,
+}
+
+impl Fingerprints {
+    pub fn add(&mut self, name: &str, sealed: &Sealed) {
+        let Some(hash) = sealed.0.first_chunk() else { return };
+        let bytes @ 1.. = sealed.0.len().saturating_sub(TAG_BYTES) else { return };
+        let place = (name.to_owned(), bytes);
+        if self.bytes() < BYTES_MAX {
+            self.hashes.entry(place).or_default().insert(*hash);
+        } else if !self.hashes.get(&place).is_some_and(|it| it.contains(hash)) {
+            self.unlisted_bytes = Some(self.unlisted_bytes.map_or(bytes, |it| it.min(bytes)));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let sizes = self.hashes.iter().map(|((name, _), hashes)| {
+            name.len() + NAME_OVERHEAD_BYTES + hashes.len() * size_of::<Hash>()
+        });
+        sizes.sum()
+    }
+
+    /// Where `text` has these secrets, or None if that cannot be told. In a text that is not whole, the end may be
+    /// the start of one.
+    pub fn find(
+        &self,
+        (key, service): (&SecretKey, &ServiceId),
+        text: &str,
+        is_whole: bool,
+    ) -> Option<Vec<Range<usize>>> {
+        let room = if is_whole { text.len() + "\r\n".len() } else { usize::MAX };
+        if self.unlisted_bytes.is_some_and(|bytes| bytes <= room) {
+            return None;
+        }
+        let (mut found, mut tries_left) = (Vec::new(), TRIES_MAX);
+        let (mut cipher, mut value) = (None, Vec::new());
+        for ((name, bytes), hashes) in &self.hashes {
+            if !is_whole {
+                found.push(text.floor_char_boundary(text.len().saturating_sub(*bytes))..text.len());
+            }
+            for (place, ending) in candidates(text, *bytes) {
+                tries_left = tries_left.checked_sub(1)?;
+                value.clear();
+                value.extend(text[place.clone()].bytes().chain(ending.bytes()));
+                let cipher = cipher.get_or_insert_with(|| key.cipher());
+                let tag =
+                    cipher.encrypt_inout_detached(binding(service, name), (&mut *value).into());
+                if hashes.contains(tag.ok()?.first_chunk()?) {
+                    found.push(place);
+                }
+            }
+        }
+        Some(found)
+    }
+}
+
+/// Each part of `text` that could be a value of this length, with the line ending that it would lack.
+fn candidates(text: &str, bytes: usize) -> impl Iterator<Item = (Range<usize>, &'static str)> {
+    ENDINGS.into_iter().filter(move |it| it.len() < bytes).flat_map(move |ending| {
+        let length = bytes - ending.len();
+        let ends_word = move |end: usize| !text[end..].starts_with(char::is_alphanumeric);
+        (length..=text.len())
+            .map(move |end| end - length..end)
+            .filter(move |it| text.get(it.clone()).is_some())
+            .filter(move |it| ending.is_empty() || ends_word(it.end))
+            .map(move |place| (place, ending))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: SecretKey = SecretKey([1; 32]);
+
+    fn service() -> ServiceId {
+        ServiceId::from_host("s.t.d", "d").unwrap()
+    }
+
+    fn of<T: AsRef<str>>(values: impl IntoIterator<Item = T>) -> Fingerprints {
+        let mut all = Fingerprints::default();
+        for value in values {
+            all.add("HOOK", &KEY.seal(&service(), "HOOK", value.as_ref()).unwrap());
+        }
+        all
+    }
+
+    fn find<'a>(all: &Fingerprints, text: &'a str, is_whole: bool) -> Option<Vec<&'a str>> {
+        let found = all.find((&KEY, &service()), text, is_whole)?;
+        Some(found.into_iter().map(|it| &text[it]).collect())
+    }
+
+    #[test]
+    fn a_value_is_found_anywhere_and_without_its_line_ending() {
+        let all = of(["", "hüsh", "from-file\r\n"]);
+        assert_eq!(find(&all, "/éhüsh1/from-file/hush", true).unwrap(), ["hüsh", "from-file"]);
+        assert_eq!(find(&all, "/other", true), Some(vec![]));
+        assert_eq!(find(&of(["hush-first"]), "/long/path/hush-f", false).unwrap(), ["ath/hush-f"]);
+    }
+
+    #[test]
+    fn beyond_its_bounds_it_vouches_for_no_text_that_could_hold_a_secret() {
+        let all = of((0..9000).map(|it| format!("{it:032}")));
+        assert!(all.bytes() < BYTES_MAX + 256);
+        assert_eq!(find(&all, &format!("/{:032}", 8999), true), None);
+        assert_eq!(find(&all, "/short", true), Some(vec![]));
+        assert_eq!(find(&of((1..40).map(|it| "a".repeat(it))), &"b".repeat(190), true), None);
+    }
+}
