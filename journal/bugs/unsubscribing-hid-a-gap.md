@@ -12,12 +12,21 @@ unsubscribed a second later. The first 400 seeds held, and so did a record of re
 | At each join, close the sockets that have unsubscribed lately | Each election would close some that have missed nothing |
 | **Keep the channel until the relay has answered a later join or change** | Taken. It costs the round trip that subscribing costs. |
 
-The scenario `channels` now ends with this case.
+The scenario `channels` has this case.
 
 **A wrong guess that was a hole too.** Before the traces, we suspected a deposed leader. It delivered a publish while it asked its quorum, so a socket could get that without
 an earlier one that had succeeded at the next leader. No seed has shown this. A relay now sends only once its quorum has answered, which adds a round trip to each delivery.
 The figures in [websockets.md](../websockets.md#figures) are from one node, which has no such round trip.
 
-## Open
+## The same at a deposed leader
 
-A relay answers a change without asking its quorum. So a socket that unsubscribes in the moment in which its entry still talks to a deposed leader can keep a gap. This is from reading, and has no test.
+That fix trusted any relay's answer. A leader that had slept through an election still answered, so the entry let the channel go, and its next join did not name it.
+The last plot of `channels` shows this with a paused leader, which only the entry can hear.
+
+| Option | |
+|---|---|
+| Ask a quorum for every change | Each entry renews with each shard every 10 s, so idle sockets would cost heartbeats |
+| Keep given-up channels until the next join | They would pile up for as long as a term lasts, and close sockets that have missed nothing |
+| **A change says whether a socket waits for it, and only then does its answer wait for a quorum** | Taken. It shares the rounds of publishes. A join no longer releases a channel: the change after it does. |
+
+Without the wait, the scenario fails. That is the planted bug `LeaveAtDeposedRelay`.

@@ -327,6 +327,8 @@ bugs! {
     DeliverRepeats,
     /// A socket counts as subscribed before the relay has its channel.
     SubscribeAtOnce,
+    /// A relay lets a socket give a channel up without asking whether it still leads.
+    LeaveAtDeposedRelay,
     /// A deletion or a suspension closes no idle socket.
     SocketOutlivesService,
 }

@@ -36,6 +36,8 @@ pub enum FromEntry {
     Change {
         number: u64,
         topics: Vec<(Topic, bool)>,
+        /// The answer is to show that the entry has missed nothing so far, which only a present leader can know.
+        needs_quorum: bool,
     },
     Confirm {
         serial: u64,

@@ -46,6 +46,8 @@ pub(crate) struct Relay {
     gathering: Gathering,
     /// Those that wait for a quorum, each with its number among all that have.
     unsent: VecDeque<(u64, Unsent)>,
+    /// The same for answers to changes, of which a session has one at most. With the topics that were refused.
+    unanswered: BTreeMap<NodeId, (u64, Vec<Topic>)>,
     /// By serial.
     open: BTreeMap<u64, Open>,
     /// Of all those, and of the gathered ones.
@@ -109,6 +111,7 @@ impl Relay {
             published: BTreeMap::new(),
             gathering: Gathering::Unbegun,
             unsent: VecDeque::new(),
+            unanswered: BTreeMap::new(),
             open: BTreeMap::new(),
             tokens: BTreeSet::new(),
             bytes: Tally::default(),
@@ -227,13 +230,20 @@ impl Relay {
                 self.sessions.insert(node, session);
                 let missed = topics.iter().copied().filter(|it| self.was_missed(*it, cursor));
                 let missed = missed.collect();
-                self.change(node, topics.into_iter().map(|it| (it, true)), missed);
+                let refused = self.change(node, topics.into_iter().map(|it| (it, true)));
+                self.tell(node, FromRelay::Accepted { missed, refused });
             }
-            (Some(session), FromEntry::Change { number, topics })
+            (Some(session), FromEntry::Change { number, topics, needs_quorum })
                 if number == session.changes + 1 =>
             {
                 (session.changes, session.heard_at) = (number, now);
-                self.change(node, topics.into_iter(), Vec::new());
+                let refused = self.change(node, topics.into_iter());
+                if needs_quorum && !self.planted.has(Bug::LeaveAtDeposedRelay) {
+                    self.queued += 1;
+                    self.unanswered.insert(node, (self.queued, refused));
+                } else {
+                    self.tell(node, FromRelay::Accepted { missed: Vec::new(), refused });
+                }
             }
             (_, FromEntry::Change { .. }) => self.drop_session(node, number),
             (Some(_), FromEntry::Confirm { serial, sockets }) => {
@@ -265,12 +275,8 @@ impl Relay {
         last.is_some_and(|last| *last > since) && !self.planted.has(Bug::ForgetPublished)
     }
 
-    fn change(
-        &mut self,
-        node: NodeId,
-        topics: impl Iterator<Item = (Topic, bool)>,
-        missed: Vec<Topic>,
-    ) {
+    /// Returns those for which there is no room.
+    fn change(&mut self, node: NodeId, topics: impl Iterator<Item = (Topic, bool)>) -> Vec<Topic> {
         let (session, mut refused) = (self.sessions.get_mut(&node).expect("it has one"), vec![]);
         for (topic, is_wanted) in topics {
             if !is_wanted {
@@ -283,7 +289,7 @@ impl Relay {
                 refused.push(topic);
             }
         }
-        self.tell(node, FromRelay::Accepted { missed, refused });
+        refused
     }
 
     fn drop_session(&mut self, node: NodeId, session: u64) {
@@ -295,6 +301,7 @@ impl Relay {
     pub fn end_session(&mut self, node: NodeId) {
         let Some(session) = self.sessions.remove(&node) else { return };
         session.topics.into_iter().for_each(|topic| _ = self.subscriptions.remove(&(topic, node)));
+        self.unanswered.remove(&node);
         self.open.values_mut().for_each(|open| open.awaited.retain(|it| *it != node));
         self.must_raise = true;
     }
@@ -329,6 +336,10 @@ impl Relay {
     pub fn send_confirmed(&mut self, now: Instant) {
         while let Some((_, unsent)) = self.unsent.pop_front_if(|it| it.0 <= self.confirmed) {
             self.send(unsent, now);
+        }
+        let due = self.unanswered.extract_if(.., |_, (number, _)| *number <= self.confirmed);
+        for (node, (_, refused)) in Vec::from_iter(due) {
+            self.tell(node, FromRelay::Accepted { missed: Vec::new(), refused });
         }
     }
 

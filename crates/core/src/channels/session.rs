@@ -23,7 +23,7 @@ pub(super) struct Session {
     pub link: Option<Link>,
     /// What the relay has yet to be told.
     changes: BTreeMap<Topic, bool>,
-    /// Sockets that give up channels: those that wait for the next join or change, and those that wait for its answer.
+    /// Sockets that give up channels: those that wait for the next change, and those that wait for its answer.
     pub leaving: Vec<SocketId>,
     pub leaving_asked: Vec<SocketId>,
     /// Joins since the last that was answered.
@@ -62,7 +62,7 @@ impl Session {
         let topics = Vec::from_iter(self.topics.iter().copied());
         let unanswered = Some(topics.clone());
         self.changes.clear();
-        self.leaving_asked.append(&mut self.leaving);
+        self.leaving.append(&mut self.leaving_asked);
         self.joins += 1;
         self.link =
             Some(Link { leader, term, number, sequence: 0, changes: 0, sent_at: now, unanswered });
@@ -80,7 +80,8 @@ impl Session {
         let added = topics.iter().filter(|(_, is_wanted)| *is_wanted).map(|(topic, _)| *topic);
         link.unanswered = Some(added.collect());
         (link.changes, link.sent_at) = (link.changes + 1, now);
-        Some(FromEntry::Change { number: link.changes, topics })
+        let needs_quorum = !self.leaving_asked.is_empty();
+        Some(FromEntry::Change { number: link.changes, topics, needs_quorum })
     }
 
     /// Returns the topics that the relay has from now on, unless they have been given up since.

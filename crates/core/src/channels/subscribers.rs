@@ -60,7 +60,7 @@ struct Socket {
     service: ServiceId,
     generation: Generation,
     topics: Vec<Topic>,
-    /// It keeps these of them until the relay has answered again, since it may have missed a publish to one.
+    /// It keeps these of them until a relay that still leads has answered, since it may have missed a publish to one.
     unwanted: Vec<Topic>,
     /// Its driver waits for `Subscribed`.
     waits: bool,

@@ -1,5 +1,7 @@
 //! The moments at which a subscriber could miss a publish unawares, or get one twice.
 
+use std::collections::BTreeSet;
+
 use torpor_model::ServiceId;
 use torpor_model::channel::Channel;
 use torpor_state::map::NodeId;
@@ -28,6 +30,7 @@ pub fn play(world: &mut World) -> Script {
         delay_an_answer,
         reorder_a_burst,
         leave_after_a_miss,
+        leave_at_a_deposed_leader,
     ] {
         let shard = world.shard_of(&service);
         let leader = world.wait_for("a leader", secs(10), |it| it.leader_of(shard))?;
@@ -99,5 +102,19 @@ fn leave_after_a_miss(world: &mut World, room: &Room) {
     world.strike(Fault::Isolate, room.entries[0], secs(5));
     room.burst(world, 1);
     world.run_for(secs(3));
+    world.toggle(socket.expect("the service is deployed"), room.channel.clone());
+}
+
+/// The entry hears only of a leader that has slept through its successor's publish.
+fn leave_at_a_deposed_leader(world: &mut World, room: &Room) {
+    let socket = world.open_socket(room.entries[0], room.service.clone(), room.channel.clone());
+    world.run_for(secs(1));
+    let from = BTreeSet::from([room.leader, room.entries[0]]);
+    let to = world.nodes().filter(|it| !from.contains(it)).collect();
+    world.raise(Barrier { from, to, both_ways: true, lane: None, holds: false }, secs(8));
+    world.strike(Fault::HiddenPause, room.leader, secs(6));
+    world.run_for(secs(4));
+    room.burst(world, 1);
+    world.run_for(ms(1950));
     world.toggle(socket.expect("the service is deployed"), room.channel.clone());
 }
