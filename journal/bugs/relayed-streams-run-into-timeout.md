@@ -12,5 +12,7 @@
 
 **Test.** `a_callee_that_waits_for_its_callers_slow_client_is_not_cut_off` and `an_upload_that_a_slow_server_takes_from_a_callee_keeps_both_calls_alive`. Both failed without the fix.
 
-**Open.** A guest that reads an upload, has one server check it and then sends it to a slow store gets no renewal for that second request. The holder sees only credits, which do not say whose bytes they are for.
-Both rules that were tried failed a tester's case. `known_issue_an_upload_that_is_passed_on_a_second_time_renews_nothing` is expected to fail.
+**A second pass.** A guest that read an upload, had one server check it and then sent it to a slow store got no renewal for that second request. Credits do not say whose bytes they are for, so both rules that counted requests failed a tester's case.
+The holder now counts the bytes that a guest writes. A later request renews too once over 16 KiB have been written for it, until four times the upload's size has left. So a guest that retries small requests still times out, and one that retries the whole upload does so after four tries.
+
+**Test.** `an_upload_that_is_passed_on_again_renews_until_four_times_its_size_has_left`, and on real processes `an_upload_that_is_checked_and_then_stored_slowly_keeps_its_call_alive`.

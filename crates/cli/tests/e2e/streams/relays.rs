@@ -316,3 +316,39 @@ fn an_upload_that_a_slow_server_takes_from_a_callee_keeps_both_calls_alive() {
     raw::send(&mut server, b"HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\nstored");
     assert_eq!(call.join().unwrap().unwrap().body, "stored");
 }
+
+#[test]
+fn an_upload_that_is_checked_and_then_stored_slowly_keeps_its_call_alive() {
+    const SCRIPT: &str = "export default { async fetch(request) {
+        const [body, url] = [await request.arrayBuffer(), request.headers.get('x-server')];
+        await (await fetch(url, { method: 'POST', body })).text();
+        return new Response(await (await fetch(url, { method: 'PUT', body })).text());
+    } }";
+    let (cluster, listener, _) = with_server();
+    socket2::SockRef::from(&listener).set_recv_buffer_size(32 << 10).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let manifest = format!(
+        "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\nstreaming = true
+        limits.timeout = '5s'\ncapabilities.allowed_outbound_hosts = ['{url}']"
+    );
+    std::fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+    std::fs::write(cluster.path("app.js"), SCRIPT).unwrap();
+    cluster.change(&["deploy", "--build"]);
+    let ask = cluster.call(0, "js", "/").header("x-server", &url).post("x".repeat(4 << 20) + "end");
+    let call = std::thread::spawn(move || ask.once());
+    for is_store in [false, true] {
+        let mut server = wait_for("the guest", || accept(&listener));
+        read_through(&mut server, "\r\n\r\n");
+        if is_store {
+            read_slowly(&mut server, 20 << 10);
+        }
+        let mut rest = std::io::BufReader::new(&server).bytes().map(Result::unwrap);
+        assert!(rest.any(|it| it == b'n'));
+        raw::send(
+            &mut server,
+            b"HTTP/1.1 200 OK\r\ncontent-length: 6\r\nconnection: close\r\n\r\nstored",
+        );
+        server.read_to_end(&mut Vec::new()).unwrap();
+    }
+    assert_eq!(call.join().unwrap().unwrap().body, "stored");
+}

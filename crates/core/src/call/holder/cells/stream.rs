@@ -16,7 +16,7 @@ use torpor_model::activation::{ActivationId, HostId, Responded};
 use torpor_model::call::{LedgerStatus, Reply};
 use torpor_model::host_call::HostCallId;
 use torpor_model::limits::TIMEOUT_MAX;
-use torpor_model::stream::{FREE_BYTES, Frame, Streams};
+use torpor_model::stream::{FREE_BYTES, Frame, Streams, WHOLE_BYTES_MAX};
 use torpor_model::tenant::Usage;
 
 use super::ending::reply;
@@ -32,6 +32,8 @@ use crate::tenancy::meter;
 
 /// Callees are given their caller's new deadline once it has moved by this part of its `timeout`, or else at the next tick.
 const EXTENSION_PARTS: u32 = 8;
+/// So a guest that sends its upload again and again runs into its `timeout`.
+const PASSES_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Stream {
@@ -46,24 +48,40 @@ pub(super) struct Stream {
     fence: Instant,
 }
 
-/// Which host calls may be passing the request's body on. Later ones are the guest's own work, and renew nothing.
+/// Which host calls may be passing the request's body on. Others are the guest's own work, and renew nothing.
 #[derive(Default)]
 struct Upload {
-    has_begun: bool,
+    bytes: usize,
     has_ended: bool,
     /// The last host call that had credit before the end, or the one after that, which takes the last part.
+    /// Then also each whose body is too large to leave at once, until [`PASSES_MAX`] times the upload has left.
     last_carrier: Option<u32>,
     has_last_part: bool,
+    /// What the guest has sent on since the upload's end, and how much of that since its last carrier began.
+    sent_bytes: usize,
+    uncarried_bytes: usize,
 }
 
 impl Upload {
     fn note(&mut self, frame: &Frame) {
-        self.has_begun |= matches!(frame, Frame::Data(_));
+        if let Frame::Data(data) = frame {
+            self.bytes += data.len();
+        }
         self.has_ended |= matches!(frame, Frame::End(_) | Frame::Reset(_));
     }
 
+    fn note_sent(&mut self, host_call: u32, bytes: usize) {
+        if Some(host_call) > self.last_carrier && self.sent_bytes < PASSES_MAX * self.bytes {
+            self.uncarried_bytes += bytes;
+            if self.uncarried_bytes > WHOLE_BYTES_MAX {
+                (self.last_carrier, self.uncarried_bytes) = (Some(host_call), 0);
+            }
+        }
+        self.sent_bytes += if self.has_ended { bytes } else { 0 };
+    }
+
     fn is_carried_by(&mut self, host_call: u32) -> bool {
-        if self.has_begun && !self.has_last_part && Some(host_call) > self.last_carrier {
+        if self.bytes > 0 && !self.has_last_part && Some(host_call) > self.last_carrier {
             (self.last_carrier, self.has_last_part) = (Some(host_call), self.has_ended);
         }
         Some(host_call) <= self.last_carrier
@@ -191,7 +209,15 @@ impl Cells {
         admitted.take_extension(&mut self.unextended)
     }
 
-    /// Likewise for the credit of a server or a callee, to which the guest may be passing its request's body.
+    /// The guest writes so many `bytes` to a server or a callee.
+    pub fn note_written(&mut self, id: HostCallId, bytes: usize) {
+        let admitted = self.activations.get(&id.activation).and_then(|it| self.jobs.get_mut(it.1));
+        if let Some(stream) = admitted.and_then(|it| it.stream.as_mut()) {
+            stream.upload.note_sent(id.number, bytes);
+        }
+    }
+
+    /// Like [`Cells::pass_to_guest`], for the credit of a server or a callee, to which the guest may be passing its request's body.
     pub fn note_sent_on(&mut self, id: HostCallId, io: &mut Io) -> Option<ActivationId> {
         let admitted = self.jobs.get_mut(self.activations.get(&id.activation)?.1)?;
         admitted.stream.as_mut()?.upload.is_carried_by(id.number).then_some(())?;
@@ -336,13 +362,22 @@ mod tests {
         assert_eq!([2, 3, 4, 3].map(|it| upload.is_carried_by(it)), [true, true, false, true]);
     }
 
-    #[test]
-    fn known_issue_an_upload_that_is_passed_on_a_second_time_renews_nothing() {
-        let mut upload = Upload::default();
-        upload.note(&Frame::Data("a".into()));
+    /// Whether each host call in turn renews, after an upload of 1 MiB has ended, if it sends so many bytes.
+    fn renewals<const N: usize>(sizes: [usize; N]) -> [bool; N] {
+        let (mut upload, mut host_calls) = (Upload::default(), 0..);
+        upload.note(&Frame::Data(vec![0; 1 << 20].into()));
         upload.note(&Frame::End(Default::default()));
-        assert!(upload.is_carried_by(0));
-        let is_renewed = upload.is_carried_by(1);
-        torpor_check::expect_failure("it looks like the guest's own work", || assert!(is_renewed));
+        sizes.map(|bytes| {
+            let host_call = host_calls.next().unwrap();
+            upload.is_carried_by(host_call);
+            (0..bytes / 1024).for_each(|_| upload.note_sent(host_call, 1024));
+            upload.is_carried_by(host_call)
+        })
+    }
+
+    #[test]
+    fn an_upload_that_is_passed_on_again_renews_until_four_times_its_size_has_left() {
+        assert_eq!(renewals([1 << 20; 6]), [true, true, true, true, false, false]);
+        assert_eq!(renewals([1 << 20, 1024, 1024, 9 << 20]), [true, false, false, true]);
     }
 }

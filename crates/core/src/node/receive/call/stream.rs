@@ -51,6 +51,9 @@ impl Node {
             return self.extend_callees(extended);
         };
         let id = HostCallId { activation, number };
+        if let Frame::Data(data) = &frame {
+            self.cells.note_written(id, data.len());
+        }
         self.host_calls.pass_from_guest((id, frame), &mut self.entry, &mut self.cells, io);
     }
 
