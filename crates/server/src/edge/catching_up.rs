@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use torpor_cell::now;
-use torpor_fair::Budget;
+use torpor_fair::{Budget, Permit};
 use torpor_model::Instant;
 use torpor_model::call::Call;
 
@@ -28,14 +28,25 @@ impl CatchingUp {
     }
 
     /// Keep the result until the call is answered. A call whose time is up goes on without a place.
-    pub(super) async fn place(&self, call: &Call, arrived: Instant) -> Option<oneshot::Sender<()>> {
+    pub(super) async fn place(&self, call: &Call, arrived: Instant) -> Option<Place> {
         let (ends, places) = self.0.get().filter(|(ends, _)| arrived < *ends)?;
         let wait = WAIT_MAX.min(torpor_core::refuse_by(call, arrived) - now());
         let tenant = Some(call.service.tenant.clone());
         let place = Box::pin(timeout(wait, places.acquire(tenant, 1, now()))).await.ok()?;
         let held = HELD_MAX.mul_f64((*ends - now()).div_duration_f64(LASTS));
-        let (answered, until_answered) = oneshot::channel();
-        tokio::spawn(async move { drop((timeout(held, until_answered).await, place)) });
-        Some(answered)
+        Some(Place::keep(place, held))
+    }
+}
+
+/// It is free again when this is dropped, or else after a time.
+pub(super) struct Place {
+    _answered: oneshot::Sender<()>,
+}
+
+impl Place {
+    pub fn keep(permit: Permit, at_most: Duration) -> Place {
+        let (_answered, until_answered) = oneshot::channel();
+        tokio::spawn(async move { drop((timeout(at_most, until_answered).await, permit)) });
+        Place { _answered }
     }
 }

@@ -64,6 +64,10 @@ impl HeldSockets {
         sockets
     }
 
+    pub fn threads(&self) -> usize {
+        self.0.threads.len()
+    }
+
     pub fn open(&self, service: ServiceId, generation: Generation, kind: Kind) -> Socket {
         let thread = (workers::main_index() % self.0.threads.len()) as u64;
         let id = SocketId(thread << THREAD_SHIFT | self.0.numbers.fetch_add(1, Relaxed));

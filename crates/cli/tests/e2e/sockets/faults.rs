@@ -82,7 +82,7 @@ fn a_socket_on_a_frozen_node_gets_every_publish_that_succeeded_or_is_closed() {
 }
 
 #[test]
-fn known_issue_another_tenant_waits_behind_sockets_that_hang_up_at_once() {
+fn another_tenant_does_not_wait_behind_sockets_that_hang_up_at_once() {
     const CROWD: usize = 1000;
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
@@ -101,7 +101,5 @@ fn known_issue_another_tenant_waits_behind_sockets_that_hang_up_at_once() {
     signal(cluster.pid(0), Signal::CONT);
     assert_eq!(bystander.next().unwrap(), "hi");
     let served = crowd.iter().filter(|it| it.peek(&mut [0]).is_ok()).count();
-    torpor_check::expect_failure("hang-ups take no turns", || {
-        assert!(served < CROWD / 10, "{served}")
-    });
+    assert!(served < CROWD / 10, "{served}");
 }

@@ -70,10 +70,11 @@ impl Edge for CallEdge {
             Ok(call) => {
                 // For `account`, which must not call a refusal late that may be in time.
                 let timeout = call.timeout.map(|timeout| timeout + uncertainty);
-                (
-                    self.call(Call { ids, uncertainty, ..call }.into(), head, body, slot).await,
-                    timeout,
-                )
+                let call = Box::new(Call { ids, uncertainty, ..call });
+                match self.holding.await_turn((&call, head), arrived).await {
+                    Ok(_turn) => (self.call(call, head, body, slot).await, timeout),
+                    Err(problem) => (Err(problem), timeout),
+                }
             }
             Err(problem) => (Err(problem), None),
         };

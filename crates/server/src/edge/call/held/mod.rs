@@ -5,6 +5,7 @@
 
 mod calls;
 mod domains;
+mod storms;
 mod stream;
 mod websocket;
 mod wire;
@@ -24,16 +25,18 @@ use torpor_model::call::{Call, Reply, Response};
 use torpor_model::channel::socket_call::{SocketCall, may_hold};
 use torpor_model::channel::{Channel, Closure};
 use torpor_model::domain::Host;
-use torpor_model::{Generation, Outcome, Problem, ServiceId};
+use torpor_model::{Generation, Instant, Outcome, Problem, ServiceId};
 
 pub(crate) use self::calls::Caller;
 use self::domains::Domains;
+use self::storms::Storms;
 pub(in crate::edge) use self::stream::HeldStream;
 use self::websocket::WebSocket;
 pub(in crate::edge) use self::wire::Transport;
 use super::cookies::Author;
 use super::underway::Opened;
 use crate::budget::no_room_for;
+use crate::edge::catching_up::Place;
 use crate::edge::{Answer, ConnectionSlot, ConnectionTable, headers};
 use crate::sockets::{HeldSockets, Kind, Socket};
 
@@ -48,6 +51,7 @@ pub(crate) struct Holding {
     sockets: HeldSockets,
     caller: Caller,
     domains: Domains,
+    storms: Storms,
 }
 
 /// A reply that asks for more than its own sending.
@@ -121,7 +125,21 @@ impl Wish {
 
 impl Holding {
     pub fn new(sockets: HeldSockets, caller: Caller) -> Arc<Holding> {
-        Arc::new(Holding { domains: Domains::new(caller.names.clone()), sockets, caller })
+        let storms = Storms::new(sockets.threads());
+        Arc::new(Holding { domains: Domains::new(caller.names.clone()), storms, sockets, caller })
+    }
+
+    /// A handshake waits here for its turn. Keep the result until its call is answered.
+    pub(super) async fn await_turn(
+        &self,
+        (call, head): (&Call, &Parts),
+        arrived: Instant,
+    ) -> Result<Option<Place>, Problem> {
+        if handshake(head).is_none() {
+            return Ok(None);
+        }
+        let time_left = torpor_core::refuse_by(call, arrived) - torpor_cell::now();
+        Box::pin(self.storms.handshake(&call.service.tenant, time_left)).await.map(Some)
     }
 
     /// Has the core close all sockets once the listener closes.

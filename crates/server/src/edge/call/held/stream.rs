@@ -16,7 +16,7 @@ use torpor_grip::hold::Hold;
 use torpor_model::call::{CallUid, Reply};
 use torpor_model::channel::MESSAGE_BYTES_MAX;
 use torpor_model::stream::Piece;
-use torpor_model::{Code, Problem};
+use torpor_model::{Code, Name, Problem};
 
 use super::wire::{Transport, Wire};
 use super::{Held, Holding, Wish, remove_headers, subscribe};
@@ -30,12 +30,14 @@ pub(in crate::edge) struct HeldStream {
     /// Only over HTTP/2.
     timer: Option<Pin<Box<Sleep>>>,
     place: Option<Permit>,
+    holding: Arc<Holding>,
+    tenant: Name,
 }
 
 impl HeldStream {
     /// Without a stream, `answer` is whole.
     pub(super) async fn accept(
-        holding: &Holding,
+        holding: &Arc<Holding>,
         wish: &Wish,
         answer: &mut Answer,
         (head, slot): (&Parts, &ConnectionSlot),
@@ -65,7 +67,8 @@ impl HeldStream {
         let (socket, place) = holding.open(wish, 0, (head, slot));
         holding.put(&socket, &wish.service, std::mem::take(answer.body_mut()).into());
         subscribe(&socket, channels.into_iter().map(|it| (it, true)).collect()).await;
-        Some(Held::Stream(HeldStream { socket, keep_alive, timer: None, place }))
+        let (holding, tenant) = (holding.clone(), wish.service.tenant.clone());
+        Some(Held::Stream(HeldStream { socket, keep_alive, timer: None, place, holding, tenant }))
     }
 
     pub(super) fn spawn(
@@ -74,7 +77,7 @@ impl HeldStream {
         transport: Box<dyn Transport>,
         keeps: impl Send + 'static,
     ) {
-        let HeldStream { socket, keep_alive, place, .. } = self;
+        let HeldStream { socket, keep_alive, place, holding, tenant, .. } = self;
         socket.runtime().clone().spawn(async move {
             let (mut wire, _kept) =
                 (Wire::new(head, transport, socket, keep_alive), (keeps, place));
@@ -85,7 +88,7 @@ impl HeldStream {
                 Poll::Ready(())
             })
             .await;
-            Box::pin(wire.finish()).await;
+            Box::pin(holding.storms.end(&tenant, wire.finish())).await;
         });
     }
 

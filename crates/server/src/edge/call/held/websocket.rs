@@ -23,7 +23,7 @@ use super::{HELD_BYTES, Held, Holding, Wish, handshake, remove_headers, subscrib
 use crate::edge::call::addressing::request;
 use crate::edge::call::cookies::Author;
 use crate::edge::connection::CLIENT_TIMEOUT;
-use crate::edge::{Answer, ConnectionSlot};
+use crate::edge::{Answer, ConnectionSlot, turns};
 use crate::sockets::Socket;
 
 pub(in crate::edge) struct WebSocket {
@@ -95,14 +95,19 @@ impl WebSocket {
         let mut reading = Reading { decoder: Decoder::default(), permit, timer: None };
         // What is boxed takes no room while the connection is idle.
         runtime.spawn(async move {
-            let (_kept, mut has_heard_close) = ((keeps, place), false);
-            while !has_heard_close {
+            let _kept = (keeps, place);
+            let last = loop {
                 reading.rest(&guest.conversation);
-                let next = poll_fn(|context| reading.poll(&mut wire, context)).await;
-                let Some(received) = next else { break };
-                has_heard_close = Box::pin(guest.take(received, &mut wire)).await;
-            }
-            Box::pin(guest.part(wire, has_heard_close)).await;
+                match poll_fn(|context| reading.poll(&mut wire, context)).await {
+                    Some(received) if received.end.is_none() => {
+                        Box::pin(guest.take_in_turn(received, &mut wire)).await
+                    }
+                    last => break last.map(Box::new),
+                }
+            };
+            let (holding, tenant) = (guest.holding.clone(), guest.service.tenant.clone());
+            let part = async move { Box::pin(guest.part(last, wire)).await };
+            Box::pin(holding.storms.end(&tenant, part)).await;
         });
     }
 }
@@ -158,6 +163,13 @@ impl Reading {
 }
 
 impl Guest {
+    /// Thousands of clients may answer one publish.
+    async fn take_in_turn(&mut self, received: Received, wire: &mut Wire) {
+        turns::note(Some(&self.service.tenant));
+        wire.beside(turns::wait(self.service.tenant.clone())).await;
+        self.take(received, wire).await;
+    }
+
     /// Returns whether that had the connection's last event.
     async fn take(
         &mut self,
@@ -198,8 +210,12 @@ impl Guest {
         }
     }
 
-    /// Tells the guest how the connection has ended, unless it knows, or no call could reach it.
-    async fn part(self, wire: Wire, has_heard_close: bool) {
+    /// Tells the guest what came `last`, and how the connection has ended, unless it knows, or no call could reach it.
+    async fn part(mut self, last: Option<Box<Received>>, mut wire: Wire) {
+        let has_heard_close = match last {
+            Some(received) => self.take(*received, &mut wire).await,
+            None => false,
+        };
         let last = match wire.socket.mailbox.closure() {
             _ if has_heard_close || self.conversation.is_detached => None,
             None => Some(DISCONNECT),
