@@ -1,14 +1,16 @@
 //! Hands one thread's sockets their deliveries.
 //!
 //! Tenants take turns of a few sockets each, and the thread's other tasks run between two turns. So a large channel
-//! holds up neither calls nor another tenant's channels. The items that wait for the same sockets are encoded
-//! together, once, so that a backlog costs each socket one write.
+//! holds up neither calls nor another tenant's channels.
+//!
+//! A write costs a hundred times what it does to put a message into a mailbox. So messages are put there at once, and
+//! only the sockets' tasks wait to be woken. A thread that falls behind thus writes several messages at a time.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
@@ -24,7 +26,11 @@ use crate::budget::tie;
 
 /// About half a millisecond of writes.
 const TURN_SOCKETS: usize = 128;
+/// So many mailboxes count as one write.
+const MAILBOXES_PER_WRITE: usize = 16;
 const BATCH_BYTES: usize = 32 << 10;
+/// Of one tenant. With more, its deliveries wait, and so do their publishers.
+const UNWOKEN_MAX: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Lines {
@@ -49,10 +55,21 @@ struct Part {
     sockets: Range<usize>,
 }
 
+/// What the task has begun for a tenant.
+struct Line {
+    tenant: Name,
+    batch: Option<Batch>,
+    /// Each with the writes that it counts as.
+    unwoken: VecDeque<(Waker, usize)>,
+    /// So many of them must be woken before the next batch, or a mailbox could fill though its client reads.
+    overdue: usize,
+}
+
 /// Parts for the same sockets.
 struct Batch {
     parts: Vec<Part>,
     left: Range<usize>,
+    has_found_backlog: bool,
     /// For each kind of socket, once one needs it.
     encoded: [Option<(Bytes, Option<Closure>)>; 2],
 }
@@ -86,44 +103,66 @@ pub(super) fn enqueue(all: &HeldSockets, delivery: Delivery, wakers: &mut Vec<Wa
 }
 
 pub(super) async fn run(all: HeldSockets, thread: usize) {
-    let thread = &all.0.threads[thread];
-    let (mut turns, mut served) = (VecDeque::<(Name, Option<Batch>)>::new(), 0);
+    let lines = &all.0.threads[thread].lines;
+    let (mut turns, mut writes) = (VecDeque::new(), 0);
     loop {
-        let (tenant, mut batch) = poll_fn(|context| {
-            let lines = &mut *lock(&thread.lines);
-            turns.extend(lines.new.drain(..).map(|tenant| (tenant, None)));
-            while let Some((tenant, batch)) = turns.pop_front() {
-                if let Some(batch) = batch.or_else(|| lines.next_batch(&tenant)) {
-                    return Poll::Ready((tenant, batch));
+        let mut line = poll_fn(|context| {
+            let Lines { parts, new, waker } = &mut *lock(lines);
+            let begin = |tenant| Line { tenant, batch: None, unwoken: VecDeque::new(), overdue: 0 };
+            turns.extend(new.drain(..).map(begin));
+            while let Some(line) = turns.pop_front() {
+                if line.batch.is_some() || line.unwoken.len() + parts[&line.tenant].len() > 0 {
+                    return Poll::Ready(line);
                 }
+                parts.remove(&line.tenant);
             }
-            lines.waker = Some(context.waker().clone());
+            *waker = Some(context.waker().clone());
             Poll::Pending
         })
         .await;
-        served += batch.serve(&all, &tenant);
-        let is_done = batch.left.is_empty();
-        if is_done {
-            let jobs = batch.parts.iter().map(|part| &part.job);
-            let done = jobs.filter(|job| job.parts_left.fetch_sub(1, Relaxed) == 1);
-            done.for_each(|job| all.tell(ChannelEvent::Delivered(job.id)));
-        }
-        turns.push_back((tenant, (!is_done).then_some(batch)));
-        if served >= TURN_SOCKETS {
-            served = 0;
+        writes += line.hand_out(&all, lines) + line.wake_some();
+        turns.push_back(line);
+        if writes >= TURN_SOCKETS {
+            writes = 0;
             tokio::task::yield_now().await;
         }
     }
 }
 
+impl Line {
+    /// Both return the writes that they count as.
+    fn hand_out(&mut self, all: &HeldSockets, lines: &Mutex<Lines>) -> usize {
+        let mut writes = 0;
+        while writes < TURN_SOCKETS && self.overdue == 0 && self.unwoken.len() < UNWOKEN_MAX {
+            let next = self.batch.take().or_else(|| lock(lines).next_batch(&self.tenant));
+            let Some(mut batch) = next else { break };
+            writes += batch.serve(all, &self.tenant, &mut self.unwoken);
+            if !batch.left.is_empty() {
+                self.batch = Some(batch);
+                continue;
+            }
+            let jobs = batch.parts.iter().map(|part| &part.job);
+            let done = jobs.filter(|job| job.parts_left.fetch_sub(1, Relaxed) == 1);
+            done.for_each(|job| all.tell(ChannelEvent::Delivered(job.id)));
+            self.overdue = if batch.has_found_backlog { self.unwoken.len() } else { 0 };
+        }
+        writes
+    }
+
+    fn wake_some(&mut self) -> usize {
+        let mut writes = 0;
+        while let Some((waker, cost)) = self.unwoken.pop_front_if(|_| writes < TURN_SOCKETS) {
+            waker.wake();
+            (writes, self.overdue) = (writes + cost, self.overdue.saturating_sub(1));
+        }
+        writes
+    }
+}
+
 impl Lines {
-    /// A tenant without any loses its line.
     fn next_batch(&mut self, tenant: &Name) -> Option<Batch> {
         let line = self.parts.get_mut(tenant)?;
-        let Some(first) = line.pop_front() else {
-            self.parts.remove(tenant);
-            return None;
-        };
+        let first = line.pop_front()?;
         let (left, mut bytes, mut parts) = (first.sockets.clone(), first.bytes(), vec![first]);
         while let Some(next) = line
             .pop_front_if(|it| bytes < BATCH_BYTES && Arc::ptr_eq(&it.item().1, &parts[0].item().1))
@@ -131,7 +170,7 @@ impl Lines {
             bytes += next.bytes();
             parts.push(next);
         }
-        Some(Batch { parts, left, encoded: [None, None] })
+        Some(Batch { parts, left, has_found_backlog: false, encoded: [None, None] })
     }
 }
 
@@ -146,12 +185,17 @@ impl Part {
 }
 
 impl Batch {
-    /// Returns what that counts toward a turn. Large batches count more, so that their sockets write before the next.
-    fn serve(&mut self, all: &HeldSockets, tenant: &Name) -> usize {
-        let Batch { parts, left, encoded } = self;
-        let ids = &parts[0].item().1[left.start..left.end.min(left.start + TURN_SOCKETS)];
+    /// Returns the writes that this counts as. Large batches count more, so that their sockets write before the next.
+    fn serve(
+        &mut self,
+        all: &HeldSockets,
+        tenant: &Name,
+        unwoken: &mut VecDeque<(Waker, usize)>,
+    ) -> usize {
+        let Batch { parts, left, has_found_backlog, encoded } = self;
+        let end = left.end.min(left.start + TURN_SOCKETS * MAILBOXES_PER_WRITE);
+        let ids = &parts[0].item().1[left.start..end];
         let weight = 1 + parts.iter().map(Part::bytes).sum::<usize>() * TURN_SOCKETS / BATCH_BYTES;
-        let ids = &ids[..ids.len().min((TURN_SOCKETS * 16).div_ceil(weight))];
         left.start += ids.len();
         let mailboxes = lock(&all.thread_of(ids[0]).mailboxes);
         for mailbox in ids.iter().filter_map(|id| mailboxes.get(id)) {
@@ -162,10 +206,12 @@ impl Batch {
                     None => (Bytes::new(), Some(Closure::OVERLOADED)),
                 }
             });
-            mailbox.deliver(bytes).into_iter().for_each(Waker::wake);
-            closure.iter().for_each(|it| mailbox.close(it.clone()));
+            let (waker, has_backlog) = mailbox.deliver(bytes);
+            let closed = closure.as_ref().and_then(|it| mailbox.shut(it.clone()));
+            unwoken.extend(waker.or(closed).map(|it| (it, weight.div_ceil(16))));
+            *has_found_backlog |= has_backlog;
         }
-        ids.len().max(weight)
+        weight.max(ids.len() / MAILBOXES_PER_WRITE)
     }
 }
 

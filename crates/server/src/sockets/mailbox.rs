@@ -19,6 +19,8 @@ const BACKLOG_PIECES_MAX: usize = 1024;
 /// An idle socket keeps room for so many pieces.
 const IDLE_PIECES: usize = 4;
 const WRITE_PIECES_MAX: usize = 32;
+/// A longer write saves little.
+const WRITE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -59,18 +61,20 @@ impl Mailbox {
         lock(&self.state).pieces.push_front((bytes, false));
     }
 
-    pub(super) fn deliver(&self, bytes: &Bytes) -> Option<Waker> {
+    /// Also says whether enough for a whole write now waits.
+    pub(super) fn deliver(&self, bytes: &Bytes) -> (Option<Waker>, bool) {
         let mut state = lock(&self.state);
         if state.closure.is_some() || bytes.is_empty() {
-            return None;
+            return (None, false);
         }
         if state.backlog_bytes > BACKLOG_BYTES_MAX || state.pieces.len() >= BACKLOG_PIECES_MAX {
             state.pieces.truncate(1);
-            return self.shut_in(&mut state, Closure::SLOW);
+            return (self.shut_in(&mut state, Closure::SLOW), false);
         }
         state.backlog_bytes += bytes.len();
         state.pieces.push_back((bytes.clone(), true));
-        state.waker.take()
+        let is_full = state.pieces.len() >= WRITE_PIECES_MAX || state.backlog_bytes >= WRITE_BYTES;
+        (state.waker.take(), is_full)
     }
 
     /// Only the first closure counts.
