@@ -9,9 +9,13 @@ const DESCRIPTORS_MAX: u64 = 1 << 18;
 const CONTROL_THREADS: usize = 4;
 
 pub fn run_until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    run_on(CONTROL_THREADS, work)
+}
+
+pub fn run_on<T>(threads: usize, work: impl Future<Output = Result<T>>) -> Result<T> {
     reserve_descriptors()?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
+    let runtime = runtime.worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(until_interrupted(work));
     runtime.shutdown_background();
     result

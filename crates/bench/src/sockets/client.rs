@@ -2,11 +2,14 @@
 
 use std::io::Cursor;
 use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use torpor_tls::{Authority, Dialer, Stream};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
@@ -17,15 +20,38 @@ const HANDSHAKE: &str = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSoc
     Origin: https://www.example.com\r\nAccept-Encoding: gzip, deflate, br, zstd\r\nAccept-Language: en-US,en;q=0.9\r\n\
     Sec-WebSocket-Extensions: permessage-deflate; client_max_window_bits\r\n\r\n";
 
+#[derive(Clone, clap::Args)]
+pub struct Dial {
+    pub address: SocketAddr,
+    /// The cluster's file, if connections are to use TLS
+    #[arg(long)]
+    pub tls: Option<PathBuf>,
+}
+
+impl Dial {
+    async fn connect(&self) -> Result<Box<dyn Stream>> {
+        // All nodes of a run have one authority and one address.
+        static DIALER: OnceLock<Result<Dialer>> = OnceLock::new();
+        let socket = TcpStream::connect(self.address).await.context("cannot connect")?;
+        socket.set_nodelay(true)?;
+        let Some(file) = &self.tls else { return Ok(Box::new(socket)) };
+        let new =
+            || Dialer::new(&Authority::beside(file), &self.address.ip().to_string(), "http/1.1");
+        match DIALER.get_or_init(new) {
+            Ok(dialer) => dialer.secure(socket).await,
+            Err(error) => bail!("{error:#}"),
+        }
+    }
+}
+
 pub struct Client {
-    socket: TcpStream,
+    socket: Box<dyn Stream>,
     unread: BytesMut,
 }
 
 impl Client {
-    pub async fn open(address: SocketAddr, host: &str, channel: &str) -> Result<Client> {
-        let mut socket = TcpStream::connect(address).await.context("cannot connect")?;
-        socket.set_nodelay(true)?;
+    pub async fn open(dial: &Dial, host: &str, channel: &str) -> Result<Client> {
+        let mut socket = dial.connect().await?;
         let request = format!("GET /ws/{channel} HTTP/1.1\r\nHost: {host}\r\n{HANDSHAKE}");
         socket.write_all(request.as_bytes()).await?;
         let mut client = Client { socket, unread: BytesMut::new() };

@@ -1,12 +1,12 @@
 //! `torpor-bench sockets`: what idle WebSockets cost, and how fast messages are echoed and delivered.
 //!
-//! It runs `guests/socket.wasm` on a cluster of its own. Echoes and deliveries can also go through another gateway.
+//! It runs `guests/socket.wasm` on a cluster of its own. Pushpin can hold the connections instead.
 
 mod client;
 mod idle;
+mod pushpin;
 mod traffic;
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -16,13 +16,17 @@ use http::{Method, Uri};
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use torpor_model::{Digest, ServiceId};
 
+use self::client::Dial;
+use self::pushpin::Pushpin;
 use crate::cluster::Cluster;
 use crate::control::{Ask, Control, PATIENCE};
+use crate::entries::Entry;
 use crate::process::split_cores;
 use crate::{replay, runtime};
 
 const GUEST: &[u8] = include_bytes!("../../../../guests/socket.wasm");
 const TENANTS: u32 = 100;
+const DEPLOYS_AT_ONCE: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,14 +35,14 @@ pub struct Options {
     /// Confine the nodes to this many cores, and the clients to the others
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     node_cores: Option<u16>,
-    /// Connect here, and start no cluster: a gateway whose backend runs guests/socket.wasm
-    #[arg(long, value_name = "ADDRESS")]
-    gateway: Option<SocketAddr>,
-    /// Where that gateway takes GRIP's publishes
-    #[arg(long, value_name = "URL", requires = "gateway")]
-    publish_at: Option<Uri>,
+    /// Have Pushpin hold the connections, on the nodes' cores and in front of the first node
+    #[arg(long)]
+    pushpin: bool,
+    /// Connect over TLS
+    #[arg(long, conflicts_with = "pushpin")]
+    tls: bool,
     /// The binary to run [default: `torpor` beside this one]
-    #[arg(long, value_name = "PATH", conflicts_with = "gateway")]
+    #[arg(long, value_name = "PATH")]
     torpor: Option<PathBuf>,
     #[command(subcommand)]
     measure: Measure,
@@ -58,8 +62,10 @@ enum Measure {
 
 /// Where clients go.
 struct Target {
+    pushpin: Option<Pushpin>,
     cluster: Cluster,
-    calls: Vec<SocketAddr>,
+    control: Control,
+    calls: Vec<Dial>,
     /// For the first service.
     publish_at: Vec<Uri>,
     token: String,
@@ -69,8 +75,9 @@ fn service(number: u32) -> ServiceId {
     ServiceId::from_host(&host(number), "localhost").expect("it is a service's")
 }
 
+/// The service 0 has a tenant to itself.
 fn host(number: u32) -> String {
-    format!("s{number}.t{}.localhost", number % TENANTS)
+    format!("s{number}.t{}.localhost", number.checked_sub(1).map_or(0, |it| 1 + it % TENANTS))
 }
 
 pub fn run(options: &Options) -> Result<()> {
@@ -79,7 +86,8 @@ pub fn run(options: &Options) -> Result<()> {
     let (node_cores, own_cores) =
         options.node_cores.map_or((all, all), |count| split_cores(&all, count.into()));
     sched_setaffinity(None, &own_cores)?;
-    runtime::run_until_interrupted(async {
+    let is_share = matches!(options.measure, Measure::Hold(_));
+    runtime::run_on(if is_share { 1 } else { own_cores.count() as usize }, async {
         let services = match &options.measure {
             Measure::Hold(share) => return idle::hold(share).await,
             Measure::Idle(idle) => idle.services + 1,
@@ -100,51 +108,58 @@ pub fn run(options: &Options) -> Result<()> {
 
 impl Options {
     async fn target(&self, services: u32) -> Result<Target> {
-        if let Some(gateway) = self.gateway {
-            let (cluster, token) = Default::default();
-            let publish_at = self.publish_at.iter().cloned().collect();
-            return Ok(Target { cluster, calls: vec![gateway], publish_at, token });
-        }
         let up = replay::up_command(self.torpor.as_deref(), self.nodes.into())?;
         let (cluster, described) = Cluster::start(up, None).await?;
         let entries = described.entries()?;
         let path = Ask::about(Method::POST, &service(0), "/publish/").path;
         let urls = entries.nodes.iter().map(|it| format!("http://{}{path}", it.control).parse());
-        let publish_at = urls.collect::<Result<_, _>>()?;
-        let calls = entries.nodes.iter().map(|it| it.calls).collect();
+        let mut publish_at = urls.collect::<Result<_, _>>()?;
+        let tls = self.tls.then(|| cluster.file.clone());
+        let dial = |it: &Entry| Dial { address: it.calls, tls: tls.clone() };
+        let mut calls = Vec::from_iter(entries.nodes.iter().map(dial));
         let control = Control::new(entries, described.token.clone());
         control.settle().await?;
-        let deploys = stream::iter(0..services).map(|number| deploy(&control, number));
-        deploys.buffer_unordered(64).try_collect::<()>().await?;
-        Ok(Target { cluster, calls, publish_at, token: described.token })
+        for tenant in (0..services.min(1 + TENANTS)).map(|number| service(number).tenant) {
+            let ask = Ask::new(Method::PUT, format!("/v1/tenants/{tenant}"));
+            control.require(&Ask { body: "{}".into(), ..ask }).await?;
+        }
+        let deploys = stream::iter(0..services).map(|it| deploy(&control, it, !self.pushpin));
+        deploys.buffer_unordered(DEPLOYS_AT_ONCE).try_collect::<()>().await?;
+        let mut pushpin = None;
+        if self.pushpin {
+            let started = pushpin.insert(Pushpin::start(calls[0].address).await?);
+            calls = vec![Dial { address: started.clients, tls: None }];
+            publish_at = vec![format!("http://{}/publish/", started.publishers).parse()?];
+        }
+        Ok(Target { pushpin, cluster, control, calls, publish_at, token: described.token })
     }
 }
 
-async fn deploy(control: &Control, number: u32) -> Result<()> {
+async fn deploy(control: &Control, number: u32, websockets: bool) -> Result<()> {
     let (id, digest) = (service(number), Digest::of(GUEST));
-    if number < 2 * TENANTS {
-        let tenant = Ask::new(Method::PUT, format!("/v1/tenants/{}", id.tenant));
-        control.require(&Ask { body: "{}".into(), ..tenant }).await?;
-    }
     let upload = Ask::about(Method::PUT, &id, &format!("/components/{digest}"));
     let (body, content_type) = (GUEST.into(), "application/wasm");
     control.require(&Ask { body, content_type, timeout: PATIENCE, ..upload }).await?;
-    let body = serde_json::json!({"component": digest, "websockets": true}).to_string().into();
+    let body =
+        serde_json::json!({"component": digest, "websockets": websockets}).to_string().into();
     control.require(&Ask { body, ..Ask::about(Method::POST, &id, "/generations") }).await
 }
 
 impl Target {
-    /// Of our own nodes.
-    fn cpu(&self) -> Result<Duration> {
-        Ok(self.cluster.cpu()?.unwrap_or_default())
+    /// Of the nodes, and of any Pushpin.
+    fn cpu(&self) -> Result<[Duration; 2]> {
+        let pushpin = self.pushpin.as_ref().map(|it| it.process().cpu()).transpose()?;
+        Ok([self.cluster.cpu()?, pushpin].map(Option::unwrap_or_default))
     }
 
-    fn report_cost(&self, what: &str, count: usize, cpu_before: Duration) -> Result<()> {
-        let cpu = (self.cpu()? - cpu_before).as_secs_f64();
-        if cpu > 0.0 {
+    fn report_cost(&self, what: &str, count: usize, before: [Duration; 2]) -> Result<()> {
+        let after = self.cpu()?;
+        let [nodes, pushpin] = [0, 1].map(|it| (after[it] - before[it]).as_secs_f64());
+        let pushpins = self.pushpin.as_ref().map(|_| ("of that, Pushpin's", pushpin));
+        for (whose, cpu) in [("CPU", nodes + pushpin)].into_iter().chain(pushpins) {
             let (each_us, per_core) = (cpu * 1e6 / count as f64, count as f64 / cpu);
             println!(
-                "nodes' CPU: {each_us:.2} µs for each, or {per_core:.0} {what} a second for each core"
+                "{whose}: {each_us:.2} µs for each, or {per_core:.0} {what} a second for each core"
             );
         }
         Ok(())

@@ -47,8 +47,8 @@ async fn connect(
     channel: impl Fn(u32) -> String,
 ) -> Result<Vec<Client>> {
     let open = async |number: u32| {
-        let address = target.calls[number as usize % target.calls.len()];
-        Client::open(address, &host(0), &channel(number)).await
+        let dial = &target.calls[number as usize % target.calls.len()];
+        Client::open(dial, &host(0), &channel(number)).await
     };
     stream::iter(0..count).map(open).buffered(32).try_collect().await
 }
@@ -86,7 +86,6 @@ pub async fn echo(&Echo { connections, seconds }: &Echo, target: &Target) -> Res
 
 pub async fn publish(options: &Publish, target: &Target) -> Result<()> {
     let Publish { connections, channels, rate, seconds } = *options;
-    ensure!(!target.publish_at.is_empty(), "give --publish-at");
     let channel_of = |number: u32| number / target.calls.len() as u32 % channels;
     let clients = connect(target, connections, |it| format!("c{}", channel_of(it))).await?;
     // A shard's first publish waits for entries that may have sockets from an earlier term.
