@@ -4,6 +4,7 @@
 // |---|---|
 // | `/echo` | The request's method, target, headers and body, in JSON |
 // | `/status/N` | That status, with the query as its headers |
+// | `/reason/WORDS` | 400, with those words after it |
 // | `/coded/A,B` | `{"plain":"é"}` in those codings. With `?cut` it lacks its end, and with `?empty` everything. With `?odd`, gzip has two members and padding, and deflate no header. |
 // | `/loop` | A redirect to itself |
 // | `/elsewhere` | A redirect to `/echo` on another port |
@@ -33,6 +34,8 @@ export async function startOrigin(elsewhere) {
     const body = await text(request).catch(() => "");
     if (kind === "status") {
       response.writeHead(Number(detail), [...searchParams].flat()).end("body");
+    } else if (kind === "reason") {
+      response.writeHead(400, decodeURIComponent(detail)).end("body");
     } else if (kind === "coded") {
       const code = (/** @type {Buffer} */ bytes, /** @type {string} */ name) => (searchParams.has("odd") ? oddCoders : coders)[name.toLowerCase()]?.(bytes) ?? bytes;
       const whole = detail.split(",").reduce(code, Buffer.from('{"plain":"é"}'));

@@ -110,14 +110,29 @@ pub fn has_no_body(status: u16) -> bool {
     matches!(status, 204 | 205 | 304)
 }
 
-/// A guest's response or a server's, as it is passed on. It still lacks [`frame`].
+/// Has the words after the status of a server's answer, if they are not the usual ones. A guest gets it only if its
+/// request had it too.
+pub const REASON: &str = "torpor-reason";
+
+/// The value of [`REASON`], among an answer's extensions.
+#[derive(Clone)]
+pub struct Reason(pub HeaderValue);
+
+/// A server's response, as a guest gets it. It still lacks [`frame`].
 pub fn pass_on(response: Response, method: &Method) -> Answer {
-    convert_whole(response, method, |_| true)
+    with_reason(response, |it| convert_whole(it, method, |_| true))
 }
 
 /// The same for the head of a stream, which needs no [`frame`].
 pub fn pass_on_head(response: Response, method: &Method) -> Answer {
-    convert_head(response, method, |_| true)
+    with_reason(response, |it| convert_head(it, method, |_| true))
+}
+
+fn with_reason(response: Response, convert: impl FnOnce(Response) -> Answer) -> Answer {
+    let reason = response.headers.get(REASON).and_then(|it| it.try_into().ok());
+    let mut answer = convert(response);
+    reason.map(|it| answer.extensions_mut().insert(Reason(it)));
+    answer
 }
 
 /// Its trailers go among the answer's extensions.

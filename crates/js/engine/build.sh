@@ -37,10 +37,7 @@ export CLDR_TABLES=$tools/engine/cldr.bin WEB_BUNDLE=$tools/engine/web.js RQUICK
 # The first definition makes QuickJS leave every block to src/heap.rs. The others lead to src/system.rs.
 CFLAGS_wasm32_wasip2+=" -D__SANITIZE_ADDRESS__ \
   -Dclock_gettime=engine_clock -Dgetentropy=engine_seed -Dgettimeofday=engine_time_of_day"
-streams=$tools/engine/streams.js
-node_modules/.bin/esbuild node_modules/web-streams-polyfill/dist/ponyfill.mjs --log-level=warning --outfile="$streams"
-patch --quiet --fuzz=0 "$streams" patches/streams.diff
-npm run --silent bundle -- --alias:web-streams-polyfill="$streams" --outfile="$WEB_BUNDLE"
+npm run --silent bundle -- --outfile="$WEB_BUNDLE"
 if [[ ! -f $CLDR_TABLES || $(find cldr package.json -newer "$CLDR_TABLES") ]]; then
   node cldr/pack.js "$CLDR_TABLES"
 fi

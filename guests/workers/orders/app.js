@@ -46,8 +46,8 @@ app.get("/tls", async (request, response) => {
   const socket = net.connect(Number(new URL(`${process.env.DATABASE_URL}`).port), "localhost");
   socket.write("0000000804d2162f", "hex");
   await once(socket, "data");
-  const secured = tls.connect({ socket, ...request.query });
-  response.json(await once(secured, "secureConnect").then(() => secured.authorized, (error) => error.message));
+  const secured = tls.connect({ socket, ...request.query, rejectUnauthorized: !("lax" in request.query) });
+  response.json(await once(secured, "secureConnect").then(() => secured.authorized || secured.authorizationError, (error) => error.message));
 });
 
 app.listen(3000);

@@ -158,8 +158,11 @@ fn express_answers_and_both_drivers_reach_postgresql_with_and_without_tls() {
         assert!(said.text().contains(cause), "{}", said.text());
     };
     refuses("/tls", "invalid peer certificate");
+    assert_eq!(call("/tls?lax").send().json(200), "DEPTH_ZERO_SELF_SIGNED_CERT");
     deploy(&postgres.read("data/server.crt"));
     assert_eq!(call("/tls").send().json(200), true);
+    assert_eq!(call("/tls?lax").send().json(200), true);
+    refuses("/tls?lax&servername=other.test", "ERR_TLS_CERT_ALTNAME_INVALID");
     refuses("/tls?servername=other.test", "not valid for name");
     refuses("/tls?minVersion=TLSv1.3", "does not have the option minVersion");
     for (path, has_tls) in

@@ -2,15 +2,16 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rquickjs::convert::List;
+use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{
-    ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, RootCertStore,
+    SignatureScheme,
 };
 use wasip2::sockets::instance_network::instance_network;
 use wasip2::sockets::ip_name_lookup::resolve_addresses;
@@ -98,27 +99,31 @@ fn tls(name: String, trusted: String, has_public_roots: bool, verifies: bool) ->
     }
     #[allow(deprecated, reason = "only for lacking post-quantum key exchange")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let unverified = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
-    let config =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let mut config = config?.with_root_certificates(roots).with_no_client_auth();
-    if !verifies {
-        config.dangerous().set_certificate_verifier(unverified);
-    }
+    let strict = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+    let verifier = Arc::new(Verifier { strict: strict.build()?, verifies, fault: OnceLock::new() });
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_no_client_auth();
     let mut client = ClientConnection::new(Arc::new(config), ServerName::try_from(name)?)?;
     client.set_buffer_limit(None);
     Ok(closure!(move |received: Bytes, plain: Bytes, closes| {
-        OrThrow(step(&mut client, &received, &plain, closes))
+        OrThrow(step(&mut client, &verifier, &received, &plain, closes))
     }))
 }
 
-/// Gives what to send, what the server has said, whether the handshake is over, and whether the server has said all.
+/// What to send, what the server has said, whether the handshake is over, whether the server has said all, and
+/// [`Verifier::fault`].
+type Step = List<(Bytes, Bytes, bool, bool, Option<&'static str>)>;
+
 fn step(
     client: &mut ClientConnection,
+    verifier: &Verifier,
     mut received: &[u8],
     plain: &[u8],
     closes: bool,
-) -> Result<List<(Bytes, Bytes, bool, bool)>> {
+) -> Result<Step> {
     let (mut sent, mut said, mut has_ended) = (Vec::new(), Vec::new(), false);
     while !received.is_empty() && !has_ended {
         client.read_tls(&mut received)?;
@@ -136,25 +141,59 @@ fn step(
     while client.wants_write() {
         client.write_tls(&mut sent)?;
     }
-    Ok(List((Bytes(sent), Bytes(said), !client.is_handshaking(), has_ended)))
+    let fault = verifier.fault.get().copied();
+    Ok(List((Bytes(sent), Bytes(said), !client.is_handshaking(), has_ended, fault)))
 }
 
-/// For Node's `rejectUnauthorized: false`.
 #[derive(Debug)]
-struct AnyCertificate(WebPkiSupportedAlgorithms);
+struct Verifier {
+    strict: Arc<WebPkiServerVerifier>,
+    /// False for Node's `rejectUnauthorized: false`.
+    verifies: bool,
+    /// Node's code for what is wrong with a certificate that it has let pass.
+    fault: OnceLock<&'static str>,
+}
+
+fn code_of(error: &rustls::Error, certificate: &CertificateDer) -> &'static str {
+    use CertificateError::*;
+    match error {
+        rustls::Error::InvalidCertificate(Expired | ExpiredContext { .. }) => "CERT_HAS_EXPIRED",
+        rustls::Error::InvalidCertificate(NotValidYet | NotValidYetContext { .. }) => {
+            "CERT_NOT_YET_VALID"
+        }
+        rustls::Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }) => {
+            "ERR_TLS_CERT_ALTNAME_INVALID"
+        }
+        _ if is_own_issuer(certificate) => "DEPTH_ZERO_SELF_SIGNED_CERT",
+        _ => "UNABLE_TO_VERIFY_LEAF_SIGNATURE",
+    }
+}
+
+/// Then it has its subject's name twice.
+fn is_own_issuer(certificate: &CertificateDer) -> bool {
+    let mut parsed = RootCertStore::empty();
+    parsed.add(certificate.clone()).is_ok()
+        && memchr::memmem::find_iter(certificate, &*parsed.roots[0].subject).count() > 1
+}
 
 type Verdict<T> = std::result::Result<T, rustls::Error>;
 
-impl ServerCertVerifier for AnyCertificate {
+impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
+        certificate: &CertificateDer,
+        chain: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
     ) -> Verdict<ServerCertVerified> {
-        Ok(ServerCertVerified::assertion())
+        match self.strict.verify_server_cert(certificate, chain, name, ocsp, now) {
+            Err(error) if !self.verifies => {
+                _ = self.fault.set(code_of(&error, certificate));
+                Ok(ServerCertVerified::assertion())
+            }
+            verdict => verdict,
+        }
     }
 
     fn verify_tls12_signature(
@@ -163,7 +202,7 @@ impl ServerCertVerifier for AnyCertificate {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Verdict<HandshakeSignatureValid> {
-        verify_tls12_signature(message, certificate, signed, &self.0)
+        self.strict.verify_tls12_signature(message, certificate, signed)
     }
 
     fn verify_tls13_signature(
@@ -172,10 +211,10 @@ impl ServerCertVerifier for AnyCertificate {
         certificate: &CertificateDer,
         signed: &DigitallySignedStruct,
     ) -> Verdict<HandshakeSignatureValid> {
-        verify_tls13_signature(message, certificate, signed, &self.0)
+        self.strict.verify_tls13_signature(message, certificate, signed)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
+        self.strict.supported_verify_schemes()
     }
 }

@@ -1,8 +1,7 @@
 // `Blob` and `File`.
 
-import { ReadableStream } from "web-streams-polyfill";
-
 import { native } from "./native.js";
+import { ReadableStream } from "./streams/index.js";
 import { bytesOf, dictionaryOf, INNER, isBinary, joined, oneOf, textOf, utf8 } from "./values.js";
 
 /** `next` gives chunks that are not empty and that the stream may keep, and then nothing. */

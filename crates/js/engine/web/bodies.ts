@@ -1,13 +1,13 @@
 // The content of a request or a response. It becomes a stream only if a service uses it as one.
 
-import { ReadableByteStreamController, ReadableStream } from "web-streams-polyfill";
-
 import { Blob, byteStream, streamOf } from "./blobs.js";
 import { structuredClone } from "./clone.js";
 import type { AbortSignal } from "./events.js";
 import { FormData, writeForm } from "./forms.js";
 import { close, fairly, whenReady } from "./loop.js";
 import { type Handle, native } from "./native.js";
+import { ByteSource } from "./streams/byte-source.js";
+import { ReadableStream } from "./streams/index.js";
 import { URLSearchParams } from "./urls.js";
 import { bytesOf, ignore, INNER, isBinary, joined, textOf, utf8 } from "./values.js";
 
@@ -59,21 +59,18 @@ export function isFixed(source: unknown): source is Fixed {
   return typeof source === "string" || source instanceof Uint8Array;
 }
 
-/** The library's own note that a stream was read or cancelled. */
-const DISTURBED = "_disturbed";
-const CONTROLLER = "_readableStreamController";
 /** What each stream of a body stands for. If it is passed on untouched, it need not run. */
 const origins = new WeakMap<ReadableStream, Fixed | Incoming>();
 
 function requireUnused(stream: ReadableStream): void {
-  if (stream.locked || Reflect.get(stream, DISTURBED)) {
+  if (stream.locked || stream[INNER].isDisturbed) {
     throw new TypeError("the body is locked, or has been read");
   }
 }
 
 function chunksOf(stream: ReadableStream): Chunks {
   const reader = stream.getReader();
-  Reflect.set(stream, DISTURBED, true);
+  stream[INNER].isDisturbed = true;
   return {
     async next() {
       const { done, value } = await reader.read();
@@ -124,7 +121,7 @@ export class Body {
   }
 
   get isUsed(): boolean {
-    return this.#source instanceof ReadableStream ? Reflect.get(this.#source, DISTURBED) : this.#source === undefined;
+    return this.#source instanceof ReadableStream ? this.#source[INNER].isDisturbed : this.#source === undefined;
   }
 
   get stream(): ReadableStream {
@@ -180,7 +177,7 @@ export class Body {
 
 /** Like `tee`, but the two share no chunk. `tee` itself copies only for a stream of bytes. */
 function forked(stream: ReadableStream): ReadableStream[] {
-  if (Reflect.get(stream, CONTROLLER) instanceof ReadableByteStreamController) {
+  if (stream[INNER] instanceof ByteSource) {
     return stream.tee();
   }
   const pairs = mapped(stream, (chunk) => [chunk, chunk instanceof Uint8Array ? new Uint8Array(chunk) : structuredClone(chunk)]);

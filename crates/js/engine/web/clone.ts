@@ -2,6 +2,7 @@
 
 import { Blob, File } from "./blobs.js";
 import { CryptoKey } from "./crypto/key.js";
+import { isProxy } from "./environment.js";
 
 const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 const KINDS = [Map, Set, Date, RegExp, ArrayBuffer, Boolean, Number, String, WeakMap, WeakSet, Promise];
@@ -33,6 +34,9 @@ function deepCopyOf(root: unknown): unknown {
       return value;
     }
     if (!copies.has(value)) {
+      if (isProxy(value)) {
+        refuse({});
+      }
       const copy = shellOf(value, inner);
       copies.set(value, copy);
       unfilled.push(fill(copy, value, inner));

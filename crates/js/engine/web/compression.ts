@@ -1,9 +1,8 @@
 // Compression streams. Packed data that is cut short or damaged is an error.
 
-import { ReadableStream, TransformStream, type WritableStream } from "web-streams-polyfill";
-
 import { byteStream } from "./blobs.js";
 import { native } from "./native.js";
+import { ReadableStream, TransformStream, type WritableStream } from "./streams/index.js";
 import { bytesOf, ignore, textOf } from "./values.js";
 
 const STEP_BYTES = 32 << 10;

@@ -58,6 +58,11 @@ export const env = ofProcess.view;
 /** `env` of `cloudflare:workers`. The service may add values of any type. */
 export const bindings = ofWorker.view;
 
+/** The settings are plain objects to a service, as in Node. */
+export function isProxy(value: unknown): boolean {
+  return native.is_proxy(value) && value !== env && value !== bindings;
+}
+
 /** The handler's second argument, which has the same values as `bindings`. A call gets them with no proxy. */
 export function handlersEnv(): object {
   return isBuilding ? bindings : ofWorker.read("*");

@@ -8,12 +8,14 @@ import { close, finishUpload, whenReady } from "./loop.js";
 import { BODILESS, REDIRECTS, type RequestOptions, requestParts, Response, type ResponseParts, targetOf } from "./messages.js";
 import { native, type Pair } from "./native.js";
 import { withOnly } from "./pairs.js";
-import { afterRedirect, type Settings, withSettings } from "./settings.js";
+import { afterRedirect, withSettings } from "./settings.js";
 import type { URL } from "./urls.js";
 import { INNER, utf8 } from "./values.js";
 
 const REDIRECTS_MAX = 20;
 const OF_THE_BODY = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
+/** WASI has no place for the words after a status, so a request with this header gets any unusual ones in the same. */
+const REASON = "torpor-reason";
 const CREDENTIALS = ["authorization", "cookie", "proxy-authorization"];
 /** Those beyond the first four cannot be unpacked. Any other name is no coding, and is ignored as browsers do. */
 const FORMATS = new Map(Object.entries({ gzip: "gzip", "x-gzip": "gzip", deflate: "deflate", br: "brotli", zstd: "zstd", compress: "compress" }));
@@ -22,16 +24,16 @@ interface Hop {
   method: string;
   url: URL;
   headers: Pair[];
-  settings: Settings;
   content: Uint8Array | Chunks | undefined;
 }
 
 export async function fetch(input: unknown, options?: RequestOptions): Promise<Response> {
-  const { method, url, headers, body, settings, signal } = requestParts(input, options);
+  const { method, url, headers, body, settings: asked, signal } = requestParts(input, options);
   const content = body?.take();
-  let hop: Hop = { method, url: targetOf(url), settings, headers: askingForKnownCodings(headers[INNER]), content: typeof content === "string" ? utf8(content) : content };
+  let settings = asked;
+  let hop: Hop = { method, url: targetOf(url), headers: askingForKnownCodings(headers[INNER]), content: typeof content === "string" ? utf8(content) : content };
   for (let redirects = 0; ; redirects++) {
-    const parts = hop.url.protocol === "data:" && !redirects ? dataOf(url) : await exchange(hop, signal);
+    const parts = hop.url.protocol === "data:" && !redirects ? dataOf(url) : await exchange({ ...hop, headers: withSettings(hop.headers, hop.url, settings) }, signal);
     const location = REDIRECTS.includes(parts.status) && settings.redirect !== "manual" ? parts.headers.get("location") : null;
     if (location === null) {
       const response = new Response(INNER, { ...unpacked(parts), type: "basic", url: hop.url.href.split("#")[0], redirected: redirects > 0 });
@@ -41,7 +43,8 @@ export async function fetch(input: unknown, options?: RequestOptions): Promise<R
     if (settings.redirect === "error" || redirects === REDIRECTS_MAX) {
       throw new TypeError(redirects ? "fetch failed: too many redirects" : "fetch failed: the request forbids a redirect");
     }
-    hop = { ...redirected(hop, parts.status, location), settings: afterRedirect(hop.settings, parts.headers.get("referrer-policy")) };
+    hop = redirected(hop, parts.status, location);
+    settings = afterRedirect(settings, parts.headers.get("referrer-policy"));
   }
 }
 
@@ -50,12 +53,12 @@ function dataOf(url: string): ResponseParts {
   return { status: 200, statusText: "OK", headers: Headers[INNER]([["content-type", type]], true), body: new Body(content) };
 }
 
-async function exchange({ method, url, headers: own, settings, content = new Uint8Array() }: Hop, signal?: AbortSignal): Promise<ResponseParts> {
+/** One request as it is given, and its answer as it comes. */
+export async function exchange({ method, url, headers, content = new Uint8Array() }: Hop, signal?: AbortSignal, target = url.pathname + url.search): Promise<ResponseParts> {
   signal?.throwIfAborted();
   if (url.protocol !== "http:" && url.protocol !== "https:") {
     throw new TypeError(`fetch failed: it knows no scheme ${url.protocol}`);
   }
-  const headers = withSettings(own, url, settings);
   // The host knows the length of what is there at once, and a copied header may speak of another body.
   const sent = content instanceof Uint8Array ? withLength(headers, content.length) : headers;
   let upload: number, awaited: number;
@@ -67,14 +70,16 @@ async function exchange({ method, url, headers: own, settings, content = new Uin
   const abort = () => giveUp(signal?.reason);
   signal?.addEventListener("abort", abort);
   try {
-    [upload, awaited] = native.send(method, url.protocol === "https:", url.host, url.pathname + url.search, sent);
+    [upload, awaited] = native.send(method, url.protocol === "https:", url.host, target, [...sent, [REASON, "1"]]);
     // A server may answer without reading it all, so only the answer tells whether the request failed.
     const transmitted = transmit(content, upload).catch((error) => (failure = error));
     for (;;) {
       await whenReady(awaited);
       const answer = native.answer(awaited);
       if (answer) {
-        const [status, statusText, list, handle] = answer;
+        const [status, usualText, all, handle] = answer;
+        const ownText = find(all, REASON);
+        const [statusText, list] = ownText === null ? [usualText, all] : [ownText, without(all, REASON)];
         if (status < 300) {
           finishUpload(transmitted);
         }

@@ -1,7 +1,5 @@
 // The global names that a service finds, and the functions that ../src calls.
 
-import * as streams from "web-streams-polyfill";
-
 import "./arrays.js";
 import { Blob, File } from "./blobs.js";
 import { refuseHost } from "./building.js";
@@ -25,6 +23,7 @@ import { MessageChannel, MessageEvent, MessagePort } from "./ports.js";
 import { process } from "./process.js";
 import { FetchEvent, listening } from "./service.js";
 import * as shared from "./shared.js";
+import * as streams from "./streams/index.js";
 import * as text from "./text.js";
 import { URLPattern } from "./url-pattern/index.js";
 import { URL, URLSearchParams } from "./urls.js";
@@ -69,6 +68,10 @@ const classes = {
 for (const [value, Class] of Object.entries(classes)) {
   Object.defineProperty(Class, "name", { value });
   Object.defineProperty(Class.prototype, Symbol.toStringTag, { value, configurable: true });
+}
+
+for (const { prototype } of Object.values(streams)) {
+  Object.getOwnPropertyNames(prototype).forEach((name) => Object.defineProperty(prototype, name, { enumerable: name !== "constructor" }));
 }
 
 define(globalThis, {

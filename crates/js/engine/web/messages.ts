@@ -1,7 +1,5 @@
 // `Request` and `Response`.
 
-import type { ReadableStream } from "web-streams-polyfill";
-
 import { Blob } from "./blobs.js";
 import { Body, collect, isFixed } from "./bodies.js";
 import { AbortSignal, requireSignal } from "./events.js";
@@ -9,6 +7,7 @@ import { type FormData, readForm } from "./forms.js";
 import { find, Headers, TOKEN } from "./headers.js";
 import { native } from "./native.js";
 import { SETTINGS, type Settings, settingsOf } from "./settings.js";
+import type { ReadableStream } from "./streams/index.js";
 import { URL } from "./urls.js";
 import { dictionaryOf, INNER, utf8 } from "./values.js";
 
@@ -25,6 +24,8 @@ export interface RequestParts extends MessageParts {
   url: string;
   settings: Settings;
   signal?: AbortSignal;
+  /** The request's own signal, which follows the one that it was given. */
+  follower?: AbortSignal;
 }
 
 export interface ResponseParts extends MessageParts {
@@ -129,6 +130,9 @@ export function requestParts(input: unknown, options: RequestOptions | undefined
   if ((content !== null || base?.body) && (method === "GET" || method === "HEAD")) {
     throw new TypeError(`a ${method} request cannot have a body`);
   }
+  if (options?.mode === "no-cors" && !["GET", "HEAD", "POST"].includes(method)) {
+    throw new TypeError(`a ${method} request cannot have the mode no-cors`);
+  }
   const own = content === null ? null : Body.of(content);
   // The body of `input` is used up last, so that an error leaves it whole.
   return { method, url, settings, signal: followed, headers: headersFor(own, headers), body: own ?? base?.body?.move() ?? null };
@@ -160,11 +164,12 @@ export class Request extends Message<RequestParts> {
   }
 
   get signal(): AbortSignal {
-    return (this[INNER].signal ??= new AbortSignal());
+    const parts = this[INNER];
+    return (parts.follower ??= parts.signal ? AbortSignal.any([parts.signal]) : new AbortSignal());
   }
 
   clone(): Request {
-    return new Request(INNER, cloned(this[INNER]));
+    return new Request(INNER, { ...cloned(this[INNER]), follower: undefined });
   }
 }
 
@@ -205,7 +210,7 @@ export class Response extends Message<ResponseParts> {
     if (!REDIRECTS.includes(Number(status))) {
       throw new RangeError(`${status} is not the status of a redirect`);
     }
-    return new Response(null, { status, headers: { location: new URL(url).href } });
+    return new Response(INNER, { status: Number(status), statusText: "", headers: Headers[INNER]([["location", new URL(url).href]], true), body: null });
   }
 
   static error(): Response {

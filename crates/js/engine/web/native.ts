@@ -86,7 +86,7 @@ interface Native {
   connected(socket: Handle): [input: Handle, output: Handle] | undefined;
   look_up(name: string): Handle;
   shut_down(socket: Handle): void;
-  tls(name: string, trusted: string, hasPublicRoots: boolean, verifies: boolean): (received: Bytes, plain: Bytes, closes: boolean) => [sent: Bytes, said: Bytes, isReady: boolean, hasEnded: boolean];
+  tls(name: string, trusted: string, hasPublicRoots: boolean, verifies: boolean): (received: Bytes, plain: Bytes, closes: boolean) => [sent: Bytes, said: Bytes, isReady: boolean, hasEnded: boolean, fault: string | undefined];
 
   elapsed(): number;
   print(isError: boolean, text: string): void;

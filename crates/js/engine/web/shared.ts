@@ -1,11 +1,12 @@
 // What the modules in ../modules get of the engine, as `engine`.
 
 export { Blob, File } from "./blobs.js";
+export { Body } from "./bodies.js";
 export { console } from "./console.js";
 export { CryptoKey } from "./crypto/key.js";
-export { bindings } from "./environment.js";
+export { bindings, isProxy } from "./environment.js";
 export { AbortController, AbortSignal, EventTarget } from "./events.js";
-export { fetch } from "./fetch.js";
+export { exchange, fetch } from "./fetch.js";
 export { Headers } from "./headers.js";
 export { open } from "./key-value.js";
 export { setLines } from "./lines.js";
@@ -15,7 +16,7 @@ export { builtin, stub } from "./modules.js";
 export { native } from "./native.js";
 export { performance } from "./performance.js";
 export { waitUntil } from "./service.js";
+export { ReadableStream, WritableStream } from "./streams/index.js";
 export { TextDecoder, TextEncoder } from "./text.js";
 export { URL, URLSearchParams } from "./urls.js";
 export { bytesOf, define, exactText, ignore, INNER, isBinary, joined, utf8 } from "./values.js";
-export { ReadableStream, WritableStream } from "web-streams-polyfill";

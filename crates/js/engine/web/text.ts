@@ -1,8 +1,7 @@
 // Text to bytes and back.
 
-import { TransformStream, type TransformStreamDefaultController } from "web-streams-polyfill";
-
 import { native } from "./native.js";
+import { TransformStream, type TransformStreamDefaultController } from "./streams/index.js";
 import { bytesOf, exactText, textOf, utf8 } from "./values.js";
 
 type DecoderOptions = { fatal?: boolean; ignoreBOM?: boolean } | null;

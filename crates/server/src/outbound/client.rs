@@ -12,12 +12,14 @@ use http::header::{CONTENT_LENGTH, HOST, TRAILER, TRANSFER_ENCODING};
 use http::{HeaderName, HeaderValue, Method};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use hyper::ext::ReasonPhrase;
 use tokio::task::JoinSet;
 use tokio::time::Instant as Deadline;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
 use torpor_fair::{Budget, Limit, Permit};
 use torpor_http::headers;
+use torpor_http::reply::REASON;
 use torpor_http::trailers::{self, Trailers};
 use torpor_model::call::{Request, Response};
 use torpor_model::grants::{Host, Origin};
@@ -331,6 +333,10 @@ fn split(response: http::Response<Incoming>) -> Failed<(Response, Incoming)> {
     }
     let (status, mut headers) = (head.status.into(), headers::flatten(&head.headers));
     let _forged = trailers::detach(&mut headers);
+    headers.retain(|name| name != REASON);
+    if let Some(reason) = head.extensions.get::<ReasonPhrase>() {
+        headers.push(REASON, reason);
+    }
     Ok((Response { status, headers, body: Default::default() }, body))
 }
 

@@ -6,6 +6,7 @@ use http::header::HOST;
 use http::uri::{self, Authority, PathAndQuery, Uri};
 use tokio::sync::oneshot;
 use torpor_http::headers;
+use torpor_http::reply::{REASON, Reason};
 use torpor_model::call::SmolStr;
 use torpor_model::call::{self, Headers, Request};
 use wasmtime_wasi::runtime::{AbortOnDropJoinHandle, spawn};
@@ -144,7 +145,14 @@ impl Attempt {
             None => Recipient::Server(Default::default(), upload),
         };
         let task = spawn(Counted::new(link.holding.clone(), async move {
-            let (answer, sent) = outgoing::send(&link, head, body, options).await;
+            let wants_reason = head.headers.contains_key(REASON);
+            let (mut answer, sent) = outgoing::send(&link, head, body, options).await;
+            if let Ok((answer, _)) = &mut answer
+                && let Some(Reason(words)) =
+                    answer.extensions_mut().remove().filter(|_| wants_reason)
+            {
+                answer.headers_mut().insert(REASON, words);
+            }
             let reply = answer.map(|(answer, stream)| Reply {
                 status: answer.status().as_u16(),
                 headers: fields::visible(headers::flatten(answer.headers())),

@@ -282,10 +282,7 @@ fn inspect_shows_the_settings() {
     let cluster = Cluster::start(1);
     let top = "import { inspect } from 'node:util'";
     deploy_script(&cluster, top, "inspect(process.env)", "variables.KEY = 'set'").ok();
-    let shown = answer(&cluster, 0);
-    torpor_check::expect_failure("it looks behind the proxy", || {
-        assert_eq!(shown, "{ KEY: 'set' }")
-    });
+    assert_eq!(answer(&cluster, 0), "{ KEY: 'set' }");
 }
 
 #[test]

@@ -20,11 +20,15 @@ function connect(...given: any[]): TLSSocket {
   given.filter((it) => typeof it === "function").forEach((listener) => socket.once("secureConnect", listener));
   plain.on("error", (error: Error) => socket.destroy(error)).on("close", () => socket.destroy());
   socket.on("close", () => plain.destroy());
-  const secured = opened.then(() => connection.secure(options)).then(() => {
-    socket.authorized = options.rejectUnauthorized !== false;
+  const secured = opened.then(() => connection.secure(options)).then((fault: string | undefined) => {
+    Object.assign(socket, { authorized: !fault, authorizationError: fault ?? null });
     // It may add checks of the certificate, which is not shown here. Packages give one that does nothing, to drop the name's check.
-    if (options.checkServerIdentity && socket.authorized) {
-      engine.stub("the option checkServerIdentity of node:tls")();
+    if (options.checkServerIdentity) {
+      const get = engine.stub("the option checkServerIdentity of node:tls");
+      Object.defineProperties(socket, { authorized: { get }, authorizationError: { get } });
+      if (options.rejectUnauthorized !== false) {
+        get();
+      }
     }
   });
   socket[INNER](connection, secured, options.socket ? ["secureConnect"] : ["connect", "ready", "secureConnect"]);

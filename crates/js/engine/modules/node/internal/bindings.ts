@@ -1,6 +1,6 @@
 // What Node's library gets from C++ in Node. Whatever else it asks for is a stub.
 
-const { ignore, native, stub } = engine;
+const { ignore, isProxy, native, stub } = engine;
 
 const lacking = (name: string, present: object) => new Proxy(present, { get: (_, key) => Reflect.get(present, key) ?? stub(`${name}.${String(key)}`) });
 const systemErrors = () => new Map<number, [string, string]>(native.packed("fact:errors"));
@@ -25,7 +25,6 @@ function isOf(Class: { prototype: object }, name: string): (value: any) => boole
   return (value) => typeof value === "object" && value !== null && !ArrayBuffer.isView(value) && !Array.isArray(value) && !isProxy(value) && Object.getPrototypeOf(value) !== Object.prototype && check(value);
 }
 
-const isProxy = (value: unknown) => native.is_proxy(value);
 const hasTag = (...tags: string[]) => (value: unknown) => !isProxy(value) && tags.includes(Object.prototype.toString.call(value).slice(8, -1));
 
 function types(): object {

@@ -79,8 +79,8 @@ class Connection {
     throw error;
   }
 
-  /** It takes the options of `node:tls`. No read may be under way. */
-  async secure(options: Options): Promise<void> {
+  /** It takes the options of `node:tls`. No read may be under way. Gives Node's code for what is wrong with a certificate that it has let pass. */
+  async secure(options: Options): Promise<string | undefined> {
     LACKING_TLS_OPTIONS.forEach((name) => options[name] && stub(`the option ${name} of node:tls`)());
     if (options.minVersion === "TLSv1.3") {
       stub("the option minVersion of node:tls")();
@@ -89,11 +89,11 @@ class Connection {
     const trusted = [ca ?? process.env.EXTRA_CA_CERTS ?? ""].flat().map((it) => (typeof it === "string" ? it : engine.exactText(bytesOf(it))));
     const step = native.tls(servername || host || this.host, trusted.join("\n"), !ca, rejectUnauthorized !== false);
     for (let received: Bytes | undefined = NONE; received; received = await this.#receive()) {
-      const [sent, said, isReady, hasEnded] = step(received, NONE, false);
+      const [sent, said, isReady, hasEnded, fault] = step(received, NONE, false);
       await this.#send(sent);
       if (isReady) {
         [this.#tls, this.#said, this.#hasEnded] = [step, said, hasEnded];
-        return;
+        return fault;
       }
     }
     throw Object.assign(new Error("the server closed the connection during the TLS handshake"), { code: "ECONNRESET" });

@@ -1,4 +1,4 @@
-// The client of `node:http` and `node:https`, on `fetch`.
+// The client of `node:http` and `node:https`. The node sends its requests.
 
 const EventEmitter = require("events");
 const { IncomingMessage } = require("_http_incoming");
@@ -31,10 +31,13 @@ class ClientRequest extends OutgoingMessage {
       engine.stub(`the option ${lacking} of node:http`)();
     }
     const [protocol, name] = [options.protocol ?? usualProtocol, options.hostname ?? options.host ?? "localhost"];
-    const origin = new engine.URL(`${protocol}//${name.includes(":") ? `[${name}]` : name}${options.port ? `:${options.port}` : ""}`).origin;
+    const server = new engine.URL(`${protocol}//${name.includes(":") ? `[${name}]` : name}${options.port ? `:${options.port}` : ""}`);
     Object.assign(withoutFraming(this), { protocol, host: name, method: (options.method ?? "GET").toUpperCase(), path: options.path || "/" });
     if (!/^\/[!-\xff]*$/.test(this.path)) {
       throw new (require("internal/errors").codes.ERR_UNESCAPED_CHARACTERS)("Request path");
+    }
+    if (/[#\x7f-\xff]/.test(this.path)) {
+      engine.stub("a path of node:http with # or beyond ASCII")();
     }
     const { headers = {}, auth, signal, timeout } = options;
     if (Array.isArray(headers)) {
@@ -42,11 +45,14 @@ class ClientRequest extends OutgoingMessage {
     } else {
       Object.entries(headers).forEach((pair) => this.setHeader(...pair));
     }
+    if (!this.hasHeader("host")) {
+      this.setHeader("Host", server.host);
+    }
     if (auth && !this.hasHeader("authorization")) {
       this.setHeader("authorization", `Basic ${engine.utf8(auth).toBase64()}`);
     }
     given.filter((it) => typeof it === "function").forEach((listener) => this.once("response", listener));
-    this.socket = bodyPipe(() => this, (body: unknown) => this.#send(origin, body), (error: Error) => this.destroy(error));
+    this.socket = bodyPipe(() => this, (body: unknown) => this.#send(server, body), (error: Error) => this.destroy(error));
     this.socket._httpMessage = this;
     this.socket.on("drain", () => this.emit("drain"));
     engine.nextTick(() => this.emit("socket", this.socket));
@@ -89,17 +95,23 @@ class ClientRequest extends OutgoingMessage {
     return this;
   }
 
-  #send(origin: string, body: unknown): void {
-    const options = { method: this.method, headers: headersOf(this), redirect: "manual", signal: this.#abort.signal };
-    const sent = engine.fetch(origin + this.path, { ...options, body: (body as Uint8Array).length === 0 ? null : body });
-    const receive = (response: Awaited<typeof sent>) => {
+  #send(server: InstanceType<typeof engine.URL>, body: unknown): void {
+    const headers = new engine.Headers(headersOf(this));
+    // A grant is for a name, and another one here would reach another site on the same machine.
+    if (engine.URL.parse(`${server.protocol}//${headers.get("host") ?? server.host}`)?.href !== server.href) {
+      engine.stub("a Host header of node:http that names another server")();
+    }
+    const content = engine.Body.of(body).take() as Exclude<Parameters<typeof engine.exchange>[0]["content"], string>;
+    const sent = engine.exchange({ method: this.method, url: server, headers: headers[engine.INNER], content }, this.#abort.signal, this.path);
+    const receive = (parts: Awaited<typeof sent>) => {
+      const response = new engine.Response(engine.INNER, parts);
       this.res = Object.assign(fill(new IncomingMessage(socketFor(engine.ignore)), response), { req: this, statusCode: response.status, statusMessage: response.statusText });
       this.res.on("close", () => this.destroy());
       if (!this.setTimeout(0).emit("response", this.res)) {
         this.res.resume();
       }
     };
-    void sent.then((response) => engine.nextTick(receive, response), (error) => this.destroy(error.cause ?? error));
+    void sent.then((parts) => engine.nextTick(receive, parts), (error) => this.destroy(error.cause ?? error));
   }
 }
 
