@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit};
 use torpor_model::{Code, Digest, Size};
+use torpor_split::peel;
 
 use super::{Allowance, Compiled, Compiler, Source, Verdict, build, direct, preparation, trial};
 use crate::engine::{Executable, Profile};
@@ -94,8 +95,15 @@ async fn compile(source: &Source, parallel: bool) -> Verdict {
             let handler = for_module.link_module(&module).map_err(build::invalid)?;
             (Executable::Module(module), handler, facts, of_module)
         }
-        (None, false) => whole(build::build(&linker, bytes)?),
-        (None, true) => whole(build::build_engine(&linker, bytes)?),
+        (None, _) => {
+            let build = if is_engine { build::build_engine } else { build::build };
+            // Its instructions may take a minute to compile, and have no bearing on its imports.
+            let hollow = peel::hollow(bytes, |_| true).and_then(|it| build(&linker, &it).err());
+            if let Some(problem) = hollow.filter(|it| it.detail.starts_with(Linker::LACKS_IMPORT)) {
+                return Err(problem);
+            }
+            whole(build(&linker, bytes)?)
+        }
     };
     let mut code = loaded.serialize().map_err(build::invalid)?;
     profile.stamp(&mut code);

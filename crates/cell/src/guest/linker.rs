@@ -44,6 +44,9 @@ pub(super) enum Export {
 }
 
 impl Linker {
+    /// How the error for that begins.
+    pub const LACKS_IMPORT: &str = "the component has an import that Torpor does not provide";
+
     pub fn new(engine: &Engine) -> Result<Linker> {
         let mut linker = ComponentLinker::new(engine);
         wasmtime_wasi::p2::add_to_linker_async(&mut linker)?;
@@ -101,7 +104,7 @@ fn link(linker: &ComponentLinker, component: &Component) -> Result<Handler> {
 fn export(linker: &ComponentLinker, component: &Component) -> Result<Export> {
     let other = key_value::for_other_shape(linker, component)?;
     let linked = other.as_ref().unwrap_or(linker).instantiate_pre(component);
-    let linked = linked.context("the component has an import that Torpor does not provide")?;
+    let linked = linked.context(Linker::LACKS_IMPORT)?;
     if let Ok(proxy) = ProxyPre::new(linked.clone()) {
         return Ok(Export::P2(proxy));
     }

@@ -158,3 +158,17 @@ async fn an_import_of_the_wrong_type_is_still_refused() {
     let problem = compiler.compile(wrong.into()).await.unwrap_err();
     assert!(problem.detail.contains("an import that Torpor does not provide"), "{problem}");
 }
+
+#[tokio::test]
+async fn an_unknown_import_is_refused_before_any_instruction_is_compiled() {
+    let refusal = async |imports: &str| {
+        let wrong =
+            "(core module $m (func (result i32) i64.const 0)) (core instance (instantiate $m))";
+        let component = wat::parse_str(format!("(component {imports} {wrong})")).unwrap();
+        let compiler = Compiler::start(compiler_config()).unwrap();
+        compiler.compile(component.into()).await.unwrap_err().detail
+    };
+    assert!(refusal("").await.contains("cannot be compiled"));
+    let detail = refusal(r#"(import "spin:llm/llm" (instance (export "infer" (func))))"#).await;
+    assert!(detail.contains("does not provide") && detail.contains("spin:llm/llm"), "{detail}");
+}
