@@ -5,8 +5,16 @@
 New features may cost a plain warm call 3% in all. On a quiet machine, `torpor-bench versus examples/hello/hello.wasm --cores 2 --clients 32`
 gave 57, 50 and 52 µs of CPU a call for 0.5.0, and 69, 61 and 64 µs for c9baea5f. That is 12 µs, or 22%.
 
-**We could not find those 12 µs.** On a busy 32-core AMD EPYC VM, a call costs about 1 µs more, or 3%. The quiet run has not been repeated.
-All figures below compare release builds of 0.5.0 and e71bf985, which is one test after c9baea5f.
+**We could not find those 12 µs.** On a busy 32-core AMD EPYC VM, a call costs about 1 µs more, or 3%.
+That first run had shared its machine with two other benchmarks. Alone on a quiet one, with a copy of 0.5.0 as a control, 18 rounds in turn show no difference:
+
+| Build | µs a call: median (range) | Calls a second: median (range) |
+|---|---|---|
+| 0.5.0 | 54.3 (45.6 to 88.1) | 28,536 (17,482 to 33,256) |
+| Its copy | 56.2 (47.8 to 94.2) | 28,099 (16,842 to 32,111) |
+| 337db811 | 54.2 (48.1 to 94.1) | 28,028 (16,044 to 30,973) |
+
+That rules out 22%, and cannot resolve 3%. The paired runs below can. They compare release builds of 0.5.0 and e71bf985, which is one test after c9baea5f.
 
 ## Taking turns cannot show a difference of this size
 
