@@ -51,30 +51,46 @@ The readers of `tungstenite` keep a buffer for good, so only its frame headers a
 ## Deliveries
 
 The core hands the driver one effect for each publish, with a shared, sorted list of sockets. An ID's upper bits name its thread, so each thread takes one slice of it.
-A frame is encoded once for each thread, since one shared count would be a contended cache line for each delivery. Publishes that wait for the same sockets are joined, so a backlog costs one write.
+A frame is encoded once for each thread, since one shared count would be a contended cache line for each delivery.
 An entry confirms a publish once its threads have handed it out, which paces the publisher, but after 200 ms at the latest, so that one tenant's backlog ends nobody's session.
+
+A write to a loopback socket takes about 10 µs here, so one write for each delivery allows 100,000 a second for each core. The first design joined the publishes that waited for the same sockets, to get beyond that.
+It never did: a publisher waits for its last publish, which was confirmed only as its last sockets wrote. And publishes to different channels cannot be reordered, as a socket may have both.
+Now messages go into the mailboxes at once, and only the waking of the sockets' tasks waits its turn. Whatever has come by then leaves in one write. Handing out pauses when a mailbox has a whole write's worth, so that no reader is closed for the node's own delay.
+
+| 4,000 sockets, offered 400,000 deliveries a second | Deliveries a second | CPU for each | p99 |
+|---|---|---|---|
+| Waking as it hands out | 42,000 | 14.7 µs | 25 s |
+| Waking later | 388,000 | 1.9 µs | 332 ms |
+
+A thread that keeps up still makes one write for each delivery, and adds no delay.
+
+## Storms
+
+Each handshake and each hang-up is a call. When 5,000 clients of 100 tenants reconnect, those 10,000 calls filled three queues in turn.
+
+| Another tenant, with 1,000 calls a second | Its calls that succeeded | Their p99 | The storm took |
+|---|---|---|---|
+| The listener accepts 64 connections for each pass of a thread | 84% | 576 ms | 1.5 to 1.7 s |
+| Eight hang-ups are under way at a time, for each thread | 93% and 94% | 502 and 110 ms | 1.1 to 2.4 s |
+| Handshakes share those places | All of 26,839 | 41 ms | 4.5 to 5.0 s |
+
+We had taken the thread's queue for the whole cause. But the failures that remained came from the cell host: it shares its CPU between 101 busy tenants, so the bystander was over its share, and was rightly refused.
+Fair shares do not help against a storm of many tenants. Such calls can wait, as no user sees a close and a reconnect may take seconds. So they go only as fast as they are answered, which makes the storm last longer.
+A call gives its place up after 20 ms, so that slow handlers hold up nobody.
+
+An event stream's first request cannot be told from any other `GET`, and so does not wait. Only its end does.
 
 ## Figures
 
-They are from `torpor-bench sockets`, one run each but for the last, with a development build. One node and its clients shared three cores of a busy machine.
+They are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a very busy machine. Pushpin 1.36 is Debian's, in front of the same guest, with no limit on its rate.
 
-| What | Torpor | Debian's Pushpin 1.36, before the same guest |
+| What | Torpor | Pushpin |
 |---|---|---|
-| 5,000 idle connections | 3.6 KiB each. The node took 0.024 cores with them, and 0.040 without. | Not measured |
-| Echoes on 64 connections | 14,600 a second, with a median of 3.7 ms and 90 µs of CPU each | 1,200 a second, with a median of 50 ms |
-| Two channels of 1,000, at 40,000 deliveries a second | It keeps up, with a p99 of 22 ms | 15,000 a second |
-| The same, at 200,000 | 56,000 a second, with 10 µs of CPU each | Not measured |
-| All 5,000 reconnect at once | It takes 0.9 to 1.4 s. In five runs, 20% to 100% of another tenant's calls succeeded, with a p99 of 0.8 to 1.5 s. | Not measured |
+| An idle connection | 3.9 KiB, and 12.2 KiB with TLS. No CPU shows with 5,000. | 63.7 KiB |
+| Echoes on 64 connections | 13,300 a second, with a median of 4.2 ms and 100 µs of CPU each | 1,440 a second, with 46 ms and 1,440 µs, of which 1,080 µs are its own |
+| CPU for a delivery that has a write to itself | 10 to 15 µs | 138 µs |
 
-The last is a miss, also when the storm is one tenant's. It has two causes, which show apart once the clients hang up a second after they have connected.
-
-| Another tenant's slowest call, in three runs | While 5,000 connect | While they hang up |
-|---|---|---|
-| The listener accepts all that it can | 155 to 243 ms | 220 to 490 ms |
-| It accepts 64 for each pass of a thread, or after 50 ms | 39 to 44 ms | 190 to 660 ms |
-
-New connections filled the call thread's queue before their tenant was known, plain ones too. The second cause is open: each socket that hangs up takes the thread in its order of arrival, and makes a call.
-The table's row of reconnects was not measured again.
 A node may open 20,000 files on that machine, and so holds about 9,800 connections. The target's 200,000 were not tried.
 
 Autobahn's suite passes 240 cases and fails none. Four are "non-strict", as text is checked once its message is whole. Its cases for speed and compression were not run.
