@@ -45,7 +45,9 @@ pub(crate) enum Signal {
     /// A keyed call has its generation, and needs a claim.
     Claim(Box<PinnedCall>),
     /// A tentative run is about to have an effect.
-    WantClaim(CallId),
+    WantClaim(CallId, u64),
+    /// A write waits for a quota grant that counts this node's claims.
+    TellClaims,
     /// It is its key's only run, as of this point in the ledger.
     Confirm(CallId, Point),
     /// Unless it is confirmed by now, it never will be.

@@ -67,13 +67,17 @@ impl Access {
 
     /// About the most that it can add to what its tenant stores.
     pub fn growth_bytes_max(&self) -> u64 {
-        let rows = match &self.call.op {
+        Access::growth_bytes_max_of(&self.call.op)
+    }
+
+    pub fn growth_bytes_max_of(op: &KeyValueOp) -> u64 {
+        let rows = match op {
             KeyValueOp::Set(pairs) => pairs.len() as u64,
             KeyValueOp::Delete(_) => return 0,
             KeyValueOp::Job(call) => return jobs::growth_bytes_max(call),
             _ => 1,
         };
-        crate::size_of(&self.call.op) as u64 + rows * ROW_OVERHEAD_BYTES
+        crate::size_of(op) as u64 + rows * ROW_OVERHEAD_BYTES
     }
 
     /// The service's account, and the start of every key of the store.

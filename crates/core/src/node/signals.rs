@@ -15,7 +15,7 @@ impl Node {
                 signal,
                 Signal::Loopback(_)
                     | Signal::Claim(_)
-                    | Signal::WantClaim(_)
+                    | Signal::WantClaim(..)
                     | Signal::Confirm(..)
                     | Signal::Discard(_)
                     | Signal::Admit(_)
@@ -36,7 +36,8 @@ impl Node {
             match signal {
                 Signal::Loopback(message) => self.receive(self.io.config.node, message),
                 Signal::Claim(pinned) => self.keyed.take(pinned, leases, io),
-                Signal::WantClaim(id) => self.keyed.want_claim(id, leases, io),
+                Signal::WantClaim(id, bytes) => self.keyed.want_claim(id, bytes, leases, io),
+                Signal::TellClaims => self.keyed.tick(io),
                 Signal::Confirm(id, begun) => {
                     if let Some(activation) = self.cells.confirm(id, begun, io) {
                         self.host_calls.resume(activation, &mut self.cells, leases, io);
@@ -66,7 +67,7 @@ impl Node {
                 Signal::Attempted(id, reply) => self.attempted(id, reply),
                 Signal::JobsOutlived(term, remains) => self.outlive_term(term, remains),
                 Signal::KeepJob(activation, write) => {
-                    self.host_calls.keep_job(activation, write, &mut self.cells, leases, io)
+                    self.host_calls.keep_job(activation, *write, &mut self.cells, leases, io)
                 }
                 Signal::Enter(client, call) => {
                     self.entry.call(client, call, &self.cells, leases, io)

@@ -13,7 +13,8 @@ use torpor_model::{Code, Instant, Name, Problem};
 use torpor_state::planted::Bug;
 use torpor_state::{Access, Command, KeyValueCommand, Query, ShardResponse, WriteClaim};
 
-use super::{Purpose, Silence, meter, quota_grant};
+use super::quota_grant::{self, CROWDED, ROOM_WAIT_MAX, turns};
+use super::{Purpose, Silence, meter};
 use crate::io::{Io, Signal};
 use crate::shard::rpc::SMALL_BYTES_MAX;
 use crate::wire::{Growth, Guard, Op, RpcId};
@@ -48,7 +49,14 @@ pub(super) struct Operation {
 enum Kind {
     Read(Box<Read>),
     /// Kept so that it can be sent again, if a stale quota or a trial refuses it.
-    Write(Box<(Access, Vec<WriteClaim>)>, Basis),
+    Write(Box<Draft>, Basis),
+}
+
+pub(crate) struct Draft {
+    pub access: Access,
+    pub claims: Vec<WriteClaim>,
+    /// The most that it adds, if it must [take turns](turns) for that. Otherwise zero.
+    pub turn_bytes: u64,
 }
 
 /// Kept so that it can be asked again, with room for a larger answer.
@@ -66,6 +74,8 @@ pub(super) enum Basis {
     Stale,
     /// The tenant's shard has not answered.
     Unknown,
+    /// The room is reserved, so the write has none to grow.
+    Crowded,
 }
 
 pub(super) struct Write(Operation);
@@ -76,19 +86,12 @@ pub(crate) fn read(id: HostCallId, access: Access, deadline: Instant, io: &mut I
     query(id, read, deadline.min(io.now + ASK_FOR), io);
 }
 
-pub(crate) fn write(
-    id: HostCallId,
-    access: Access,
-    claims: Vec<WriteClaim>,
-    fence: Instant,
-    deadline: Instant,
-    io: &mut Io,
-) {
+pub(crate) fn write(id: HostCallId, draft: Draft, fence: Instant, deadline: Instant, io: &mut Io) {
     let (fence, expires) = match io.planted(Bug::UnfencedWrite) {
         false => (fence, deadline.min(io.now + ASK_FOR)),
         true => (Instant::NEVER, io.now + ASK_FOR),
     };
-    let kind = Kind::Write(Box::new((access.clone(), claims)), Basis::Unknown);
+    let (access, kind) = (draft.access.clone(), Kind::Write(Box::new(draft), Basis::Unknown));
     if let Some(operation) = Operation::admit(id, &access, 0, expires, kind, io) {
         io.accounts.in_flight.writes.insert(id, (fence, None));
         quota_grant::send_under_quota(Write(operation), false, io);
@@ -128,11 +131,24 @@ impl Write {
         matches!(self.0.kind, Kind::Write(_, Basis::Unknown))
     }
 
+    pub fn turn_bytes(&self) -> u64 {
+        let Kind::Write(draft, _) = &self.0.kind else { unreachable!("it is one") };
+        draft.turn_bytes
+    }
+
+    pub fn is_known_to_grow(&self) -> bool {
+        matches!(self.0.kind, Kind::Write(_, Basis::Crowded))
+    }
+
+    pub fn may_wait(&self, now: Instant) -> bool {
+        self.0.may_wait_for_room(now)
+    }
+
     pub fn send(self, quota_bytes: u64, basis: Basis, io: &mut Io) {
         let Write(mut operation) = self;
         let Kind::Write(write, sent_on) = &mut operation.kind else { unreachable!("it is one") };
         *sent_on = basis;
-        let (access, claims) = (**write).clone();
+        let (access, claims) = (write.access.clone(), write.claims.clone());
         let (hash, token, expires) = (access.hash(), io.token(), operation.expires);
         let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
@@ -176,12 +192,25 @@ impl Operation {
         }
     }
 
+    /// Its guest keeps half of its time.
+    fn may_wait_for_room(&self, now: Instant) -> bool {
+        now - self.began < ROOM_WAIT_MAX.min((self.expires - self.began) / 2)
+    }
+
     pub fn end(self, answer: Result<ShardResponse, Silence>, io: &mut Io) {
         let is_over_quota = matches!(
             answer,
             Ok(ShardResponse::Rejected(Problem { code: Code::QuotaExceeded, .. }))
         );
-        if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Stale | Basis::Trial)) {
+        let may_find_room = match &self.kind {
+            Kind::Read(_) => false,
+            Kind::Write(_, Basis::Crowded) => self.may_wait_for_room(io.now),
+            Kind::Write(draft, basis) => {
+                turns::ended(&self.tenant, draft.turn_bytes, io);
+                matches!(basis, Basis::Stale | Basis::Trial)
+            }
+        };
+        if is_over_quota && may_find_room {
             io.accounts.in_flight.writes.entry(self.id).and_modify(|(_, rpc)| *rpc = None);
             return quota_grant::send_under_quota(Write(self), true, io);
         }
@@ -201,6 +230,9 @@ impl Operation {
                 let detail =
                     "the tenant's shard did not say in time whether there is room for this";
                 Err(Code::ShardUnavailable.because(detail).into())
+            }
+            _ if is_over_quota && matches!(self.kind, Kind::Write(_, Basis::Crowded)) => {
+                Err(Code::QuotaExceeded.because(CROWDED).into())
             }
             Ok(ShardResponse::Rejected(problem)) => Err(problem.into()),
             Ok(other) => unreachable!("{other:?} answers no key-value operation"),

@@ -7,6 +7,8 @@
 //! A quota grant refuses nothing for a quota unless it is *fresh*: asked for within [`FRESH_FOR`]. A change of
 //! quotas is acknowledged only that long after it commits, so nothing is refused by the old ones then.
 
+pub(crate) mod turns;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use torpor_state::map::Hash;
 use torpor_state::planted::Bug;
 use torpor_state::{Demand, Query, QuotaGrant, ShardResponse, Share, TenantQuery};
 
+use self::turns::Turns;
 use super::key_value::{Basis, Write};
 use super::share::{self, BURST_CALLS, LULL, Peak, Verdict};
 use super::{Purpose, limited, meter};
@@ -29,6 +32,12 @@ pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
 const QUOTA_REFRESH: Duration = Duration::from_secs(5);
 /// Room that a guest has kept for this long is not worth waiting for, and all shards hear of it.
 pub(crate) const QUICK_RUN: Duration = Duration::from_millis(300);
+/// A claim, or a write under one, waits for reserved room this long at most.
+pub(crate) const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
+pub(crate) const CROWDED: &str = "the tenant's running calls with keys have reserved the room that its quota \
+    of storage or the disks leave; try again, or lower the service's limits.outcome";
+/// Each claim has room for writes of this much, which need no turn.
+pub(crate) const CLAIM_WRITE_BYTES: u64 = 4 << 10;
 /// How often a node asks while it runs calls that have reserved room, so that a new leader soon knows of them.
 pub(crate) const RESERVED_REFRESH: Duration = Duration::from_millis(200);
 /// A write, or a burst of calls, waits for news rather than go by anything older.
@@ -64,6 +73,8 @@ pub(super) struct QuotaGrants {
     sampled: BTreeMap<Name, u64>,
     /// The tenants whose leaders keep calls for this node, which it must renew or give back.
     holding: BTreeSet<Name>,
+    /// The tenants whose writes take turns, or whose leaders still count some.
+    writing: BTreeSet<Name>,
     /// The slow calls with keys that each tenant had at the last tick, and the room that they have reserved.
     reserved: BTreeMap<Name, (u64, u64)>,
 }
@@ -90,6 +101,7 @@ struct Known {
     item_bytes: u64,
     /// While an RPC is open: the writes that wait for it.
     asking: Option<Vec<Write>>,
+    turns: Turns,
 }
 
 impl Known {
@@ -154,6 +166,7 @@ impl QuotaGrants {
                 shown_bytes: 0,
                 item_bytes: 0,
                 asking: None,
+                turns: Turns::default(),
             }
         })
     }
@@ -184,6 +197,7 @@ impl QuotaGrants {
                 false => {
                     self.known.swap_remove(&tenant);
                     self.holding.remove(&tenant);
+                    self.writing.remove(&tenant);
                 }
             }
         }
@@ -267,20 +281,29 @@ pub(crate) fn sample<'a>(calls: impl Iterator<Item = (&'a Name, usize)>, io: &mu
     }
 }
 
-/// Takes the room that the node's slow calls with keys have reserved at a tick, and tells their tenants' leaders.
-pub(crate) fn sample_claims<'a>(claims: impl Iterator<Item = (&'a Name, u64)>, io: &mut Io) {
-    let QuotaGrants { known, reserved, .. } = &mut io.accounts.quota_grants;
-    let earlier = std::mem::take(reserved);
-    for (tenant, bytes) in claims {
-        if known.get(tenant).is_some_and(|it| it.quota_grant.storage_bytes.is_some()) {
+/// Takes the room that the node's calls with keys have reserved, and since when. Tells their tenants' leaders of
+/// the slow ones, and of the writes that take turns.
+pub(crate) fn sample_claims<'a>(
+    claims: impl Iterator<Item = (&'a Name, (Instant, u64))>,
+    io: &mut Io,
+) {
+    let QuotaGrants { known, reserved, writing, .. } = &mut io.accounts.quota_grants;
+    let (earlier, writing) = (std::mem::take(reserved), writing.clone());
+    for (tenant, (since, bytes)) in claims {
+        let is_slow = io.now - since >= QUICK_RUN;
+        if (is_slow || writing.contains(tenant))
+            && known.get(tenant).is_some_and(|it| it.quota_grant.storage_bytes.is_some())
+        {
             let held = reserved.entry(tenant.clone()).or_default();
             *held = (held.0 + 1, held.1 + bytes);
         }
     }
-    for tenant in BTreeSet::from_iter(earlier.keys().chain(reserved.keys()).cloned()) {
+    let tenants = earlier.keys().chain(reserved.keys()).chain(&writing);
+    for tenant in BTreeSet::from_iter(tenants.cloned()) {
         let quota_grants = &io.accounts.quota_grants;
-        if quota_grants.has_room_for(&tenant) {
-            let has_changed = earlier.get(&tenant) != quota_grants.reserved.get(&tenant);
+        if quota_grants.has_room_for(&tenant) || writing.contains(&tenant) {
+            let has_changed = earlier.get(&tenant) != quota_grants.reserved.get(&tenant)
+                || writing.contains(&tenant);
             refresh(&tenant, demand(&tenant, io), has_changed, io);
         }
     }
@@ -328,11 +351,16 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     }
     calls.wanted = calls.wanted.max(known.peak.get(io.now));
     known.running = calls.running;
-    known.shown_bytes =
-        known.grown_bytes.saturating_sub(io.accounts.meter.unreported_growth(tenant));
+    let unreported_bytes = io.accounts.meter.unreported_growth(tenant);
+    known.shown_bytes = known.grown_bytes.saturating_sub(unreported_bytes);
+    calls.writing_bytes = known.turns.ask(unreported_bytes, io.now);
+    let is_writing = known.turns.tells_all_claims(io.now);
     (known.asking, known.asked) = (Some(Vec::new()), Some((io.now, calls)));
     if let Some(share) = &mut known.quota_grant.share {
         share.is_capped &= calls.wanted > 0;
+    }
+    if !is_writing {
+        io.accounts.quota_grants.writing.remove(tenant);
     }
     io.accounts.quota_grants.asking += 1;
     io.note(Note::StandingAsked, None);
@@ -366,11 +394,7 @@ pub(super) fn send_under_quota(write: Write, refused: bool, io: &mut Io) {
     let waits = is_urgent || !known.is_younger(TRUSTED_FOR, io.now);
     match known.asking.as_mut().filter(|_| waits) {
         Some(waiting) => waiting.push(write),
-        None => {
-            let (quota_bytes, basis) =
-                (known.quota_grant.key_value_bytes, known.basis(&write, io.now));
-            write.send(quota_bytes, basis, io)
-        }
+        None => turns::join(write, io),
     }
 }
 
@@ -525,8 +549,6 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
         (known.quota_grant, known.fresh_until) = (quota_grant, asked_at + min_elapsed(FRESH_FOR));
         known.grown_bytes -= known.shown_bytes;
     }
-    let quota_bytes = known.quota_grant.key_value_bytes;
-    let waiting = Vec::from_iter(waiting.into_iter().map(|it| (known.basis(&it, io.now), it)));
     let recount = std::mem::take(&mut known.quota_grant.recount);
     match known.held() {
         0 => quota_grants.holding.remove(tenant),
@@ -535,6 +557,7 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     if recount {
         io.signal(Signal::Recount(tenant.clone()));
     }
-    waiting.into_iter().for_each(|(basis, write)| write.send(quota_bytes, basis, io));
+    turns::take(tenant, io);
+    waiting.into_iter().for_each(|write| turns::join(write, io));
     give_back(tenant, io);
 }

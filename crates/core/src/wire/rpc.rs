@@ -81,9 +81,9 @@ pub enum Growth {
     MayBeNone,
     /// A claim whose tentative run has ended, with an outcome of so many bytes.
     Outcome(u64),
-    /// A claim whose guest waits to act, and may then answer with so many.
-    Limit(u64),
-    /// The same, but its guest can go on without it.
+    /// A claim whose guest waits to act, and may then write and answer with so many.
+    Limit { write_bytes: u64, outcome_bytes: u64 },
+    /// A claim that reserves so many, and that its guest can go on without.
     Early(u64),
 }
 
@@ -91,7 +91,8 @@ impl Growth {
     pub(crate) fn bytes(self) -> u64 {
         match self {
             Growth::MayBeNone => 0,
-            Growth::Outcome(bytes) | Growth::Limit(bytes) | Growth::Early(bytes) => bytes,
+            Growth::Outcome(bytes) | Growth::Early(bytes) => bytes,
+            Growth::Limit { write_bytes, outcome_bytes } => write_bytes + outcome_bytes,
         }
     }
 }

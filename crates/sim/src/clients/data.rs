@@ -33,6 +33,8 @@ const READER_PATH: &str = "/sleep/300/all/data";
 const SIGNS: &str = "signs-";
 /// Comes before the length of the one value that a guest writes.
 const FILLS: &str = "fills-";
+/// The same for a guest that writes one byte, and then such a value under one new key after another.
+const HOARDS: &str = "hoards-";
 pub(super) const TEXTS: [&str; 2] = ["a", "b"];
 const COUNTER: &str = "n";
 pub const KEYS: [&str; 3] = [TEXTS[0], TEXTS[1], COUNTER];
@@ -64,6 +66,7 @@ struct Guest {
     ends: Instant,
     /// The only operation that it makes.
     only: Option<KeyValueOp>,
+    hoards: Option<usize>,
     /// It runs among old replicas. If a write of it shows after the recovery, nothing explains that.
     is_stranded: bool,
     actor: Actor,
@@ -178,7 +181,8 @@ impl World {
                 && self.clients.resumed_at.get(&service) > Some(&activation.lease.generation);
             let after = |prefix| target.split('/').find_map(|part| part.strip_prefix(prefix));
             let set = |key: &str, value: String| KeyValueOp::Set(vec![(key.into(), value.into())]);
-            let only = match (after(SIGNS), after(FILLS)) {
+            let hoards = after(HOARDS).map(|len| len.parse().expect("a length"));
+            let only = match (after(SIGNS).or(hoards.and(Some("h"))), after(FILLS)) {
                 (Some(key), _) => Some(set(key, key.into())),
                 (_, Some(len)) => Some(set(TEXTS[0], "x".repeat(len.parse().expect("a length")))),
                 _ => (target == READER_PATH).then(|| KeyValueOp::Get(KEYS.map(Into::into).into())),
@@ -191,6 +195,7 @@ impl World {
                 deadline,
                 ends,
                 only,
+                hoards,
                 is_stranded,
                 actor,
             });
@@ -214,6 +219,10 @@ impl World {
     fn start_operation(&mut self, guest: Guest) {
         let op = guest.only.clone().unwrap_or_else(|| self.draft_operation(&guest.service));
         let place = self.next_id();
+        let op = match guest.hoards.filter(|_| guest.id.number > 0) {
+            Some(len) => KeyValueOp::Set(vec![(format!("h{place}"), "x".repeat(len).into())]),
+            None => op,
+        };
         let call = HostCall::KeyValue(KeyValueCall { store: STORE.into(), op: op.clone() });
         self.tell_as_guest(guest.node, guest.id, call);
         let is_late = self.observer.effects.is_given_up(&guest.actor, self.now);

@@ -16,6 +16,8 @@ pub struct Demand {
     /// The slow calls with keys that it runs, and the room that their claims have reserved.
     pub claims: u64,
     pub reserved_bytes: u64,
+    /// What its writes under claims are about to add.
+    pub writing_bytes: u64,
 }
 
 /// The leader's answer.
@@ -45,8 +47,8 @@ pub struct QuotaGrant {
     pub is_full: bool,
     /// How far beyond that quota it seems to be.
     pub storage_excess_bytes: u64,
-    /// How much of what is left the slow calls with keys have reserved, and the mean for one of them. None from a
-    /// leader that is too new to have heard their holders.
+    /// How much of what is left the slow calls with keys have reserved or are about to write, and the mean
+    /// reservation. None from a leader that is too new to have heard their holders.
     pub reserved_bytes: Option<(u64, u64)>,
     /// The number of the last census of what it stores, or 0.
     pub census: u64,

@@ -38,7 +38,8 @@ use crate::io::{Io, Signal, Waiter};
 use crate::shard::lease::RouteLeases;
 use crate::shares::{OfTenant, Shared};
 use crate::telemetry::note::Note;
-use crate::tenancy::key_value;
+use crate::tenancy::key_value::{self, Draft};
+use crate::tenancy::quota_grant::CLAIM_WRITE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct HostCalls {
@@ -49,6 +50,8 @@ pub(crate) struct HostCalls {
     nested: BTreeMap<RequestId, HostCallId>,
     /// Of the running activations that have looked a name up.
     resolved: BTreeMap<ActivationId, (HostId, Resolved)>,
+    /// Of the running activations that have written under a claim of their own: how much of that needed no turn.
+    small_writes: BTreeMap<ActivationId, (HostId, u64)>,
 }
 
 struct Pending {
@@ -73,7 +76,7 @@ enum Work {
     Withheld(Box<HostCall>),
     Read,
     /// Holds the operation until it is sent.
-    Write(Option<Box<Access>>),
+    Write(Option<Box<Draft>>),
     /// Holds the items until they are sent. Their first fence is their last.
     Publish(Option<Vec<Item>>),
     /// A request, a lookup or a connection.
@@ -120,7 +123,7 @@ impl HostCalls {
         if self.ids.contains(&id) {
             return;
         }
-        match self.check(id, call, pinned, io) {
+        match self.check(id, host, call, pinned, io) {
             Ok(work) => self.begin(id, work, cells, leases, io),
             Err(failure) => {
                 let (tenant, result) = (pinned.accepted.tenant().clone(), Err(failure));
@@ -133,18 +136,31 @@ impl HostCalls {
     pub fn keep_job(
         &mut self,
         activation: ActivationId,
-        write: Box<Access>,
+        write: Access,
         cells: &mut Cells,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
-        self.begin(
-            HostCallId { activation, number: 0 },
-            Work::Write(Some(write)),
-            cells,
-            leases,
-            io,
-        );
+        let Some((host, pinned)) = cells.running(activation) else { return };
+        let work = self.write(activation, host, write, pinned);
+        self.begin(HostCallId { activation, number: 0 }, work, cells, leases, io);
+    }
+
+    fn write(
+        &mut self,
+        of: ActivationId,
+        host: HostId,
+        access: Access,
+        pinned: &PinnedCall,
+    ) -> Work {
+        let mut turn_bytes = pinned.write_claims().next().map_or(0, |_| access.growth_bytes_max());
+        if pinned.write_claim.is_some() {
+            let (_, small_bytes) = self.small_writes.entry(of).or_insert((host, 0));
+            if *small_bytes + turn_bytes <= CLAIM_WRITE_BYTES {
+                *small_bytes += std::mem::take(&mut turn_bytes);
+            }
+        }
+        Work::Write(Some(Box::new(Draft { access, claims: Vec::new(), turn_bytes })))
     }
 
     fn begin(
@@ -176,6 +192,7 @@ impl HostCalls {
     fn check(
         &mut self,
         id: HostCallId,
+        host: HostId,
         call: HostCall,
         pinned: &PinnedCall,
         io: &mut Io,
@@ -188,7 +205,11 @@ impl HostCalls {
         }
         self.check_bounds(id, pinned.accepted.tenant(), io)?;
         if pinned.is_tentative() && has_effect(&call) && !io.planted(Bug::ActTentatively) {
-            io.signal(Signal::WantClaim(pinned.accepted.id));
+            let write_bytes = match &call {
+                HostCall::KeyValue(it) => Access::growth_bytes_max_of(&it.op),
+                _ => 0,
+            };
+            io.signal(Signal::WantClaim(pinned.accepted.id, write_bytes));
             return Ok(Work::Withheld(Box::new(call)));
         }
         Ok(match call {
@@ -224,7 +245,7 @@ impl HostCalls {
                     KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } => {
                         key_value::read(id, access, pinned.stops_by(io.now), io);
                     }
-                    _ => return Ok(Work::Write(Some(Box::new(access)))),
+                    _ => return Ok(self.write(id.activation, host, access, pinned)),
                 }
                 Work::Read
             }
@@ -494,11 +515,13 @@ impl HostCalls {
 
     pub fn activation_ended(&mut self, activation: ActivationId, io: &mut Io) {
         self.resolved.remove(&activation);
+        self.small_writes.remove(&activation);
         self.drop_all(self.of(activation).collect(), io);
     }
 
     pub fn host_down(&mut self, host: HostId, io: &mut Io) {
         self.resolved.retain(|_, (on, _)| *on != host);
+        self.small_writes.retain(|_, (on, _)| *on != host);
         self.drop_all(self.pending.keys_where(|_, pending| pending.host == host), io);
     }
 
@@ -559,11 +582,17 @@ impl Pending {
         }
         match &mut self.work {
             Work::Withheld(_) | Work::Read | Work::Abandoned => unreachable!("it needs no fence"),
-            Work::Write(access) => {
-                match access.take() {
-                    Some(access) => {
+            Work::Write(draft) => {
+                match draft.take() {
+                    Some(draft) => {
                         let claims = pinned.write_claims().cloned().collect();
-                        key_value::write(id, *access, claims, fence, pinned.stops_by(io.now), io);
+                        key_value::write(
+                            id,
+                            Draft { claims, ..*draft },
+                            fence,
+                            pinned.stops_by(io.now),
+                            io,
+                        );
                     }
                     None => key_value::refence(id, fence, io),
                 }

@@ -29,6 +29,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
+use crate::tenancy::quota_grant::{CLAIM_WRITE_BYTES, turns};
 use crate::wire::{Growth, Guard, Op};
 
 /// A run is claimed after this long, which bounds what a duplicate wastes and waits. It covers the wait
@@ -50,8 +51,8 @@ pub(super) struct Claimant {
     pub is_repeat: bool,
     /// The largest outcome that its guest may give.
     outcome_bytes_max: u64,
-    /// Its guest waits to have an effect.
-    acts: bool,
+    /// Its guest waits to have effects, which write up to so many bytes.
+    acts: Option<u64>,
 }
 
 enum Run {
@@ -96,7 +97,7 @@ impl Keyed {
         let outcome_bytes_max = (pinned.response_bytes_max() + HEADER_BYTES_MAX) as u64;
         let (run, since) = (Run::Unstarted(pinned), io.now);
         let claimant =
-            Claimant { run, begin, since, is_repeat: false, outcome_bytes_max, acts: false };
+            Claimant { run, begin, since, is_repeat: false, outcome_bytes_max, acts: None };
         self.look_here(call, Box::new(claimant), leases, io);
     }
 
@@ -109,6 +110,9 @@ impl Keyed {
         io: &mut Io,
     ) {
         let habit = self.habits.of(Hash::of_service(&call.request.service));
+        if habit != Some(Habit::Bulky) && turns::is_tight(call.tenant(), io) {
+            return self.put_off(call, claimant, io);
+        }
         if habit == Some(Habit::Bulky) {
             return self.begin(call, claimant, leases, io);
         }
@@ -124,15 +128,20 @@ impl Keyed {
     /// expired while that was asked for.
     pub(super) fn unclaimed(
         &mut self,
-        mut call: KeyedCall,
+        call: KeyedCall,
         mut claimant: Box<Claimant>,
         leases: &RouteLeases,
         io: &mut Io,
     ) {
         claimant.is_repeat = true;
-        if claimant.acts || matches!(claimant.run, Run::Ended(_)) {
+        if claimant.acts.is_some() || matches!(claimant.run, Run::Ended(_)) {
             return self.begin(call, claimant, leases, io);
         }
+        self.put_off(call, claimant, io);
+    }
+
+    /// The run stays tentative until its guest acts or ends.
+    fn put_off(&mut self, mut call: KeyedCall, mut claimant: Box<Claimant>, io: &mut Io) {
         claimant.start_guest(&mut call, io);
         call.stage = Stage::Tentative(claimant);
         self.calls.insert(call.id, call.answer_by(), call);
@@ -151,11 +160,11 @@ impl Keyed {
         is_refused
     }
 
-    /// The call's guest waits to act.
-    pub fn want_claim(&mut self, id: CallId, leases: &RouteLeases, io: &mut Io) {
+    /// The call's guest waits to act, and to write up to `write_bytes` by that.
+    pub fn want_claim(&mut self, id: CallId, write_bytes: u64, leases: &RouteLeases, io: &mut Io) {
         let stage = self.calls.get_mut(id).map(|call| &mut call.stage);
         if let Some(Stage::Tentative(claimant) | Stage::Claiming(claimant)) = stage {
-            claimant.acts = true;
+            *claimant.acts.get_or_insert(0) += write_bytes;
         }
         self.claim_now(id, leases, io);
     }
@@ -196,10 +205,13 @@ impl Keyed {
             begin.recorded = Some(recorded_of(ended.reply.clone()));
             call.carried = Some(Box::new(FencedResult { reply: ended.reply.clone(), ..**ended }));
         }
-        let growth = match &claimant.run {
-            Run::Ended(ended) => bulk_of(&ended.reply.outcome).map(Growth::Outcome),
-            _ if claimant.acts => Some(Growth::Limit(claimant.outcome_bytes_max)),
-            _ => Some(Growth::Early(claimant.outcome_bytes_max)),
+        let outcome_bytes = claimant.outcome_bytes_max;
+        let growth = match (&claimant.run, claimant.acts) {
+            (Run::Ended(ended), _) => bulk_of(&ended.reply.outcome).map(Growth::Outcome),
+            (_, Some(bytes)) => {
+                Some(Growth::Limit { write_bytes: bytes.max(CLAIM_WRITE_BYTES), outcome_bytes })
+            }
+            (_, None) => Some(Growth::Early(outcome_bytes + CLAIM_WRITE_BYTES)),
         };
         let fence = fence.unwrap_or_default();
         let guard = growth.map_or(Guard::Fence(fence), |it| Guard::FenceAnd(fence, it));

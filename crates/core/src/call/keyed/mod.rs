@@ -42,7 +42,7 @@ use crate::io::{Io, Signal};
 use crate::shard::lease::{Claim, LeaseRun, RouteLeases};
 use crate::shard::rpc::{RpcCaller, may_be_repeat};
 use crate::shares::{OfTenant, Shared};
-use crate::tenancy::quota_grant::{self, QUICK_RUN};
+use crate::tenancy::quota_grant;
 use crate::wire::{Guard, LeaderMessage, Op, RpcId};
 
 /// How long a client waits for its outcome to be recorded.
@@ -427,13 +427,11 @@ impl Keyed {
         self.wait(call, io);
     }
 
+    /// Tells tenants' leaders of the room that is reserved here.
     pub fn tick(&mut self, io: &mut Io) {
-        let now = io.now;
-        let slow = self.calls.values_mut().filter_map(|call| {
-            let (since, bytes) = call.reserved?;
-            (now - since >= QUICK_RUN).then_some((&call.request.service.tenant, bytes))
-        });
-        quota_grant::sample_claims(slow, io);
+        let calls = self.calls.values_mut();
+        let claims = calls.filter_map(|call| Some((&call.request.service.tenant, call.reserved?)));
+        quota_grant::sample_claims(claims, io);
     }
 
     pub fn poll(&mut self, leases: &RouteLeases, io: &mut Io) {

@@ -39,8 +39,8 @@ pub(super) struct Demands {
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
     /// How many calls or how much CPU each node wants in a second, and when it said so.
     rates: BTreeMap<(Name, Quota), BTreeMap<NodeId, (u64, Instant)>>,
-    /// Each node's claims and their bytes, and when it said so.
-    reserved: BTreeMap<Name, BTreeMap<NodeId, (u64, u64, Instant)>>,
+    /// Each node's claims and writes, and when it told of them.
+    reserved: BTreeMap<Name, BTreeMap<NodeId, (Demand, Instant)>>,
     /// When a node first asked for the quota grant of a tenant that has a quota on storage.
     first_asked: Option<Instant>,
     recounted: BTreeMap<Name, Recounts>,
@@ -189,12 +189,12 @@ impl Demands {
     ) -> Option<(u64, u64)> {
         let nodes = self.reserved.entry(tenant.clone()).or_default();
         nodes.remove(&node);
-        nodes.extend(
-            (demand.claims > 0).then_some((node, (demand.claims, demand.reserved_bytes, now))),
-        );
-        let (claims, bytes) = nodes.values().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        nodes.extend((demand.claims + demand.writing_bytes > 0).then_some((node, (demand, now))));
+        let sum = |part: fn(&Demand) -> u64| nodes.values().map(|(it, _)| part(it)).sum::<u64>();
+        let (claims, bytes) = (sum(|it| it.claims), sum(|it| it.reserved_bytes));
+        let writing_bytes = if claims > 0 { sum(|it| it.writing_bytes) } else { 0 };
         let has_heard_all = now - *self.first_asked.get_or_insert(now) >= 2 * RESERVED_REFRESH;
-        (has_heard_all || claims > 0).then_some((bytes, bytes / claims.max(1)))
+        (has_heard_all || claims > 0).then_some((bytes + writing_bytes, bytes / claims.max(1)))
     }
 
     /// Whether the node that asks is to count what the tenant stores.
@@ -234,7 +234,7 @@ impl Demands {
             !rates.is_empty()
         });
         self.reserved.retain(|_, nodes| {
-            nodes.retain(|_, (.., at)| now - *at < DEMAND_LASTS);
+            nodes.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
             !nodes.is_empty()
         });
         self.calls.retain(|_, demands| {

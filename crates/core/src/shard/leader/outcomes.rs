@@ -1,7 +1,8 @@
 //! Which claims of keys find room for their outcomes, under their tenant's quota and on the disks.
 //!
-//! A claim [reserves](super::reservations) its outcome's size, or its service's limit until that size is known. A tenant's
-//! reservations in one shard may take that shard's equal part of what its quota leaves, and the last may pass it.
+//! A claim [reserves](super::reservations) its outcome's size, or its service's limit until that size is known, and the
+//! write that its guest waits to make. A tenant's reservations in one shard may take that shard's equal part of what its
+//! quota leaves, and the last may pass it by its outcome.
 //! Holders tell the tenant's leader of those that last. So an earlier leader's count too, and so do other shards'.
 //!
 //! A claim that finds no room can only replay. If its guest does not need it yet, its holder is told that the key is
@@ -10,7 +11,6 @@
 //! An outcome that is small enough for its claim to carry waits for no other, and only what is stored refuses it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use torpor_model::{Code, Instant, Name};
 use torpor_state::planted::Bug;
@@ -23,12 +23,10 @@ use crate::config::{LEASE, TICK};
 use crate::io::Io;
 use crate::shard::lease::Claim;
 use crate::telemetry::note::Note;
-use crate::tenancy::quota_grant;
+use crate::tenancy::quota_grant::{self, CROWDED, ROOM_WAIT_MAX};
 use crate::timed::Timed;
 use crate::wire::{Growth, Op, Rpc};
 
-/// A claim waits for room this long at most.
-const WAIT_MAX: Duration = Duration::from_secs(2);
 /// A shard's equal part of all that the quota leaves. Early claims may take only one.
 pub(super) const PORTIONS: u64 = 2;
 
@@ -53,6 +51,14 @@ struct Admitted {
 
 fn name_of(begin: &Begin) -> (u64, u64) {
     (begin.token.incarnation.0, begin.token.number)
+}
+
+/// What must fit into the shard's part for a claim to be taken. The first is taken in any case.
+fn needed(ahead_bytes: u64, growth: Growth) -> u64 {
+    match growth {
+        Growth::Limit { write_bytes, .. } if ahead_bytes > 0 => ahead_bytes + write_bytes,
+        _ => ahead_bytes,
+    }
 }
 
 /// An outcome that exists is like a write, which may take what the last reservation in its shard has passed.
@@ -91,14 +97,15 @@ impl Outcomes {
             if has_ended && has_time_to_wait(rpc.expires, io.now) { 1 } else { PORTIONS };
         let lacks_room = !matches!(growth, Growth::Early(_))
             && ((is_taken && quota_grant::is_fresh(tenant, io))
-                || quota_grant::would_use_up(tenant, ahead_bytes, portions, io)
+                || quota_grant::would_use_up(tenant, needed(ahead_bytes, growth), portions, io)
                 || storage.disk_bytes(tenant, self.reservations.bytes(), io)
                     < ahead_bytes + growth.bytes());
         (lacks_word || lacks_room).then_some(())?;
         if self.waits.get(name_of(begin)).is_none() {
             // A guest that has yet to end needs its time.
             let parts = if has_ended { 1 } else { 2 };
-            let until = io.now + WAIT_MAX.min((rpc.expires - io.now).saturating_sub(TICK) / parts);
+            let until =
+                io.now + ROOM_WAIT_MAX.min((rpc.expires - io.now).saturating_sub(TICK) / parts);
             self.waits.insert(name_of(begin), until + LEASE, (io.now, until));
         }
         let &(since, until) = self.waits.get(name_of(begin))?;
@@ -140,7 +147,7 @@ impl Outcomes {
         let is_over_quota = match growth {
             Some(Growth::Early(bytes)) => is_short(ahead_bytes, 1) || lacks_two(bytes),
             Some(Growth::Outcome(bytes)) if has_waited && lacks_two(bytes) => true,
-            _ => is_short(ahead_bytes, PORTIONS),
+            _ => is_short(growth.map_or(0, |it| needed(ahead_bytes, it)), PORTIONS),
         } || (is_counted
             && quota_grant::is_fresh(tenant, io)
             && growth.is_some_and(|it| is_all_reserved(tenant, it, io)));
@@ -192,6 +199,3 @@ impl Outcomes {
         self.reservations.end_dead(is_alive, now);
     }
 }
-
-const CROWDED: &str = "the tenant's running calls with keys have reserved the room that its quota of storage \
-    or the disks leave; send the key again, or lower the service's limits.outcome";

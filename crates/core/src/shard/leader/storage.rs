@@ -62,7 +62,7 @@ fn ahead_of(write: &KeyValueCommand, in_log: &BTreeMap<Name, u64>) -> u64 {
 
 /// Its tenant and its part for one shard, if this is an upload or a write that must leave reserved room alone.
 ///
-/// A write under a claim need not, as its failure would be recorded as the key's outcome.
+/// A write under a claim has had [its turn](quota_grant::turns).
 fn unreserved_growth<'a>(
     op: &'a Op,
     in_log: &BTreeMap<Name, u64>,

@@ -1,8 +1,9 @@
 //! How close to its quota on storage a tenant is stopped.
 
+use torpor_check::history::Record;
 use torpor_core::control::ControlRequest;
 use torpor_model::limits::OUTCOME_MAX;
-use torpor_model::{Digest, Instant, OutcomeKind, Size};
+use torpor_model::{CallKey, Digest, Instant, Name, OutcomeKind, Size};
 use torpor_state::map::{GroupId, Hash, home};
 
 use super::tests::{limit_storage, status};
@@ -10,6 +11,7 @@ use super::*;
 use crate::dice::Dice;
 use crate::machine::Lag;
 use crate::network::Barrier;
+use crate::rare::{Rare, State};
 use crate::setup::{Setup, Weather};
 
 const ITEM_BYTES: u64 = 1_000_000;
@@ -53,14 +55,18 @@ fn a_burst_that_a_census_meets_is_not_counted_twice() {
     }
 }
 
-/// Makes one call with a key whose outcome lies in `shard`. Returns whether it succeeded.
-pub(super) fn store_in(world: &mut World, service: &ServiceId, shard: GroupId, bytes: u64) -> bool {
-    let key = loop {
+fn key_in(world: &mut World, service: &ServiceId, shard: GroupId) -> CallKey {
+    loop {
         let key = world.new_key();
         if world.map.shard_of(Hash::of_call(service, &key)) == shard {
-            break Some(key);
+            return key;
         }
-    };
+    }
+}
+
+/// Makes one call with a key whose outcome lies in `shard`. Returns whether it succeeded.
+pub(super) fn store_in(world: &mut World, service: &ServiceId, shard: GroupId, bytes: u64) -> bool {
+    let key = Some(key_in(world, service, shard));
     let draft = CallDraft { key, target: format!("/bytes/{bytes}"), ..CallDraft::plain(service) };
     let entry = world.leader_of(shard).unwrap();
     let answer = world.wait_on(secs(10), |world, then| _ = world.call(entry, draft, then));
@@ -295,33 +301,83 @@ fn small_writes_go_through_beside_reservations() {
     });
 }
 
-/// By how much the quota is passed.
-fn excess_of_writes_under_claims(seed: u64) -> u64 {
-    let (mut world, services, quota) = with_room(seed, 20, 10 * ITEM_BYTES);
-    for service in &services {
-        let (key, target) = (Some(world.new_key()), "/sleep/9000/mirror/fills-500000/data".into());
+/// Calls each service with a key and at once, for an outcome of 1 MB after 9 s, in which its guest `writes`.
+fn start_large_writers(world: &mut World, services: &[ServiceId], writes: &str) {
+    for service in services {
+        let (key, target) = (Some(world.new_key()), format!("/sleep/9000/mirror/{writes}/data"));
         let (body, timeout) = (vec![0; ITEM_BYTES as usize].into(), Some(secs(10)));
         let draft = CallDraft { key, target, body, timeout, ..CallDraft::plain(service) };
-        world.call(home_of(&world, service), draft, Box::new(|_, _| {}));
+        world.call(home_of(world, service), draft, Box::new(|_, _| {}));
     }
+}
+
+/// Waits for all calls. Returns how many with keys were served, what is stored, and by how much that passes the quota
+/// beyond one outcome for each shard.
+fn served_stored_and_excess(world: &mut World, tenant: &Name, quota: u64) -> (u64, u64, u64) {
     world.wait_for_answers().unwrap();
     world.run_for(secs(3));
-    let stored = status(&mut world, &services[0].tenant).holdings.storage_bytes;
-    let most = quota + world.map.shards.len() as u64 * ITEM_BYTES;
-    let served = calls(&world).filter(|it| it.key.is_some() && succeeded(it)).count() as u64;
-    assert!(
-        served > 0 && stored >= served * (ITEM_BYTES + 500_000),
-        "a write was refused: {stored}"
-    );
-    stored.saturating_sub(most)
+    let stored = status(world, tenant).holdings.storage_bytes;
+    let served = calls(world).filter(|it| it.key.is_some() && succeeded(it)).count() as u64;
+    assert!(served > 0);
+    (served, stored, stored.saturating_sub(quota + world.map.shards.len() as u64 * ITEM_BYTES))
 }
 
 #[test]
 fn writes_of_calls_with_keys_leave_reserved_room_alone() {
-    let excesses = [0, 1, 2, 3, 4, 5].map(excess_of_writes_under_claims);
-    torpor_check::expect_failure("a write under a claim may take reserved room", || {
-        assert_eq!(excesses, [0; 6])
+    let excesses = [0, 1, 2, 3, 4, 5].map(|seed| {
+        let (mut world, services, quota) = with_room(seed, 20, 10 * ITEM_BYTES);
+        start_large_writers(&mut world, &services, "fills-500000");
+        let (served, stored, excess) =
+            served_stored_and_excess(&mut world, &services[0].tenant, quota);
+        assert!(stored >= served * (ITEM_BYTES + 500_000), "a write was refused: {stored}");
+        excess
     });
+    assert_eq!(excesses, [0; 6]);
+}
+
+#[test]
+fn later_writes_of_calls_with_keys_leave_reserved_room_alone() {
+    for (seed, bytes) in (0..6).zip([30_000, 500_000].into_iter().cycle()) {
+        let (mut world, services, quota) = with_room(seed, 20, 10 * ITEM_BYTES);
+        start_large_writers(&mut world, &services, &format!("hoards-{bytes}"));
+        let (.., excess) = served_stored_and_excess(&mut world, &services[0].tenant, quota);
+        assert_eq!(excess, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_write_of_a_call_with_a_key_waits_for_reserved_room_to_come_free() {
+    let longest_waits = [0, 1, 2, 3].map(|seed| {
+        let (mut world, services, _) = with_room(seed, 20, 10 * ITEM_BYTES);
+        // Three claims in each shard, of which the last writes.
+        for (place, service) in services[..9].iter().enumerate().rev() {
+            let shard = world.map.shards[place % 3].group;
+            let guest = if place > 2 { "2000/signs-k" } else { "5000/hoards-500000" };
+            let (key, timeout) = (Some(key_in(&mut world, service, shard)), Some(secs(10)));
+            let target = format!("/sleep/{guest}/data");
+            let draft = CallDraft { key, target, timeout, ..CallDraft::plain(service) };
+            world.call(home_of(&world, service), draft, Box::new(|_, _| {}));
+            world.run_for(ms(if place == 3 { 500 } else { 0 }));
+        }
+        world.wait_for_answers().unwrap();
+        assert!(!world.reached.contains_key(&State::Rare(Rare::DataOverQuota)), "seed {seed}");
+        let waits = world.history.iter().filter_map(|it| match it {
+            Record::Access(it) => Some(it.end? - it.start),
+            _ => None,
+        });
+        waits.max().unwrap_or_default()
+    });
+    assert!(longest_waits.iter().all(|it| *it > secs(1)), "{longest_waits:?}");
+}
+
+#[test]
+fn known_issue_writes_without_keys_take_room_that_was_just_reserved() {
+    let (mut world, services, quota) = with_room(0, 20, 10 * ITEM_BYTES);
+    start_large_writers(&mut world, &services, "signs-k");
+    world.run_for(ms(100));
+    call_all(&mut world, &services, "/sleep/200/fills-500000/data", false);
+    let (.., excess) = served_stored_and_excess(&mut world, &services[0].tenant, quota);
+    torpor_check::expect_failure("a reservation counts after 300 ms", || assert_eq!(excess, 0));
 }
 
 #[test]
