@@ -116,8 +116,6 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::SlowElection => Some(5),
-        // On three, seeds fail without it: see `three_nodes_spare_a_sick_one_within_three_seconds`.
-        Scenario::SickNode if matches!(bug, Bug::NoProbation) => Some(5),
         Scenario::ForgottenAck
         | Scenario::Channels
         | Scenario::ExpiredClaim
@@ -175,9 +173,10 @@ fn assert_caught(bug: Bug, (scenario, nodes): (Scenario, Option<u16>)) {
 #[test]
 fn three_nodes_spare_a_sick_one_within_three_seconds() {
     let (scenario, nodes, planted) = (Scenario::SickNode, Some(3), Planted::default());
-    let holds = |seed| run(&Plan { seed, scenario, nodes, planted }, None).unwrap().held();
-    let do_all_hold = (0..16).all(holds);
-    torpor_check::expect_failure("a throttled node can be found late", || assert!(do_all_hold));
+    for seed in 0..16 {
+        let report = run(&Plan { seed, scenario, nodes, planted }, None).unwrap();
+        assert!(report.held(), "{report}");
+    }
 }
 
 macro_rules! caught {

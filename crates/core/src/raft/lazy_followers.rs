@@ -13,7 +13,7 @@ use torpor_model::Instant;
 use torpor_state::map::{GroupId, NodeId};
 
 use super::log::Log;
-use super::send;
+use super::{node_of, send};
 use crate::io::Io;
 
 /// How long a commit waits for the first followers alone, where a usual one takes under half of this.
@@ -112,13 +112,13 @@ impl LazyFollowers {
             && since + self.wait <= io.now
         {
             self.wait = WAIT_MAX.min(self.wait + WAIT_STEP);
-            self.demote(|id| raft.prs().get(id).is_none_or(|it| it.matched < late));
+            self.demote(|id| raft.prs().get(id).is_none_or(|it| it.matched < late), io);
             self.flush(io);
         }
         let Some(round) = self.round.take() else { return };
         match raft.read_only.pending_read_index.get(&round.number.to_be_bytes()[..]) {
             Some(open) if round.since + self.wait <= io.now => {
-                self.demote(|id| !open.acks.contains(&id));
+                self.demote(|id| !open.acks.contains(&id), io);
                 round.heartbeats.into_iter().for_each(|it| send(self.group, it, io));
             }
             Some(_) => self.round = Some(round),
@@ -126,10 +126,12 @@ impl LazyFollowers {
         }
     }
 
-    fn demote(&mut self, lags: impl Fn(u64) -> bool) {
+    fn demote(&mut self, lags: impl Fn(u64) -> bool, io: &Io) {
         let needed = self.needed();
         let laggards: Vec<_> = self.followers.extract_if(..needed, |it| lags(it.id)).collect();
         self.followers.extend(laggards);
+        // Otherwise each hiccup of the others would bring a sick one forward again.
+        self.followers.sort_by_key(|it| io.peers.is_sick(node_of(it.id)));
     }
 
     pub fn next_due(&self) -> Instant {

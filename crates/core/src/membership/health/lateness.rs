@@ -14,6 +14,8 @@ use crate::config::TICK;
 const TICKS: usize = 20;
 /// So many of the worst ticks are left out, as one stall or one cut is no sickness.
 const HICCUPS: usize = 3;
+/// So many of the next worst count. Calls are judged by their tail, which a mean of all ticks would hide.
+const TAIL: usize = 5;
 /// Mates are not told of less.
 const REPORTED_MIN: Duration = Duration::from_millis(2);
 /// The timer is read this much later in each tick. It is the golden section, so no throttle keeps in step with it.
@@ -33,10 +35,10 @@ impl Window {
         self.0.iter().sum::<Duration>() / TICKS as u32
     }
 
-    fn mean_without_hiccups(&self) -> Duration {
+    fn tail(&self) -> Duration {
         let mut sorted = self.0;
         sorted.sort_unstable();
-        sorted[..TICKS - HICCUPS].iter().sum::<Duration>() / (TICKS - HICCUPS) as u32
+        sorted.iter().rev().skip(HICCUPS).take(TAIL).sum::<Duration>() / TAIL as u32
     }
 }
 
@@ -66,7 +68,7 @@ impl Timer {
     }
 
     pub fn delay(&self) -> Duration {
-        self.window.mean_without_hiccups()
+        self.window.tail()
     }
 }
 
@@ -116,7 +118,7 @@ impl Links {
         let mut means: Vec<_> = self.links.values().map(|link| link.window.mean()).collect();
         means.sort_unstable();
         let median = means.get(means.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.any.mean_without_hiccups().min(2 * median)
+        self.any.tail().min(2 * median)
     }
 }
 
@@ -150,6 +152,6 @@ mod tests {
             let due = timer.next_due();
             timer.poll(if due - start < TICK / 3 { due } else { start + TICK });
         }
-        assert!(timer.delay() > TICK / 7, "{:?}", timer.delay());
+        assert!(timer.delay() > TICK / 3, "{:?}", timer.delay());
     }
 }
