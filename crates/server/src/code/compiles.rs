@@ -69,7 +69,7 @@ impl Compiles {
     pub async fn compile(&self, tenant: Tenant, source: Source) -> Result<Compiled, Problem> {
         source.check()?;
         let ticket = Ticket(&self.queue, lock(&self.queue).join(tenant.clone()));
-        let mut bytes = JOB_BYTES_MIN.max(likely_bytes(&source));
+        let mut bytes = JOB_BYTES_MIN.max(likely_bytes(&source, self.capacity));
         loop {
             let turn = lock(&self.queue).wait(ticket.1, bytes.min(self.bytes_max), now());
             let turn = patiently(turn).await?.expect("a job stays until it leaves");
@@ -131,12 +131,14 @@ impl Compiles {
     }
 }
 
-fn likely_bytes(source: &Source) -> usize {
+fn likely_bytes(source: &Source, capacity: Capacity) -> usize {
     match source {
         Source::Component(bytes) => BYTES_PER_COMPONENT_BYTE * bytes.len(),
         Source::Skeleton(bytes) | Source::Preparer(bytes) => BYTES_PER_SKELETON_BYTE * bytes.len(),
+        // Only the reserve is never held by another tenant's endless code. Most fit, and the rest soon find out.
         Source::Preparation(it) => {
-            BYTES_PER_PREPARED_BYTE * (it.component.len() + it.preparer.len())
+            let bytes = BYTES_PER_PREPARED_BYTE * (it.component.len() + it.preparer.len());
+            bytes.min(capacity.reserve_bytes)
         }
     }
 }
