@@ -4,6 +4,7 @@
 #   warmed    as the templates do, with each app's warm_up.toml
 #   unwarmed  the same without it
 #   stock     as unwarmed, but JavaScript by componentize-js
+# The apps in frameworks/ are no part of the mix, and are built only if they are named.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/../..")
 # shellcheck source=guests/tools.sh
@@ -39,10 +40,13 @@ build_python() {
   cp "$1" app.py
   ! grep -q '^import jinja2' app.py || echo jinja2==3.1.6 >>requirements.txt
   ! grep -q '^from flask' app.py || cat "$root/examples/weather/requirements.txt" >>requirements.txt
+  for framework in django fastapi; do
+    ! grep -q "^from $framework" app.py || cat "$sources/frameworks/$framework/requirements.txt" >>requirements.txt
+  done
   warm_up "$1"
   "$torpor" build
   cd ..
-  mv project/app.wasm . && rm -r project
+  mv project/app.{py,wasm} . && rm -r project
 }
 
 build_rust() {
@@ -76,19 +80,20 @@ prepare_npm guests/apps
 rm -rf "$out" && mkdir -p "$out"
 builds=()
 for app in "${apps[@]}"; do
-  if [[ -e $sources/$app/Cargo.toml ]]; then
-    start "$app" rust "$sources/$app/Cargo.toml"
-  elif [[ -e $sources/$app/app.py ]]; then
+  folder=$sources/$app
+  [[ -d $folder ]] || folder=$sources/frameworks/$app
+  if [[ -e $folder/Cargo.toml ]]; then
+    start "$app" rust "$folder/Cargo.toml"
+  elif [[ -e $folder/app.py ]]; then
     start_pioneers python python "$root/examples/hello-py/app.py"
-    framework=jinja2
-    ! grep -q '^from flask' "$sources/$app/app.py" || framework=flask
+    framework=$(grep -oEm1 '^(from|import) (django|fastapi|flask|jinja2)' "$folder/app.py" | cut -d' ' -f2)
     start_pioneers "python-$framework" python "$sources/pioneers/with_$framework.py"
-    start "$app" python "$sources/$app/app.py"
+    start "$app" python "$folder/app.py"
   else
     start_pioneers javascript javascript "$root/examples/hello-js/app.js"
-    start "$app" javascript "$sources/$app"/app.js*
+    start "$app" javascript "$folder"/app.js*
   fi
-  cp "$sources/$app/calls.toml" "$out/$app"
+  cp "$folder/calls.toml" "$out/$app"
 done
 for build in "${builds[@]}"; do
   wait "$build"

@@ -37,6 +37,10 @@ pub struct App {
     /// Its JavaScript in one module, for workerd.
     #[serde(skip)]
     pub bundle: Option<PathBuf>,
+    /// The module that serves it on CPython, with its options.
+    pub cpython: Option<String>,
+    #[serde(skip)]
+    pub folder: PathBuf,
     /// No two compiled services have the same code, so its copies must share none.
     #[serde(default)]
     is_compiled: bool,
@@ -88,6 +92,7 @@ impl App {
             name: folder.file_name().unwrap_or_default().to_string_lossy().into(),
             component: fs::read(folder.join("app.wasm"))?,
             bundle: Some(folder.join("bundle.js")).filter(|it| it.exists()),
+            folder: folder.into(),
             ..toml::from_str(&fs::read_to_string(folder.join("calls.toml"))?)?
         })
     }

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::future::try_join_all;
+use http::header::HOST;
 
 use super::catalog::{Catalog, Service};
+use super::cpython::Cpython;
 use super::node::Node;
 use super::server::Server;
 use super::workerd::Workerd;
@@ -53,6 +56,16 @@ pub async fn print(
     }
     drop(node);
 
+    if let Some(python) = &options.cpython {
+        println!("\n| CPython, ms | {HEADING} | start's CPU | memory, MB |");
+        for copies in &apps {
+            let Some(cpython) = Cpython::start(python, &copies[0].app, cores, scratch).await?
+            else {
+                continue;
+            };
+            println!("{}", cpython.server().row_with_start(&copies[..1], warm_for).await?);
+        }
+    }
     let Some(program) = &options.workerd else { return Ok(()) };
     let workerd = Workerd::start(program, &catalog.measured, 1, cores, scratch).await?;
     println!("\n| workerd, ms | {HEADING} |");
@@ -73,6 +86,15 @@ impl Server<'_> {
         let warm_cpu = self.warm(pool, &copies[0], warm_for).await?;
         let cells = [cold, cold_cpu, second_cpu, others, warm_cpu].map(|it| format!("{:.2}", it.0));
         Ok(format!("| {} | {} |", copies[0].app.name, cells.join(" | ")))
+    }
+
+    /// For a server that has just started. It may listen before it has loaded its app.
+    async fn row_with_start(&self, copies: &[Service], warm_for: Duration) -> Result<String> {
+        let absent = http::Request::get("/absent").header(HOST, "localhost").body(Bytes::new())?;
+        self.pools[0].connect().await?.send(absent).await?;
+        let start = self.cpu_each(Duration::ZERO, 1)?.0;
+        let row = self.row(copies, warm_for).await?;
+        Ok(format!("{row} {start:.0} | {:.0} |", self.memory_bytes()? as f64 / MEGABYTE))
     }
 
     /// The median time and the mean CPU. A refused call counts as endless.

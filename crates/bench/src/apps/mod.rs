@@ -1,7 +1,8 @@
-//! `torpor-bench apps`: what ordinary apps cost on one node, and the same JavaScript on workerd.
+//! `torpor-bench apps`: what ordinary apps cost on one node, and the same apps on workerd or CPython.
 
 mod catalog;
 mod costs;
+mod cpython;
 mod loads;
 mod node;
 mod profile;
@@ -55,6 +56,10 @@ pub struct Options {
     /// then call only those apps, on both servers
     #[arg(long, value_name = "PATH")]
     workerd: Option<PathBuf>,
+    /// Also measure the apps of guests/apps/frameworks on this Python, which needs their packages,
+    /// gunicorn and uvicorn
+    #[arg(long, value_name = "PATH", conflicts_with = "loads")]
+    cpython: Option<PathBuf>,
     /// The binary to run [default: `torpor` beside this one]
     #[arg(long, value_name = "PATH")]
     torpor: Option<PathBuf>,
@@ -84,7 +89,7 @@ impl Cores {
 pub fn run(options: &Options) -> Result<()> {
     let all = sched_getaffinity(None)?;
     ensure!(options.cores <= all.count(), "there are {} cores: lower --cores", all.count());
-    if let Some(program) = &options.workerd {
+    for program in options.workerd.iter().chain(&options.cpython) {
         ensure!(program.is_file(), "there is no program {program:?}");
     }
     let apps = catalog::read(&options.folder, &options.only)?;

@@ -126,8 +126,9 @@ pub fn usage(cluster: &Cluster) -> Result<(Duration, u64)> {
 /// Starts a server on a free port. ADDRESS and WASM in its words are filled in.
 pub async fn serve(command: &[&str], file: &Path) -> Result<(Process, SocketAddr)> {
     let address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    let fill = |word: &str| {
-        word.replace("ADDRESS", &address.to_string()).replace("WASM", &file.to_string_lossy())
+    let fill = |word: &str| match word {
+        "PORT" => address.port().to_string(),
+        _ => word.replace("ADDRESS", &address.to_string()).replace("WASM", &file.to_string_lossy()),
     };
     let (words, log) =
         (Vec::from_iter(command.iter().copied().map(fill)), file.with_extension("log"));
