@@ -48,16 +48,20 @@ lint_python() (
 prepare_python
 "$tools/python/bin/pip" install --quiet --disable-pip-version-check -r "$root/examples/weather/requirements.txt" \
   -r "$root/examples/guestbook/python/requirements.txt" xxhash
-check_python "$root/scripts/fleet" "$root/guests/apps/pioneers"
+check_python "$root/scripts/fleet"
 for folder in examples/guestbook/python examples/hello-py examples/weather guests/apps/helpdesk guests/apps/receipts; do
   (cd "$root/$folder" && check_python app.py)
 done
 check_python "$root"/crates/python/{runtime,src,engine/*.py}
-lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py packages.py readable.py relay.py warm_up.py with_files.py wsgi_app.py
+lint_python guests/probe-py 2 p2.py behave.py deep.py echo.py in_django.py late.py local_time.py packages.py readable.py relay.py warm_up.py with_files.py wsgi_app.py
 (
   # Their frameworks are installed only by the tests that build them.
   mypy_flags=(--ignore-missing-imports --allow-untyped-decorators --allow-subclassing-any)
-  cd "$root/guests/probe-py" && check_python async_django.py django_database.py flask_database.py in_fastapi.py secure.py with_grip.py
+  cd "$root/guests/probe-py" && check_python async_django.py django_database.py flask_database.py in_fastapi.py secure.py with_channels.py with_grip.py with_psycopg2.py
+  check_python "$root/guests/apps/pioneers"
+  for folder in "$root"/guests/apps/frameworks/*; do
+    cd "$folder" && check_python app.py
+  done
 )
 lint_python guests/probe-py 3 p3.py
 

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from flask import Flask, abort, render_template_string, request, session
 from flask_sqlalchemy import SQLAlchemy
-from sqlalchemy import JSON, DateTime, ForeignKey, func, select
+from sqlalchemy import JSON, DateTime, Enum, ForeignKey, func, select
 from sqlalchemy.orm import Mapped, mapped_column, relationship
 from werkzeug.security import check_password_hash, generate_password_hash
 
@@ -17,6 +17,7 @@ database = SQLAlchemy()
 class Reader(database.Model):  # type: ignore[name-defined]
     name: Mapped[str] = mapped_column(primary_key=True)
     password: Mapped[str]
+    role: Mapped[str | None] = mapped_column(Enum("guest", "member", name="role"))
     loans: Mapped[list["Loan"]] = relationship(order_by="Loan.id")
 
 
@@ -34,11 +35,20 @@ def create_app() -> Flask:
     app.secret_key = os.environ["SECRET_KEY"]
     app.config["SQLALCHEMY_DATABASE_URI"] = os.environ["DATABASE_URL"]
     database.init_app(app)
+    with app.app_context():
+        database.create_all()
+
+    @app.get("/readers")
+    def readers() -> str:
+        return str(Reader.query.count())
+
+    @app.get("/drop")
+    def drop() -> str:
+        database.drop_all()
+        return "done"
 
     @app.get("/set_up")
     def set_up() -> str:
-        database.drop_all()
-        database.create_all()
         due = datetime(2031, 4, 5, tzinfo=UTC)
         loans = [
             Loan(title=it, fee=Decimal("0.10"), tags=[1], due=due)

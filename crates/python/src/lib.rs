@@ -75,9 +75,9 @@ impl Build<'_> {
         let cache = Cache::open()?;
         let project = Project::read(self.folder, self.output)?;
         project.notes().for_each(|it| (self.progress)(&it));
-        install::install(self, &cache)?;
+        let resolution = install::install(self, &cache)?;
         let engine = Engine::load(&cache, self.progress)?;
-        let packages = Packages::pack(self, &engine)?;
+        let packages = Packages::pack(self, &engine, &resolution)?;
         let project = archive::pack(project.tree, &engine.compiler(), now)?;
         let component = packages.component(&engine, &project);
         ensure!(

@@ -14,11 +14,13 @@ use crate::cache::kept;
 use crate::engine::{Engine, evaluate};
 use crate::format::MOUNTS;
 use crate::frameworks::{FRAMEWORKS, has_plugin};
-use crate::install::{FOLDER, FOR_PSYCOPG2, NATIVE, REQUIREMENTS};
+use crate::install::{FOLDER, NATIVE, REQUIREMENTS, Resolution};
 use crate::{Build, selection};
 
 const FRAMEWORK: &str = MOUNTS[0];
 const OTHERS: &str = MOUNTS[1];
+/// `pip freeze` lists these, though only a server or SQLAlchemy's asyncio imports them.
+const OF_SERVERS: [&str; 5] = ["gevent", "greenlet", "httptools", "uvloop", "watchfiles"];
 
 pub struct Packages {
     framework: Vec<u8>,
@@ -31,8 +33,6 @@ struct Distribution {
     /// As its folder spells it.
     name: String,
     files: Vec<String>,
-    /// The names of all that it may require, with any extra.
-    requires: BTreeSet<String>,
     has_plugin: bool,
 }
 
@@ -60,7 +60,7 @@ fn recorded_path(line: &str) -> &str {
 }
 
 impl Packages {
-    pub fn pack(build: &Build, engine: &Engine) -> Result<Packages> {
+    pub fn pack(build: &Build, engine: &Engine, resolution: &Resolution) -> Result<Packages> {
         let folder = build.folder.join(FOLDER);
         let files = read(&folder, &selection::rules_for_packages(build.folder)?)?;
         let installed = distributions(&files);
@@ -87,7 +87,7 @@ impl Packages {
         let inputs = Digest::of_parts(&[&engine.digest.0, &digests[0].0, &digests[1].0]);
         let errors =
             kept(&folder.join(".unusable"), inputs, || packages.import_errors(engine, &installed))?;
-        report_unusable(build, &installed, &serde_json::from_slice(&errors)?)?;
+        report_unusable(build, &installed, resolution, &serde_json::from_slice(&errors)?)?;
         Ok(packages)
     }
 
@@ -135,30 +135,24 @@ impl Distribution {
 fn report_unusable(
     build: &Build,
     installed: &[Distribution],
+    resolution: &Resolution,
     errors: &BTreeMap<String, String>,
 ) -> Result<()> {
-    let (mut wanted, mut advice) = (Vec::new(), String::new());
+    let mut wanted = Vec::new();
     for package in installed {
         let Some(error) = package.native_modules().into_iter().find_map(|it| errors.get(it)) else {
             continue;
         };
         let text = format!("{} has native code that the engine lacks ({error})", package.name);
-        match installed
-            .iter()
-            .any(|it| it.name != package.name && it.requires.contains(&package.name))
-        {
-            true => (build.progress)(&format!("warning: {text}, so the app cannot import it")),
-            false => {
-                wanted.push(text);
-                if package.name.starts_with("psycopg2") {
-                    advice = format!(". {FOR_PSYCOPG2}");
-                }
-            }
+        let is_own = resolution.own().any(|it| normal(it) == package.name);
+        match is_own && !OF_SERVERS.contains(&&*package.name) {
+            true => wanted.push(text),
+            false => (build.progress)(&format!("warning: {text}, so the app cannot import it")),
         }
     }
     if !wanted.is_empty() {
         bail!(
-            "{}. Take it out of {REQUIREMENTS}, or use a package in pure Python{advice}",
+            "{}. Take it out of {REQUIREMENTS}, or use a package in pure Python",
             wanted.join(", and ")
         );
     }
@@ -197,13 +191,9 @@ fn distributions(files: &BTreeMap<String, Vec<u8>>) -> Vec<Distribution> {
         let text = |name| {
             String::from_utf8_lossy(files.get(&format!("{folder}/{name}")).map_or(&[], |it| it))
         };
-        let metadata = text("METADATA");
-        let requires = metadata.lines().filter_map(|it| it.strip_prefix("Requires-Dist: "));
-        let is_end = |it: char| !it.is_alphanumeric() && !"-_.".contains(it);
         Distribution {
             name: normal(folder.split('-').next().unwrap_or(folder)),
             files: text("RECORD").lines().map(|it| recorded_path(it).to_owned()).collect(),
-            requires: requires.filter_map(|it| it.split(is_end).next()).map(normal).collect(),
             has_plugin: has_plugin(&text("entry_points.txt")),
         }
     };

@@ -8,6 +8,7 @@ mod exchange;
 mod foreign;
 mod format;
 mod key_value;
+mod local_time;
 mod passwords;
 mod phase;
 mod shims;
@@ -153,6 +154,8 @@ mod _torpor {
     use crate::foreign::{address_of, call_c, callback, function_of_libpq, read_memory};
     #[pymodule_export]
     use crate::key_value::{Bucket, Cas, StoreError};
+    #[pymodule_export]
+    use crate::local_time::{set_zone, set_zone_when_needed};
 
     #[pyfunction]
     fn settings() -> Vec<(String, String)> {

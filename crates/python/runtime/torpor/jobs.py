@@ -3,18 +3,14 @@
 import json
 import math
 from collections.abc import Mapping
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+
+from torpor_runtime.node import NodeError, post
 
 __all__ = ["JobError", "send"]
 
 
-class JobError(OSError):
+class JobError(NodeError):
     """Unless `executed` is "no", the job may be kept: send it again with its key."""
-
-    def __init__(self, problem: Mapping[str, str]) -> None:
-        super().__init__(f"{problem['detail']} ({problem['code']})")
-        self.code, self.executed = problem["code"], problem["executed"]
 
 
 def send(
@@ -45,9 +41,4 @@ def send(
         "prefer": "respond-async",
         "torpor-delay-ms": str(math.ceil(delay * 1000)),
     }
-    url = f"http://{service or 'self.jobs'}.torpor.internal{path}"
-    try:
-        with urlopen(Request(url, data, fields, method="POST")) as answer:
-            return str(json.load(answer)["id"])
-    except HTTPError as answer:
-        raise JobError(json.load(answer)) from None
+    return str(post(service or "self.jobs", path, data, fields, JobError)["id"])

@@ -4,12 +4,14 @@ from collections.abc import Callable
 from typing import Any
 
 from . import (
+    access,
     client,
     client_httpx,
     home,
     locales,
     locks,
     loops,
+    schemas,
     sqlite,
     strftime,
     temporary,
@@ -25,10 +27,12 @@ ALL: dict[str, Callable[[Any], None]] = {
     "httpx._transports.default": client_httpx.adapt,
     "httpx2._transports.default": client_httpx.adapt,
     "locale": locales.adapt,
+    "os": access.adapt,
     "posixpath": home.adapt,
     "queue": locks.adapt_queue,
     "requests.adapters": client.adapt_requests,
     "sentry_sdk.worker": threads.adapt_sentry,
+    "sqlalchemy.sql.schema": schemas.adapt,
     "sqlite3.dbapi2": sqlite.adapt,
     "tempfile": temporary.adapt,
     "threading": locks.adapt,

@@ -20,6 +20,7 @@ from . import (
     heap,
     host,
     imports,
+    local_time,
     top_level,
 )
 from . import warm_up as warm_ups
@@ -45,9 +46,10 @@ CORES = {
 }
 ADVICE = {
     "only a real call can use the network": (
-        "Top-level code has no network. Move such work, as `create_all()` or a migration, "
+        "Top-level code has no network. Move such work, as a migration or adding the first rows, "
         "into a view, or run it from your own machine."
-    )
+    ),
+    "Read-only file system": "A service's files are read-only. Keep data in PostgreSQL, or in a key-value store.",
 }
 
 application: Application
@@ -59,6 +61,7 @@ def start() -> None:
         import_module(name)
     import_module("mimetypes").init()
     environment.record()
+    local_time.follow_environment()
     heap.freeze()
 
 

@@ -24,7 +24,6 @@ DJANGO_APPS = {
     "sessions": "serializers",
     "staticfiles": "storage",
 }
-UTC_NAMES = "UTC UCT GMT GMT0 GMT+0 GMT-0 Greenwich Universal Zulu".split()
 
 
 class OptionalPackages:
@@ -62,14 +61,6 @@ def compile_templates(get: Callable[[str], object], names: Iterable[str]) -> Non
     for name in islice(names, TEMPLATES_MAX):
         with suppress(Exception):
             get(name)
-
-
-def check_django(settings: Any) -> None:
-    zone = settings.TIME_ZONE
-    if not settings.USE_TZ and zone and zone.removeprefix("Etc/") not in UTC_NAMES:
-        raise ValueError(
-            "local time is always UTC here: set Django's USE_TZ, or TIME_ZONE = 'UTC'"
-        )
 
 
 def set_django_up(settings: Any) -> None:
@@ -117,7 +108,6 @@ def set_django_up(settings: Any) -> None:
 def finish_setup(app: Any) -> None:
     settings = getattr(sys.modules.get("django.conf"), "settings", None)
     if settings is not None and settings.configured:
-        check_django(settings)
         try:
             if import_module("django.apps").apps.ready:
                 set_django_up(settings)

@@ -4,6 +4,7 @@ import os
 import sys
 from collections.abc import Callable
 from contextlib import nullcontext
+from importlib import import_module
 from importlib.machinery import SourceFileLoader
 from types import ModuleType
 from typing import Any
@@ -30,6 +31,9 @@ def adapt(wanted: dict[str, Callable[[Any], None]]) -> None:
 
 
 def exec_module(loader: SourceFileLoader, module: ModuleType) -> None:
+    if module.__name__ == "psycopg2":
+        native = import_module(".psycopg2", __package__)
+        vars(module)["_psycopg"] = sys.modules["psycopg2._psycopg"] = native
     with libpq.as_ctypes() if module.__name__ == "psycopg.pq" else nullcontext():
         super(SourceFileLoader, loader).exec_module(module)
     is_own = (

@@ -18,6 +18,9 @@ from . import host
 WORD_BYTES = 4
 CONNECTING = {"PQconnectdb", "PQconnectStart", "PQping"}
 
+# The engine has one callback. Of these, it calls that of its first argument, or else psycopg's, which has the key 0.
+receivers: dict[int, Callable[[int, int], object]] = {}
+
 
 class Type(type):
     def __mul__(cls, length: int) -> type:
@@ -130,6 +133,16 @@ def POINTER(target: type) -> type:
     )
 
 
+def receive(first: int, second: int) -> None:
+    (receivers.get(first) or receivers[0])(first, second)
+
+
+def collect_notices(connection: int, notices: list[bytes]) -> None:
+    receivers[connection] = lambda _, message: notices.append(string_at(message))
+    setter = function_of_libpq("PQsetNoticeProcessor")
+    call_c(setter, True, connection, callback(receive), connection)
+
+
 def CFUNCTYPE(result: None, *kinds: Any) -> type:
     """For the receiver of notices, which is the only callback."""
 
@@ -137,14 +150,10 @@ def CFUNCTYPE(result: None, *kinds: Any) -> type:
         convert = int
 
         def __new__(cls, function: Callable[..., object]) -> Self:
-            return super().__new__(
-                cls,
-                callback(
-                    lambda *words: function(
-                        *(a.convert(b) for a, b in zip(kinds, words))
-                    )
-                ),
+            receivers[0] = lambda *words: function(
+                *(a.convert(b) for a, b in zip(kinds, words))
             )
+            return super().__new__(cls, callback(receive))
 
     return Callback
 

@@ -22,8 +22,11 @@ def filled(moment: Any, directive: re.Match[str]) -> str:
     if letter not in NUMBERS and letter not in TEXTS:
         return directive[0]
     text = plain(f"%{STAND_INS.get(letter, letter)}", moment)
-    if letter == "Z" and moment[8] >= 0:
-        text = text or "UTC"
+    if letter == "Z":
+        usual = time.tzname[moment[8] > 0] if moment[8] >= 0 else ""
+        text = getattr(moment, "tm_zone", None) or usual
+    elif letter == "s":
+        text = str(int(time.mktime(moment)))
     width, padding = int(given_width or 0), flags.strip("^#")[-1:]
     if letter in NUMBERS:
         text, padding = str(int(text)), padding or ("_" if letter in "ekls" else "0")

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, run, wait_until};
+use crate::overload::{add_tenant, level};
 
 /// A new project in the folder `app`, which may reach the origin.
 fn project(source: &str) -> (Cluster, Origin) {
@@ -290,11 +291,66 @@ fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     // Their top modules load without it.
     build("requirements.txt", "cryptography").fails(1, "cryptography has native code");
     build("requirements.txt", "Pillow").fails(1, "pillow has native code");
-    for driver in ["psycopg2", "psycopg2-binary"] {
-        build("requirements.txt", driver).fails(1, "In place of psycopg2, require psycopg");
-    }
+    // An extra of Django's names it too.
+    build("requirements.txt", "bcrypt\ndjango").fails(1, "bcrypt has native code");
+    build("requirements.txt", "pydantic<2.13")
+        .fails(1, "the engine has their native code: pydantic==2.14.4");
     build("requirements.txt", "pydantic==2.12.5")
         .fails(1, "the engine has their native code: pydantic==2.14.4");
+    fs::write(cluster.path("app/app.py"), "import pydantic as it; app = print; print(it.VERSION)")
+        .unwrap();
+    let asked_for = build("requirements.txt", "pydantic<2\ngreenlet");
+    for part in ["\n1.10.", "warning: greenlet has native code"] {
+        assert!(asked_for.stderr.contains(part), "{asked_for:?}");
+    }
+    asked_for.ok();
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn local_time_follows_tz_as_it_does_on_linux() {
+    let (cluster, _) = project("guests/probe-py/local_time.py");
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    let ask = |zone: &str| cluster.call(0, "app", &format!("/?{zone}")).send().whole().to_owned();
+    let on_linux = |zone: &str| {
+        let mut python = Command::new("python3");
+        run(python.arg(repo("guests/probe-py/local_time.py")).env("TZ", zone)).ok().to_owned()
+    };
+    let zones = "Europe/Berlin America/New_York Australia/Lord_Howe Asia/Kathmandu UTC \
+        :Asia/Tokyo EST5EDT,M3.2.0,M11.1.0";
+    for zone in zones.split(' ') {
+        assert_eq!(ask(zone), on_linux(zone), "{zone}");
+    }
+    assert!(ask("Mars/Olympus").contains("which is no time zone"));
+    assert_eq!(ask(""), on_linux("UTC"));
+
+    // First in calls alone, and then at the top level too.
+    for (zone, top) in [("Asia/Tokyo", ""), ("Europe/Berlin", "FIXED = facts()")] {
+        append(&cluster, "app.py", top);
+        run(cluster.command(&["deploy", "--build", "app", "--secret", "TZ"]).env("TZ", zone)).ok();
+        assert_eq!(ask(""), on_linux(zone), "{zone}");
+    }
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn a_change_of_a_secret_passes_another_tenants_endless_top_level_code() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["new", "app", "--language", "python"]).ok();
+    append(&cluster, "app.py", "\nimport os\nwhile os.environ.get('KEY') == 'endless': pass\n");
+    add_tenant(&cluster, "other");
+    for tenant in ["default", "other"] {
+        let deploy = ["deploy", "--build", "app", "--secret", "KEY", "--tenant", tenant];
+        run(cluster.command(&deploy).env("KEY", "first")).ok();
+    }
+    let set = |tenant: &str, value: &'static str| {
+        let path = format!("/v1/tenants/{tenant}/services/app/secrets/KEY");
+        cluster.control(0, &path).post(value).method("PUT").once().unwrap()
+    };
+    // The preparation goes on, for a repeat of the request.
+    set("other", "endless").problem(503, "preparing");
+    wait_until("the change", || set("default", "second").status == 200);
+    assert_eq!(level(&cluster, "compiles", "depth"), 1.0, "the endless code has ended first");
 }
 
 #[test]
@@ -363,7 +419,7 @@ fn fastapi_validates_streams_waits_for_several_things_and_has_its_lifespan() {
 
 #[test]
 #[ignore = "needs Python and its registry"]
-fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
+fn django_has_its_languages_and_its_time_zone() {
     let (cluster, _) = project("guests/probe-py/in_django.py");
     append(&cluster, "requirements.txt", "django==5.2.7");
     // A catalog of one entry: its head, the length and place of each text, and the texts.
@@ -386,8 +442,18 @@ fn django_has_its_languages_and_gives_no_utc_for_a_local_time() {
         cluster.call(0, "app", "/").send().whole(),
         "2024-04-03 2024-05-06 Ja heute Tee Tee"
     );
-    append(&cluster, "app.py", "conf.settings.USE_TZ = False");
-    cluster.cli(&["build", "app"]).fails(1, "local time is always UTC");
+
+    let settings =
+        "ALLOWED_HOSTS = ['*']\nROOT_URLCONF = 'app'\nTIME_ZONE = 'Asia/Kathmandu'\nUSE_TZ = False";
+    let app = "import datetime, os\nos.environ['DJANGO_SETTINGS_MODULE'] = 'settings'\n\
+        from django import http, urls\nfrom django.core import wsgi\nfrom django.utils import timezone\n\
+        ahead = lambda: (timezone.now() - datetime.datetime.utcnow()).total_seconds()\n\
+        urlpatterns = [urls.path('', lambda _: http.HttpResponse(round(ahead() / 900) * 15))]\n\
+        app = wsgi.get_wsgi_application()";
+    append(&cluster, "settings.py", settings);
+    fs::write(cluster.path("app/app.py"), app).unwrap();
+    cluster.cli(&["deploy", "--build", "app"]).ok();
+    assert_eq!(cluster.call(0, "app", "/").send().whole(), "345");
 }
 
 #[test]

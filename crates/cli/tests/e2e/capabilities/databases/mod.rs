@@ -175,12 +175,28 @@ fn django_migrates_signs_in_and_shows_its_admin_over_tls() {
 
 #[test]
 #[ignore = "needs PostgreSQL, and Python and its registry"]
-fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_either_driver() {
+fn psycopg2_gives_the_values_and_errors_of_its_native_code() {
     let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
-    let requirements = "flask==3.1.3\nflask-sqlalchemy==3.1.1\npg8000==1.31.8\npsycopg==3.3.11";
-    for driver in ["pg8000", "psycopg"] {
+    let url = postgres.url() + "?sslmode=verify-full&sslrootcert=server.crt";
+    deploy_python(&cluster, &postgres, "with_psycopg2:app", "psycopg2-binary", &url);
+    assert_eq!(visit(&cluster, "/", "a=b").0, "done");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_each_driver() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let requirements = "flask==3.1.3\nflask-sqlalchemy==3.1.1\npg8000==1.31.8\npsycopg==3.3.11\n\
+        psycopg2==2.9.9";
+    for driver in ["pg8000", "psycopg", "psycopg2"] {
         let url = postgres.url().replacen("postgres", &format!("postgresql+{driver}"), 1);
         deploy_python(&cluster, &postgres, "flask_database:create_app()", requirements, &url);
+        // Each of these finds no tables, which top-level code has asked for.
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(visit(&cluster, "/readers", "a=b").0, "0"));
+            }
+        });
         assert_eq!(visit(&cluster, "/set_up", "a=b").0, "done");
         assert_eq!(cluster.call(0, SERVICE, "/sign_in?password=wrong").send().status, 403);
         let (_, cookie) = visit(&cluster, "/sign_in?password=right", "a=b");
@@ -189,5 +205,6 @@ fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_either_driver() {
             visit(&cluster, "/loans", &cookie).0,
             format!("&lt;é&gt; 0.10 [1] {due}; b 0.10 [1] {due}; 0.20")
         );
+        assert_eq!(visit(&cluster, "/drop", "a=b").0, "done");
     }
 }

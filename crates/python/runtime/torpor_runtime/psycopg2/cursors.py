@@ -1,0 +1,291 @@
+"""Cursors. `psycopg2.extras` derives from the class, so what is ours alone starts with `_`."""
+
+import io
+from collections.abc import Iterable, Mapping
+from datetime import timezone
+from typing import Any, Self
+
+from .casting import TYPES, Type, string_types
+from .errors import InterfaceError, ProgrammingError, lacking
+from .pq import COPY_IN, COPY_OUT, EMPTY_QUERY, TUPLES_OK, pq, take, text, word
+from .quoting import filled, quoted
+from .results import Column, Result
+
+IN_ERROR = 3
+
+
+def identifier(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+class cursor:
+    arraysize, itersize = 1, 2000
+    rowcount, rownumber, lastrowid = -1, 0, 0
+    description: tuple[Column, ...] | None = None
+    query: bytes | None = None
+    statusmessage: str | None = None
+    row_factory: Any = None
+    tzinfo_factory: Any = timezone
+    withhold = False
+    scrollable: bool | None = None
+    nextset = lacking("nextset")
+
+    _is_closed = False
+    # None unless it has rows.
+    _result: Result | None = None
+
+    def __init__(self, conn: Any, name: str | None = None) -> None:
+        self.connection, self.name = conn, name
+        self.string_types: dict[int, Type] = {}
+        self._transaction = conn._ended
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        self._check()
+        if self.name and not (self._result and self.rownumber < self._result.rows):
+            self._ask(f"FETCH FORWARD {self.itersize} FROM")
+        if not (rows := self._take(1)):
+            raise StopIteration
+        return rows[0]
+
+    @property
+    def closed(self) -> bool:
+        return bool(self._is_closed or self.connection.closed)
+
+    def _check(self) -> None:
+        if self.closed:
+            raise InterfaceError("cursor already closed")
+
+    def _is_valid(self) -> bool:
+        return self.withhold or self._transaction == self.connection._ended
+
+    def _type_of(self, oid: int) -> Type:
+        scopes = self.string_types, self.connection.string_types, string_types
+        return next((it[oid] for it in scopes if oid in it), TYPES["STRING"])
+
+    def _run(self, sql: bytes) -> int:
+        self._result = self.description = self.statusmessage = None
+        self.rowcount, self.rownumber = -1, 0
+        if not (self.name and self.withhold and self.query and sql is not self.query):
+            self.connection._begin()
+        return self._accept(self.connection._run(sql, self))
+
+    def _accept(self, result: Result) -> int:
+        if result.status == EMPTY_QUERY:
+            raise ProgrammingError("can't execute an empty query")
+        self.statusmessage = text(pq.cmdStatus(result.address))
+        self.rowcount = result.changed_rows()
+        if result.status == TUPLES_OK:
+            codec = self.connection._codec
+            columns = tuple(result.column(it, codec) for it in range(result.width))
+            self._result, self.rowcount, self.description = result, result.rows, columns
+            self._types = [self._type_of(it.type_code or 0) for it in columns]
+        return result.status
+
+    def _ask(self, command: str) -> None:
+        """Of the server's cursor."""
+        assert self.name
+        if not self._is_valid():
+            raise ProgrammingError("named cursor isn't valid anymore")
+        self._run(self._encoded(f"{command} {identifier(self.name)}"))
+
+    def _exists(self) -> bool:
+        """Another statement may have declared it."""
+        sql = b"SELECT FROM pg_catalog.pg_cursors WHERE name = %s"
+        name = quoted(self.name, self.connection)
+        return bool(self.query or self.connection._run(sql % name).rows)
+
+    def _take(self, count: int) -> list[Any]:
+        if not (result := self._result):
+            raise ProgrammingError("no results to fetch")
+        first, rows = self.rownumber, []
+        self.rownumber = result.rows if count < 0 else min(first + count, result.rows)
+        for number in range(first, self.rownumber):
+            row = tuple(
+                [
+                    kind(result.value(number, at), self)
+                    for at, kind in enumerate(self._types)
+                ]
+            )
+            if self.row_factory:
+                values, row = row, self.row_factory(self)
+                for at, value in enumerate(values):
+                    row[at] = value
+            rows.append(row)
+        return rows
+
+    def _fetch(self, count: int) -> list[Any]:
+        self._check()
+        if self.name:
+            self._ask(f"FETCH FORWARD {'ALL' if count < 0 else count} FROM")
+        return self._take(count)
+
+    def _encoded(self, query: Any) -> bytes:
+        # As those of `psycopg2.sql` have.
+        query = (
+            query.as_string(self.connection) if hasattr(query, "as_string") else query
+        )
+        if not query:
+            raise ProgrammingError("can't execute an empty query")
+        if not isinstance(query, str | bytes):
+            kind = type(query).__name__
+            raise TypeError(
+                f"argument 1 must be a string or unicode object: got {kind} instead"
+            )
+        return query.encode(self.connection._codec) if isinstance(query, str) else query
+
+    def _execute(self, query: Any, values: Any) -> None:
+        self._check()
+        sql = cursor.mogrify(self, query, values)
+        if self.name:
+            if self.query:
+                raise ProgrammingError(
+                    "can't call .execute() on named cursors more than once"
+                )
+            if self.connection.autocommit and not self.withhold:
+                raise ProgrammingError(
+                    "can't use a named cursor outside of transactions"
+                )
+            if not self._is_valid():
+                raise ProgrammingError("named cursor isn't valid anymore")
+            scroll = {None: "", True: "SCROLL ", False: "NO SCROLL "}[self.scrollable]
+            hold = "WITH" if self.withhold else "WITHOUT"
+            start = f"DECLARE {identifier(self.name)} {scroll}CURSOR {hold} HOLD FOR "
+            sql = self._encoded(start) + sql
+        self.query = sql
+        # libpq ends that copy at the next statement.
+        if self._run(sql) in (COPY_IN, COPY_OUT):
+            raise ProgrammingError(
+                "can't execute COPY: use the method copy_expert() instead"
+            )
+
+    def mogrify(self, query: Any, vars: Any = None) -> bytes:
+        sql = self._encoded(query)
+        return sql if vars is None else filled(sql, vars, self.connection)
+
+    def execute(self, query: Any, vars: Any = None) -> None:
+        self._execute(query, vars)
+
+    def executemany(self, query: Any, vars_list: Iterable[Any]) -> None:
+        self._check()
+        if self.name:
+            raise ProgrammingError("can't call .executemany() on named cursors")
+        total = 0
+        for values in vars_list:
+            self._execute(query, values)
+            total = -1 if -1 in (total, self.rowcount) else total + self.rowcount
+        self.rowcount, self._result, self.description = total, None, None
+
+    def callproc(self, procname: str, parameters: Any = None) -> Any:
+        is_named = isinstance(parameters, Mapping)
+        values = list(parameters.values() if is_named else parameters or [])
+        names = (
+            [f"{identifier(it)} := " for it in parameters]
+            if is_named
+            else [""] * len(values)
+        )
+        places = ",".join(it.replace("%", "%%") + "%s" for it in names)
+        self._execute(f"SELECT * FROM {procname}({places})", values)
+        return None if is_named else parameters
+
+    def fetchone(self) -> Any:
+        return next(iter(self._fetch(1)), None)
+
+    def fetchmany(self, size: int | None = None) -> list[Any]:
+        return self._fetch(self.arraysize if size is None else size)
+
+    def fetchall(self) -> list[Any]:
+        return self._fetch(-1)
+
+    def scroll(self, value: int, mode: str = "relative") -> None:
+        self._check()
+        if mode not in ("relative", "absolute"):
+            raise ProgrammingError("scroll mode must be 'relative' or 'absolute'")
+        if self.name:
+            return self._ask(f"MOVE {'ABSOLUTE ' * (mode == 'absolute')}{value:d} FROM")
+        value += self.rownumber if mode == "relative" else 0
+        if not 0 <= value < self.rowcount:
+            raise ProgrammingError("scroll destination out of bounds")
+        self.rownumber = value
+
+    def cast(self, oid: int, value: str | bytes | None) -> Any:
+        return self._type_of(oid)(value, self)
+
+    def setinputsizes(self, *_: object) -> None:
+        self._check()
+
+    setoutputsize = setinputsizes
+
+    def close(self) -> None:
+        if self.name and not self.closed and self._is_valid():
+            if self.connection.get_transaction_status() != IN_ERROR and self._exists():
+                self._ask("CLOSE")
+        self._is_closed, self._result = True, None
+
+    def copy_expert(self, sql: Any, file: Any, size: int = 8192) -> None:
+        self._check()
+        if not hasattr(file, "read") and not hasattr(file, "write"):
+            raise TypeError("file must be a readable or a writeable file-like object")
+        self.query = self._encoded(sql)
+        status, native = self._run(self.query), self.connection._native
+        codec, place = self.connection._codec, bytearray(4)
+        if status == COPY_IN:
+            cause: bytes | None = None
+            try:
+                while data := file.read(size):
+                    data = data.encode(codec) if isinstance(data, str) else bytes(data)
+                    if pq.putCopyData(native, data, len(data)) < 0:
+                        break
+            except Exception as error:
+                cause = (
+                    f"error in .read() call: {type(error).__name__} {error}".encode()
+                )
+            pq.putCopyEnd(native, cause)
+        elif status == COPY_OUT:
+            while (length := pq.getCopyData(native, place, 0)) > 0:
+                data = take(word(place), length)
+                file.write(
+                    data.decode(codec) if isinstance(file, io.TextIOBase) else data
+                )
+        while address := pq.getResult(native):
+            self._accept(self.connection._checked(address, self))
+
+    def _copy(
+        self, table: str, columns: Iterable[str] | None, way: str, *marks: str
+    ) -> bytes:
+        names = ",".join(map(identifier, columns or []))
+        start = f"COPY {identifier(table)}{names and f'({names})'} {way} WITH "
+        literals = tuple(quoted(it, self.connection) for it in marks)
+        return self._encoded(start) + b"DELIMITER AS %s NULL AS %s" % literals
+
+    def copy_from(
+        self,
+        file: Any,
+        table: str,
+        sep: str = "\t",
+        null: str = "\\N",
+        size: int = 8192,
+        columns: Iterable[str] | None = None,
+    ) -> None:
+        sql = self._copy(table, columns, "FROM stdin", sep, null)
+        cursor.copy_expert(self, sql, file, size)
+
+    def copy_to(
+        self,
+        file: Any,
+        table: str,
+        sep: str = "\t",
+        null: str = "\\N",
+        columns: Iterable[str] | None = None,
+    ) -> None:
+        cursor.copy_expert(
+            self, self._copy(table, columns, "TO stdout", sep, null), file
+        )

@@ -1,0 +1,99 @@
+"""SQLAlchemy's `create_all()` in top-level code, which has no network.
+
+It only adds what is missing, so it can be put off and repeated. Each call runs it before the first connection that
+the app takes from that engine, if a table is missing.
+"""
+
+from collections.abc import Callable
+from functools import wraps
+from importlib import import_module
+from typing import Any
+
+import _torpor
+
+# PostgreSQL's advisory lock, which keeps two calls from making the same table.
+LOCK = int.from_bytes(b"torpor")
+
+
+def question_for(engine: Any, relations: list[Any]) -> str:
+    """Whether PostgreSQL has them all. SQLAlchemy would compile a query for each, in each call."""
+    preparer = engine.dialect.identifier_preparer
+    names = (preparer.format_table(it).replace("'", "''") for it in relations)
+    found = (f" AND pg_catalog.to_regclass('{it}') IS NOT NULL" for it in names)
+    return "SELECT true" + "".join(found)
+
+
+def create_in_turn(connection: Any, create: Callable[[Any], None]) -> None:
+    """The lock lasts for a transaction, which a pooler keeps on one connection. With autocommit, none has begun."""
+    with connection.begin():
+        # A call that has waited for the lock must see what the one before has made.
+        connection.exec_driver_sql("BEGIN ISOLATION LEVEL READ COMMITTED")
+        try:
+            connection.exec_driver_sql(f"SELECT pg_advisory_xact_lock({LOCK})")
+            create(connection)
+        except Exception:
+            connection.exec_driver_sql("ROLLBACK")
+            raise
+        connection.exec_driver_sql("COMMIT")
+
+
+def put_off(engine: Any, relations: list[Any], create: Callable[[Any], None]) -> None:
+    is_due, question = True, question_for(engine, relations)
+
+    def on_connect(connection: Any) -> None:
+        nonlocal is_due
+        if not is_due:
+            return
+        is_due = False
+        try:
+            with connection.begin():
+                is_missing = not connection.exec_driver_sql(question).scalar()
+            if is_missing:
+                create_in_turn(connection, create)
+        except BaseException:
+            is_due = True
+            connection.close()
+            raise
+
+    import_module("sqlalchemy.event").listen(engine, "engine_connect", on_connect)
+
+
+def has_hooks(metadata: Any) -> bool:
+    """The app's own would run at each start, whatever is missing. Those of types such as `Enum` only add theirs."""
+    hooks = [*metadata.dispatch.before_create, *metadata.dispatch.after_create]
+    functions = (getattr(it, "func", it) for it in hooks)
+    names = (getattr(it, "__name__", getattr(it, "name", "")) for it in functions)
+    return any(it != "_on_metadata_create" for it in names)
+
+
+def can_wait(metadata: Any, bind: Any) -> bool:
+    return (
+        hasattr(bind, "pool")
+        and bind.dialect.name == "postgresql"
+        and "schema_translate_map" not in bind.get_execution_options()
+        and not has_hooks(metadata)
+    )
+
+
+def adapt(schema: Any) -> None:
+    plain = schema.MetaData.create_all
+
+    @wraps(plain)
+    def create_all(
+        metadata: Any, bind: Any, tables: Any = None, checkfirst: Any = True
+    ) -> None:
+        if _torpor.is_in_call() or not (checkfirst and can_wait(metadata, bind)):
+            plain(metadata, bind, tables, checkfirst)
+            return
+        # Those that the app declares later are not meant.
+        meant = list(metadata.tables.values() if tables is None else tables)
+        sequences = [
+            it
+            for it in metadata._sequences.values()
+            if it.column is None and not it.optional
+        ]
+        put_off(
+            bind, meant + sequences, lambda it: plain(metadata, it, meant, checkfirst)
+        )
+
+    schema.MetaData.create_all = create_all

@@ -1,0 +1,96 @@
+"""psycopg2, in the PostgreSQL of `DATABASE_URL`. As a program, it checks the same of the package's own native code."""
+
+import io
+import os
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import Decimal
+from typing import Any
+from wsgiref.types import StartResponse, WSGIEnvironment
+
+import psycopg2
+from psycopg2 import errors, extras, sql
+
+TEXTS = ["", "é'\\'; --", '"{a,b}" %s', "NULL"]
+VALUES = [
+    *(None, True, -1, 2**62, Decimal("-0.10"), float("inf"), *TEXTS),
+    *(date(2031, 4, 5), time(1, 2, 3, 4), datetime(2031, 4, 5, 6, tzinfo=UTC)),
+    *(timedelta(-3, 5, 7), [[1, None], [3, 4]], TEXTS, uuid.UUID(int=7)),
+]
+extras.register_uuid()
+
+
+@contextmanager
+def raises(kind: type[Exception]) -> Iterator[list[Any]]:
+    caught: list[Any] = []
+    try:
+        yield caught
+    except kind as error:
+        caught.append(error)
+    assert caught, kind
+
+
+def check_values(cursor: Any) -> None:
+    def ask(query: object, values: object = None) -> Any:
+        cursor.execute(query, values)
+        return cursor.fetchone()[0]
+
+    for conforming in "off", "on":
+        cursor.execute(f"SET standard_conforming_strings = {conforming}")
+        assert [ask("SELECT %s", [it]) for it in TEXTS] == TEXTS
+        assert bytes(ask("SELECT %s", [bytes(range(256))])) == bytes(range(256))
+    assert [ask("SELECT %s", [it]) for it in VALUES] == VALUES
+    assert ask("SELECT 5-%(a)s-%(a)s %% 2", {"a": -3}) == 9
+    assert ask("SELECT 2 IN %s", [(1, 2)])
+    assert ask("SELECT %s::jsonb", [extras.Json({"a": ["é"]})]) == {"a": ["é"]}
+    assert ask("SELECT '1 year 2 mons -1 day -01:00'::interval") == timedelta(
+        424, -3600
+    )
+    assert ask(sql.SQL("SELECT 1 AS {}").format(sql.Identifier('a"b'))) == 1
+    assert cursor.description[0][:2] == ('a"b', psycopg2.NUMBER)
+    with raises(ValueError):
+        ask("SELECT %s", ["a\0"])
+    with raises(psycopg2.ProgrammingError):
+        ask("SELECT %s", [{}])
+
+
+def check_tables(database: Any, cursor: Any) -> None:
+    with database:
+        cursor.execute("CREATE TEMP TABLE t (a int PRIMARY KEY, b text)")
+        extras.execute_values(cursor, "INSERT INTO t VALUES %s", [(1, "é"), (2, None)])
+    with raises(errors.UniqueViolation) as caught, database:
+        cursor.executemany("INSERT INTO t VALUES (%s)", [[9], [1]])
+    assert isinstance(caught[0], psycopg2.IntegrityError)
+    assert (caught[0].pgcode, caught[0].diag.constraint_name) == ("23505", "t_pkey")
+    cursor.copy_from(io.StringIO("3\tü\n"), "t")
+    cursor.copy_expert("COPY t TO STDOUT CSV", copied := io.StringIO())
+    assert copied.getvalue() == "1,é\n2,\n3,ü\n"
+    with database.cursor("named", cursor_factory=extras.RealDictCursor) as named:
+        named.itersize = 2
+        named.execute("SELECT a FROM t ORDER BY a")
+        assert list(named) == [{"a": 1}, {"a": 2}, {"a": 3}]
+    cursor.execute("DO $$BEGIN RAISE NOTICE 'noted'; END$$")
+    assert database.notices[-1] == "NOTICE:  noted\n"
+    with raises(psycopg2.OperationalError):
+        cursor.execute("SELECT pg_terminate_backend(pg_backend_pid())")
+    assert database.closed
+
+
+def check() -> None:
+    database = psycopg2.connect(os.environ["DATABASE_URL"])
+    check_values(database.cursor())
+    check_tables(database, database.cursor())
+    with raises(psycopg2.OperationalError):
+        psycopg2.connect(os.environ["DATABASE_URL"], dbname="absent")
+
+
+def app(_: WSGIEnvironment, start_response: StartResponse) -> list[bytes]:
+    check()
+    start_response("200 OK", [])
+    return [b"done"]
+
+
+if __name__ == "__main__":
+    check()

@@ -1,0 +1,54 @@
+# What ordinary Python apps do as they are imported
+
+**The problem.** Django, Flask and FastAPI ran, but the usual Flask app with SQLAlchemy did not. It requires `psycopg2`, and calls `db.create_all()` at the top level, which has no network.
+A tester had also found local time, `os.access` and two decisions of the build to be wrong. All times are from a busy machine and a development build.
+
+## `create_all()`
+
+| Option | Why not, or why |
+|---|---|
+| A network for top-level code | It would cover migrations and first rows too. But the process that prepares is sandboxed and has no sockets, a pool's connections would be dead in the image, and a lost image is made again at any time. |
+| Importing the app in each call | `drop_all()`, or an `INSERT` with no check, would then run for each request. |
+| **Putting it off until a call first connects** | It only adds what is missing, so it can be late and repeated. |
+
+The first version simply ran `create_all` in each call. Under the profiler that took 49 of a call's 155 ms, for two tables, as SQLAlchemy compiles and sends a query for each.
+Now top-level code writes one query of `to_regclass`, and the rest runs only if that finds a table missing, under an advisory lock.
+It is not put off where late and repeated would differ from once: with `checkfirst=False`, or with the app's own hooks on the `MetaData`. Those fail the deploy, as all other use of the network does.
+
+## psycopg2
+
+| Option | Why not, or why |
+|---|---|
+| Linking its C | It is under the LGPL, and would be in every component. |
+| Passing psycopg 3 off as it | That binds on the server and adapts types differently, so values would differ with no error. |
+| **Its own Python, on a `_psycopg` that we write** | `extras`, `sql`, `pool`, JSON and ranges stay the package's. Escaping stays libpq's. |
+
+We ran the 649 tests of the source package's synchronous modules inside a call, of which 67 skip themselves or are marked slow. 7 call its library through `ctypes`, and 7 need what we lack.
+The first run failed 17 others. We mended 5, of which one mattered: WASI reports a reset connection as `EIO`, so libpq left it open and the error was no `OperationalError`.
+The rest ask for native pointers, lifetimes, misuse of the classes, or a particular error for text that PostgreSQL never sends.
+A comparison with the native code, on 121 pairs of a query and its parameters and on 45 values, differed in the wording of errors and in the largest interval, which overflows there.
+
+The package `psycopg2` has only source, whose metadata needs `pg_config`. uv cannot rename a requirement, so a wheel with no code leads to `psycopg2-binary`.
+
+## Local time
+
+`datetime.now()` is C that calls `localtime_r`, so no Python could mend it. The engine replaces that and `mktime`, on the crate `tz-rs`.
+Reading `TZ` at every start would have made each app one that has looked for a setting, whose failed import only warns in a build. So it is read when local time is first needed.
+**A wrong guess:** that the crate searches the folders it is given. It does so only on Unix.
+And `time.tzname` first came from the present year, as in CPython. That had a harmless warm-up dropped for keeping the time, so it comes from the zone's latest rule.
+
+## The build's two wrong answers
+
+Both came from guessing what the resolver had done. The build now first resolves the requirements without the engine's versions, which takes about a second when they change.
+If that has `pydantic-core`, pydantic 1 is ruled out, so `pydantic<2.13` fails and `pydantic<2` still works. It also tells which packages nothing but the project asks for.
+`pip freeze` lists `greenlet` and `uvloop` that way, so five such packages still only warn.
+
+## WebSockets
+
+An ASGI socket is a coroutine that lives as long as its connection, and no call does. Handlers beside the app, as JavaScript has, would have had no route, session or database of the framework.
+So `torpor.channels.Socket` reads a request's events inside an ordinary view.
+
+## Waiting behind endless code
+
+A preparation asked for eight times its sources, which for Python is more than the compilers' reserve, and only the reserve gives way. It now asks for at most the reserve at first, and for four times as much if it runs out.
+A node's first compile of an engine is still a large job, and takes its turn among the others.
