@@ -102,4 +102,4 @@ while one that was 100 MB over its quota took 63 MB more, in shards where it had
 **Open: a Python preparation does not fit the compilers' reserve.** On a node of one core, a `secret set` waited 50 s behind another tenant's `while True`. One for JavaScript took 0.4 s.
 The job asks for eight times its sources, about 520 MiB, and the reserve has 384 MiB. Its process held 160 MiB once the app ran. So it could first ask for no more than the reserve, where that is half of the estimate.
 
-**Open: `util.inspect(process.env)` gives `{}`.** Node's code asks for the target of a proxy, and ours is only filled by a read through the proxy. `console.log` is right.
+**`util.inspect(process.env)` gave `{}`.** Node's code asks for the target of a proxy, and ours is only filled by a read through the proxy. The engine now tells nobody that it is one.

@@ -86,7 +86,23 @@ For the first Hono app after the large one they grew by 1.4 MiB there and 6.9 Mi
 
 Expired KV keys stay. A read cannot delete one, as that could delete another call's new value, and the store has no expiry of its own.
 
-## The AI SDK's stream: missed
+## The client of `node:http`
 
-A token takes 1.7 ms of CPU, measured with the engine under V8 on a busy machine, so 10,000 do not fit the default 5 s. It passes 15 `TransformStream`s, and an empty one takes 0.04 ms.
-So free streams would leave 1.1 ms, which is the SDK's own parsing and checking. The profile is flat: the interpreter's loop has 20%, and no other function 5%.
+It was built on `fetch`, and so did what `fetch` does: it resolved `..`, unpacked answers, added headers for a condition, and refused a `GET` with a body. It now uses only the step below `fetch`, which sends one request.
+
+| Difference | Options | Chosen |
+|---|---|---|
+| A `Host` header for another server | Send it; throw | Throw. A grant is for a name, and another `Host` would reach any site behind the same CDN. |
+| The words after a status, which WASI cannot carry | A header in every answer with unusual words; one only for a request that asks | The second. The first was built, and an old test showed that it changed what existing guests see. |
+| `authorized` under `rejectUnauthorized: false` | | The real check runs, and its verdict is kept in place of ending the handshake. |
+
+## Errors
+
+"Not a function" had no name, as QuickJS knows only the value. Passing a name along would cost every call. So once a call has failed, patch 50 follows the stack through that function's bytecode, and finds what pushed the callee.
+Where two branches may have, as in `(a || b)()`, it gives no name.
+
+esbuild follows a framework's source maps by itself, if its build has written any. So a SvelteKit route's own file and line needed nothing of ours.
+
+An unknown import was found by the linker, after the compile. The compiler now first links a copy whose functions have no instructions.
+
+The AI SDK's long stream has [an entry of its own](streams-in-javascript.md).
