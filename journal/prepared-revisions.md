@@ -99,7 +99,7 @@ An empty data segment would be smaller, but optimisers drop those. A section in 
 **The 64 MiB beyond a quota were counted in each shard, and from zero.** A shard's leader gives a full tenant the limit zero. So one with 270 MB under a quota of 250 MiB could not replace a secret,
 while one that was 100 MB over its quota took 63 MB more, in shards where it had little. The quota grant now says how far the tenant is over, and the leader decides by that. Images that several shards take at the same moment can each pass it once.
 
-**Open: a Python preparation does not fit the compilers' reserve.** On a node of one core, a `secret set` waited 50 s behind another tenant's `while True`. One for JavaScript took 0.4 s.
-The job asks for eight times its sources, about 520 MiB, and the reserve has 384 MiB. Its process held 160 MiB once the app ran. So it could first ask for no more than the reserve, where that is half of the estimate.
+**A Python preparation did not fit the compilers' reserve.** On a node of one core, a `secret set` waited 50 s behind another tenant's `while True`. One for JavaScript took 0.4 s.
+The job asks for eight times its sources, about 520 MiB, and the reserve has 384 MiB. Its process held 160 MiB once the app ran. It [now starts in the reserve](python-ordinary-apps.md#waiting-behind-endless-code).
 
 **`util.inspect(process.env)` gave `{}`.** Node's code asks for the target of a proxy, and ours is only filled by a read through the proxy. The engine now tells nobody that it is one.
