@@ -74,10 +74,25 @@ Real clusters of 0.5.0 switched under load while nodes were frozen, emptied or a
 | After a silent shard answered, a recovered shard asked only that one for unsealed deletions. So it could serve before it had reported its own. This was found by reading. | It always asks itself too |
 | The manual's steps for a tenant in doubt ended with a purge. The next owner then rolled back, and read the former owner's secret. | The steps include a prune. A suspension must therefore go on allowing the operator both. |
 
+## Two later fixes
+
+**A resumed tenant kept its former owner's audit entries and outcomes.** The manual had the operator purge and prune service by service, and nothing erases those two kinds of row for one service.
+A new command that did so would have left the operator to guess whose each service is. But the shards know: one that lacks the deletion has only the former owner's rows.
+So `resume --new-owner` makes the tenant's shard take the deletion over, as after a recovery, and the ordinary erasure does the rest. That needs the deletion's floor, which the shards' reports lacked.
+The suspension lowers a shard's floor, so each reports the highest that it has had, and the tenant's shard keeps the highest of all.
+
+**A new change got `key_reused` in a slow switch,** once in 140 deploys, when a frozen and a killed node made the switch last 9 s. A group's clock stands still while it has no leader, so a change that waited seemed older than the walk.
+
+| Option | Verdict |
+|---|---|
+| Allow more than 2 s | Any allowance is too short for some switch, and lets a true repeat through |
+| Count from the last entry of the old release | The clock stands still from that very entry on |
+| **Look for an audit entry from before the change was sent** | Chosen. A deletion erases the trail, so such an entry shows that the name was its present owner's by then. It costs one read, and only after that rejection. |
+| **The command dates its request anew if no attempt can have taken effect** | Chosen too, for a tenant with no trail yet. It is what running the command again would do. |
+
 ## What is left
 
-- A dated change that was sent over 2 s before a shard's walk gets `key_reused`, even if it is new. That happened once in 140 deploys, in a switch that a frozen and a killed node made last 9 s.
-- Nothing erases one service's recorded outcomes and audit entries, so a tenant in doubt that is resumed keeps its former owner's.
+- A change still gets `key_reused` if it is older than the walk and than all of its tenant's audit trail, and an earlier attempt of it went unanswered. It may then truly be a repeat.
 - A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
 - A tenant that 0.4.0 revived is suspended if its shard later goes back to before the upgrade. The two histories look the same.
 - The simulator's stand-in for format 5 is a planted bug, which no released program has. So its scenarios are tests (`sim/scenarios/recovery/copies/old_deletions.rs`), and no sweep reaches them.

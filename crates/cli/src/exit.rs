@@ -66,6 +66,10 @@ impl Attempts {
         self.unknown |= stop.exit == Exit::Unknown;
     }
 
+    pub fn may_have_taken_effect(&self) -> bool {
+        self.unknown
+    }
+
     /// How the request ends after its `last` attempt. One that changes something has a `next_step`,
     /// which says how to find out. An earlier attempt can commit after a later one was refused.
     pub fn give_up(self, last: Stop, next_step: Option<&str>) -> Stop {

@@ -31,6 +31,13 @@ pub(super) fn trail(tenant: &Name) -> Key {
     Key::new(Space::Audit).name(tenant.as_str())
 }
 
+impl crate::Survey {
+    /// A cursor that only the trail's entries up to `unix_ms` follow.
+    pub fn audit_place(unix_ms: u64) -> bytes::Bytes {
+        Key(Vec::new()).number(!unix_ms).0.into()
+    }
+}
+
 fn service_key(service: &ServiceId, record: &GenerationRecord) -> Key {
     let key = trail(&service.tenant).number(!record.created_unix_ms).number(!record.generation.0);
     key.name(service.service.as_str()).number(Hash::of_service(service).0)

@@ -448,7 +448,7 @@ pub fn apply(
             ) | Command::Migration(MigrationCommand::Check(..))
         )
         || matches!(&command, Command::Tenant(it)
-            if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..)));
+            if matches!(it.action, TenantAction::Order { .. } | TenantAction::Advance(..) | TenantAction::ConfirmDeletion));
     let concerns_certificates = entry.data.is_empty()
         || matches!(
             command,

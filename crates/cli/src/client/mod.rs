@@ -277,7 +277,7 @@ impl Client {
         }
         let mut pauses = PAUSES_MS.into_iter().map(Duration::from_millis);
         // All attempts have the first one's date, as they share its receipt.
-        let (mut attempts, began) = (Attempts::default(), unix_seconds());
+        let (mut attempts, mut began) = (Attempts::default(), unix_seconds());
         let mut is_preparing = false;
         let last = loop {
             let stop = match self.attempt(&ask, began).await {
@@ -301,6 +301,15 @@ impl Client {
                 continue;
             }
             attempts.failed(&stop);
+            // If no attempt can have taken effect, the key is unused, and only its date was too old for a migration.
+            if stop.code == Some(Code::KeyReused)
+                && !attempts.may_have_taken_effect()
+                && unix_seconds() > began + 1
+                && pauses.next().is_some()
+            {
+                began = unix_seconds();
+                continue;
+            }
             self.reached.fetch_or(stop.exit == Exit::Unknown, Relaxed);
             // A cluster that is simply not running deserves its error at once.
             if !self.reached.load(Relaxed) && stop.exit == Exit::Refused {

@@ -31,6 +31,12 @@ impl Client {
         Ok(())
     }
 
+    pub async fn resume_new_owner(&self, tenant: &Name) -> anyhow::Result<()> {
+        let ask = Ask::new(Method::POST, tenant_path(tenant) + "/resume-new-owner");
+        self.send(ask.changing("Run this again.".to_string())).await?;
+        Ok(())
+    }
+
     /// The token is drawn here, so that every attempt asks for the same one.
     pub async fn add_token(
         &self,

@@ -35,7 +35,12 @@ pub enum Verb {
     /// Refuse a tenant's calls and changes, and keep all that it has. Exit 0 means that no call starts any more
     Suspend { name: Name },
     /// Serve a suspended tenant again
-    Resume { name: Name },
+    Resume {
+        name: Name,
+        /// For a tenant that a restore has left in doubt: first erase all that the name's former owner has left
+        #[arg(long)]
+        new_owner: bool,
+    },
     /// Erase a tenant for good, with its services, data, secrets, outcomes, logs, tokens and usage
     Delete {
         name: Name,
@@ -187,7 +192,13 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             output::result(settings.json, &status, describe(&status))
         }
         Verb::Suspend { name } => order(&name, TenantState::Suspended, client, settings).await,
-        Verb::Resume { name } => order(&name, TenantState::Active, client, settings).await,
+        Verb::Resume { name, new_owner: true } => {
+            client.resume_new_owner(&name).await?;
+            let value = serde_json::json!({"tenant": name, "state": TenantState::Active});
+            let text = format_args!("tenant {name} is active, and its former owner is erased");
+            output::result(settings.json, &value, text)
+        }
+        Verb::Resume { name, .. } => order(&name, TenantState::Active, client, settings).await,
         Verb::Delete { name, no_wait: true } => {
             order(&name, TenantState::Deleting, client, settings).await
         }

@@ -4,11 +4,12 @@
 //! are two histories that look alike: the name has a next owner, or a recovery has brought the tenant back. At an upgrade
 //! such a tenant is in use, and keeps running. But if its shard has just gone back to a state from before the
 //! migration, the tenant is *in doubt*: it is suspended, its tokens are too, and the operator decides.
+//! For a next owner, the tenant's shard then takes the deletion over, which erases the shards that lack it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::Name;
 use torpor_model::tenant::{AuditAction, TenantState};
+use torpor_model::{Code, Generation, Name, Problem};
 
 use super::Rules;
 use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
@@ -21,6 +22,8 @@ pub struct UnsealedDeletion {
     pub deletion: u64,
     /// Of the last order that the shard has seen.
     pub number: u64,
+    /// As for a [`LastingDeletion`].
+    pub floor: Generation,
 }
 
 /// Has the last deletion for which the tenant was in doubt. It stays once the operator has decided, so that no later word
@@ -31,9 +34,11 @@ fn doubted_key(tenant: &Name) -> Key {
 
 impl UnsealedDeletion {
     pub(super) fn load(rows: &impl Rows, tenant: &Name) -> Result<Option<Self>, DiskError> {
-        let Standing { number, deletion, .. } = Standing::load(rows, tenant)?;
+        let standing @ Standing { number, deletion, .. } = Standing::load(rows, tenant)?;
+        // The suspension of a tenant in doubt lowers the floor.
+        let floor = standing.last_given(rows, tenant)?;
         let sealed = LastingDeletion::load(rows, tenant)?.map_or(0, |it| it.deletion);
-        Ok((deletion > sealed).then_some(UnsealedDeletion { deletion, number }))
+        Ok((deletion > sealed).then_some(UnsealedDeletion { deletion, number, floor }))
     }
 
     /// A page of a survey. A place is a tenant's name.
@@ -61,12 +66,15 @@ impl UnsealedDeletion {
         if self.deletion <= deletion || (state, number) == (TenantState::Deleting, self.deletion) {
             return Ok(ShardResponse::Sealable(tenant, self.deletion));
         }
-        let doubted: u64 = doubted_key(&tenant).get(rows)?.unwrap_or_default();
-        if let Some(unix_ms) = went_back_ms
+        let doubted: Option<UnsealedDeletion> = doubted_key(&tenant).get(rows)?;
+        if let Some(it) = doubted.filter(|it| it.deletion == self.deletion) {
+            let (number, floor) = (it.number.max(self.number), it.floor.max(self.floor));
+            doubted_key(&tenant).put(rows, &UnsealedDeletion { number, floor, ..it })?;
+        } else if let Some(unix_ms) = went_back_ms
             && state != TenantState::Deleting
-            && doubted < self.deletion
+            && doubted < Some(self)
         {
-            doubted_key(&tenant).put(rows, &self.deletion)?;
+            doubted_key(&tenant).put(rows, &self)?;
             roster::put_in_doubt(rows, &tenant)?;
             tokens::suspend_all(rows, &tenant)?;
             let detail = "another shard shows that it was deleted".into();
@@ -75,6 +83,22 @@ impl UnsealedDeletion {
             own.suspend_after(rows, &tenant, self.number)?;
         }
         Ok(ShardResponse::Nothing)
+    }
+
+    /// The operator says that the name has had a next owner since the deletion for which the tenant was in doubt.
+    pub(crate) fn confirm(
+        rows: &mut impl RowsMut,
+        tenant: &Name,
+    ) -> Result<Result<(), Problem>, DiskError> {
+        let lasting =
+            doubted_key(tenant).get(rows)?.map(|UnsealedDeletion { deletion, number, floor }| {
+                LastingDeletion { deletion, number, floor }
+            });
+        let Some(lasting) = lasting.filter(|it| it.has_ended()) else {
+            let detail = format_args!("no shard shows that {tenant} may hold two owners' data");
+            return Ok(Err(Code::Conflict.because(detail)));
+        };
+        Lifecycle::check_deletion(rows, tenant, lasting).map(Ok)
     }
 
     /// The tenant's own shard has agreed to this `deletion`.

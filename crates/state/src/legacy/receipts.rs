@@ -30,6 +30,14 @@ pub(super) fn require_dates(
 }
 
 impl ChangeCommand {
+    /// The rejection of a change that is older than the migration, or has no date.
+    pub fn may_be_last_owners() -> Problem {
+        Code::KeyReused.because(
+            "this key may have been used for a tenant that was deleted before the upgrade: \
+         if the request is new, send it with the present time as Torpor-Sent",
+        )
+    }
+
     /// Whether an erasure that release 0.5.0 led has dropped its receipt.
     pub(crate) fn lost_its_receipt(&self, rows: &impl Rows) -> Result<bool, DiskError> {
         let key = self.receipt_key().0;
@@ -67,10 +75,7 @@ impl ChangeCommand {
         {
             return Ok(None);
         }
-        Ok(Some(Code::KeyReused.because(
-            "this key may have been used for a tenant that was deleted before the upgrade: \
-             if the request is new, send it with the present time as Torpor-Sent",
-        )))
+        Ok(Some(ChangeCommand::may_be_last_owners()))
     }
 }
 

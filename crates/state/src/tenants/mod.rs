@@ -32,7 +32,7 @@ pub(super) use self::tokens::{
     find as find_token, summary as token_summary, suspend as suspend_token, token_key,
 };
 use super::expiry::{GroupClock, GroupTime};
-use super::legacy::Rules;
+use super::legacy::{Rules, UnsealedDeletion};
 use super::once::{Once, used_by_earlier_owner};
 use super::rows::{DiskError, Key, Rows, RowsMut, Space};
 use super::{ShardResponse, Terms, Token, audit};
@@ -107,6 +107,8 @@ pub enum TenantAction {
     Refund(Token),
     /// A `Report`, which also counts toward that day.
     OnDay(Day, Box<TenantAction>),
+    /// Accepts the deletion for which the tenant is in doubt. The next order erases all that its former owner has left.
+    ConfirmDeletion,
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -318,6 +320,10 @@ impl TenantCommand {
             TenantAction::Order { state, unix_ms, recovery_epoch } => {
                 let lifecycle = Lifecycle { recovery_epoch: *recovery_epoch, ..lifecycle };
                 lifecycle.order(rows, tenant, *state, (*unix_ms, rules)).map(|()| done)
+            }
+            TenantAction::ConfirmDeletion => {
+                Ok(UnsealedDeletion::confirm(rows, tenant)?
+                    .map_or_else(Verdict::Rejected, |()| done))
             }
             TenantAction::EarlyReport(..) => unreachable!("it was updated"),
             TenantAction::Counted(..) | TenantAction::OnDay(..) => {

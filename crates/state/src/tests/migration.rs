@@ -5,7 +5,8 @@ use torpor_model::tenant::TenantState;
 use super::lifecycle::{rejection, with_keyed_requests};
 use super::*;
 
-const UNSEALED: UnsealedDeletion = UnsealedDeletion { deletion: 1, number: 2 };
+const UNSEALED: UnsealedDeletion =
+    UnsealedDeletion { deletion: 1, number: 2, floor: Generation(2) };
 
 impl Group {
     /// Walks all rows, as the present release's first leader does. Returns how many entries that took.
@@ -95,7 +96,10 @@ fn a_tenants_shard_agrees_to_a_deletion_that_it_is_carrying_out_or_has_ended() {
     group.act(TenantAction::Advance(1, Progress::Spread(Default::default())));
     group.act(TenantAction::Advance(1, Progress::Erased(Generation(1))));
     assert_eq!(group.check(UNSEALED), sealable);
-    assert_eq!(group.check(UnsealedDeletion { deletion: 3, number: 4 }), ShardResponse::Nothing);
+    assert_eq!(
+        group.check(UnsealedDeletion { deletion: 3, number: 4, ..UNSEALED }),
+        ShardResponse::Nothing
+    );
 }
 
 #[test]
@@ -122,8 +126,23 @@ fn a_shard_that_goes_back_to_before_the_migration_doubts_a_tenant_once_for_each_
     group.order(TenantState::Active);
     group.check(UNSEALED);
     assert_eq!(group.verdict(), (TenantState::Active, false, false));
-    group.check(UnsealedDeletion { deletion: 5, number: 6 });
+    group.check(UnsealedDeletion { deletion: 5, number: 6, ..UNSEALED });
     assert_eq!(group.verdict(), (TenantState::Suspended, true, false));
+}
+
+#[test]
+fn a_confirmed_deletion_has_the_highest_floor_of_any_shard_and_needs_one_in_which_it_ended() {
+    let mut group = with_token();
+    group.go_back();
+    group.migrate();
+    group.check(UnsealedDeletion { number: 1, floor: Generation(3), ..UNSEALED });
+    assert_eq!(rejection(group.act(TenantAction::ConfirmDeletion)), Some(Code::Conflict));
+    group.check(UnsealedDeletion { floor: Generation(7), ..UNSEALED });
+    group.check(UnsealedDeletion { number: 3, floor: Generation(3), ..UNSEALED });
+    assert_eq!(rejection(group.act(TenantAction::ConfirmDeletion)), None);
+    let Standing { deletion, floor, .. } =
+        Lifecycle::load(&group, &service("s").tenant).unwrap().standing;
+    assert_eq!((deletion, floor), (1, Generation(7)));
 }
 
 #[test]

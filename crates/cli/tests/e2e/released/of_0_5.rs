@@ -4,6 +4,7 @@ use super::of_0_4::{
     assert_tenants_go_on, assert_whole, opens_alone_and_takes_a_member, restores_whole,
 };
 use super::*;
+use crate::harness::{raw, run};
 
 const RELEASE: &str = "0.5.0";
 /// It went on from n1 alone, and the others are shut out.
@@ -116,17 +117,60 @@ fn the_backup_of_its_unconfirmed_cluster_is_restored() {
     assert_second_owners(&restores_whole(UNCONFIRMED));
 }
 
+fn unix_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+fn trail(cluster: &Cluster, tenant: &str) -> Vec<Value> {
+    let entries = cluster.cli(&["tenant", "audit", tenant, "--json"]).json();
+    entries.as_array().unwrap().clone()
+}
+
 #[test]
-fn the_operators_new_key_for_a_name_that_has_changed_hands_needs_a_date() {
+fn the_operators_new_key_for_a_name_that_has_changed_hands_needs_a_date_of_its_present_owner() {
     let mut cluster = unpack(UNCONFIRMED);
     cluster.up(&[]);
-    let deploy = cluster.control(0, "/v1/tenants/t0/services/a/generations").key("new");
-    let deploy = deploy.post(recorded(&cluster, "deploy.json"));
-    let sent = |ago: u64| (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - ago).to_string();
-    assert!(deploy.send().problem(422, "key_reused").contains("Torpor-Sent"));
-    deploy.clone().header("torpor-sent", &sent(3600)).send().problem(422, "key_reused");
-    assert_eq!(deploy.header("torpor-sent", &sent(0)).send().json(201)["generation"], 3);
+    let deploy = |tenant: &str| {
+        let deploy = cluster.control(0, &format!("/v1/tenants/{tenant}/services/a/generations"));
+        deploy.key("new").post(recorded(&cluster, "deploy.json"))
+    };
+    let dated = |tenant, sent: u64| deploy(tenant).header("torpor-sent", &sent.to_string()).send();
+    assert!(deploy("t0").send().problem(422, "key_reused").contains("Torpor-Sent"));
+    dated("ended", unix_seconds() - 3600).problem(422, "key_reused");
+    cluster.cli(&["tenant", "create", "ended"]).ok();
+    dated("ended", unix_seconds() - 3600).problem(422, "key_reused");
+
+    // As if it had waited for a slow switch.
+    let owned_since = trail(&cluster, "t0").last().unwrap()["unix_ms"].as_u64().unwrap() / 1000;
+    assert_eq!(dated("t0", owned_since.max(unix_seconds() - 3600)).json(201)["generation"], 3);
     assert_eq!(cluster.change(&["rollback", "a", "--tenant", "t0"]), 4);
+}
+
+#[test]
+fn a_command_whose_only_attempt_is_older_than_the_migration_sends_it_again() {
+    let mut cluster = unpack(UNCONFIRMED);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy = listener.local_addr().unwrap().to_string();
+    cluster.up(&[]);
+    let (node, started) = (cluster.file.nodes[0].control.clone(), unix_seconds());
+    // It holds the first change, and dates it to before the cluster ran.
+    std::thread::spawn(move || {
+        let mut is_first = true;
+        for client in listener.incoming() {
+            let (mut client, mut node) = (client.unwrap(), raw::connect(&node));
+            let mut request = crate::late_orders::read_request(&client);
+            if request.starts_with(b"DELETE") && std::mem::take(&mut is_first) {
+                std::thread::sleep(std::time::Duration::from_secs(2));
+                let text = String::from_utf8(request).unwrap();
+                let sent = text.lines().find_map(|it| it.strip_prefix("torpor-sent: ")).unwrap();
+                request = text.replace(sent, &(started - 3600).to_string()).into();
+            }
+            raw::send(&mut node, &request);
+            std::thread::spawn(move || std::io::copy(&mut node, &mut client));
+        }
+    });
+    let mut command = cluster.command(&["delete", "a", "--tenant", "ended", "--server", &proxy]);
+    run(command.env("TORPOR_TOKEN", &cluster.file.token)).fails(1, "no service");
 }
 
 #[test]
@@ -159,16 +203,37 @@ fn a_backup_during_which_names_changed_hands_gives_no_former_owner_the_next_ones
 }
 
 #[test]
-fn the_manuals_steps_for_a_tenant_in_doubt_leave_no_way_back_to_the_former_owners_service() {
+fn a_tenant_in_doubt_that_is_resumed_for_its_new_owner_keeps_nothing_of_the_former_one() {
     let cluster = restored(UNCONFIRMED, &["--number", "3"]);
-    let doubted = in_doubt(&cluster);
-    let mut services = doubted.iter().flat_map(|it| SERVICES.map(|service| (it.as_str(), service)));
-    let owner = |tenant, service| cluster.control(0, &owner_path(tenant, service)).send().body;
-    let (tenant, service) = services.find(|(it, service)| owner(it, service) == "first").unwrap();
-    cluster.cli(&["delete", service, "--purge", "--tenant", tenant]).ok();
-    cluster.cli(&["prune", service, "--keep", "1", "--tenant", tenant]).ok();
-    cluster.cli(&["tenant", "resume", tenant]).ok();
-    let history = format!("/v1/tenants/{tenant}/services/{service}/generations");
-    let rollback = cluster.control(0, &history).post(r#"{"rollback_to": 1}"#);
-    rollback.send().problem(404, "generation_not_found");
+    let owner = |tenant: &str, service| cluster.control(0, &owner_path(tenant, service)).send();
+    let mut former = 0;
+    for tenant in &in_doubt(&cluster) {
+        let owners = SERVICES.map(|service| (service, owner(tenant, service).body));
+        cluster.cli(&["tenant", "resume", tenant, "--new-owner"]).ok();
+        for (service, was) in &owners {
+            if was == "second" {
+                assert_eq!(owner(tenant, service).body, "second");
+                continue;
+            }
+            former += 1;
+            assert_eq!(owner(tenant, service).status, 404);
+            let history = format!("/v1/tenants/{tenant}/services/{service}/generations");
+            assert_eq!(
+                cluster.control(0, &history).post(r#"{"rollback_to": 1}"#).send().status,
+                404
+            );
+        }
+        // The first owner's deploys made generation 1, and only that owner made a token.
+        let left = trail(&cluster, tenant);
+        assert!(left.iter().all(|it| it["generation"] == 2), "{left:?}");
+        assert_eq!(left.len(), owners.iter().filter(|it| it.1 == "second").count());
+        assert_eq!(
+            cluster.cli(&["tenant", "tokens", tenant, "--json"]).json(),
+            serde_json::json!([])
+        );
+        cluster.cli(&["tenant", "resume", tenant, "--new-owner"]).ok();
+    }
+    assert!(former > 0);
+    assert_eq!(in_doubt(&cluster), [""; 0]);
+    cluster.cli(&["tenant", "resume", "keyed", "--new-owner"]).fails(4, "two owners");
 }

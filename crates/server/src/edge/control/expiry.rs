@@ -11,13 +11,15 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use http::request::Parts;
 use torpor_cell::now;
-use torpor_core::control::too_late;
+use torpor_core::control::{ControlReply, ControlRequest, TenantReply, TenantRequest, too_late};
 use torpor_model::api::SENT_HEADER;
 use torpor_model::{Code, Instant, Problem};
-use torpor_state::Token;
+use torpor_state::timing::SENT_ERROR_MAX;
+use torpor_state::{Survey, Token};
 
 use super::route::Route;
 use super::unix_ms;
+use crate::driver::Steps;
 use crate::edge::{headers, invalid};
 
 /// How often a request that waits for its body shows that its node is running.
@@ -51,6 +53,30 @@ pub(super) fn refuse_held(head: &Parts, route: &Route) -> Result<(), Problem> {
         "by this node's clock the request was sent {} s ago, so it may have been made already",
         age.as_secs()
     )))
+}
+
+/// A shard's clock stands still in a switch, so a change that waited for that seems older than the migration.
+/// But a deletion erases the audit trail. So if the trail has an entry from before the change was sent, the change was
+/// never the last owner's, and its age no longer matters. Returns whether to send it again.
+pub(super) async fn renew_if_present_owners(
+    change: &mut ControlRequest,
+    steps: &Steps<'_>,
+) -> Result<bool, Problem> {
+    let ControlRequest::Change { service, unix_ms, age: Some(age), .. } = change else {
+        return Ok(false);
+    };
+    if age.is_zero() {
+        return Ok(false);
+    }
+    let sent_by = Duration::from_millis(*unix_ms).saturating_sub(*age) + SENT_ERROR_MAX;
+    let (tenant, after) =
+        (service.tenant.clone(), Some(Survey::audit_place(sent_by.as_millis() as u64)));
+    let trail = ControlRequest::Tenant(TenantRequest::Audit { tenant, after, limit: 1 });
+    let ControlReply::Tenant(reply) = steps.ask(trail).await? else {
+        unreachable!("that is the reply about a tenant");
+    };
+    *age = Duration::ZERO;
+    Ok(matches!(reply, TenantReply::Audit(page) if !page.items.is_empty()))
 }
 
 pub(super) fn check(expires: Instant) -> Result<(), Problem> {

@@ -7,9 +7,10 @@ use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::files::{Role, UploadKind};
 use torpor_model::preparation::Recipe;
 use torpor_model::{Code, Instant, Problem};
+use torpor_state::ChangeCommand;
 use torpor_state::images::unprepared;
 
-use super::ControlEdge;
+use super::{ControlEdge, expiry};
 use crate::driver::{ControlSeat, Steps};
 
 /// Of the change's life, this much is left for storing its image and for making it.
@@ -19,15 +20,22 @@ impl ControlEdge {
     pub(super) async fn ask_prepared(
         &self,
         mut seat: ControlSeat<'_>,
-        request: ControlRequest,
+        mut request: ControlRequest,
     ) -> Result<ControlReply, Problem> {
-        let ControlRequest::Change { service, change, .. } = &request else {
+        let ControlRequest::Change { service, change, .. } = request.clone() else {
             return seat.ask(request, None).await;
         };
         let (steps, ready_by) = (seat.steps(), seat.expires - STORING_TIME);
         loop {
             match self.ask_past_retirement(seat, request.clone()).await {
                 Err(problem) if problem == unprepared() => {}
+                Err(problem) if problem == ChangeCommand::may_be_last_owners() => {
+                    if !expiry::renew_if_present_owners(&mut request, &steps).await? {
+                        return Err(problem);
+                    }
+                    seat = steps.seat()?;
+                    continue;
+                }
                 reply => return reply,
             }
             let (service, change) = (service.clone(), change.clone().into());

@@ -22,6 +22,7 @@ pub(super) enum TenantRoute {
     Put,
     Standing,
     Order(TenantState),
+    ResumeNewOwner,
     Tokens,
     AddToken,
     RevokeToken(TokenId),
@@ -40,6 +41,7 @@ impl TenantRoute {
             ("DELETE", []) => TenantRoute::Order(TenantState::Deleting),
             ("POST", ["suspend"]) => TenantRoute::Order(TenantState::Suspended),
             ("POST", ["resume"]) => TenantRoute::Order(TenantState::Active),
+            ("POST", ["resume-new-owner"]) => TenantRoute::ResumeNewOwner,
             ("GET", ["tokens"]) => TenantRoute::Tokens,
             ("POST", ["tokens"]) => TenantRoute::AddToken,
             ("DELETE", ["tokens", id]) => TenantRoute::RevokeToken(id.parse()?),
@@ -151,6 +153,12 @@ impl ControlEdge {
                 return Ok(render::stored(reply, &json!({ "id": id })));
             }
             TenantRoute::Order(state) => return order(tenant, state, seat, head).await,
+            TenantRoute::ResumeNewOwner => {
+                let action = TenantAction::ConfirmDeletion;
+                let confirm = TenantRequest::Act { tenant: tenant.clone(), action, key: None };
+                seat.steps().ask(ControlRequest::Tenant(confirm)).await?;
+                return order(tenant, TenantState::Active, seat, head).await;
+            }
             TenantRoute::Status => TenantRequest::Status { tenant },
             TenantRoute::Standing => TenantRequest::Standing { tenant },
             TenantRoute::Tokens => {
