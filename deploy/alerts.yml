@@ -99,3 +99,13 @@ groups:
         expr: increase(torpor_log_lines_lost_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot write all of its log"}
+      # Only the node that a backup's command has reached knows of it, and only until that node restarts.
+      - alert: TorporBackupStalled
+        expr: time() - (max(max_over_time(torpor_backup_followed_timestamp_seconds[1d])) > 0) > 300
+        labels: {severity: critical}
+        annotations: {summary: "The newest continuous backup is {{ $value | humanizeDuration }} old"}
+      - alert: TorporBackupOld
+        expr: time() - max(max_over_time(torpor_backup_timestamp_seconds[26h])) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "No backup has begun and succeeded for over a day"}

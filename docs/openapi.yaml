@@ -131,6 +131,22 @@ paths:
       responses:
         "200": *backupBody
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/backup/sign:
+    post:
+      operationId: backupSign
+      summary: Sign a backup's manifest, for `torpor cluster backup` (operator only)
+      requestBody: *backupBody
+      responses:
+        "200": *backupBody
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/backup/made:
+    post:
+      operationId: backupMade
+      summary: Put a backup's time into this node's metrics, for `torpor cluster backup` (operator only)
+      requestBody: *backupBody
+      responses:
+        "200": *backupBody
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/upgrade:
     post:
       operationId: upgrade
@@ -407,6 +423,19 @@ paths:
       responses:
         "200":
           description: No call is refused for the suspension any more
+          content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/resume-new-owner:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+    post:
+      operationId: resumeNewOwner
+      summary: Erase what the former owner of a tenant in doubt has left, and serve it again (operator only)
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "200":
+          description: The former owner is erased, and no call is refused for the suspension any more
           content: {application/json: {schema: {$ref: "#/components/schemas/TenantOrder"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/tokens:

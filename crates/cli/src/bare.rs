@@ -45,13 +45,29 @@ fn with_settings_of(
     component: Digest,
     change: ChangeBody,
 ) -> anyhow::Result<ChangeBody> {
-    let replaced = match (release.canary, change.canary) {
+    let mut replaced = match (release.canary, change.canary) {
         (Some(canary), Some(_)) => canary.revision,
         _ => release.stable,
     };
+    let of_code = replaced.routes.iter_mut().filter(|route| route.files.is_none());
+    let old =
+        BTreeSet::from_iter(of_code.map(|it| std::mem::replace(&mut it.component, component)));
+    ensure!(
+        !old.is_empty(),
+        "the service has only files, and no component to replace: deploy a manifest"
+    );
+    ensure!(
+        old.len() == 1,
+        "the service has several components, and one cannot replace them: deploy its manifest"
+    );
+    Ok(deploy_of(replaced, change))
+}
+
+/// Deploys all of a revision but its secrets, with whatever else `change` has.
+pub fn deploy_of(revision: Revision, change: ChangeBody) -> ChangeBody {
     // Taken apart in full, so that a new setting cannot be forgotten here.
     let Revision {
-        mut routes,
+        routes,
         limits,
         variables,
         capabilities,
@@ -63,19 +79,8 @@ fn with_settings_of(
         streaming,
         websockets,
         jobs,
-    } = replaced;
-    let of_code = routes.iter_mut().filter(|route| route.files.is_none());
-    let old =
-        BTreeSet::from_iter(of_code.map(|it| std::mem::replace(&mut it.component, component)));
-    ensure!(
-        !old.is_empty(),
-        "the service has only files, and no component to replace: deploy a manifest"
-    );
-    ensure!(
-        old.len() == 1,
-        "the service has several components, and one cannot replace them: deploy its manifest"
-    );
-    Ok(ChangeBody {
+    } = revision;
+    ChangeBody {
         component: None,
         routes: Some(routes),
         limits: Some(limits),
@@ -88,5 +93,5 @@ fn with_settings_of(
         websockets: websockets.then_some(true),
         jobs,
         ..change
-    })
+    }
 }

@@ -35,6 +35,8 @@ pub struct Config {
     pub planted: Planted,
     /// The machine's clock counts every pause, so no peer is asked to check it.
     pub trust_clock: bool,
+    /// Its shards' schedules and jobs wait, for as long as it leads them.
+    pub is_drill: bool,
     /// Without it, calls to revisions with secrets are refused.
     pub secret_key: Option<SecretKey>,
     /// Services answer at `<service>.<tenant>.<domain>`.
@@ -54,6 +56,7 @@ impl Config {
             bounds: Bounds::new(1, 1),
             planted: Default::default(),
             trust_clock: false,
+            is_drill: false,
             secret_key: None,
             domain: "localhost".into(),
         }

@@ -76,6 +76,7 @@ fn start(config: NodeConfig, inheritance: Inheritance) -> anyhow::Result<Success
     torpor_cell::ask_for_slices(torpor_cell::Role::Front);
     log::name_node(config.name.as_str());
     check_machine(&config)?;
+    crate::backup::refuse_unrestored(&config.data)?;
     let credentials = Credentials::load(&config.credentials, &config.name)?;
     let files = Arc::new(CodeFiles::new(&config.data));
     let machine = Machine::measure()?;
@@ -225,7 +226,14 @@ fn serve(
     let names = Names::new(inputs.clone());
     control.spawn(names.clone().forget_old());
     let orderer = Orderer::new(inputs.clone(), secret_key.clone());
-    control.spawn(orderer.clone().run());
+    if config.drill {
+        tracing::warn!(
+            event = "Drill",
+            "this node fires no schedule, starts no job and orders no certificate"
+        );
+    } else {
+        control.spawn(orderer.clone().run());
+    }
     let caller = Caller {
         domain: config.domain.clone(),
         names: names.clone(),
@@ -274,6 +282,7 @@ fn serve(
         orderer,
         exporter: recorder.exporter.clone(),
         logs: recorder.logs.clone(),
+        newest_backup: Default::default(),
     };
     let uploads = Budget::new(sizing.memory.uploads);
     let control_edge = ControlEdge {
@@ -352,6 +361,7 @@ fn core_config(
         bounds,
         planted: Planted::default(),
         trust_clock: config.trust_clock,
+        is_drill: config.drill,
         secret_key,
         domain: config.domain.clone(),
     }

@@ -211,6 +211,7 @@ impl World {
             bounds,
             planted: self.machines[node].programs.planted.unwrap_or(self.plan.planted),
             trust_clock: self.trusts_clocks(),
+            is_drill: false,
             secret_key: Some(crate::clients::SECRET_KEY),
             domain: "localhost".into(),
         };

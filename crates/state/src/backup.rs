@@ -19,6 +19,8 @@
 //!
 //! A shard's passes fit together only within one segment of its log. A recovery ends that, and the walk then fails.
 
+pub mod tenant;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -29,10 +31,15 @@ use serde::{Deserialize, Serialize};
 use crate::disk::{Chunk, GroupWrite, LogEntry, LogPosition, Vote};
 use crate::map::{GroupId, Hash};
 use crate::planted::{Bug, Planted};
+use crate::rows::Space;
 use crate::{Command, GroupTime, Point, RecoveryCommand, Row, Unsettled};
 
 /// After [`Step::Pause`] and [`Step::Again`]. No leader then stamps an entry with the time of a mark.
 pub const PAUSE: Duration = Duration::from_millis(200);
+
+/// Begin the keys of the rows for which [`Row::code`] and [`Row::token`] have an answer.
+pub const CODE_ROWS: &[u8] = &[Space::Code as u8];
+pub const TOKEN_ROWS: &[u8] = &[Space::Token as u8];
 
 /// Asks for a page of the shard that holds `start`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +98,8 @@ pub struct Part {
 pub struct Walk {
     /// None once all is read.
     cursor: Option<Cursor>,
+    /// All of them, unless it is one of the [`Walk::lanes`].
+    hashes: RangeInclusive<Hash>,
     pinned: Option<(GroupId, LogPosition)>,
     /// By the starts of their shards.
     marks: BTreeMap<Hash, Mark>,
@@ -117,7 +126,24 @@ impl Walk {
     pub fn new(backup: u64, planted: Planted) -> Walk {
         let cursor = Some(Cursor { backup, start: Hash(0), after: None, pass: Pass::Marks });
         let (pinned, marks, segments, parts, keys_read) = Default::default();
-        Walk { cursor, pinned, marks, segments, parts, keys_read, planted }
+        let hashes = Hash(0)..=Hash(u64::MAX);
+        Walk { cursor, hashes, pinned, marks, segments, parts, keys_read, planted }
+    }
+
+    /// After the first pass: a walk for the rest of each shard that was marked, so that several can be read at once.
+    /// No lane may begin its keys until all have read their rows. Each counts the places of its parts from zero.
+    pub fn lanes(&self) -> impl Iterator<Item = Walk> {
+        let cursor =
+            self.cursor.as_ref().filter(|it| it.pass == Pass::Rows && self.parts.is_empty());
+        let cursor = cursor.expect("only the marks were read");
+        let ends = self.marks.keys().skip(1).map(|next| Hash(next.0 - 1)).chain([Hash(u64::MAX)]);
+        self.marks.iter().zip(ends).map(|((&start, &mark), end)| Walk {
+            cursor: Some(Cursor { start, ..cursor.clone() }),
+            hashes: start..=end,
+            marks: [(start, mark)].into(),
+            segments: [(start, self.segments[&start])].into(),
+            ..Walk::new(cursor.backup, self.planted)
+        })
     }
 
     pub fn cursor(&self) -> Option<&Cursor> {
@@ -184,8 +210,8 @@ impl Walk {
     /// Goes on to the shard after `range`. Returns whether that ended a pass.
     fn pass_over(&mut self, range: &RangeInclusive<Hash>) -> bool {
         let Cursor { backup, pass, .. } = self.cursor.take().expect("a page was asked for");
-        let next = range.end().0.checked_add(1).map(Hash);
-        let start = next.unwrap_or(Hash(0));
+        let next = (range.end() < self.hashes.end()).then(|| Hash(range.end().0 + 1));
+        let start = next.unwrap_or(*self.hashes.start());
         let pass = match (pass, next) {
             (Pass::Marks, Some(_)) => Some(Pass::Marks),
             (Pass::Marks, None) | (Pass::Rows, Some(_)) => Some(Pass::Rows),

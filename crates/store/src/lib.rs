@@ -47,7 +47,7 @@ mod witness;
 pub use self::disk::{Blocks, Disk, File, Part};
 pub use self::memory::forget_witnesses;
 pub use self::open::{Condition, OpenError, Opened, Options};
-pub use self::real::RealDisk;
+pub use self::real::{DATABASE_NAME, RealDisk};
 pub use self::store::Store;
 pub use self::takeover::patiently;
 pub use self::usage::{UsageJournal, shelve_usage, unshelve_usage};

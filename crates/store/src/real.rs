@@ -18,7 +18,8 @@ use crate::memory::{Memory, memory_path};
 use crate::open::{OpenError, Options};
 use crate::takeover::patiently;
 
-const DATABASE_NAME: &str = "store";
+/// In the data folder.
+pub const DATABASE_NAME: &str = "store";
 const DRAFT_NAME: &str = "store.draft";
 const SET_ASIDE_NAME: &str = "store.damaged";
 const STAT_BLOCK_BYTES: u64 = 512;

@@ -1,5 +1,7 @@
 //! `torpor tenant`. A tenant's own token is enough for `show`, `usage` and `audit`.
 
+mod restore;
+
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -48,6 +50,8 @@ pub enum Verb {
         #[arg(long)]
         no_wait: bool,
     },
+    /// Bring a tenant or one of its services back from a backup, into the running cluster
+    Restore(restore::Arguments),
     /// Print a new token that is good for one tenant alone. It cannot be shown again
     Token {
         #[command(flatten)]
@@ -210,6 +214,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             let token = value["token"].as_str().context("the server's answer holds no token")?;
             output::result(settings.json, &value, token)
         }
+        Verb::Restore(arguments) => restore::run(arguments, client, settings).await,
         Verb::Tokens(tenant) => tokens(&named(tenant), client, settings).await,
         Verb::Revoke { tenant, id } => {
             client.revoke_token(&named(tenant), id).await?;

@@ -1,6 +1,8 @@
 //! `torpor cluster backup` and `restore`.
 
+mod bucket;
 mod folder;
+mod tenant;
 
 use std::fs;
 use std::io::Write;
@@ -424,4 +426,34 @@ fn a_copy_by_hard_links_is_not_changed_and_a_restore_needs_no_index() {
     let damaged = contents();
     cluster.cli(&["cluster", "restore", "copy", "--check"]).ok();
     assert!(contents() == damaged);
+}
+
+#[test]
+fn a_drill_serves_calls_and_leaves_schedules_and_jobs_alone() {
+    let mut cluster = Cluster::start(1);
+    deploy_ticking(&cluster);
+    cluster.deploy("work", HELLO, "jobs.public = true");
+    wait_ticking(&cluster, 0);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    retire(&mut cluster);
+    restore(&cluster, &["--nodes", "1", "--drill"]).ok();
+    cluster.up(&[]);
+    let fired = |cluster: &Cluster| {
+        cluster.control(0, "S/tick/schedules").send().json(200)["items"][0]["fired"].take()
+    };
+    let before = fired(&cluster);
+    let job = cluster.call(0, "work", "/").header("prefer", "respond-async").send().json(202);
+    let job = format!("S/work/jobs/{}", job["id"].as_str().unwrap());
+    let state = |cluster: &Cluster| cluster.control(0, &job).send().json(200)["state"].take();
+    cluster.deploy("new", HELLO, "schedules = [{cron = '* * * * * *', path = '/'}]");
+    cluster.call(0, "tick", "/").send().text();
+    // Nothing marks that a tick has been left alone.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!((fired(&cluster), state(&cluster)), (before, "waiting".into()));
+
+    cluster.down();
+    cluster.configure(0, "drill", false);
+    cluster.up(&[]);
+    wait_ticking(&cluster, 0);
+    wait_until("the job", || state(&cluster) == "done");
 }

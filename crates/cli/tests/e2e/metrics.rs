@@ -19,7 +19,7 @@ fn series(metrics: &str) -> BTreeSet<&str> {
     samples.map(|line| line.rsplit_once(' ').unwrap().0).collect()
 }
 
-fn reading(cluster: &Cluster, name: &str) -> u64 {
+pub fn reading(cluster: &Cluster, name: &str) -> u64 {
     let (text, prefix) = (metrics(cluster), format!("torpor_{name} "));
     text.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
 }

@@ -131,10 +131,10 @@ impl Scheduler {
         group: GroupId,
         term: u64,
         indexed: Option<Box<jobs::Outlook>>,
-        now: Instant,
+        io: &Io,
     ) -> Scheduler {
         let mut jobs = Dispatcher::default();
-        indexed.into_iter().for_each(|outlook| jobs.learn(*outlook, now));
+        indexed.into_iter().for_each(|outlook| jobs.learn(*outlook, io.now));
         Scheduler {
             group,
             term,
@@ -156,7 +156,7 @@ impl Scheduler {
             claim_at: Instant(0),
             record_at: Instant::NEVER,
             recording: 0,
-            paused: false,
+            paused: io.config.is_drill,
             firings: Firings::of_leader(),
             read_ahead: ReadAhead::default(),
         }

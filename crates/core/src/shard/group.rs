@@ -149,8 +149,10 @@ impl Group {
         let next_leader = self.next_leader(io);
         self.tick_orders(io);
         if let Some(leader) = &mut self.leader {
-            leader.scheduler.paused =
-                next_leader.is_some() || io.stopping.closed || leader.standings.are_awaited();
+            leader.scheduler.paused = io.config.is_drill
+                || next_leader.is_some()
+                || io.stopping.closed
+                || leader.standings.are_awaited();
             next_leader.into_iter().for_each(|next_leader| self.replica.yield_to(next_leader));
         }
     }

@@ -35,6 +35,13 @@ pub(super) fn open_to_write(dir: &Path, engine: u64) -> io::Result<Packs> {
 #[derive(Default)]
 pub(super) struct SoundCode(HashSet<u64>);
 
+impl SoundCode {
+    /// Returns whether it is new.
+    pub fn insert(&mut self, name: Digest) -> bool {
+        self.0.insert(name.prefix())
+    }
+}
+
 /// Reads a backup's code, and writes nothing in its folder.
 #[derive(Debug)]
 pub(super) struct Code {
@@ -60,13 +67,30 @@ impl Code {
 
     /// Reads a record and all that it needs, but for what is known to be `sound`.
     pub fn check(&self, name: Digest, sound: &mut SoundCode) -> anyhow::Result<()> {
-        let key = u64::from_le_bytes(*name.0.first_chunk().expect("a digest is longer"));
-        if !sound.0.contains(&key) {
+        if !sound.0.contains(&name.prefix()) {
             let record = self.record(name)?;
             record.header().needs.iter().try_for_each(|need| self.check(*need, sound))?;
-            sound.0.insert(key);
+            sound.insert(name);
         }
         Ok(())
+    }
+
+    /// Those of `names` that are `wanted`, each after those of its needs that are.
+    pub fn records(
+        &self,
+        names: impl IntoIterator<Item = Digest>,
+        mut wanted: impl FnMut(Digest) -> bool,
+    ) -> impl Iterator<Item = anyhow::Result<Record>> {
+        let mut seen = HashSet::new();
+        let mut is_due = move |name: Digest| seen.insert(name) && wanted(name);
+        super::flattened(names.into_iter().map(move |name| {
+            if !is_due(name) {
+                return Ok(Vec::new());
+            }
+            let record = self.record(name)?;
+            let needs = record.header().needs.clone().into_iter().filter(|it| is_due(*it));
+            needs.map(|need| self.record(need)).chain([Ok(record)]).collect()
+        }))
     }
 
     fn reindex(&self) -> io::Result<(Reader, TempDir)> {

@@ -41,6 +41,9 @@ pub struct Manifest {
     /// It is stored beside the manifest.
     #[serde(skip)]
     pub(super) version: u8,
+    /// So is this, in a bucket: its checksum, as the key of secrets signs it.
+    #[serde(skip)]
+    pub(super) signature: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub(super) struct ShardFile {
     #[serde(flatten)]
     pub part: Part,
     pub rows: u64,
+    /// In a bucket, it names the shard's index.
     pub checksum: Digest,
     /// Only in version 3.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -58,6 +62,8 @@ pub(super) struct ShardFile {
 struct Sealed {
     version: u8,
     checksum: Digest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signature: Option<Digest>,
     backup: Manifest,
 }
 
@@ -72,27 +78,31 @@ impl fmt::Display for Newer {
 }
 
 impl Manifest {
-    fn checksum(&self) -> Digest {
+    pub(super) fn checksum(&self) -> Digest {
         Digest::of(&serde_json::to_vec(self).expect("our types encode"))
     }
 
     pub(super) fn read(path: &Path) -> anyhow::Result<Manifest> {
+        Manifest::decode(&fs::read(path)?)
+    }
+
+    pub(super) fn decode(bytes: &[u8]) -> anyhow::Result<Manifest> {
         #[derive(Deserialize)]
         struct Versioned {
             version: u64,
         }
-        let bytes = fs::read(path)?;
-        let text = text_file::decode(&bytes).context(DAMAGED)?;
+        let text = text_file::decode(bytes).context(DAMAGED)?;
         let Versioned { version } = serde_json::from_str(text).context(DAMAGED)?;
         ensure!(version <= VERSION.into(), Newer(version));
-        let Sealed { checksum, backup, version } = serde_json::from_str(text).context(DAMAGED)?;
+        let Sealed { checksum, signature, backup, version } =
+            serde_json::from_str(text).context(DAMAGED)?;
         ensure!(version > 0 && checksum == backup.checksum(), DAMAGED);
-        Ok(Manifest { version, ..backup })
+        Ok(Manifest { version, signature, ..backup })
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let sealed =
-            Sealed { version: self.version, checksum: self.checksum(), backup: self.clone() };
+        let Manifest { version, signature, .. } = *self;
+        let sealed = Sealed { version, checksum: self.checksum(), signature, backup: self.clone() };
         serde_json::to_vec_pretty(&sealed).expect("our types encode")
     }
 

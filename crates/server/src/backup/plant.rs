@@ -1,25 +1,25 @@
 //! Reading a backup into the data folder of a node that is not running. The backup is never written.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use serde::Serialize;
 use torpor_cell::artifact;
 use torpor_model::secret::SecretKey;
 use torpor_model::tenant::TokenSummary;
-use torpor_model::{Name, ServiceId};
+use torpor_model::{Digest, Name, ServiceId};
 use torpor_packs::{Packs, Record};
 use torpor_state::Row;
-use torpor_state::backup::Part;
+use torpor_state::backup::{CODE_ROWS, Part, TOKEN_ROWS};
 use torpor_state::disk::GroupWrite;
 use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_store::Store;
 
 use super::code::{Code, SoundCode};
-use super::{Folder, Manifest, Tally, rows};
+use super::{Folder, Location, Manifest, Tally, bucket, rows};
 use crate::code::CodeFiles;
 use crate::setup::secret_key;
 
@@ -29,18 +29,30 @@ const BATCH_BYTES: usize = 32 << 20;
 /// A backup that was finished, open for reading.
 #[derive(Debug)]
 pub struct Restoring {
-    folder: Folder,
+    pub location: Location,
+    source: Source,
     pub number: u64,
     pub manifest: Manifest,
-    code: Code,
     /// The file that has the key of its secrets.
     pub(crate) key_file: Option<Vec<u8>>,
     /// When it was opened. All replicas must be given the same time.
-    unix_ms: u64,
+    pub(super) unix_ms: u64,
     /// Whether a restore leaves tenants' tokens good, and does not suspend them.
     pub keeps_tokens: bool,
+    /// Whether the founding leaves each node to [fill itself](super::restore_node).
+    pub is_on_nodes: bool,
+    /// Whether the new nodes start with [`drill`](crate::NodeConfig::drill).
+    pub is_drill: bool,
     interrupted: AtomicBool,
 }
+
+#[derive(Debug)]
+enum Source {
+    Folder(Folder, Code),
+    Bucket(bucket::Reader),
+}
+
+type Items<'a, T> = Box<dyn Iterator<Item = anyhow::Result<T>> + 'a>;
 
 #[derive(Default)]
 pub struct Contents {
@@ -71,6 +83,13 @@ pub struct KeyFit {
     pub guards_certificates: bool,
 }
 
+impl TenantToken {
+    fn of(row: &Row) -> Option<TenantToken> {
+        let good = row.token().filter(|(_, token)| !token.suspended);
+        good.map(|(tenant, token)| TenantToken { tenant, token })
+    }
+}
+
 impl KeyFit {
     fn add(&mut self, row: &Row, key: Option<&SecretKey>) {
         self.guards_certificates |= row.has_private_key();
@@ -89,26 +108,56 @@ impl KeyFit {
 impl Restoring {
     /// Opens the backup with this `number`, or else the newest. `key` is the old cluster's `ca.key` or
     /// `secrets.key`, or a folder with one.
-    pub fn open(dir: &Path, number: Option<u64>, key: Option<&Path>) -> anyhow::Result<Restoring> {
+    pub fn open(
+        location: &Location,
+        number: Option<u64>,
+        key: Option<&Path>,
+    ) -> anyhow::Result<Restoring> {
         let key_file = key.map(secret_key::file_from).transpose()?;
         let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let open = || {
-            let mut folder = Folder::open_to_read(dir)?;
-            let (number, manifest) = folder.choose(number)?;
-            let code = Code::new(manifest.code_dir(dir), manifest.engine);
-            let (keeps_tokens, interrupted) = (false, false.into());
-            anyhow::Ok(Restoring {
-                folder,
-                number,
-                manifest,
-                code,
-                key_file,
-                unix_ms,
-                keeps_tokens,
-                interrupted,
-            })
+        let open = || match location {
+            Location::Folder(dir) => {
+                let mut folder = Folder::open_to_read(dir)?;
+                let (number, manifest) = folder.choose(number)?;
+                let code = Code::new(manifest.code_dir(dir), manifest.engine);
+                anyhow::Ok((Source::Folder(folder, code), number, manifest))
+            }
+            Location::Bucket { .. } => {
+                let (reader, number, manifest) = bucket::Reader::open(location, number)?;
+                Ok((Source::Bucket(reader), number, manifest))
+            }
         };
-        open().with_context(|| format!("cannot read a backup in {}", dir.display()))
+        let (source, number, manifest) =
+            open().with_context(|| format!("cannot read a backup in {location}"))?;
+        let restoring = Restoring {
+            location: location.clone(),
+            source,
+            number,
+            manifest,
+            key_file,
+            unix_ms,
+            keeps_tokens: false,
+            is_on_nodes: false,
+            is_drill: false,
+            interrupted: false.into(),
+        };
+        restoring.key()?.map_or(Ok(()), |key| restoring.check_signature(&key))?;
+        Ok(restoring)
+    }
+
+    pub(super) fn key(&self) -> anyhow::Result<Option<SecretKey>> {
+        self.key_file.as_deref().map(secret_key::parse).transpose()
+    }
+
+    /// A cluster runs its backup's native code, and more people may be able to write a bucket than to run the cluster.
+    pub(super) fn check_signature(&self, key: &SecretKey) -> anyhow::Result<()> {
+        let signature = secret_key::sign_backup(key, self.manifest.checksum());
+        ensure!(
+            !self.location.is_bucket() || self.manifest.signature == Some(signature),
+            "backup {} was not signed with this key: the key is another cluster's, or the backup was altered",
+            self.number
+        );
+        Ok(())
     }
 
     /// Whether this build can run its native code. If not, nodes compile it again.
@@ -134,30 +183,86 @@ impl Restoring {
         self.manifest.shards.iter().map(|shard| shard.part)
     }
 
-    fn rows(&self, shard: usize) -> impl Iterator<Item = anyhow::Result<Row>> {
-        let path = self.manifest.rows_path(&self.folder.dir, shard);
-        rows::read(path, &self.manifest.shards[shard]).map(|row| self.go_on().and(row))
+    /// All rows of a shard, or those whose keys begin with one of `prefixes`, which are in order.
+    pub(super) fn rows<'a>(
+        &'a self,
+        shard: usize,
+        prefixes: Option<&'a [Bytes]>,
+    ) -> Items<'a, Row> {
+        let rows: Items<Row> = match &self.source {
+            Source::Folder(folder, _) => {
+                let path = self.manifest.rows_path(&folder.dir, shard);
+                Box::new(rows::read(path, &self.manifest.shards[shard]))
+            }
+            Source::Bucket(reader) => match reader.rows(shard, prefixes) {
+                Ok(rows) => Box::new(rows),
+                Err(error) => Box::new([Err(error)].into_iter()),
+            },
+        };
+        let is_asked = move |row: &Row| {
+            prefixes.is_none_or(|all| {
+                let before = &all[..all.partition_point(|it| *it <= row.key)];
+                before.last().is_some_and(|it| row.key.starts_with(it))
+            })
+        };
+        let asked = rows.filter(move |row| row.as_ref().map_or(true, is_asked));
+        Box::new(asked.map(|row| self.go_on().and(row)))
+    }
+
+    /// Those of a shard's `names` that are `wanted`, after those of their needs that are.
+    pub(super) fn records<'a>(
+        &'a self,
+        shard: usize,
+        names: Vec<Digest>,
+        wanted: impl FnMut(Digest) -> bool + 'a,
+    ) -> anyhow::Result<Items<'a, Record>> {
+        let records: Items<Record> = match &self.source {
+            Source::Folder(_, code) => Box::new(code.records(names, wanted)),
+            Source::Bucket(reader) => {
+                Box::new(reader.records(shard, <_>::from_iter(names), wanted)?)
+            }
+        };
+        Ok(Box::new(records.map(|record| self.go_on().and(record))))
+    }
+
+    /// What a restore must know before it begins. With a signature that is only the tokens, as the nodes check the rest.
+    pub fn survey(&self) -> anyhow::Result<Contents> {
+        let (Source::Bucket(reader), Some(_)) = (&self.source, &self.key_file) else {
+            return self.check(false);
+        };
+        let (shards, rows) = (self.manifest.shards.len() as u64, self.manifest.rows());
+        let tally = Tally { shards, rows, components: reader.components()?, ..Tally::default() };
+        let fit = KeyFit { is_the_clusters: Some(true), ..KeyFit::default() };
+        let (mut contents, prefixes) =
+            (Contents { tally, fit, tokens: Vec::new() }, [TOKEN_ROWS.into()]);
+        for row in (0..self.manifest.shards.len()).flat_map(|it| self.rows(it, Some(&prefixes))) {
+            contents.tokens.extend(TenantToken::of(&row?));
+        }
+        contents.tokens.sort_by(|one, other| one.tenant.cmp(&other.tenant));
+        Ok(contents)
     }
 
     /// Reads all rows, and all code if `with_code`.
     pub fn check(&self, with_code: bool) -> anyhow::Result<Contents> {
-        let key: Option<SecretKey> = self.key_file.as_deref().map(secret_key::parse).transpose()?;
+        let key = self.key()?;
         let Contents { mut tally, mut fit, mut tokens } = Contents::default();
         let given = key.as_ref().map(secret_key::check_value);
         fit.is_the_clusters = given.zip(self.manifest.key).map(|(given, own)| given == own);
         let mut sound = SoundCode::default();
         for shard in 0..self.manifest.shards.len() {
             tally.shards += 1;
-            for row in self.rows(shard) {
+            let mut names = Vec::new();
+            for row in self.rows(shard, None) {
                 let row = row?;
                 tally.rows += 1;
                 fit.add(&row, key.as_ref());
-                let good = row.token().filter(|(_, token)| !token.suspended);
-                tokens.extend(good.map(|(tenant, token)| TenantToken { tenant, token }));
-                tally.components += u64::from(row.code().is_some());
-                if let Some((_, component)) = row.code().filter(|_| with_code) {
-                    self.code.check(component, &mut sound)?;
-                }
+                tokens.extend(TenantToken::of(&row));
+                names.extend(row.code().map(|(_, name)| name));
+            }
+            tally.components += names.len() as u64;
+            if with_code {
+                self.records(shard, names, |it| sound.insert(it))?
+                    .try_for_each(|it| it.map(drop))?;
             }
         }
         tokens.sort_by(|one, other| one.tenant.cmp(&other.tenant));
@@ -170,51 +275,49 @@ impl Restoring {
         (store, data): (&Store, &Path),
         map: &ClusterMap,
         node: NodeId,
-    ) -> anyhow::Result<()> {
+        progress: impl Fn(Tally),
+    ) -> anyhow::Result<Tally> {
         let files = CodeFiles::new(data);
         files.open()?;
+        let mut tally = Tally::default();
         for group in map.groups_of(node).filter(|group| !group.is_root()) {
-            self.plant((store, &files), group, map.range(group), |part| {
-                part.restore(self.unix_ms, !self.keeps_tokens)
-            })?;
+            let install = |part: Part| part.restore(self.unix_ms, !self.keeps_tokens);
+            self.plant((store, &files), (group, map.range(group)), install, &mut tally)?;
+            progress(tally);
         }
-        Ok(())
+        Ok(tally)
     }
 
     /// Gives a group the code and then the rows of `range`.
     pub(crate) fn plant(
         &self,
         (store, packs): (&Store, &Packs),
-        group: GroupId,
-        range: RangeInclusive<Hash>,
+        (group, range): (GroupId, RangeInclusive<Hash>),
         install: impl FnOnce(Part) -> GroupWrite,
+        tally: &mut Tally,
     ) -> anyhow::Result<()> {
         let shard = Part::place_of(self.parts(), *range.start());
         assert_eq!(Part::place_of(self.parts(), *range.end()), shard, "the map was made to fit");
-        let (mut batch, mut bytes) = (Vec::<Record>::new(), 0);
-        let mut batched = BTreeSet::new();
-        for row in self.rows(shard) {
-            let Some((_, name)) = row?.code().filter(|(hash, _)| range.contains(hash)) else {
-                continue;
-            };
-            if packs.has(name) || !batched.insert(name) {
-                continue;
-            }
-            let record = self.code.record(name)?;
-            for &need in &record.header().needs {
-                if !packs.has(need) && batched.insert(need) {
-                    packs.adopt(vec![self.code.record(need)?])?;
-                }
-            }
+        let mut names = Vec::new();
+        for row in self.rows(shard, Some(&[CODE_ROWS.into()])) {
+            names.extend(row?.code().filter(|(hash, _)| range.contains(hash)).map(|it| it.1));
+        }
+        (tally.shards, tally.components) =
+            (tally.shards + 1, tally.components + names.len() as u64);
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for record in self.records(shard, names, |name| !packs.has(name))? {
+            let record = record?;
             bytes += record.bytes().len();
+            tally.code_bytes_copied += record.bytes().len() as u64;
             batch.push(record);
             if bytes >= BATCH_BYTES {
                 packs.adopt(std::mem::take(&mut batch))?;
-                (bytes, batched) = Default::default();
+                bytes = 0;
             }
         }
         packs.adopt(batch)?;
         packs.checkpoint()?;
-        store.plant(group, &range, self.rows(shard), install(self.manifest.shards[shard].part))
+        let rows = self.rows(shard, None).inspect(|_| tally.rows += 1);
+        store.plant(group, &range, rows, install(self.manifest.shards[shard].part))
     }
 }

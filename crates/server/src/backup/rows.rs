@@ -74,10 +74,7 @@ pub(super) fn read(path: PathBuf, shard: &ShardFile) -> impl Iterator<Item = any
     let pages = std::iter::from_fn(move || {
         let page = (!ended).then(|| next_page(&path))?;
         ended = page.as_ref().map_or(true, |(_, last)| *last);
-        Some(match page.with_context(|| format!("{} is damaged", path.display())) {
-            Ok((rows, _)) => rows.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error)],
-        })
+        Some(page.map(|(rows, _)| rows).with_context(|| format!("{} is damaged", path.display())))
     });
-    pages.flatten()
+    super::flattened(pages)
 }

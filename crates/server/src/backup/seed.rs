@@ -16,6 +16,7 @@ use crate::driver::disk::open_store;
 use crate::setup::config::NodeConfig;
 use crate::setup::credentials::Credentials;
 use crate::setup::memory::Memory;
+use crate::setup::secret_key;
 
 impl Restoring {
     /// Returns the shards. Only those that are sealed and empty are touched, so nothing is overwritten.
@@ -24,7 +25,14 @@ impl Restoring {
         let Credentials { charter, node, .. } =
             Credentials::load(&config.credentials, &config.name)?;
         ensure!(charter.cluster_id == self.manifest.cluster, "the backup is of another cluster");
+        if self.location.is_bucket() {
+            let key = secret_key::load(&config.credentials)?;
+            self.check_signature(
+                &key.context("this node has no secrets.key to check the backup by")?,
+            )?;
+        }
         require_owner(&config.data, rustix::process::geteuid().as_raw())?;
+        super::refuse_unrestored(&config.data)?;
         let files = Arc::new(CodeFiles::new(&config.data));
         let opened = open_store(config, &charter, node, files.clone(), Memory::least())?;
         let map = opened.recovered.map.unwrap_or(charter.map);
@@ -38,7 +46,12 @@ impl Restoring {
         self.check(true)?;
         let (map, waiting) = self.fit(&map, &waiting, &opened.store)?;
         for &group in &waiting {
-            self.plant((&opened.store, &files), group, map.range(group), Part::install)?;
+            self.plant(
+                (&opened.store, &files),
+                (group, map.range(group)),
+                Part::install,
+                &mut <_>::default(),
+            )?;
             planted();
         }
         Ok(waiting.into_iter().map(|group| group.number()).collect())

@@ -1,77 +1,33 @@
-//! Making a backup, as a client of any node. It holds one page of rows and one load of code at a time.
+//! Adding a backup to a folder. It holds one page of rows and one load of code at a time.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::{fmt, io};
 
-use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use torpor_model::{Digest, Name};
+use anyhow::bail;
+use torpor_model::Digest;
 use torpor_packs::{Packs, PutError, Record};
-use torpor_state::backup::{PAUSE, Page, Pass, Step, Walk};
-use torpor_state::map::{Hash, RecoveryEpoch};
+use torpor_state::backup::{PAUSE, Step};
+use torpor_state::map::Hash;
 
-use super::format::REQUESTS;
+use super::source::{
+    BATCH_COMPONENTS, CodeAsk, Post, RESTARTS_MAX, RESTLESS, Reading, Unsent, ask_code,
+};
 use super::{Folder, Manifest, ShardFile, Tally, code, rows};
 use crate::durable::sync_folder;
-use crate::setup::token;
 
-const ROWS_PATH: &str = "/v1/cluster/backup/rows";
-const CODE_PATH: &str = "/v1/cluster/backup/code";
-const BATCH_COMPONENTS: usize = 1024;
-/// For one shard. Each is caused by an election, a handover or a collection.
-const RESTARTS_MAX: u32 = 20;
-const RECOVERED: &str = "the cluster is being recovered";
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct RowsAnswer {
-    pub cluster: Name,
-    pub domain: String,
-    pub engine: u64,
-    pub page: Page,
-    pub recovery_epoch: RecoveryEpoch,
-    pub key: Option<Digest>,
-}
-
-/// Gets the first of `names` and a few more, end to end, from a replica of the shard with `hash`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct CodeAsk {
-    pub hash: Hash,
-    pub names: Vec<Digest>,
-}
-
-/// Posts a body to a path of the control API, until it is answered or that is hopeless.
-pub trait Post: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes> {}
-impl<T: AsyncFn(&'static str, Vec<u8>) -> anyhow::Result<Bytes>> Post for T {}
-
-/// A backup that is now the newest of its folder.
+/// A backup that is now the newest of its folder or bucket.
 pub struct Made {
     pub number: u64,
     pub tally: Tally,
-    /// The numbers of the backups that the folder holds now, and of those that were deleted.
+    /// The numbers of the backups that are there now, and of those that were deleted.
     pub kept: Vec<u64>,
     pub deleted: Vec<u64>,
     /// If this failed, a power cut may undo the backup, and no other was deleted.
     pub synced: anyhow::Result<()>,
     /// Of deleting others and freeing their room, which the next run tries again.
     pub pruned: anyhow::Result<()>,
-}
-
-#[derive(Debug)]
-struct Unsent(Digest);
-
-impl fmt::Display for Unsent {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("cannot copy the code that a shard names")
-    }
-}
-
-/// A walk over a cluster that is not recovered meanwhile.
-struct Reading {
-    walk: Walk,
-    recovery_epoch: RecoveryEpoch,
 }
 
 /// Adds a backup to those in `dir`, and then deletes all but the newest `keep`. Code that is there is not
@@ -109,38 +65,17 @@ async fn add(
     post: impl Post,
     progress: impl Fn(Tally),
 ) -> anyhow::Result<Made> {
-    let walk = Walk::new(u64::from_le_bytes(token::random()), Default::default());
-    let id = walk.cursor().expect("it has not begun").backup;
     // Before the folder is touched, so that a wrong token or address leaves nothing behind.
-    let RowsAnswer { cluster, domain, engine, page, recovery_epoch, key } =
-        ask_rows(&walk, &post).await?;
-    let mut reading = Reading { walk, recovery_epoch };
-    let mut manifest = Manifest {
-        cluster,
-        domain,
-        started_unix_ms,
-        id,
-        engine,
-        shards: Vec::new(),
-        recovery_epoch: None,
-        key,
-        number: None,
-        version: super::VERSION,
-    };
+    let (mut reading, mut manifest) = Reading::begin(started_unix_ms, &post).await?;
     let mut folder = Folder::open_to_add(dir, &manifest)?;
     let (number, draft) = (folder.next_number(), folder.begin(&manifest)?);
     manifest.number = Some(number);
-    let packs = code::open_to_write(&manifest.code_dir(dir), engine)?;
+    let packs = code::open_to_write(&manifest.code_dir(dir), manifest.engine)?;
     let mut tally = Tally::default();
-    let (mut step, mut shared) = (reading.walk.take(page).context(RECOVERED)?, BTreeSet::new());
-    while matches!(step, Step::Next) {
-        step = next_step(&mut reading, &post).await?;
-    }
-    tokio::time::sleep(PAUSE).await;
-    let mut denied = BTreeSet::new();
-    while reading.walk.cursor().is_some_and(|cursor| cursor.pass == Pass::Rows) {
+    let (mut shared, mut denied) = (BTreeSet::new(), BTreeSet::new());
+    while reading.has_rows_left() {
         let path = manifest.rows_path(&draft.dir, manifest.shards.len());
-        let before = (reading.walk.clone(), tally.components);
+        let before = (reading.clone(), tally.components);
         let shard = copy_rows(&path, &mut reading, &post).await?;
         let copied = async {
             let mut lacking = Vec::new();
@@ -160,12 +95,11 @@ async fn add(
         };
         match copied.await {
             Ok(bytes) => tally.code_bytes_copied += bytes,
-            // It may have been collected since. Only if later rows still name it is it lost.
             Err(error)
                 if error.downcast_ref().is_some_and(|Unsent(name)| denied.insert(*name))
                     && denied.len() <= RESTARTS_MAX as usize =>
             {
-                (reading.walk, tally.components) = before;
+                (reading, tally.components) = before;
                 continue;
             }
             Err(error) => return Err(error),
@@ -193,7 +127,7 @@ async fn copy_rows(
 ) -> anyhow::Result<ShardFile> {
     for _ in 0..=RESTARTS_MAX {
         let mut writer = rows::Writer::create(path)?;
-        while let Step::Rows(rows, part) = next_step(reading, post).await? {
+        while let Step::Rows(rows, part) = reading.step(post).await? {
             writer.append(&rows)?;
             if let Some(part) = part {
                 return Ok(writer.finish(part)?);
@@ -201,7 +135,7 @@ async fn copy_rows(
         }
         tokio::time::sleep(PAUSE).await;
     }
-    bail!("a shard changes its leader again and again")
+    bail!(RESTLESS)
 }
 
 /// Adds the keys that were under way during the backup to the files of their shards.
@@ -211,20 +145,14 @@ async fn amend(
     reading: &mut Reading,
     post: &impl Post,
 ) -> anyhow::Result<()> {
-    while reading.walk.cursor().is_some_and(|cursor| matches!(cursor.pass, Pass::Keys { .. })) {
-        let Step::Amend(place, rows) = next_step(reading, post).await? else { continue };
+    while !reading.is_done() {
+        let Step::Amend(place, rows) = reading.step(post).await? else { continue };
         let (path, shard) = (manifest.rows_path(dir, place), &mut manifest.shards[place]);
         let mut writer = rows::Writer::reopen(&path, shard)?;
         writer.append(&rows)?;
         *shard = writer.finish(shard.part)?;
     }
     Ok(())
-}
-
-async fn next_step(reading: &mut Reading, post: &impl Post) -> anyhow::Result<Step> {
-    let RowsAnswer { page, recovery_epoch, .. } = ask_rows(&reading.walk, post).await?;
-    ensure!(recovery_epoch == reading.recovery_epoch, RECOVERED);
-    reading.walk.take(page).context(RECOVERED)
 }
 
 /// Reads an earlier backup's copy, and whatever it needs.
@@ -238,11 +166,6 @@ fn has_needs(record: &Record, packs: &Packs, shared: &mut BTreeSet<Digest>) -> b
     // One that proves damaged counts as absent from then on.
     needs.iter().filter(|need| shared.insert(**need)).for_each(|need| _ = packs.get(*need));
     needs.iter().all(|need| packs.has(*need))
-}
-
-async fn ask_rows(walk: &Walk, post: &impl Post) -> anyhow::Result<RowsAnswer> {
-    REQUESTS
-        .decode(&post(ROWS_PATH, REQUESTS.encode(walk.cursor().expect("it is not done"))).await?)
 }
 
 /// Empties `lacking`, and returns the bytes that it stored.
@@ -271,16 +194,6 @@ async fn copy_code(
         lacking.retain(|(_, name)| !packs.has(*name));
     }
     Ok(copied)
-}
-
-async fn ask_code(ask: CodeAsk, post: &impl Post) -> anyhow::Result<Vec<Record>> {
-    let mut bytes = post(CODE_PATH, REQUESTS.encode(&ask)).await.context(Unsent(ask.names[0]))?;
-    let mut records = Vec::new();
-    while !bytes.is_empty() {
-        records.push(Record::take(&mut bytes)?);
-    }
-    ensure!(records.first().map(Record::name) == Some(ask.names[0]), "a node sent other code");
-    Ok(records)
 }
 
 fn unkept(error: PutError) -> anyhow::Error {

@@ -61,7 +61,7 @@ impl FileUpload {
     }
 
     /// The upload that `record` was made from, if it is of this kind.
-    fn read(self, record: &Record) -> Option<Bytes> {
+    pub fn read(self, record: &Record) -> Option<Bytes> {
         match self {
             _ if !is_of_files(record.header()) => None,
             FileUpload::Part => Read::all(record.name()).verify(0, &record.run().ok()?),

@@ -48,6 +48,10 @@ pub struct NodeConfig {
     /// bare metal. `journal/second-clock.md` has the figures.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trust_clock: bool,
+    /// While it leads a shard, no schedule fires, no job starts and no certificate is ordered. It is for a restored
+    /// copy of a cluster that still runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drill: bool,
     /// Those that are believed about who their clients are.
     #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "networks")]
     pub trusted_proxies: Vec<IpNet>,

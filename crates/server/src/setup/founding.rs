@@ -165,6 +165,7 @@ impl Founder {
             control_without_tls: false,
             unconfined: false,
             trust_clock: false,
+            drill: false,
             trusted_proxies: self.trusted_proxies.clone(),
             domain: domain.into(),
             cores,
@@ -212,6 +213,7 @@ impl Founding {
             credentials: credentials_path(dir, name),
             witness: dir.join(format!("{name}.witness")),
             peers: others.map(|other| (other.name.clone(), other.peer.clone())).collect(),
+            drill: self.backup.as_ref().is_some_and(|backup| backup.is_drill),
             ..founder.config(&self.domain, self.cores, self.cells)
         }
     }
@@ -251,9 +253,14 @@ impl Founding {
             config.save(&config_path(dir, &founder.name))?;
             secret_key::pass_on(dir, &config.credentials)?;
             authority.issue(&charter, &founder.name, &config.credentials)?;
+            if let Some(backup) = self.backup.as_ref().filter(|it| it.is_on_nodes) {
+                return backup.leave_plan(&config);
+            }
             let store = found_store(&config, &charter, node)?;
             match &self.backup {
-                Some(backup) => backup.restore((&store, &config.data), &charter.map, node),
+                Some(backup) => {
+                    backup.restore((&store, &config.data), &charter.map, node, drop).map(drop)
+                }
                 None => Ok(crate::stored_logs::note_first_start(&config.data)?),
             }
         };

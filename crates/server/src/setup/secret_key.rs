@@ -72,6 +72,12 @@ pub(crate) fn check_value(key: &SecretKey) -> Digest {
     Digest::of_parts(&[b"torpor-secrets-check", &key.0])
 }
 
+/// Only whoever has the key can make this of a manifest's checksum.
+pub(crate) fn sign_backup(key: &SecretKey, checksum: Digest) -> Digest {
+    let inner = Digest::of_parts(&[b"torpor-backup-inner", &key.0, &checksum.0]);
+    Digest::of_parts(&[b"torpor-backup-outer", &key.0, &inner.0])
+}
+
 /// None for credentials from before there were secrets.
 pub(crate) fn load(folder: &Path) -> anyhow::Result<Option<SecretKey>> {
     let path = folder.join(FILE_NAME);

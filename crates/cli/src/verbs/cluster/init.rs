@@ -52,6 +52,7 @@ pub fn found(
     backup: Option<Arc<Restoring>>,
 ) -> anyhow::Result<(serde_json::Value, String)> {
     let (founding, nodes) = arguments.plan()?;
+    let is_on_nodes = backup.as_ref().is_some_and(|it| it.is_on_nodes);
     let founding = Founding { backup, ..founding };
     let out = &arguments.out;
     write(out, &founding, nodes).with_context(|| format!("cannot write {}", out.display()))?;
@@ -59,14 +60,20 @@ pub fn found(
 
     let folders: Vec<_> = founding.members.iter().map(|it| out.join(it.name.as_str())).collect();
     let (file, out) = (out.join(FILE_NAME), out.display());
+    let config = format!("--config {}/{CONFIG_FILE}", founding.members[0].name);
+    let start = match is_on_nodes {
+        true => format!(
+            "fill it there:\n  torpor node restore {config}\nOnce all are filled, start each"
+        ),
+        false => "start it there".into(),
+    };
     let text = format!(
         "Founded a cluster in {out}, with one folder for each of its {} nodes.\n\
-         Move each folder to its machine, and start it there:\n  \
-           torpor node run --config {}/{CONFIG_FILE}\n\
+         Move each folder to its machine, and {start}:\n  \
+           torpor node run {config}\n\
          Never start a second copy of a folder. Keep {out}/{SECRETS_DIR} private. To operate it:\n  \
            export TORPOR_CLUSTER={}",
         folders.len(),
-        founding.members[0].name,
         file.display(),
     );
     Ok((serde_json::json!({"cluster": file, "nodes": folders}), text))

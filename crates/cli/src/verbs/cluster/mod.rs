@@ -1,6 +1,6 @@
 //! `torpor cluster`.
 
-mod backup;
+pub mod backup;
 mod balancer;
 mod init;
 mod member;
@@ -57,7 +57,7 @@ pub enum Verb {
     Rotate(rotate::Arguments),
     /// Switch all nodes at once to the program that is installed beside theirs, while the cluster serves
     Upgrade(upgrade::Arguments),
-    /// Add a backup of all that the cluster holds to a folder, while it serves
+    /// Add a backup of all that the cluster holds to a bucket or a folder, while it serves
     Backup(backup::Arguments),
     /// Found a new cluster, of any size, from a backup
     Restore(restore::Arguments),

@@ -5,19 +5,22 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
-use torpor_server::backup::{self, Backup, Contents, KeyFit, Restoring, TenantToken};
+use torpor_server::backup::{self, Backup, Contents, KeyFit, Location, Restoring, TenantToken};
 
-use super::backup::counts;
+use super::backup::{counts, location};
 use super::{Listening, Member, init};
 use crate::exit::{self, Exit, Stop};
 use crate::local::{Folder, Shape, Sizing};
 use crate::output;
 use crate::settings::Settings;
 
+const KEY_ADVICE: &str =
+    "give the old cluster's secrets.key or ca.key with --key, or else --key-is-lost";
+
 #[derive(clap::Args)]
 #[group(id = "target", required = true, multiple = false, args = ["members", "data", "check", "list"])]
 pub struct Arguments {
-    /// The folder that `torpor cluster backup` wrote
+    /// The bucket or the folder that `torpor cluster backup` wrote
     backup: PathBuf,
     /// NAME=HOST[:PORT][@ZONE] for each node of the new cluster, as for `cluster init`
     #[arg(value_name = "MEMBER")]
@@ -34,7 +37,7 @@ pub struct Arguments {
     /// Only read the whole backup, to see that it is sound
     #[arg(long)]
     check: bool,
-    /// Only list the backups in the folder
+    /// Only list the backups that are there
     #[arg(long, conflicts_with = "number")]
     list: bool,
     /// Which of them to restore or to check [default: the newest]
@@ -50,6 +53,9 @@ pub struct Arguments {
     /// Do not suspend tenants' tokens, even though any of them may have been revoked since the backup
     #[arg(long)]
     keep_tokens: bool,
+    /// Fire no schedule, start no job and order no certificate, as the old cluster still does
+    #[arg(long, conflicts_with_all = ["check", "list"])]
+    drill: bool,
     /// Take a backup of version 0.3.0, in which a key that was under way may not fit its writes
     #[arg(long)]
     keys_may_repeat: bool,
@@ -63,15 +69,25 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
+    let backup = location(&arguments.backup)?;
     if arguments.list {
-        return list(&arguments.backup, settings);
+        return list(&backup, settings);
     }
-    let Arguments { backup, members, out, data, nodes, check, key, listening, sizing, .. } =
-        arguments;
+    let Arguments { members, out, data, nodes, check, key, listening, sizing, .. } = arguments;
+    if backup.is_bucket() && key.is_none() && !check {
+        let risk = "only the key of secrets shows that nobody has altered a bucket's backup";
+        if !arguments.key_is_lost {
+            bail!(Exit::Usage.because(format_args!("{risk}: {KEY_ADVICE}")));
+        }
+        output::progress(format_args!("warning: {risk}"));
+    }
     let mut restoring = Restoring::open(&backup, arguments.number, key.as_deref())?;
     restoring.keeps_tokens = arguments.keep_tokens;
+    restoring.is_on_nodes = backup.is_bucket() && !members.is_empty();
+    restoring.is_drill = arguments.drill;
     let restoring = Arc::new(restoring);
-    let Contents { tally, fit, mut tokens } = restoring.check(check)?;
+    let Contents { tally, fit, mut tokens } =
+        if check { restoring.check(true)? } else { restoring.survey()? };
     match &key {
         Some(key) => judge_key(key, fit)?,
         None if check || arguments.key_is_lost => {}
@@ -126,18 +142,19 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
 }
 
 /// It reads only manifests, so `--check` may still find damage.
-fn list(dir: &Path, settings: &Settings) -> anyhow::Result<()> {
-    let folder = backup::Folder::open_to_read(dir)
-        .with_context(|| format!("cannot list the backups in {}", dir.display()))?;
+fn list(location: &Location, settings: &Settings) -> anyhow::Result<()> {
+    let backups =
+        backup::list(location).with_context(|| format!("cannot list the backups in {location}"))?;
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    for (number, Backup { file, manifest }) in &folder.backups {
+    for (number, Backup { file, manifest }) in &backups {
         let (mut value, [started, count, files]) = match manifest {
             Ok(it) => {
-                let own = it.rows_dir(Path::new(""));
+                let own = (!location.is_bucket())
+                    .then(|| it.rows_dir(Path::new("")).display().to_string());
+                let files = Vec::from_iter([file.clone()].into_iter().chain(own));
                 let (started_unix_ms, rows) = (it.started_unix_ms, it.rows());
-                let value = serde_json::json!({"started_unix_ms": started_unix_ms, "rows": rows, "files": [file, own]});
-                let files = format!("{file} {}", own.display());
-                (value, [output::time(started_unix_ms), rows.to_string(), files])
+                let value = serde_json::json!({"started_unix_ms": started_unix_ms, "rows": rows, "files": files});
+                (value, [output::time(started_unix_ms), rows.to_string(), files.join(" ")])
             }
             Err(error) => {
                 let value = serde_json::json!({"files": [file], "error": format!("{error:#}")});
@@ -205,8 +222,7 @@ fn do_without_key(fit: KeyFit) -> Result<(), Stop> {
         }
         None => return Ok(()),
     };
-    let advice = "give the old cluster's secrets.key or ca.key with --key, or else --key-is-lost";
-    Err(Exit::Usage.because(format_args!("{need}: {advice}")))
+    Err(Exit::Usage.because(format_args!("{need}: {KEY_ADVICE}")))
 }
 
 fn describe(tokens: &[TenantToken]) -> String {

@@ -3,6 +3,7 @@
 mod invite;
 mod join;
 mod leave;
+mod restore;
 mod seed;
 
 use std::path::PathBuf;
@@ -26,6 +27,8 @@ pub enum Verb {
     Drain(leave::Arguments),
     /// Drain a member, dead or alive, and then shut it out for good
     Remove(leave::Arguments),
+    /// Fill a node that `cluster restore` has founded with its own shards from the bucket
+    Restore(restore::Arguments),
     /// Give a stopped node the shards that `cluster recover --from-backup` left waiting there
     Seed(seed::Arguments),
 }
@@ -37,6 +40,7 @@ pub fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
             torpor_server::logged(|| torpor_server::run(&config))
         }
         Verb::Invite(arguments) => block_on(invite::run(arguments, settings)),
+        Verb::Restore(arguments) => restore::run(arguments, settings),
         Verb::Seed(arguments) => seed::run(arguments, settings),
         Verb::Join(arguments) => join::run(arguments, settings),
         Verb::Drain(arguments) => block_on(leave::drain(arguments, settings)),

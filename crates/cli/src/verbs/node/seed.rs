@@ -6,12 +6,13 @@ use torpor_server::NodeConfig;
 use torpor_server::backup::Restoring;
 
 use crate::settings::Settings;
+use crate::verbs::cluster::backup::location;
 use crate::verbs::cluster::restore::judge_age;
 use crate::{exit, output};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The folder that `torpor cluster backup` wrote
+    /// The bucket or the folder that `torpor cluster backup` wrote
     backup: PathBuf,
     /// Which of its backups, from `torpor cluster restore DIR --list` [default: the newest]
     #[arg(long, value_name = "N")]
@@ -26,7 +27,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()> {
     let Arguments { backup, number, config, keys_may_repeat } = arguments;
-    let (backup, config) = (Restoring::open(&backup, number, None)?, NodeConfig::load(&config)?);
+    let (backup, config) =
+        (Restoring::open(&location(&backup)?, number, None)?, NodeConfig::load(&config)?);
     judge_age(&backup, keys_may_repeat)?;
     let planted = || {
         exit::took_effect(format_args!(

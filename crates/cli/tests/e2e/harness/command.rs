@@ -26,6 +26,9 @@ pub fn torpor(dir: &Path, arguments: &[&str]) -> Command {
     ] {
         command.env_remove(setting);
     }
+    for (name, _) in std::env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"AWS_")) {
+        command.env_remove(name);
+    }
     command
 }
 

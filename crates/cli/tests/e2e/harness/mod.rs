@@ -11,6 +11,7 @@ mod origin;
 pub mod process;
 pub mod raw;
 mod refusals;
+mod s3;
 mod small_disks;
 
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ pub use self::http::{Answer, Ask};
 pub use self::network::{Link, Network};
 pub use self::origin::{OPEN_LOOPBACK, Origin};
 pub use self::refusals::{expect_refusals, stalled};
+pub use self::s3::S3;
 pub use self::small_disks::SmallDisks;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -181,6 +181,31 @@ fn no_file_holds_what_was_made_of_a_secret_and_a_restored_cluster_has_it() {
 }
 
 #[test]
+#[ignore = "needs SeaweedFS"]
+fn no_object_of_a_bucket_holds_a_secret_or_what_was_made_of_it() {
+    let (mut cluster, s3) = (Cluster::start(1), crate::harness::S3::start());
+    deploy_script(&cluster, SHOUTS, "key", "variables.KEY = 'open-to-all'").ok();
+    set_secret(&cluster, &["KEY"], "never-in-a-bucket").ok();
+    s3.cli(&cluster, &["cluster", "backup", "s3://kept/p"]).ok();
+    s3.expand("p", &cluster.path("objects"));
+    let stored = ["open-to-all", "OPEN-TO-ALL", "never-in-a-bucket", "NEVER-IN-A-BUCKET"];
+    assert_eq!(
+        stored.map(|it| is_stored(&cluster.path("objects"), it)),
+        [true, true, false, false]
+    );
+    let key = fs::read_to_string(cluster.path(".torpor/n1.credentials/secrets.key")).unwrap();
+    assert!(!is_stored(&cluster.path("objects"), key.trim().split_once(':').unwrap().1));
+
+    cluster.down();
+    fs::rename(cluster.path(".torpor"), cluster.path("old")).unwrap();
+    let restore = ["cluster", "restore", "s3://kept/p", "--key", "old", "--data", ".torpor"];
+    s3.cli(&cluster, &[&restore[..], &["--nodes", "1", "--port", "0", "--cores", "1"]].concat())
+        .ok();
+    cluster.up(&[]);
+    assert_all_answer(&cluster, "NEVER-IN-A-BUCKET");
+}
+
+#[test]
 fn an_image_that_every_replica_has_lost_is_made_again() {
     let mut cluster = Cluster::start(3);
     deploy_script(&cluster, SHOUTS, "key", "").ok();

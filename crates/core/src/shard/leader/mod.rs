@@ -201,7 +201,7 @@ impl Leader {
             storage: Storage::new(group),
             standings: Standings::new(first.missing_standings.filter(|_| !group.is_root()), io),
             migration: migration::stage_of(first.migration.filter(|_| !group.is_root()), io),
-            scheduler: Scheduler::new(group, position.term, first.jobs, io.now),
+            scheduler: Scheduler::new(group, position.term, first.jobs, io),
             relay: Relay::new(
                 (io.recovery_epoch, group, position.term),
                 first.channel_epoch.unwrap_or_default(),

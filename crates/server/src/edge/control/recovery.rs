@@ -1,5 +1,7 @@
 //! The operator's requests for a backup or a recovery.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use http::StatusCode;
 use torpor_core::control::{ControlReply, ControlRequest};
 use torpor_model::api::TrustDisksBody;
@@ -8,9 +10,10 @@ use torpor_model::recovery::RecoverBody;
 use torpor_model::{Code, Problem};
 
 use super::{ControlEdge, parse, render, unix_ms};
-use crate::backup::{CodeAsk, REQUESTS, RowsAnswer};
+use crate::backup::{CodeAsk, REQUESTS, Report, RowsAnswer};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of, invalid};
+use crate::metrics::Reading;
 use crate::setup::secret_key;
 
 const BINARY: &str = "application/octet-stream";
@@ -19,8 +22,34 @@ const BINARY: &str = "application/octet-stream";
 pub(super) enum RecoveryRoute {
     Rows,
     Code,
+    Sign,
+    Made,
     Recover,
     TrustDisks,
+}
+
+/// When the newest backups began of which this node was told, in seconds since 1970. Zero if there was none.
+#[derive(Default)]
+pub(crate) struct NewestBackup {
+    any: AtomicU64,
+    followed: AtomicU64,
+}
+
+impl NewestBackup {
+    pub fn readings(&self) -> [Reading; 2] {
+        [
+            (
+                "backup_timestamp_seconds",
+                "When the newest backup began that was reported to it, or 0",
+                self.any.load(Relaxed),
+            ),
+            (
+                "backup_followed_timestamp_seconds",
+                "The same for backups with --follow",
+                self.followed.load(Relaxed),
+            ),
+        ]
+    }
 }
 
 impl ControlEdge {
@@ -78,6 +107,22 @@ impl ControlEdge {
                     key,
                 });
                 Ok(answer_of(StatusCode::OK, BINARY, answer))
+            }
+            RecoveryRoute::Sign => {
+                let checksum = REQUESTS.decode(&body).map_err(malformed)?;
+                let signature =
+                    self.secret_key.as_ref().map(|it| secret_key::sign_backup(it, checksum));
+                Ok(answer_of(StatusCode::OK, BINARY, REQUESTS.encode(&signature)))
+            }
+            RecoveryRoute::Made => {
+                let Report { age_ms, follows } = REQUESTS.decode(&body).map_err(malformed)?;
+                let (newest, began) =
+                    (&self.watched.newest_backup, unix_ms().saturating_sub(age_ms) / 1000);
+                newest.any.store(began, Relaxed);
+                if follows {
+                    newest.followed.store(began, Relaxed);
+                }
+                Ok(answer_of(StatusCode::OK, BINARY, REQUESTS.encode(&())))
             }
             RecoveryRoute::Code => {
                 let CodeAsk { hash, names } = REQUESTS.decode(&body).map_err(malformed)?;

@@ -247,6 +247,8 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
         }
         ("POST", ["v1", "cluster", "backup", "rows"]) => Route::Recovery(RecoveryRoute::Rows),
         ("POST", ["v1", "cluster", "backup", "code"]) => Route::Recovery(RecoveryRoute::Code),
+        ("POST", ["v1", "cluster", "backup", "sign"]) => Route::Recovery(RecoveryRoute::Sign),
+        ("POST", ["v1", "cluster", "backup", "made"]) => Route::Recovery(RecoveryRoute::Made),
         ("POST", ["v1", "cluster", "trust-disks"]) => Route::Recovery(RecoveryRoute::TrustDisks),
         ("POST", ["v1", "cluster", "recover"]) => Route::Recovery(RecoveryRoute::Recover),
         ("GET", ["v1", "tenants"]) => Route::Tenants,

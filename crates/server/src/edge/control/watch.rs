@@ -8,6 +8,7 @@ use http::header::ACCEPT;
 use http::request::Parts;
 use torpor_model::api::Sickness;
 
+use super::recovery::NewestBackup;
 use super::{ControlEdge, vitals};
 use crate::certificates::Orderer;
 use crate::driver::Inspection;
@@ -32,6 +33,7 @@ pub(crate) struct Watched {
     pub outbound_budgets: [(&'static str, torpor_fair::Budget); 2],
     pub exporter: Option<Arc<Exporter>>,
     pub logs: LogKeeper,
+    pub newest_backup: NewestBackup,
 }
 
 impl ControlEdge {
@@ -49,6 +51,7 @@ impl ControlEdge {
             outbound_budgets,
             exporter,
             logs,
+            newest_backup,
         } = &self.watched;
         self.inputs.greet_members().await;
         let Inspection { status, cluster, tables, job_backlog, mut levels, .. } =
@@ -104,7 +107,7 @@ impl ControlEdge {
         let (data, certificates, expiry) =
             (data.clone(), certificates.clone(), orderer.first_expiry());
         let of_files = self.files.run(move || vitals::of_files(&data, &certificates, expiry)).await;
-        let of_cluster = vitals::of_cluster(&cluster);
+        let of_cluster = [vitals::of_cluster(&cluster), newest_backup.readings().into()].concat();
         let of_logs = exporter.iter().flat_map(|it| it.readings()).chain(logs.readings()).collect();
         let readings =
             [readings.into(), of_cluster, of_files, orderer.readings().into(), of_logs].concat();
