@@ -25,7 +25,7 @@ skipping what is there, and collection, with no new format.
 
 Loading a running cluster through its logs would need a state in which a shard takes rows but no calls, and would push all
 code through uploads. So restoring is founding, with stores that are filled beforehand. The price is that one machine writes
-every replica. Writing three nodes at once took 100,000 services from 14 s to under 6.
+every replica. Writing three nodes at once took 100,000 services from 14 s to under 6. From a bucket, [each node now writes its own](bucket-backups.md#each-node-fills-itself).
 
 The new map keeps the old boundaries, and only splits further. Joining two shards would mean joining two clocks and two
 schedule cursors, and nothing else in Torpor ever merges.
