@@ -12,7 +12,7 @@ A tester had also found local time, `os.access` and two decisions of the build t
 | **Putting it off until a call first connects** | It only adds what is missing, so it can be late and repeated. |
 
 The first version simply ran `create_all` in each call. Under the profiler that took 49 of a call's 155 ms, for two tables, as SQLAlchemy compiles and sends a query for each.
-Now top-level code writes one query of `to_regclass`, and the rest runs only if that finds a table missing, under an advisory lock.
+Now top-level code writes one query of `to_regclass`, and the rest runs only if that finds a table missing, under an advisory lock. The same call then took 90 ms.
 It is not put off where late and repeated would differ from once: with `checkfirst=False`, or with the app's own hooks on the `MetaData`. Those fail the deploy, as all other use of the network does.
 
 ## psycopg2
@@ -52,3 +52,15 @@ So `torpor.channels.Socket` reads a request's events inside an ordinary view.
 
 A preparation asked for eight times its sources, which for Python is more than the compilers' reserve, and only the reserve gives way. It now asks for at most the reserve at first, and for four times as much if it runs out.
 A node's first compile of an engine is still a large job, and takes its turn among the others.
+
+## Beside CPython
+
+`torpor-bench apps --services 60 --cpython PYTHON`, three times, on one core and with a load average of 90 to 130. Torpor is a development build, and each framework has its base. CPython 3.14 runs in gunicorn or uvicorn.
+
+| | Django | On CPython | FastAPI | On CPython |
+|---|---|---|---|---|
+| The server's start, ms of CPU | | 956, 972, 937 | | 1,255, 1,042, 917 |
+| Cold call, ms | 25.2, 14.0, 17.9 | 9.5, 8.8, 8.8 | 20.3, 11.2, 13.4 | 3.1, 2.7, 2.4 |
+| Its CPU, ms | 32.6, 20.9, 25.9 | 9.3, 8.8, 8.2 | 29.3, 18.6, 23.6 | 3.1, 2.3, 2.3 |
+| Warm CPU, ms | 6.7, 4.9, 5.1 | 2.8, 1.6, 1.5 | 4.5, 1.9, 3.7 | 0.35, 0.37, 0.27 |
+| At rest, MB | 1.35 of disk | 70 of memory | 1.13 of disk | 53 of memory |
