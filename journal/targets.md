@@ -22,8 +22,9 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
 | | A sign-up and a sign-in with better-auth in 1 s | 0.33 to 0.52 s, on a busy machine | Met |
 | | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
-| Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL. Top-level code has no network, and `psycopg2` does not load. | Met |
+| Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL, also with [`psycopg2` and `create_all()`](python-ordinary-apps.md). Other top-level code has no network. | Met |
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
+| | Django and FastAPI beside CPython, with no target | [On a busy machine](python-ordinary-apps.md#beside-cpython): a cold call in 14 to 25 and 11 to 20 ms, where CPython starts with a second of CPU. A warm call takes 2.4 to 3.4 and 5 to 14 times CPython's CPU. | |
 | A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. Ten nodes were not measured. | Met, but for stolen cores |
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | 4,000, 3,200 and 99 ms, but [in a debug build on three cores of a busy machine](jobs.md#figures). All were accounted for. | Not measured |
