@@ -3,6 +3,7 @@
 //! A scenario plays phases on a cluster of its own, has every answer checked, and states each
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
+mod background;
 mod busy;
 mod capacity;
 mod forwarded;
@@ -58,6 +59,9 @@ pub struct Options {
     /// Play only these sicknesses of `sick-node` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     sicknesses: Option<Vec<sick_node::Sickness>>,
+    /// Play only these chores of `background` [default: each in turn]
+    #[arg(long, value_delimiter = ',')]
+    chores: Option<Vec<background::Chore>>,
     /// Play `busy-machines` only on these [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     machines: Option<Vec<busy::Machines>>,
@@ -133,6 +137,8 @@ enum Scenario {
     Forwarded,
     /// Steady calls, while a leader has a slow disk, lost packets, a third of its CPU or a broken link
     SickNode,
+    /// Steady calls, beside the rebuild of a node, a large tick and the deletion of a large tenant
+    Background,
     /// Wakes at the peak, on machines that pay for each packet and lose their cores. It needs root, and two cores for each node and for the load
     BusyMachines,
 }
@@ -194,6 +200,7 @@ pub fn run(options: &Options) -> Result<bool> {
                 Scenario::Jobs => jobs::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,
                 Scenario::SickNode => sick_node::play(&setting, &mut summary).await?,
+                Scenario::Background => background::play(&setting, &mut summary).await?,
                 Scenario::BusyMachines => busy::play(&setting, &mut summary).await?,
                 Scenario::Noisy => noisy::play(&setting, &mut summary).await?,
                 Scenario::Wake => wake::play(&setting, &mut summary).await?,

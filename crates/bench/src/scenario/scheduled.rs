@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http::Method;
 use torpor_model::api::Page;
 use torpor_model::schedule::{Firing, ScheduleEvent, ScheduleStatus};
-use torpor_model::{OutcomeKind, Schedule, ServiceId, Span};
+use torpor_model::{Cron, Instant, OutcomeKind, Schedule, ServiceId, Span};
 
 use super::stage::Stage;
 use super::traffic::Phase;
@@ -30,9 +30,7 @@ const AROUND: Duration = Duration::from_secs(5);
 pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     let (mut stage, dormant, warm) = storm::stage(setting, setting.options.services).await?;
     let preparation = PREPARATION + PREPARATION_PER_SERVICE * setting.options.services;
-    let minute = (SystemTime::UNIX_EPOCH.elapsed()? + preparation).as_secs().div_ceil(60);
-    let tick = clock::from_unix_ns(minute * 60_000_000_000);
-    let cron = format!("{} {} * * *", minute % 60, minute / 60 % 24).parse()?;
+    let (tick, cron) = daily_tick(preparation)?;
     let schedule = Schedule { jitter: Span(JITTER), ..Schedule::new(cron, "/") };
     eprintln!("scheduling every service for {:.0?} from now", tick - clock::now());
     stage.schedule(&dormant, &schedule).await?;
@@ -60,6 +58,13 @@ pub async fn play(setting: &Setting<'_>, summary: &mut Summary) -> Result<()> {
     );
     summary.target(warm.p99() <= storm::WARM_P99_MS_MAX, format_args!("warm: {warm}"));
     Ok(())
+}
+
+/// The first whole second after `preparation`, and the expression that has a tick then.
+pub fn daily_tick(preparation: Duration) -> Result<(Instant, Cron)> {
+    let second = (SystemTime::UNIX_EPOCH.elapsed()? + preparation).as_secs() + 1;
+    let cron = format!("{} {} {} * * *", second % 60, second / 60 % 60, second / 3600 % 24);
+    Ok((clock::from_unix_ns(second * 1_000_000_000), cron.parse()?))
 }
 
 /// Waits for the one thing that became of the service's tick. None if that was no firing.
