@@ -102,7 +102,11 @@ impl PrepareWhen {
     }
 
     pub fn applies_to(&self, revision: &Revision) -> bool {
-        let mut set = revision.variables.keys().chain(revision.secrets.0.keys());
+        self.applies_to_names(revision.variables.keys().chain(revision.secrets.0.keys()))
+    }
+
+    pub fn applies_to_names<'a>(&self, set: impl IntoIterator<Item = &'a String>) -> bool {
+        let mut set = set.into_iter();
         match self {
             PrepareWhen::OneIsSet(names) => set.any(|name| names.contains(name)),
             PrepareWhen::AnyIsSet => set.next().is_some(),

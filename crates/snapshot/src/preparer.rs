@@ -157,10 +157,9 @@ impl Preparer {
             }
             let mut component = with_memory(component, instance.memory())?;
             if let Some(when) = when {
-                let (mut program, origin) =
-                    (program.clone(), Origin::new(&origin, instance.memory()));
                 // So a node need measure nothing.
-                program.warm_ups.extend(run.repeated);
+                let program = Program { input: program.input.clone(), warm_ups: run.sent };
+                let origin = Origin::new(&origin, instance.memory());
                 Preparation { when, program, origin }.add_to(&mut component);
             }
             Ok(Built { component, log: run.log })

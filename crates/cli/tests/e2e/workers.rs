@@ -187,6 +187,12 @@ fn a_page_of_sveltekit_is_rendered_and_then_hydrated() {
         get("/?start=41").text().contains("Count: 41") && get("/about").text().contains("<p>About")
     );
     assert_eq!(get("/_worker.js").status, 404);
+    assert_eq!(get("/broken").status, 500);
+    wait_until("the error's own words and place", || {
+        let logs = cluster.cli(&["logs"]).ok();
+        logs.contains("TypeError: locals.query is not a function")
+            && logs.contains("(src/routes/broken/+server.js:4)")
+    });
     let port = cluster.file.nodes[0].calls.rsplit(':').next().unwrap();
     let mut chromium = Command::new("chromium");
     chromium.args([
@@ -204,4 +210,25 @@ fn a_page_of_sveltekit_is_rendered_and_then_hydrated() {
         .args(["--dump-dom", &format!("http://counter.default.localhost:{port}/?start=41")]))
     .ok();
     assert!(page.contains("Count: 42"), "{page}");
+}
+
+#[test]
+#[ignore = "needs Node and its registry"]
+fn a_worker_is_warmed_up_unless_it_says_otherwise() {
+    let cluster = Cluster::start(1);
+    let source = "let router; const mode = process.env.MODE; export default { fetch(request, env) {
+        if (env.MODE === 'fails' && request.url.includes('invalid')) throw new Error('no');
+        const was = router; router ??= 'ready'; return new Response(`${mode} ${was}`) } }";
+    fs::write(cluster.path("app.js"), source).unwrap();
+    fs::write(cluster.path("wrangler.toml"), "name = 'warm'\nmain = 'app.js'").unwrap();
+    for (manifest, expected) in [
+        ("", "undefined ready"),
+        ("variables.MODE = 'set'", "set ready"),
+        ("variables.MODE = 'fails'", "fails undefined"),
+        ("build.warm_up = []", "undefined undefined"),
+    ] {
+        fs::write(cluster.path("torpor.toml"), manifest).unwrap();
+        cluster.change(&["deploy", "--build"]);
+        assert_eq!(cluster.call(0, "warm", "/").send().text(), expected);
+    }
 }
