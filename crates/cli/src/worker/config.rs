@@ -1,4 +1,4 @@
-//! A Worker's `wrangler.jsonc`, `.json` or `.toml`. A key that would change what the Worker does, and that we lack, is an error.
+//! A Worker's `wrangler.jsonc`, `.json` or `.toml`, or what stands for one. A key that would change what the Worker does, and that we lack, is an error.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use serde_json::Value;
 use torpor_model::files::HtmlHandling;
 use torpor_model::text_file;
 
+use super::output;
 use crate::input::read_at_most;
 
 /// In the order in which they count.
@@ -144,12 +145,16 @@ pub fn is_config(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
     name.ends_with(".json")
         || name.ends_with(".jsonc")
+        || name == output::SOURCE
         || name.starts_with("wrangler.") && name.ends_with(".toml")
 }
 
 /// The file of the Worker in that folder, which may be the one that only names another.
 pub fn find(folder: &Path) -> Option<PathBuf> {
-    NAMES.into_iter().chain([REDIRECT]).map(|name| folder.join(name)).find(|it| it.is_file())
+    // A project that has moved to the newer file may still have the older.
+    let built = folder.join(output::CONFIG).is_file().then_some(output::SOURCE);
+    let names = built.into_iter().chain(NAMES).chain([REDIRECT, output::SOURCE]);
+    names.map(|name| folder.join(name)).find(|it| it.is_file())
 }
 
 /// The folder that a file from [`find`] lies in, or is for.
@@ -172,8 +177,15 @@ impl Config {
             let within = named.strip_prefix("../..").map(|it| project_of(&file).join(it));
             file = within.unwrap_or_else(|_| redirect.with_file_name(&named));
         }
+        let is_output = file.ends_with(output::SOURCE);
+        if is_output {
+            let made = file.with_file_name(output::CONFIG);
+            ensure!(made.is_file(), "{} has no build output: run `vite build`", file.display());
+            file = made;
+        }
         let value = read_value(&file)?;
         let parse = || {
+            let value = if is_output { output::as_wrangler(value, &file)? } else { value };
             let config: Config = serde_path_to_error::deserialize(value)?;
             config.refuse_lacking().map(|()| config)
         };

@@ -1,6 +1,7 @@
 //! A Cloudflare Worker's folder, as a manifest sees it.
 
 pub mod config;
+mod output;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -266,6 +267,43 @@ mod tests {
             ),
         ]);
         assert!(manifest.unwrap().routes[0].1.path().ends_with("dist/server/../client"));
+    }
+
+    #[test]
+    fn the_build_output_stands_for_a_configuration_that_is_a_program() {
+        let source = (output::SOURCE, "export default {}");
+        assert!(read(&[source]).unwrap_err().contains("run `vite build`"));
+        let with = |env: Value, triggers: Value| {
+            let manifest = json!({"type": "partial", "mainModule": "index.js", "modules": {}});
+            let config = json!({
+                "name": "made", "compatibilityDate": "2026-11-01", "workersDev": true, "manifest": manifest,
+                "assets": {"notFoundHandling": "404-page"}, "env": env, "triggers": triggers,
+            });
+            let file = output::CONFIG.replace("worker.config.json", "assets/a.txt");
+            let old = ("wrangler.json", r#"{"name": "old"}"#);
+            read(&[source, old, (&file, ""), (output::CONFIG, &config.to_string())])
+        };
+        let env = json!({
+            "A": {"type": "text", "value": "1"}, "B": {"type": "json", "value": {"someKey": 2}}, "C": {"type": "secret"},
+            "D": {"type": "kv"}, "E": {"type": "worker", "worker": "other"}, "F": {"type": "queue", "name": "mail"},
+        });
+        let triggers = json!([
+            {"type": "scheduled", "schedule": "0 * * * 1"}, {"type": "queue", "name": "mail", "maxRetries": 7},
+        ]);
+        let made = with(env, triggers).unwrap();
+        assert_eq!(
+            json!([made.name, made.variables, made.capabilities.allowed_services]),
+            json!(["made", {"A": "1", "B": r#"{"someKey":2}"#}, ["other"]])
+        );
+        assert_eq!(made.capabilities.key_value_stores, ["D"]);
+        assert_eq!((made.schedules.len(), made.jobs.unwrap().attempts), (1, 8));
+        assert!(made.routes[1].1.path().ends_with("workers/default/assets"));
+
+        let env = json!({"DB": {"type": "d1"}, "AI": {"type": "ai"}});
+        let error = with(env, json!([{"type": "email"}])).unwrap_err();
+        for lacking in ["d1_databases (D1", "the binding AI (ai)", "the trigger email"] {
+            assert!(error.contains(lacking), "{error}");
+        }
     }
 
     #[test]
