@@ -17,7 +17,8 @@ export default {
       return new Response();
     }
     if (!isFull) kept.add(host);
-    const worker = () => ({ compatibilityDate: "2026-01-01", mainModule: "app.js", modules: { "app.js": env[host.split("-")[0]] }, globalOutbound: null });
+    const app = host.split(".")[0].replace(/-\d+$/, "");
+    const worker = () => ({ compatibilityDate: "2026-01-01", compatibilityFlags: env[`${app}-flags`] ?? [], mainModule: "app.js", modules: { "app.js": env[app] }, globalOutbound: null });
     return env.loader.get(kept.has(host) ? host : null, worker).getEntrypoint().fetch(request);
   },
 };

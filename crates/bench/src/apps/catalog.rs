@@ -28,6 +28,9 @@ const BACKOFF_MAX: Duration = Duration::from_secs(1);
 pub struct App {
     /// Of all services. An app with none is there to bring an engine and its base.
     pub percent: u32,
+    /// It gets Node's modules on workerd, and its answers may have times and IDs.
+    #[serde(default)]
+    pub is_framework: bool,
     /// The first is its usual one.
     pub calls: Vec<Call>,
     #[serde(skip)]
@@ -155,7 +158,7 @@ impl Service {
         let body = response.body();
         let is_right = response.status() == call.status
             && memchr::memmem::find(body, call.answer.as_bytes()).is_some()
-            && call.first_body.get_or_init(|| body.clone()) == body;
+            && (self.app.is_framework || call.first_body.get_or_init(|| body.clone()) == body);
         ensure!(is_right, "{id} answered {} {} with {response:?}", call.method, call.path);
         Ok(Some(ServerTiming::of(response.headers())))
     }

@@ -42,6 +42,9 @@ impl Workerd {
             fs::copy(bundle, scratch.join(format!("{name}.js")))?;
             bindings += &format!(r#", (name = "{name}", text = embed "{name}.js")"#);
         }
+        for name in apps.iter().filter(|it| it.is_framework).map(|it| &it.name) {
+            bindings += &format!(r#", (name = "{name}-flags", json = "[\"nodejs_compat\"]")"#);
+        }
         let configuration = format!(
             r#"using Workerd = import "/workerd/workerd.capnp";
             const config :Workerd.Config = (
