@@ -1,6 +1,6 @@
 //! `torpor call`. A call is sent once and never repeated: that is for its caller to decide.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -23,6 +23,20 @@ use crate::settings::{Naming, Settings};
 /// How long past the call's deadline its answer may take to arrive.
 const ANSWER_GRACE: Duration = Duration::from_secs(10);
 
+/// The headers and the body of a request to a service.
+#[derive(clap::Args)]
+pub(super) struct Content {
+    /// A header; may be repeated
+    #[arg(short = 'H', long = "header", value_name = "NAME: VALUE", value_parser = parse_header)]
+    pub headers: Vec<(HeaderName, HeaderValue)>,
+    /// The body
+    #[arg(short = 'd', long, value_name = "TEXT", allow_hyphen_values = true)]
+    body: Option<String>,
+    /// A file with the body, or - for stdin
+    #[arg(long, value_name = "FILE", conflicts_with = "body")]
+    body_file: Option<PathBuf>,
+}
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The service [default: the manifest's name]
@@ -32,15 +46,8 @@ pub struct Arguments {
     /// The method [default: GET, or POST with a body]
     #[arg(short = 'X', long)]
     method: Option<Method>,
-    /// A header; may be repeated
-    #[arg(short = 'H', long = "header", value_name = "NAME: VALUE", value_parser = parse_header)]
-    headers: Vec<(HeaderName, HeaderValue)>,
-    /// The body
-    #[arg(short = 'd', long, value_name = "TEXT", allow_hyphen_values = true)]
-    body: Option<String>,
-    /// A file with the body, or - for stdin
-    #[arg(long, value_name = "FILE", conflicts_with = "body")]
-    body_file: Option<PathBuf>,
+    #[command(flatten)]
+    content: Content,
     /// The call's ID: sent again, the same key gets the same outcome without another run
     #[arg(long, value_parser = CallKey::from_header)]
     key: Option<CallKey>,
@@ -92,26 +99,24 @@ pub(super) fn service_and_target(
     }
 }
 
-pub(super) fn body_of(
-    text: Option<String>,
-    file: Option<&Path>,
-    bytes_max: usize,
-) -> anyhow::Result<Option<Vec<u8>>> {
-    Ok(match file {
-        Some(path) if path.as_os_str() == "-" => {
-            Some(take_at_most(std::io::stdin(), bytes_max, "a body")?)
-        }
-        Some(path) => Some(read_at_most(path, bytes_max, "a body")?),
-        None => text.map(String::into_bytes),
-    })
+impl Content {
+    pub fn body(&self, bytes_max: usize) -> anyhow::Result<Option<Vec<u8>>> {
+        Ok(match &self.body_file {
+            Some(path) if path.as_os_str() == "-" => {
+                Some(take_at_most(std::io::stdin(), bytes_max, "a body")?)
+            }
+            Some(path) => Some(read_at_most(path, bytes_max, "a body")?),
+            None => self.body.clone().map(String::into_bytes),
+        })
+    }
 }
 
 impl Arguments {
     fn request(&self, target: PathAndQuery) -> anyhow::Result<Request<Bytes>> {
-        let body = body_of(self.body.clone(), self.body_file.as_deref(), BODY_BYTES_MAX)?;
+        let body = self.content.body(BODY_BYTES_MAX)?;
         let usual = if body.is_some() { Method::POST } else { Method::GET };
         let mut request = Request::builder().method(self.method.clone().unwrap_or(usual));
-        for (name, value) in &self.headers {
+        for (name, value) in &self.content.headers {
             request = request.header(name, value);
         }
         if let Some(key) = &self.key {
@@ -125,7 +130,7 @@ impl Arguments {
     }
 }
 
-pub(super) fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
+fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("write it as \"Name: value\"")?;
     let name: HeaderName = name.parse()?;
     match name.as_str() {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::PathBuf;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use http::{HeaderName, HeaderValue, Method};
+use http::Method;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use torpor_model::call::job::{
@@ -14,7 +13,7 @@ use torpor_model::call::job::{
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{CallKey, Name, ServiceId, Span};
 
-use super::call::{body_of, parse_header, service_and_target};
+use super::call::{Content, service_and_target};
 use crate::client::Client;
 use crate::exit::{self, Exit};
 use crate::output::{self, time};
@@ -83,15 +82,8 @@ pub struct Send {
     /// The method
     #[arg(short = 'X', long, default_value = "POST")]
     method: Method,
-    /// A header; may be repeated
-    #[arg(short = 'H', long = "header", value_name = "NAME: VALUE", value_parser = parse_header)]
-    headers: Vec<(HeaderName, HeaderValue)>,
-    /// The body
-    #[arg(short = 'd', long, value_name = "TEXT", allow_hyphen_values = true)]
-    body: Option<String>,
-    /// A file with the body, or - for stdin
-    #[arg(long, value_name = "FILE", conflicts_with = "body")]
-    body_file: Option<PathBuf>,
+    #[command(flatten)]
+    content: Content,
     /// Sent again, the same key makes no second job
     #[arg(long, value_parser = CallKey::from_header)]
     key: Option<CallKey>,
@@ -126,9 +118,9 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
 
 async fn send(job: Send, settings: &Settings) -> anyhow::Result<()> {
     let (service, target) = service_and_target(job.service.as_deref(), job.path.as_deref())?;
-    let body = body_of(job.body, job.body_file.as_deref(), BODY_BYTES_MAX)?;
+    let body = job.content.body(BODY_BYTES_MAX)?;
     let mut headers = BTreeMap::<String, String>::new();
-    for (name, value) in &job.headers {
+    for (name, value) in &job.content.headers {
         let (value, joint) =
             (str::from_utf8(value.as_bytes())?, if name == "cookie" { "; " } else { ", " });
         let line = headers.entry(name.to_string()).and_modify(|line| *line += joint);
