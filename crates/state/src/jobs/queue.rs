@@ -2,6 +2,9 @@
 //!
 //! Each job has a record under its ID, a row with its request until it ends, and a row in one *lane*, which orders it.
 //! The service's *head* has each lane's length and first place, so no scan passes the rows that earlier ones deleted.
+//!
+//! The two lanes that every job passes are *numbered*: their places are consecutive, so their rows are read by key.
+//! A scan would have the store sort all that has changed, and seek in each of its runs.
 
 use std::time::Duration;
 
@@ -31,12 +34,17 @@ pub(super) const OPEN_BYTES: u64 = ROW_OVERHEAD_BYTES + DETAIL_BYTES_MAX as u64;
 const SWEEP_PARTS: u32 = 16;
 const SWEEP_AFTER_MIN: Duration = Duration::from_secs(1);
 
+/// The first place of a numbered lane, which leaves room before it.
+const FIRST_NUMBER: u64 = 1 << 48;
+/// Once so many places of a numbered lane were empty, a scan finds the rest.
+const GAPS_MAX: usize = 64;
+
 /// Each says what its places' times are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lane {
-    /// Since when the job is due, by the wall clocks.
+    /// None. Jobs lie in the order in which they came due.
     Ready,
-    /// When it will be.
+    /// When the job is due, by the wall clocks.
     Delayed,
     /// None. Jobs lie in the order of their claims.
     Running,
@@ -85,6 +93,7 @@ pub(super) struct Listed {
     pub place: Place,
     pub id: JobId,
     pub claim: Option<Token>,
+    due_ms: u64,
 }
 
 /// It exists while the service has any job.
@@ -97,7 +106,10 @@ pub(super) struct Head {
     /// So many of those are kept at most.
     pub done_max: u64,
     lanes: [(u64, Place); Lane::ALL.len()],
-    sequence: u64,
+    /// How many jobs have joined each lane at its end.
+    joined: [u64; Lane::ALL.len()],
+    /// Of the first job that is ready.
+    oldest_due_ms: u64,
     timer_ms: Option<u64>,
     indexed_ms: Option<u64>,
     pub ended_bytes: u64,
@@ -127,6 +139,10 @@ impl Lane {
         Lane::Cancelled,
     ];
     const ENDED: [Lane; 3] = [Lane::Done, Lane::DoneWithKey, Lane::Cancelled];
+
+    fn is_numbered(self) -> bool {
+        matches!(self, Lane::Ready | Lane::Running)
+    }
 
     pub fn state(self) -> JobState {
         match self {
@@ -218,7 +234,7 @@ impl Head {
             due: self.count(Lane::Ready),
             running: self.count(Lane::Running),
             dead: self.count(Lane::Dead),
-            oldest_due_unix_ms: self.first_time(Lane::Ready),
+            oldest_due_unix_ms: (self.count(Lane::Ready) > 0).then_some(self.oldest_due_ms),
         }
     }
 
@@ -231,6 +247,13 @@ impl Head {
             concurrency: self.settings.map_or(0, |it| it.concurrency.into()),
             timer_ms: self.timer_ms,
             ..Prospect::default()
+        }
+    }
+
+    fn set_first(&mut self, lane: Lane, place: Place, due_ms: u64) {
+        self.lanes[lane as usize].1 = place;
+        if lane == Lane::Ready {
+            self.oldest_due_ms = due_ms;
         }
     }
 
@@ -300,7 +323,7 @@ impl<'a> Queue<'a> {
         }
         for lane in Lane::ALL.into_iter().filter(|it| self.advanced[*it as usize]) {
             if let Some(first) = self.first(rows, lane, 1)?.pop() {
-                self.head.lanes[lane as usize].1 = first.place;
+                self.head.set_first(lane, first.place, first.due_ms);
             }
         }
         let Queue { service, time, mut head, .. } = self;
@@ -362,19 +385,28 @@ impl<'a> Queue<'a> {
         limit: usize,
     ) -> Result<Vec<Listed>, DiskError> {
         let (count, first) = self.head.lanes[lane as usize];
-        let (start, limit) = (first.max(*places.start()), limit.min(count as usize));
-        if limit == 0 || start > *places.end() {
-            return Ok(Vec::new());
-        }
-        let (start, end) = (self.place_key(lane, start), self.place_key(lane, *places.end()));
-        let listed = |row: &rows::Row| {
-            let number =
-                |bytes: &[u8]| u64::from_be_bytes(*bytes.last_chunk().expect("it has two"));
-            let (time, sequence) = (number(&row.key[..row.key.len() - 8]), number(&row.key));
-            let (id, claim) = rows::decode(&row.value)?;
-            Ok(Listed { place: Place { time, sequence }, id, claim })
+        let (mut next, limit) = (first.max(*places.start()), limit.min(count as usize));
+        let listed = |value: &[u8]| {
+            let (place, id, claim, due_ms) = rows::decode(value)?;
+            Ok(Listed { place, id, claim, due_ms })
         };
-        rows.scan(&start.0, &end.0, limit)?.iter().map(listed).collect()
+        let (mut found, mut gaps) = (Vec::new(), 0);
+        while found.len() < limit && next <= *places.end() {
+            if !lane.is_numbered() || gaps == GAPS_MAX {
+                let (start, end) = (self.place_key(lane, next), self.place_key(lane, *places.end()));
+                for row in rows.scan(&start.0, &end.0, limit - found.len())? {
+                    found.push(listed(&row.value)?);
+                }
+                break;
+            }
+            match rows.get(&self.place_key(lane, next).0)? {
+                Some(value) => found.push(listed(&value)?),
+                None => gaps += 1,
+            }
+            // A listing's cursor may have any number.
+            next.sequence = next.sequence.saturating_add(1);
+        }
+        Ok(found)
     }
 
     /// Takes a new job, whose `lane` and `due_ms` say where it goes.
@@ -452,15 +484,44 @@ impl<'a> Queue<'a> {
         lane: Lane,
         time: u64,
     ) -> Result<(), DiskError> {
-        self.head.sequence += 1;
-        (job.lane, job.place) = (lane, Place { time, sequence: self.head.sequence });
-        job.claim = job.claim.filter(|_| lane == Lane::Running);
-        let (count, first) = &mut self.head.lanes[lane as usize];
-        if *count == 0 || job.place < *first {
-            (*first, self.advanced[lane as usize]) = (job.place, false);
+        let joined = &mut self.head.joined[lane as usize];
+        job.place = match lane.is_numbered() {
+            true => Place { time: 0, sequence: FIRST_NUMBER + *joined },
+            false => Place { time, sequence: *joined },
+        };
+        *joined += 1;
+        self.put(rows, id, job, lane)
+    }
+
+    /// Stores a job that is ready again, before all others.
+    pub fn put_back(
+        &mut self,
+        rows: &mut impl RowsMut,
+        (id, job): (JobId, &mut Job),
+    ) -> Result<(), DiskError> {
+        let (1.., first) = self.head.lanes[Lane::Ready as usize] else {
+            return self.shift(rows, (id, job), Lane::Ready, 0);
+        };
+        self.leave(rows, job.lane, job.place)?;
+        job.place = Place { sequence: first.sequence - 1, ..first };
+        self.put(rows, id, job, Lane::Ready)
+    }
+
+    fn put(
+        &mut self,
+        rows: &mut impl RowsMut,
+        id: JobId,
+        job: &mut Job,
+        lane: Lane,
+    ) -> Result<(), DiskError> {
+        (job.lane, job.claim) = (lane, job.claim.filter(|_| lane == Lane::Running));
+        let (count, first) = self.head.lanes[lane as usize];
+        if count == 0 || job.place < first {
+            self.head.set_first(lane, job.place, job.due_ms);
+            self.advanced[lane as usize] = false;
         }
-        *count += 1;
-        self.place_key(lane, job.place).put(rows, &(id, job.claim))?;
+        self.head.lanes[lane as usize].0 += 1;
+        self.place_key(lane, job.place).put(rows, &(job.place, id, job.claim, job.due_ms))?;
         self.record_key(id).put(rows, job)
     }
 
@@ -472,7 +533,9 @@ impl<'a> Queue<'a> {
     ) -> Result<(), DiskError> {
         let (count, first) = &mut self.head.lanes[lane as usize];
         *count -= 1;
-        self.advanced[lane as usize] |= *first == place;
+        if *first == place {
+            (first.sequence, self.advanced[lane as usize]) = (place.sequence + 1, true);
+        }
         rows.delete(&self.place_key(lane, place).0)
     }
 }

@@ -236,7 +236,7 @@ impl Ended {
             }
             Verdict::Refused => {
                 job.attempts -= 1;
-                (Lane::Ready, job.due_ms)
+                return queue.put_back(rows, (id, &mut job));
             }
             Verdict::Blocked(result) => {
                 let pause_ms = now_ms.saturating_sub(job.created_ms) / BLOCKED_AGE_PARTS;
