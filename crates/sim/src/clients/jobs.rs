@@ -89,6 +89,8 @@ pub struct JobRun {
     attempt: u32,
     generation: Generation,
     pub start: Instant,
+    /// Since it got its cell, as for a wake.
+    pub waited: Duration,
     /// It gives no response for at least so long. After one, it may be cut short and still succeed.
     lasts: Duration,
     succeeds: bool,
@@ -154,7 +156,7 @@ impl World {
             let service = world.any_service();
             world.make_jobs(&service);
         });
-        self.recur(ms(400), end, World::tend_job);
+        self.recur(ms(400), end, World::tend_any_job);
     }
 
     pub(super) fn draft_job_settings(&mut self, revision: &mut Revision) {
@@ -348,13 +350,17 @@ impl World {
     }
 
     /// Its owner retries or cancels some job, whatever its state.
-    fn tend_job(&mut self) {
+    fn tend_any_job(&mut self) {
         let (Some(entry), count) = (self.workload_entry(), self.clients.jobs.all.len() as u64)
         else {
             return;
         };
         let (number, cancels) =
             (self.dice.number(count / 2..=count) as usize, self.dice.percent(50));
+        self.tend_job(entry, number, cancels);
+    }
+
+    pub fn tend_job(&mut self, entry: NodeId, number: usize, cancels: bool) {
         let Some(job @ Job { accepted: Some(_), .. }) = self.clients.jobs.all.get_mut(number)
         else {
             return;
@@ -421,6 +427,7 @@ impl World {
             attempt,
             generation: lease.generation,
             start: self.now,
+            waited: self.clock(node) - lease.granted.0,
             lasts: if goes_on(request) { ms(0) } else { sleep_of(request) * 9 / 10 },
             succeeds: matches!(ending, Ending::Answered(response) if response.status < 400),
             is_unaware: self.may_be_unaware(node),

@@ -57,6 +57,13 @@ fn lateness(world: &mut World, number: usize) -> Script<Duration> {
     Ok(start.map_err(|it| failure("JobStuck", it.detail))? - due)
 }
 
+/// The same without its wake, as its holder may never have run the service, and a few wakes are slow.
+fn lateness_of_cell(world: &mut World, number: usize) -> Script<Duration> {
+    let late = lateness(world, number)?;
+    measure_ms(world, "by which a guest was late", late, secs(1))?;
+    Ok(late.saturating_sub(world.clients.jobs.all[number].runs[0].waited))
+}
+
 fn at_rest_and_across_an_election(world: &mut World, service: &ServiceId) -> Script {
     let number = send(world, JobDraft { delay: secs(40), ..JobDraft::of(service, "/echo") })?;
     let work = |world: &mut World| {
@@ -70,8 +77,8 @@ fn at_rest_and_across_an_election(world: &mut World, service: &ServiceId) -> Scr
     let shard = world.shard_of(service);
     let leader = world.wait_for("a leader", secs(2), |world| world.leader_of(shard))?;
     world.stop(leader, secs(3));
-    let late = lateness(world, number)?;
-    measure_ms(world, "by which a delay was late", late, ms(100))
+    let late = lateness_of_cell(world, number)?;
+    measure_ms(world, "by which a delay was late", late, ms(50))
 }
 
 fn through_a_suspension(world: &mut World, service: &ServiceId) -> Script {
@@ -103,7 +110,7 @@ fn behind_a_backlog(world: &mut World, service: &ServiceId) -> Script {
         world.run_for(ms(1));
     }
     let number = send(world, JobDraft::of(&others[0], "/echo"))?;
-    let late = lateness(world, number)?;
+    let late = lateness_of_cell(world, number)?;
     measure_ms(world, "that a job waited behind another tenant's backlog", late, ms(50))?;
     world.audit_jobs()
 }
@@ -230,6 +237,45 @@ mod tests {
         world.run_for(secs(1));
         let is_served = is_served(&mut world);
         torpor_check::expect_failure("attempts take the whole quota", || assert!(is_served));
+    }
+
+    #[test]
+    fn a_backlog_does_not_take_every_cell_that_comes_free() {
+        for (tenant, cells) in [("t1", 1), ("t0", 1), ("t0", 8)] {
+            let mut setup = Setup::calm(1);
+            (setup.bounds[0].hosts, setup.bounds[0].cells_per_host) = (1, cells);
+            let mut world = World::new(Plan::default(), setup, Dice::new(0), None);
+            let busy = deployed(&mut world).unwrap();
+            let other = world.name_services_of(tenant, 1).remove(0);
+            world.deploy(&other, None).unwrap();
+            for _ in 0..200 {
+                send(&mut world, JobDraft::of(&busy, "/sleep/700")).unwrap();
+            }
+            let number = send(&mut world, JobDraft::of(&other, "/echo")).unwrap();
+            let late = lateness(&mut world, number).unwrap();
+            assert!(late < secs(3), "{late:?} for {tenant} with {cells} cells");
+        }
+    }
+
+    #[test]
+    fn a_retry_gives_a_job_its_own_attempts_whatever_the_generation_takes() {
+        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
+        let service = deployed(&mut world).unwrap();
+        let (usual, entry) = (world.clients.jobs.settings, world.any_entry().unwrap());
+        let deploy = |world: &mut World, settings| {
+            world.clients.jobs.settings = settings;
+            world.deploy(&service, None).unwrap();
+        };
+        let few = usual.map(|it| JobSettings { attempts: 2, backoff: Span(ms(10)), ..it });
+        deploy(&mut world, few);
+        let number = send(&mut world, JobDraft::of(&service, "/trap")).unwrap();
+        world.audit_jobs().unwrap();
+        deploy(&mut world, None);
+        world.tend_job(entry, number, false);
+        world.run_for(secs(1));
+        deploy(&mut world, few);
+        world.audit_jobs().unwrap();
+        assert_eq!(world.clients.jobs.all[number].runs.len(), 4);
     }
 
     /// All nodes pause together with their clocks, as on one machine, and a job is sent as soon as they go on.

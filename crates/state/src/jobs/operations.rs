@@ -47,7 +47,7 @@ pub(crate) fn write(
             if job.lane != Lane::Dead {
                 return Err(conflict(&job, "only a dead one can be retried").into());
             }
-            let attempts = queue.head.settings.unwrap_or_default().attempts;
+            let attempts = job.attempts_max - job.attempts_before;
             job.attempts_before = job.attempts;
             job.attempts_max = job.attempts.saturating_add(attempts);
             (job.due_ms, job.ended_ms) = (time.unix_ms, None);

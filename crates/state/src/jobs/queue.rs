@@ -393,7 +393,8 @@ impl<'a> Queue<'a> {
         let (mut found, mut gaps) = (Vec::new(), 0);
         while found.len() < limit && next <= *places.end() {
             if !lane.is_numbered() || gaps == GAPS_MAX {
-                let (start, end) = (self.place_key(lane, next), self.place_key(lane, *places.end()));
+                let (start, end) =
+                    (self.place_key(lane, next), self.place_key(lane, *places.end()));
                 for row in rows.scan(&start.0, &end.0, limit - found.len())? {
                     found.push(listed(&row.value)?);
                 }

@@ -151,11 +151,22 @@ impl Cells {
         }
     }
 
+    /// The refusal of a call, if it is an attempt that cannot start now.
+    ///
     /// An attempt waits in no queue, and passes no call that could start. It leaves a cell free for each that its
-    /// tenant has, so that tenant's callers find one too.
-    pub(super) fn has_cell_for_attempt(&self, pinned: &PinnedCall) -> bool {
-        let tenant = pinned.accepted.tenant();
-        self.has_cell_for(tenant, 0) && self.queue.held_by(tenant) < self.hosts.free_cells()
+    /// tenant has, and a part of the tenant's quota, so that the tenant's callers find room too.
+    pub(super) fn refusal_of_attempt(&mut self, call: &Call, io: &mut Io) -> Option<Problem> {
+        call.request.job()?;
+        let (tenant, free_cells) = (&call.service.tenant, self.hosts.free_cells());
+        let held = self.queue.held_by(tenant);
+        let room = free_cells.saturating_sub(held).div_ceil(2);
+        if self.has_cell_for(tenant, 0)
+            && self.turned_away.lets_pass(&call.service, room, free_cells)
+        {
+            return None;
+        }
+        self.turned_away.refused(&call.service, held == 0 && free_cells <= 1, io.now);
+        Some(Code::Overloaded.because("the job yields to other calls"))
     }
 }
 

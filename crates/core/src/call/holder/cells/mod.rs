@@ -12,6 +12,7 @@ mod quota;
 mod reports;
 mod stream;
 mod tentative;
+mod turned_away;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::files::FileCalls;
 pub(in crate::call) use self::jobs::{JOBS, Submission};
 use self::quota::AwaitingShare;
 use self::tentative::TentativeRuns;
+use self::turned_away::TurnedAway;
 use super::callers::Callers;
 use super::hosts::Hosts;
 use super::open_streams::OpenStreams;
@@ -72,6 +74,7 @@ pub(crate) struct Cells {
     files: FileCalls,
     /// The calls that are being kept as jobs.
     submissions: Tally,
+    turned_away: TurnedAway,
     pressure: Pressure,
     load: Load,
 }
@@ -119,6 +122,7 @@ impl Cells {
             unextended: BTreeSet::new(),
             files: FileCalls::default(),
             submissions: Tally::default(),
+            turned_away: TurnedAway::default(),
             pressure: Pressure::default(),
             load: Load::default(),
         }
@@ -350,6 +354,7 @@ impl Cells {
 
     pub fn tick(&mut self, io: &mut Io) {
         self.hosts.tick(io);
+        self.turned_away.tick(io.now);
         if !io.planted(Bug::ActWithoutClaim) && !io.planted(Bug::OutliveClaim) {
             self.stop_unclaimed(io);
         }

@@ -60,6 +60,10 @@ impl Cells {
         if pinned.submission.is_some() {
             return self.keep_job(pinned, io);
         }
+        // So it asks for no share that it would not use.
+        if let Some(problem) = self.refusal_of_attempt(&pinned.accepted.call, io) {
+            return refuse(pinned, problem, io);
+        }
         let waiting = self.awaiting_share.len_of(tenant);
         let verdict = quota_grant::judge(tenant, self.calls_of(tenant), waiting + 1, io);
         if !must_wait(&verdict, tenant, io)
@@ -113,13 +117,16 @@ impl Cells {
         io: &mut Io,
     ) {
         match verdict {
-            Verdict::Admit | Verdict::Unsure(None)
-                if pinned.accepted.call.request.job().is_some()
-                    && !self.has_cell_for_attempt(&pinned) =>
-            {
-                refuse(pinned, Code::Overloaded.because("the job yields to other calls"), io)
+            Verdict::Admit | Verdict::Unsure(None) => {
+                let call = &pinned.accepted.call;
+                if let Some(problem) = self.refusal_of_attempt(call, io) {
+                    return refuse(pinned, problem, io);
+                }
+                if call.request.job().is_some() {
+                    self.turned_away.admitted(&call.service);
+                }
+                self.enter(pinned, 0, leases, io)
             }
-            Verdict::Admit | Verdict::Unsure(None) => self.enter(pinned, 0, leases, io),
             Verdict::Refuse(problem) | Verdict::Unsure(Some(problem)) => {
                 refuse(pinned, problem, io)
             }
