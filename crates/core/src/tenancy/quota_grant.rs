@@ -243,6 +243,21 @@ pub(crate) fn judge(tenant: &Name, running: usize, coming: usize, io: &mut Io) -
     verdict
 }
 
+/// How many attempts of jobs may start beside `running` calls. Unlike calls, they make no burst before the quota is known.
+pub(crate) fn room_for_attempts(tenant: &Name, running: usize, io: &mut Io) -> usize {
+    let (running, now) = (running as u64, io.now);
+    let known = io.accounts.quota_grants.known.get(tenant);
+    let share = known.filter(|it| it.is_younger(TRUSTED_FOR, now)).map(|it| it.quota_grant.share);
+    let room = share.flatten().map_or(u64::MAX, |it| share::room_for_attempts(it, running));
+    let is_blind = share.is_none() && running > 0;
+    if (is_blind || room <= 1) && may_ask(tenant, io) {
+        refresh(tenant, Demand { running, wanted: running, ..Demand::default() }, false, io);
+    }
+    let is_known = |it: &Known| it.is_younger(TRUSTED_FOR, now);
+    let known = io.accounts.quota_grants.known.get(tenant);
+    if is_blind && !known.is_some_and(is_known) && expects_news(tenant, io) { 0 } else { room as usize }
+}
+
 /// One of the tenant's calls has ended, and its client may send the next to another node.
 pub(crate) fn ended(tenant: &Name, running: impl FnOnce() -> usize, io: &mut Io) {
     if let Some(known) = io.accounts.quota_grants.known.get_mut(tenant) {

@@ -19,6 +19,9 @@ const PEAK_LASTS: Duration = TICK.saturating_mul(2);
 /// Once no call has come for this long, the node wants only those that run, and asks before it refuses.
 pub(super) const LULL: Duration = Duration::from_millis(25);
 
+/// No attempt of a job takes the last part of a quota.
+const CALLERS_PARTS: u64 = 4;
+
 pub(crate) enum Verdict {
     Admit,
     /// The leader has not said that there is no room. The problem stands if it does not say in time.
@@ -28,7 +31,7 @@ pub(crate) enum Verdict {
 
 /// Judges one more call beside `running`.
 pub(super) fn judge(share: Share, tenant: &Name, running: u64, is_fresh: bool) -> Verdict {
-    let Share { quota, calls, is_capped } = share;
+    let Share { quota, calls, is_capped, .. } = share;
     if running < if is_fresh { calls } else { calls.min(BURST_CALLS) } {
         return Verdict::Admit;
     }
@@ -39,6 +42,11 @@ pub(super) fn judge(share: Share, tenant: &Name, running: u64, is_fresh: bool) -
     }
     let is_over = running >= if is_capped { calls } else { quota };
     Verdict::Unsure(is_over.then(|| Overload::QuotaShare.into()))
+}
+
+/// How many attempts may start beside `running` calls.
+pub(super) fn room_for_attempts(Share { quota, elsewhere, .. }: Share, running: u64) -> u64 {
+    (quota - quota.div_ceil(CALLERS_PARTS)).max(1).saturating_sub(running + elsewhere)
 }
 
 /// The most calls that a tenant has lately wanted at once on this node.

@@ -220,23 +220,26 @@ mod tests {
 
     #[test]
     fn attempts_leave_a_part_of_the_quota_on_concurrent_calls_to_callers() {
-        let mut world = World::new(Plan::default(), Setup::calm(1), Dice::new(0), None);
-        let service = deployed(&mut world).unwrap();
-        let quotas = [(Quota::ConcurrentCalls, Some(2))].into();
-        world.set_quotas(service.tenant.clone(), quotas).unwrap();
-        world.run_for(secs(11));
-        let is_served = |world: &mut World| {
-            let (entry, draft) = (world.any_entry().unwrap(), CallDraft::plain(&service));
-            let answer = world.wait_on(secs(35), |world, then| _ = world.call(entry, draft, then));
-            answer.unwrap().unwrap().outcome == OutcomeKind::Success
-        };
-        assert!(is_served(&mut world));
-        for _ in 0..10 {
-            send(&mut world, JobDraft::of(&service, "/sleep/3000")).unwrap();
+        for (nodes, quota, for_jobs) in [(1, 2, 1), (3, 2, 1), (3, 4, 3), (5, 8, 6)] {
+            let mut world = World::new(Plan::default(), Setup::calm(nodes), Dice::new(0), None);
+            let service = deployed(&mut world).unwrap();
+            let quotas = [(Quota::ConcurrentCalls, Some(quota))].into();
+            world.set_quotas(service.tenant.clone(), quotas).unwrap();
+            world.run_for(secs(11));
+            for _ in 0..20 {
+                send(&mut world, JobDraft::of(&service, "/sleep/3000")).unwrap();
+            }
+            world.run_for(secs(1));
+            assert_eq!(world.clients.jobs.guests[&service], for_jobs, "{nodes} nodes, {quota}");
+            for entry in world.nodes().cycle().take(20).collect::<Vec<_>>() {
+                let draft = CallDraft::plain(&service);
+                let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft, then));
+                let outcome = answer.unwrap().unwrap().outcome;
+                assert_eq!(outcome, OutcomeKind::Success, "{nodes} nodes, {quota}");
+                world.run_for(ms(300));
+            }
+            world.audit_jobs().unwrap();
         }
-        world.run_for(secs(1));
-        let is_served = is_served(&mut world);
-        torpor_check::expect_failure("attempts take the whole quota", || assert!(is_served));
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub struct Share {
     pub calls: u64,
     /// The node wanted more, and the quota had no more for it.
     pub is_capped: bool,
+    /// The calls that other nodes have.
+    pub elsewhere: u64,
 }
 
 /// A tenant's leader's word to one node.

@@ -89,12 +89,12 @@ fn rate_share(quota: u64, wanted: u64, others: Vec<u64>) -> u64 {
 fn share(quota: u64, wanted: u64, others: &BTreeMap<NodeId, Holding>) -> Share {
     let level = fair_level(quota, others.values().map(|other| other.wanted).collect());
     let nodes = others.len() as u64 + 1;
-    let free = quota.saturating_sub(others.values().map(|other| other.held).sum());
-    let most = level.min(free).max(1);
+    let elsewhere = others.values().map(|other| other.held).sum();
+    let most = level.min(quota.saturating_sub(elsewhere)).max(1);
     // Slack spares a node most waits. It is kept from no other that wants it, so it must be small.
     let given = others.values().map(|other| other.given.max(other.held)).sum::<u64>();
     let slack = (quota.saturating_sub(given + wanted) / (2 * nodes)).min(wanted.max(BURST_CALLS));
-    Share { quota, calls: (wanted + slack).clamp(1, most), is_capped: wanted > most }
+    Share { quota, calls: (wanted + slack).clamp(1, most), is_capped: wanted > most, elsewhere }
 }
 
 impl Leader {

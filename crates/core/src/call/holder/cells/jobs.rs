@@ -19,6 +19,7 @@ use super::{Admitted, Cells, Stage, refuse};
 use crate::call::PinnedCall;
 use crate::io::{Io, Signal};
 use crate::shares::OfTenant;
+use crate::tenancy::quota_grant;
 
 /// Stands for the core itself. No effect names it.
 pub(in crate::call) const JOBS: HostId = HostId(HostId::FILES.0 - 1);
@@ -159,7 +160,8 @@ impl Cells {
         call.request.job()?;
         let (tenant, free_cells) = (&call.service.tenant, self.hosts.free_cells());
         let held = self.queue.held_by(tenant);
-        let room = free_cells.saturating_sub(held).div_ceil(2);
+        let room = quota_grant::room_for_attempts(tenant, self.calls_of(tenant), io)
+            .min(free_cells.saturating_sub(held).div_ceil(2));
         if self.has_cell_for(tenant, 0)
             && self.turned_away.lets_pass(&call.service, room, free_cells)
         {
