@@ -989,6 +989,7 @@ paths:
       operationId: listKeys
       summary: List the keys of a key-value store
       parameters:
+        - {name: prefix, in: query, schema: {type: string}, description: Only the keys that start with this}
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1014,6 +1015,8 @@ paths:
       operationId: setValue
       summary: Set a key to the body
       parameters:
+        - {name: ttl_ms, in: query, schema: {type: integer, minimum: 1}, description: The key expires after so long}
+        - {name: expires_unix_ms, in: query, schema: {type: integer}, description: Or at this time}
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
@@ -1042,6 +1045,7 @@ paths:
       operationId: listEntries
       summary: List the keys with their values
       parameters:
+        - {name: prefix, in: query, schema: {type: string}, description: Only the keys that start with this}
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
       responses:
@@ -1061,6 +1065,24 @@ paths:
         "200":
           description: Most replicas have synced it
           content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tenants/{tenant}/services/{service}/stores/{store}/batch:
+    parameters:
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/service"
+      - $ref: "#/components/parameters/store"
+    post:
+      operationId: writeBatch
+      summary: Make all of the writes if all conditions hold, and otherwise none
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+      responses:
+        "200":
+          description: Whether the writes were made
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResult"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tenants/{tenant}/services/{service}/channels/{channel}:
     parameters:
@@ -1981,6 +2003,40 @@ components:
         key: {type: string}
         value: {type: string}
         value_base64: {type: string, description: "In place of `value`, for bytes that are not UTF-8"}
+        ttl_ms: {type: integer, minimum: 1, description: "Only in a write: the key expires after so long"}
+        expires_unix_ms: {type: integer, description: Or at this time}
+    Batch:
+      type: object
+      properties:
+        conditions: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/BatchCondition"}}
+        writes: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/BatchWrite"}}
+    BatchCondition:
+      type: object
+      description: It has one of `exists`, `value` and `value_base64`
+      required: [key]
+      properties:
+        key: {type: string}
+        exists: {type: boolean}
+        value: {type: string}
+        value_base64: {type: string}
+    BatchWrite:
+      type: object
+      required: [op, key]
+      properties:
+        op: {type: string, enum: [set, delete, increment, expire]}
+        key: {type: string}
+        value: {type: string, description: For `set`}
+        value_base64: {type: string, description: In place of `value`}
+        delta: {type: [integer, string], default: 1, description: For `increment`}
+        ttl_ms: {type: integer, minimum: 1, description: The key expires after so long. An increment gives that only to a new counter.}
+        expires_unix_ms: {type: integer, description: Or at this time}
+    BatchResult:
+      type: object
+      required: [committed, failed, counters]
+      properties:
+        committed: {type: boolean}
+        failed: {type: array, items: {type: integer}, description: The places of the conditions that do not hold}
+        counters: {type: array, items: {type: string}, description: "The sum of each increment, in decimal"}
     Entries:
       type: object
       required: [items]

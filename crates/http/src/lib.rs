@@ -5,7 +5,9 @@
 
 pub mod cookies;
 pub mod headers;
+pub mod parse;
 pub mod reply;
+pub mod stores;
 pub mod trailers;
 
 use bytes::Bytes;

@@ -2,15 +2,21 @@
 //!
 //! Operations are stored in logs, and replies in receipts, by position.
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
+mod batch;
+mod json;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{Batch, BatchResult, Condition, Expiry, Write};
+pub use self::json::{BatchAnswer, BatchBody, Entry};
 use crate::call::job::{JobCall, JobReply};
+use crate::limits::PAGE_ITEMS_MAX;
 use crate::text::quote;
 use crate::{Code, Problem, Size};
 
+/// A guest reaches its stores there by HTTP.
+pub const STORES_HOST: &str = "stores.self.torpor.internal";
 pub const KEY_BYTES_MAX: usize = 512;
 /// The keys and values of one operation together, and so also the largest value.
 pub const OPERATION_BYTES_MAX: usize = 512 << 10;
@@ -44,6 +50,10 @@ pub enum KeyValueOp {
     IncrementUnsigned { key: String, delta: u64 },
     /// Gets `Job`. It concerns no store, and only a node asks for it.
     Job(JobCall),
+    /// Gets one page, `Listed`.
+    List(Listing),
+    /// Gets `Batch`.
+    Batch(Batch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,46 +64,50 @@ pub enum KeyValueReply {
     Keys { keys: Vec<String>, cursor: Option<String> },
     Counter(i64),
     Job(Box<JobReply>),
+    Listed { items: Vec<Item>, cursor: Option<String> },
+    Batch(BatchResult),
 }
 
-/// An item of `S/stores/{store}/entries`, and a line of an export. It has its value in one of two forms.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Entry {
-    pub key: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub value: Option<String>,
-    /// For bytes that are not UTF-8.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub value_base64: Option<String>,
+pub struct Listing {
+    pub prefix: String,
+    /// The cursor of an earlier page.
+    pub from: String,
+    pub limit: usize,
+    pub has_values: bool,
 }
 
-impl Entry {
-    pub fn new(key: String, bytes: &[u8]) -> Entry {
-        let value = str::from_utf8(bytes).ok().map(String::from);
-        Entry { key, value_base64: value.is_none().then(|| BASE64_STANDARD.encode(bytes)), value }
-    }
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub key: String,
+    /// Empty unless its listing has values.
+    pub value: Bytes,
+    pub expires_unix_ms: Option<u64>,
+}
 
-    pub fn pair(&self) -> Result<(String, Bytes), Problem> {
-        let value = match (&self.value, &self.value_base64) {
-            (Some(text), None) => Ok(text.clone().into_bytes()),
-            (None, Some(code)) => {
-                BASE64_STANDARD.decode(code).or(Err("has a value_base64 that is not Base64"))
-            }
-            _ => Err("needs either a value or a value_base64"),
-        };
-        let invalid =
-            |fault| Code::InvalidRequest.because(format!("the key {} {fault}", quote(&self.key)));
-        Ok((self.key.clone(), value.map_err(invalid)?.into()))
+impl Listing {
+    /// The first page of all keys.
+    pub fn all() -> Listing {
+        let (prefix, from) = Default::default();
+        Listing { prefix, from, limit: PAGE_ITEMS_MAX, has_values: false }
+    }
+}
+
+impl KeyValueOp {
+    /// Whether it reads a store. It is then sent as a query.
+    pub fn is_read(&self) -> bool {
+        use KeyValueOp::{Exists, Get, Keys, List};
+        matches!(self, Get(_) | Exists(_) | Keys { .. } | List(_))
     }
 }
 
 impl KeyValueCall {
     pub fn validate(&self) -> Result<(), Problem> {
-        let entries: Vec<(&str, usize)> = match &self.op {
+        check_sizes(match &self.op {
             KeyValueOp::Open => Vec::new(),
             KeyValueOp::Job(_) => return Err(Code::InvalidRequest.because("no store has jobs")),
             KeyValueOp::Keys { cursor } => cursor.iter().map(|it| (it.as_str(), 0)).collect(),
+            KeyValueOp::List(Listing { prefix, from, .. }) => vec![(prefix, 0), (from, 0)],
             KeyValueOp::Get(keys) | KeyValueOp::Delete(keys) => {
                 keys.iter().map(|key| (key.as_str(), 0)).collect()
             }
@@ -104,23 +118,30 @@ impl KeyValueCall {
             KeyValueOp::Swap { key, expected, value } => {
                 vec![(key, value.len().max(expected.as_ref().map_or(0, Bytes::len)))]
             }
-        };
-        if entries.len() > OPERATION_KEYS_MAX {
-            let count = entries.len();
-            let detail =
-                format!("one operation takes up to {OPERATION_KEYS_MAX} keys, not {count}");
-            return Err(Code::InvalidRequest.because(detail));
-        }
-        if let Some((key, _)) = entries.iter().find(|(key, _)| key.len() > KEY_BYTES_MAX) {
-            let detail = format!("the key {} is over {KEY_BYTES_MAX} bytes long", quote(key));
-            return Err(Code::InvalidRequest.because(detail));
-        }
-        if entries.iter().map(|(key, bytes)| key.len() + bytes).sum::<usize>() > OPERATION_BYTES_MAX
-        {
-            let limit = Size(OPERATION_BYTES_MAX as u64);
-            let detail = format!("the keys and values of one operation are over {limit}");
-            return Err(Code::BodyTooLarge.because(detail));
-        }
-        Ok(())
+            KeyValueOp::Batch(Batch { conditions, writes }) => {
+                check_sizes(conditions.iter().map(|it| (&*it.0, it.1.value_bytes())).collect())?;
+                writes.iter().try_for_each(|(_, write)| write.expiry().validate())?;
+                writes.iter().map(|it| (&*it.0, it.1.value_bytes())).collect()
+            }
+        })
     }
+}
+
+/// Takes each key with the length of its value.
+fn check_sizes(entries: Vec<(&str, usize)>) -> Result<(), Problem> {
+    if entries.len() > OPERATION_KEYS_MAX {
+        let count = entries.len();
+        let detail = format!("one operation takes up to {OPERATION_KEYS_MAX} keys, not {count}");
+        return Err(Code::InvalidRequest.because(detail));
+    }
+    if let Some((key, _)) = entries.iter().find(|(key, _)| key.len() > KEY_BYTES_MAX) {
+        let detail = format!("the key {} is over {KEY_BYTES_MAX} bytes long", quote(key));
+        return Err(Code::InvalidRequest.because(detail));
+    }
+    if entries.iter().map(|(key, bytes)| key.len() + bytes).sum::<usize>() > OPERATION_BYTES_MAX {
+        let limit = Size(OPERATION_BYTES_MAX as u64);
+        let detail = format!("the keys and values of one operation are over {limit}");
+        return Err(Code::BodyTooLarge.because(detail));
+    }
+    Ok(())
 }

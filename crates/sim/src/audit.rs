@@ -52,6 +52,7 @@ impl World {
         self.audit_channels()?;
         self.audit_removed()?;
         self.lift_quotas()?;
+        self.audit_expiry()?;
         self.audit_schedules()?;
         self.audit_jobs()?;
         let mut services = self.clients.services.clone();

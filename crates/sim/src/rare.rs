@@ -50,6 +50,7 @@ rare! {
     AttemptLost,
     JobCancelled,
     DeadJobRetried,
+    KeyExpired,
     StartedTooLate,
     RunCancelled,
     /// A cell host had no CPU for a call that its node had admitted.

@@ -242,6 +242,7 @@ impl Command {
             | Command::AddToken { .. }
             | Command::Change0_3(_)
             | Command::KeyValue0_4(..)
+            | Command::KeyValue0_5(..)
             | Command::Tenant0_4(_)
             | Command::Prune0_4(_) => Description::of_upkeep(Home::Group, Barrier::Shard),
         }

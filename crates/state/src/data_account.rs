@@ -5,7 +5,8 @@
 
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
-use crate::rows::{DiskError, Key, Rows, RowsMut, Space};
+use crate::key_value::Expiring;
+use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Account {
@@ -13,20 +14,31 @@ pub(crate) struct Account {
     pub bytes: u64,
     /// The last delete that kept the data, if that came after the epoch.
     pub deleted: Option<Generation>,
+    pub expiring: Option<Expiring>,
 }
 
 impl Account {
+    /// Its row ends after its last field that is set. Before a later one, generation zero stands for no delete.
     pub fn load(rows: &impl Rows, service: &ServiceId) -> Result<Account, DiskError> {
-        let stored = Key::of_service(Space::Account, service).get_extended(rows)?;
-        let ((epoch, bytes), deleted) = stored.unwrap_or_default();
-        Ok(Account { epoch, bytes, deleted })
+        let Some(stored) = rows.get(&Key::of_service(Space::Account, service).0)? else {
+            return Ok(Account::default());
+        };
+        let ((epoch, bytes), deleted) = rows::decode_extended::<_, Generation>(&stored)?;
+        let expiring = match deleted {
+            Some(_) => rows::decode_extended::<(Generation, u64, Generation), _>(&stored)?.1,
+            None => None,
+        };
+        Ok(Account { epoch, bytes, deleted: deleted.filter(|it| it.0 > 0), expiring })
     }
 
     pub fn store(self, rows: &mut impl RowsMut, service: &ServiceId) -> Result<(), DiskError> {
-        let key = Key::of_service(Space::Account, service);
-        match self.deleted {
-            Some(deleted) => key.put(rows, &(self.epoch, self.bytes, deleted)),
-            None => key.put(rows, &(self.epoch, self.bytes)),
+        let (key, first) = (Key::of_service(Space::Account, service), (self.epoch, self.bytes));
+        match (self.deleted, self.expiring) {
+            (deleted, Some(expiring)) => {
+                key.put(rows, &(first, deleted.unwrap_or_default(), expiring))
+            }
+            (Some(deleted), None) => key.put(rows, &(first, deleted)),
+            (None, None) => key.put(rows, &first),
         }
     }
 

@@ -6,12 +6,19 @@
 //! A deleted service keeps its data for as long as a rollback can bring it back. Only a purge
 //! erases it, or the end of the time for which its history is kept.
 
+mod edits;
+mod expiry;
+mod store;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX};
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply, Listing, Write};
 use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
+pub use self::expiry::Present;
+pub(crate) use self::expiry::{Expiring, remove_expired};
+use self::store::{READ_BYTES_MAX, SCAN_ROWS, Store};
 use super::data_account::Account;
 use super::expiry::{GroupClock, GroupTime};
 use super::legacy::Rules;
@@ -22,11 +29,6 @@ use super::tenants::erased;
 use super::{ShardResponse, Terms, Token, WriteClaim, catalog, jobs};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
-
-/// The values that one read may return, and that one listing or one sweep passes over.
-const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
-/// Values may be large, so only this many are in memory at once.
-const SCAN_ROWS: usize = 32;
 
 /// One operation of one activation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct KeyValueCommand {
     pub quota_bytes: u64,
     /// For the keys of its call and of that one's callers, the nearest first. Store format 5 has room for one.
     pub claims: Vec<WriteClaim>,
+    /// The leader fills it in.
+    pub present: Present,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +64,14 @@ fn found(result: Result<Accessed, Problem>) -> ShardResponse {
     result.map_or_else(ShardResponse::Rejected, ShardResponse::KeyValue)
 }
 
+fn growth_bytes_max((key, write): &(String, Write)) -> u64 {
+    const COUNTER_BYTES_MAX: usize = 20;
+    match write {
+        Write::Delete => 0,
+        _ => expiry::cost(key, write.value_bytes().max(COUNTER_BYTES_MAX), true),
+    }
+}
+
 impl Access {
     pub fn hash(&self) -> Hash {
         Hash::of_service(&self.service)
@@ -74,54 +86,66 @@ impl Access {
         let rows = match op {
             KeyValueOp::Set(pairs) => pairs.len() as u64,
             KeyValueOp::Delete(_) => return 0,
+            KeyValueOp::Batch(batch) => return batch.writes.iter().map(growth_bytes_max).sum(),
             KeyValueOp::Job(call) => return jobs::growth_bytes_max(call),
             _ => 1,
         };
         crate::size_of(op) as u64 + rows * ROW_OVERHEAD_BYTES
     }
 
-    /// The service's account, and the start of every key of the store.
-    fn open(&self, rows: &impl Rows) -> Result<(Account, Key), Stop> {
+    fn open(&self, rows: &impl Rows, present: Present) -> Result<Store<'_>, Stop> {
         erased::check(rows, &self.service.tenant, self.generation)?;
         let account = Account::load(rows, &self.service)?;
         if self.generation < account.deleted.unwrap_or(account.epoch) {
             let detail = format_args!("{} was deleted while this call ran", self.service);
             return Err(Code::ServiceNotFound.because(detail).into());
         }
-        Ok((account, account.store_key(&self.service, &self.call.store)))
+        Ok(Store::new(&self.service, &self.call.store, account, present))
     }
 
-    pub(super) fn query(&self, rows: &impl Rows) -> Result<ShardResponse, DiskError> {
-        let accessed = self.read(rows).map(|reply| Accessed { reply, grown_bytes: 0 });
-        Stop::settle(accessed).map(found)
+    pub(super) fn query(
+        &self,
+        rows: &impl Rows,
+        (bytes_max, present): (usize, Present),
+    ) -> Result<ShardResponse, DiskError> {
+        let read = self.open(rows, present).and_then(|store| {
+            let reply = self.read(rows, &store)?;
+            Ok((!store.is_ahead_of_log.get()).then_some(Accessed { reply, grown_bytes: 0 }))
+        });
+        let Some(result) = Stop::settle(read)?.transpose() else {
+            let (access, unix_ms) = (self.clone().into(), present.reached_ms);
+            return Ok(ShardResponse::MetExpiredKey { access, bytes_max, unix_ms });
+        };
+        let found = found(result);
+        let bytes = crate::size_of(&found);
+        Ok(if bytes > bytes_max { ShardResponse::Larger { bytes } } else { found })
     }
 
-    fn read(&self, rows: &impl Rows) -> Result<KeyValueReply, Stop> {
-        let (account, store) = self.open(rows)?;
+    fn read(&self, rows: &impl Rows, store: &Store) -> Result<KeyValueReply, Stop> {
         Ok(match &self.call.op {
             KeyValueOp::Job(call) => {
-                KeyValueReply::Job(jobs::read(rows, (&self.service, account), call)?.into())
+                KeyValueReply::Job(jobs::read(rows, (&self.service, store.account), call)?.into())
             }
-            KeyValueOp::Get(keys) => KeyValueReply::Values(get_all(rows, &store, keys)?),
-            KeyValueOp::Exists(key) => KeyValueReply::Flag(get(rows, &store, key)?.is_some()),
-            KeyValueOp::Keys { cursor } => list(rows, &store, cursor.as_deref().unwrap_or(""))?,
+            KeyValueOp::Get(keys) => KeyValueReply::Values(get_all(rows, store, keys)?),
+            KeyValueOp::Exists(key) => KeyValueReply::Flag(store.get(rows, key)?.is_some()),
+            KeyValueOp::Keys { cursor } => {
+                let from = cursor.clone().unwrap_or_default();
+                let (items, cursor) = store.list(rows, &Listing { from, ..Listing::all() })?;
+                KeyValueReply::Keys { keys: items.into_iter().map(|it| it.key).collect(), cursor }
+            }
+            KeyValueOp::List(listing) => {
+                let (items, cursor) = store.list(rows, listing)?;
+                KeyValueReply::Listed { items, cursor }
+            }
             _ => unreachable!("the holder sends a write as a command"),
         })
     }
 }
 
-fn row_key(store: &Key, key: &str) -> Vec<u8> {
-    store.clone().bytes(key.as_bytes()).0
-}
-
-fn get(rows: &impl Rows, store: &Key, key: &str) -> Result<Option<Bytes>, DiskError> {
-    rows.get(&row_key(store, key))
-}
-
-fn get_all(rows: &impl Rows, store: &Key, keys: &[String]) -> Result<Vec<Option<Bytes>>, Stop> {
+fn get_all(rows: &impl Rows, store: &Store, keys: &[String]) -> Result<Vec<Option<Bytes>>, Stop> {
     let mut bytes = 0;
     let get = |key: &String| {
-        let value = get(rows, store, key)?;
+        let value = store.get(rows, key)?.map(|it| it.bytes);
         bytes += value.as_ref().map_or(0, Bytes::len);
         if bytes > READ_BYTES_MAX {
             let detail = format!("one read returns up to {}", Size(READ_BYTES_MAX as u64));
@@ -130,15 +154,6 @@ fn get_all(rows: &impl Rows, store: &Key, keys: &[String]) -> Result<Vec<Option<
         Ok(value)
     };
     keys.iter().map(get).collect()
-}
-
-/// A page's cursor is the first key of the next.
-fn list(rows: &impl Rows, store: &Key, from: &str) -> Result<KeyValueReply, DiskError> {
-    let (found, more) = scan_keys(rows, row_key(store, from), &store.end())?;
-    let text = |key: &Bytes| String::from_utf8_lossy(&key[store.0.len()..]).into_owned();
-    let mut keys: Vec<String> = found.iter().map(text).collect();
-    let cursor = keys.pop_if(|_| more);
-    Ok(KeyValueReply::Keys { keys, cursor })
 }
 
 /// The first keys of a range, and whether more may follow.
@@ -159,16 +174,30 @@ fn scan_keys(
 }
 
 impl KeyValueCommand {
+    /// It has no claims.
+    pub fn new(access: Access, token: Token, quota_bytes: u64) -> KeyValueCommand {
+        KeyValueCommand {
+            access,
+            token,
+            quota_bytes,
+            claims: Vec::new(),
+            present: Present::default(),
+        }
+    }
+
+    /// Also tells the leader when the service next needs it, if that may have changed.
     pub(super) fn apply(
         &self,
         rows: &mut impl RowsMut,
         clock: &mut GroupClock,
         terms: Option<&Terms>,
         planted: Planted,
-    ) -> Result<ShardResponse, DiskError> {
+    ) -> Result<(ShardResponse, Option<jobs::Outlook>), DiskError> {
         let (mut has_written, now) = (false, clock.now);
+        let mut is_indexed = matches!(self.access.call.op, KeyValueOp::Job(_));
         let mut write = |rows: &mut _| {
-            Stop::settle(self.write(rows, now, planted)).inspect(|it| has_written = it.is_ok())
+            Stop::settle(self.write(rows, now, &mut is_indexed, planted))
+                .inspect(|it| has_written = it.is_ok())
         };
         let tenant = Some(&self.access.service.tenant);
         let once = Once { hash: self.access.hash(), token: self.token, tenant, terms }
@@ -183,16 +212,19 @@ impl KeyValueCommand {
         }
         // Whoever gets the answer reports the growth, and each of a client's repeats gets one.
         let is_reported = self.token.is_from_a_key() && !has_written;
-        Ok(found(result.map(|it| if is_reported { Accessed { grown_bytes: 0, ..it } } else { it })))
+        let result =
+            result.map(|it| if is_reported { Accessed { grown_bytes: 0, ..it } } else { it });
+        let outlook = is_indexed.then(|| jobs::Outlook::of_service(rows, &self.access.service));
+        Ok((found(result), outlook.transpose()?))
     }
 
     fn is_in_effect(&self, rows: &impl Rows) -> Result<bool, Stop> {
-        let (_, store) = self.access.open(rows)?;
-        if let KeyValueOp::Job(_) = self.access.call.op {
+        let (store, op) = (self.access.open(rows, self.present)?, &self.access.call.op);
+        if let KeyValueOp::Job(_) | KeyValueOp::Batch(_) = op {
             return Ok(false);
         }
-        for (key, value) in edits(rows, &store, &self.access.call.op)?.0 {
-            if get(rows, &store, key)? != value {
+        for (key, value) in edits::of(rows, &store, op, Planted::default())?.0 {
+            if store.get(rows, key)? != value {
                 return Ok(false);
             }
         }
@@ -204,83 +236,26 @@ impl KeyValueCommand {
         &self,
         rows: &mut impl RowsMut,
         now: GroupTime,
+        is_indexed: &mut bool,
         planted: Planted,
     ) -> Result<Accessed, Stop> {
-        let (account, store) = self.access.open(rows)?;
+        let (service, store) = (&self.access.service, self.access.open(rows, self.present)?);
+        let before = store.account;
         if let KeyValueOp::Job(call) = &self.access.call.op {
-            let data = (&self.access.service, account);
-            let reply = jobs::write(rows, data, (call, self.quota_bytes), now, planted)?;
+            let reply =
+                jobs::write(rows, (service, before), (call, self.quota_bytes), now, planted)?;
             return Ok(Accessed { reply: KeyValueReply::Job(reply.into()), grown_bytes: 0 });
         }
-        let (edits, reply) = edits(rows, &store, &self.access.call.op)?;
-        let cost = |key: &str, value: &Option<Bytes>| {
-            value.as_ref().map_or(0, |it| (key.len() + it.len()) as u64 + ROW_OVERHEAD_BYTES)
-        };
-        let mut bytes = account.bytes;
-        for (key, value) in &edits {
-            bytes = bytes + cost(key, value) - cost(key, &get(rows, &store, key)?);
+        let (edits, reply) = edits::of(rows, &store, &self.access.call.op, planted)?;
+        store.is_ahead_of_log.update(|it| it && !planted.has(Bug::UnloggedExpiry));
+        let after = store.write(rows, edits, self.quota_bytes)?;
+        let timer_ms = |account: Account| account.expiring.map(Expiring::timer_ms);
+        if timer_ms(after) != timer_ms(before) && !planted.has(Bug::UnindexedExpiry) {
+            jobs::index_expiry(rows, (service, after), (self.present.reached_ms, now))?;
+            *is_indexed = true;
         }
-        if bytes > account.bytes.max(self.quota_bytes) {
-            return Err(account.over_quota(&self.access.service, self.quota_bytes).into());
-        }
-        for (key, value) in edits {
-            match value {
-                Some(value) => rows.put(&row_key(&store, key), &value)?,
-                None => rows.delete(&row_key(&store, key))?,
-            }
-        }
-        if bytes != account.bytes {
-            Account { bytes, ..account }.store(rows, &self.access.service)?;
-        }
-        Ok(Accessed { reply, grown_bytes: bytes as i64 - account.bytes as i64 })
+        Ok(Accessed { reply, grown_bytes: after.bytes as i64 - before.bytes as i64 })
     }
-}
-
-/// The last word on each key. None deletes it.
-type Edits<'a> = std::collections::BTreeMap<&'a str, Option<Bytes>>;
-
-fn edits<'a>(
-    rows: &impl Rows,
-    store: &Key,
-    op: &'a KeyValueOp,
-) -> Result<(Edits<'a>, KeyValueReply), Stop> {
-    Ok(match op {
-        KeyValueOp::Set(pairs) => {
-            let edits = pairs.iter().map(|(key, value)| (key.as_str(), Some(value.clone())));
-            (edits.collect(), KeyValueReply::Done)
-        }
-        KeyValueOp::Delete(keys) => {
-            (keys.iter().map(|key| (key.as_str(), None)).collect(), KeyValueReply::Done)
-        }
-        KeyValueOp::Increment { key, delta } => {
-            let rule = "the value and its sum must be 64-bit integers, in decimal text";
-            increment(rows, store, key, rule, |value| value.checked_add(*delta))?
-        }
-        KeyValueOp::IncrementUnsigned { key, delta } => {
-            let rule = "the value must be a 64-bit integer in decimal text, and its sum from 0 to 2^63 - 1";
-            let add = |value: i64| value.checked_add_unsigned(*delta).filter(|sum| *sum >= 0);
-            increment(rows, store, key, rule, add)?
-        }
-        KeyValueOp::Swap { key, expected, value } => {
-            let swapped = get(rows, store, key)? == *expected;
-            let edit = swapped.then(|| (key.as_str(), Some(value.clone())));
-            (edit.into_iter().collect(), KeyValueReply::Flag(swapped))
-        }
-        _ => unreachable!("the holder sends a read as a query"),
-    })
-}
-
-fn increment<'a>(
-    rows: &impl Rows,
-    store: &Key,
-    key: &'a str,
-    rule: &str,
-    add: impl FnOnce(i64) -> Option<i64>,
-) -> Result<(Edits<'a>, KeyValueReply), Stop> {
-    let parse = |text: Bytes| str::from_utf8(&text).ok()?.parse().ok();
-    let sum = get(rows, store, key)?.map_or(Some(0), parse).and_then(add);
-    let sum = sum.ok_or_else(|| Code::Conflict.because(rule))?;
-    Ok(([(key, Some(sum.to_string().into()))].into(), KeyValueReply::Counter(sum)))
 }
 
 /// Whether the service is deleted, and its stores are kept for a rollback.
@@ -334,7 +309,7 @@ pub(super) fn erase(
         clock.due = Some(clock.now);
     }
     jobs::erase(rows, service)?;
-    Account { epoch: generation, bytes: 0, deleted: None }.store(rows, service)
+    Account { epoch: generation, ..Account::default() }.store(rows, service)
 }
 
 /// Frees some rows of an earlier epoch, and keeps the next sweep due while any may be left.

@@ -60,7 +60,6 @@ use torpor_model::activation::ComponentFacts;
 use torpor_model::api::ServiceSummary;
 use torpor_model::domain::Host;
 use torpor_model::files::UploadKind;
-use torpor_model::key_value::KeyValueOp;
 use torpor_model::preparation::Recipe;
 use torpor_model::schedule::ScheduleStatus;
 use torpor_model::secret::Fingerprints;
@@ -81,7 +80,7 @@ pub use self::entry::{Premise, Terms, encode, encode_with};
 pub use self::expiry::{GroupClock, GroupTime};
 use self::former_callers::FormerCallers;
 pub use self::home::{inherit_change, inherit_row};
-pub use self::key_value::{Access, Accessed, KeyValueCommand};
+pub use self::key_value::{Access, Accessed, KeyValueCommand, Present};
 pub use self::ledger::RETENTION_EXTRA;
 pub use self::ledger::{Begin, CallRecord, Finish, Recorded, Token, not_erased_yet};
 use self::legacy::Rules;
@@ -172,7 +171,8 @@ pub enum Command {
     Prune(PruneCommand),
     Tenant(TenantCommand),
     Finish(Finish),
-    KeyValue(KeyValueCommand),
+    /// Written up to release 0.5.0.
+    KeyValue0_5(Access, Token, u64, Vec<WriteClaim>),
     /// This and `Erase` go to every shard.
     Standing(Name, Standing),
     /// As `Erase`, in store format 5. It leaves nothing by which to tell a late request of the tenant's.
@@ -183,6 +183,7 @@ pub enum Command {
     Migration(MigrationCommand),
     Jobs(jobs::JobsCommand),
     RaiseChannelEpoch,
+    KeyValue(KeyValueCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,6 +221,8 @@ pub enum Query {
     KeyValue {
         access: Access,
         bytes_max: usize,
+        /// The leader fills it in.
+        present: Present,
     },
     Tenant {
         tenant: Name,
@@ -370,6 +373,12 @@ pub enum ShardResponse {
     Recipe(Box<Recipe>),
     JobIndex(jobs::IndexPage),
     FormerSecrets(Fingerprints),
+    /// The leader must log that the keys up to this time have expired, and then read again.
+    MetExpiredKey {
+        access: Box<Access>,
+        bytes_max: usize,
+        unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -507,12 +516,12 @@ pub fn apply(
         Command::Change0_4(command) => change(command, Rules::V0_4)?,
         Command::Change(_) if let Some(problem) = late_repeat => ShardResponse::Rejected(problem),
         Command::Change(command) => change(command, Rules::Current)?,
-        Command::Finish0_4(..) | Command::KeyValue0_4(..) => unreachable!("it was updated"),
+        Command::Finish0_4(..) | Command::KeyValue0_4(..) | Command::KeyValue0_5(..) => {
+            unreachable!("it was updated")
+        }
         Command::KeyValue(command) => {
-            let found = command.apply(rows, &mut clock, terms, planted)?;
-            if let KeyValueOp::Job(_) = command.access.call.op {
-                jobs = Some(jobs::Outlook::of_service(rows, &command.access.service)?);
-            }
+            let found;
+            (found, jobs) = command.apply(rows, &mut clock, terms, planted)?;
             found
         }
         Command::Jobs(command) => {
@@ -635,10 +644,8 @@ pub fn query(rows: &impl Rows, query: &Query) -> Result<ShardResponse, DiskError
         }
         Query::Token { tenant, token } => tenants::find_token(rows, tenant, *token)?
             .map_or(ShardResponse::Nothing, ShardResponse::Token),
-        Query::KeyValue { access, bytes_max } => {
-            let found = access.query(rows)?;
-            let bytes = crate::size_of(&found);
-            if bytes > *bytes_max { ShardResponse::Larger { bytes } } else { found }
+        Query::KeyValue { access, bytes_max, present } => {
+            access.query(rows, (*bytes_max, *present))?
         }
         Query::Tenant { tenant, query } => query.query(rows, tenant)?,
         Query::Page(_) => unreachable!("the leader has turned it into another read"),

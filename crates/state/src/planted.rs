@@ -317,6 +317,18 @@ bugs! {
     ResumptionForgetsJobs,
     /// A tick that fails is not tried again, although its schedule has attempts.
     TickWithoutJob,
+    /// A read shows a key until that is removed.
+    ReadIgnoresExpiry,
+    /// A write takes a key for expired, and the log does not say so.
+    UnloggedExpiry,
+    /// A service's keys expire without its leader's knowledge.
+    UnindexedExpiry,
+    /// A leader removes the keys that are about to expire too.
+    RemoveKeysEarly,
+    /// A key that is set again keeps its expiry.
+    ExpiryOutlivesSet,
+    /// A batch writes although a condition does not hold.
+    FailedBatchWrites,
     /// A relay trusts a cursor of an earlier term, whatever the epoch has done since.
     TrustOldCursor,
     /// A relay tells an entry that joins again of no publish that it has missed.

@@ -89,11 +89,18 @@ pub(super) fn charge_schedules(
 pub(super) struct Charged<'a, R> {
     rows: &'a mut R,
     changes: BTreeMap<Vec<u8>, i64>,
+    /// The parts of those that are told as they are, and not in steps.
+    exact: Steps,
 }
 
 impl<'a, R: RowsMut> Charged<'a, R> {
     pub fn new(rows: &'a mut R) -> Self {
-        Charged { rows, changes: BTreeMap::new() }
+        Charged { rows, changes: BTreeMap::new(), exact: Steps::new() }
+    }
+
+    /// For a change that undoes what a sender has reported to the byte. In steps, their sum would drift.
+    pub fn tell_exactly(&mut self, tenant: &Name, change: i64) {
+        self.exact.extend((change != 0).then(|| (tenant.clone(), change)));
     }
 
     fn note(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
@@ -115,7 +122,7 @@ impl<'a, R: RowsMut> Charged<'a, R> {
     }
 
     fn settle(self, may_open: impl Fn(&R) -> Result<bool, DiskError>) -> Result<Steps, DiskError> {
-        let mut steps = Steps::new();
+        let mut steps = self.exact.clone();
         for (tenant, change) in self.changes.into_iter().filter(|(_, change)| *change != 0) {
             let key = total_key(&tenant);
             let before: u64 = match key.get(self.rows)? {
@@ -128,6 +135,8 @@ impl<'a, R: RowsMut> Charged<'a, R> {
                 0 => self.rows.delete(&key.0)?,
                 _ => key.put(self.rows, &after)?,
             }
+            let exact = self.exact.iter().filter(|it| it.0.as_str().as_bytes() == tenant);
+            let before = before.saturating_add_signed(exact.map(|it| it.1).sum());
             let [before, after] = [before, after].map(|it| (it - it % STEP_BYTES) as i64);
             if before != after {
                 let name = str::from_utf8(&tenant).ok().and_then(|name| name.parse().ok());
@@ -184,5 +193,5 @@ pub(super) fn complete(rows: &mut impl RowsMut) -> Result<(), DiskError> {
         }
     }
     mark_key().put(rows, &())?;
-    Charged { rows, changes: totals }.settle_entry().map(drop)
+    Charged { changes: totals, ..Charged::new(rows) }.settle_entry().map(drop)
 }

@@ -1,5 +1,6 @@
 mod counters;
 mod domains;
+mod expiring_keys;
 mod files;
 mod format_5;
 mod lifecycle;

@@ -87,10 +87,14 @@ pub(super) enum Unswapped {
     Changed(Cas),
 }
 
+/// One character too many is enough for the node to deny it.
+pub(super) fn store_name(given: &str) -> String {
+    given[..given.ceil_char_boundary(STORE_NAME_BYTES_MAX + 1)].into()
+}
+
 impl Bucket {
     pub async fn open(link: Arc<HostLink>, name: &str) -> Answer<Bucket> {
-        // One character too many is enough for the node to deny it.
-        let name = name[..name.ceil_char_boundary(STORE_NAME_BYTES_MAX + 1)].into();
+        let name = store_name(name);
         let bucket = Bucket(Arc::new(Opened { link, name, cursors: Mutex::default() }));
         bucket.ask(Op::Open).await.map(|_| bucket)
     }

@@ -28,6 +28,7 @@ mod sending;
 mod sequel;
 mod sockets;
 mod state;
+mod stores;
 mod stream;
 mod upload;
 mod warnings;

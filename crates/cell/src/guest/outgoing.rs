@@ -21,6 +21,7 @@ use torpor_model::grants::SERVICE_DOMAIN;
 use torpor_model::host_call::{
     HostCall, HostFailure, HostReply, HostResult, NetworkFailure, Outbound, ServiceCall,
 };
+use torpor_model::key_value::STORES_HOST;
 use torpor_model::limits::{BODY_BYTES_MAX, HEADER_BYTES_MAX};
 use torpor_model::stream::Streams;
 use torpor_model::{Code, Executed, Instant, MachineTime, Name, Outcome};
@@ -179,12 +180,15 @@ async fn ask(
     let stream =
         body.stream().or_else(|| host.ends_with(SERVICE_DOMAIN).then(|| Stream::new(link)));
     let request = flatten(link, &head, body.depart(link, declared).await?)?;
-    if host == CHANNELS_HOST {
+    if host == CHANNELS_HOST || host == STORES_HOST {
         let body = match stream.filter(|_| request.streams == Streams::Both) {
             Some(stream) => upload::await_whole(&stream).await?.0,
             None => request.body.clone(),
         };
-        let answer = super::publishing::publish(link, &request, body).await;
+        let answer = match host == STORES_HOST {
+            true => super::stores::ask(link, &request, &body).await,
+            false => super::publishing::publish(link, &request, body).await,
+        };
         let mut answer = answer.ok_or(ErrorCode::HttpRequestDenied)?;
         reply::frame(&mut answer, &head.method);
         return Ok((answer, None));

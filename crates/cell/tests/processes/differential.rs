@@ -103,7 +103,7 @@ fn key_value(call: &KeyValueCall, text: String) -> Result<Reply, HostFailure> {
         }
         Op::Increment { delta, .. } => Reply::Counter(!delta),
         Op::IncrementUnsigned { delta, .. } => Reply::Counter(delta.cast_signed()),
-        Op::Job(_) => unreachable!("no guest asks for it"),
+        Op::Job(_) | Op::List(_) | Op::Batch(_) => unreachable!("WASI has no such function"),
     })
 }
 

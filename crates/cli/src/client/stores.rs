@@ -3,7 +3,7 @@
 use ::http::Method;
 use bytes::Bytes;
 use serde_json::json;
-use torpor_model::key_value::Entry;
+use torpor_model::key_value::{BatchAnswer, Entry};
 
 use super::{Ask, Client, HARMLESS, escape};
 
@@ -17,6 +17,13 @@ impl Client {
         let ask = ask.with_body("application/json", json!({ "items": items }).to_string());
         self.send(ask.changing(HARMLESS)).await?;
         Ok(())
+    }
+
+    pub async fn write_batch(&self, store: &str, json: &str) -> anyhow::Result<BatchAnswer> {
+        let ask = Ask::new(Method::POST, format!("{store}/batch"));
+        let ask = ask.with_body("application/json", json.to_owned());
+        let advice = "Read its keys with `torpor kv get` to find out.";
+        Ok(serde_json::from_slice(self.send(ask.changing(advice)).await?.body())?)
     }
 
     pub async fn delete_key(&self, store: &str, key: &str) -> anyhow::Result<()> {

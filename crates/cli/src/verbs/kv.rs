@@ -5,14 +5,18 @@ use std::io::{Read, stdin};
 use anyhow::Context;
 use serde_json::json;
 use torpor_model::key_value::{
-    Entry, KeyValueCall, KeyValueOp, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
+    Batch, BatchBody, Entry, KeyValueCall, KeyValueOp, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
 };
-use torpor_model::{Name, text_file};
+use torpor_model::{Name, Span, text_file};
 
 use crate::client::{escape, service_path};
+use crate::exit::Exit;
 use crate::input::take_at_most;
 use crate::settings::{Naming, Settings};
 use crate::{exit, output};
+
+/// More than a node takes.
+const BATCH_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -25,15 +29,20 @@ pub enum Verb {
         /// The value, in place of standard input
         #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
         value: Option<String>,
+        /// Have the key expire after so long, such as 30m [default: never]
+        #[arg(long, value_name = "DURATION")]
+        ttl: Option<Span>,
     },
     /// Delete a key, whether it is there or not
     Delete(Key),
     /// List the keys, in byte order
-    List(Store),
+    List(Range),
     /// Print all keys and values, one entry in JSON on each line
-    Export(Store),
+    Export(Range),
     /// Set the entries of an export, which is read from standard input. Other keys stay
     Import(Store),
+    /// Make several writes at once if their conditions hold, from JSON on standard input
+    Batch(Store),
 }
 
 #[derive(clap::Args)]
@@ -54,6 +63,22 @@ pub struct Key {
     store: Store,
     /// The key
     key: String,
+}
+
+#[derive(clap::Args)]
+pub struct Range {
+    #[command(flatten)]
+    store: Store,
+    /// Only the keys that start with this
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    prefix: Option<String>,
+}
+
+impl Range {
+    fn path(self, list: &str, settings: &Settings) -> anyhow::Result<String> {
+        let query = self.prefix.map(|it| format!("?prefix={}", escape(&it))).unwrap_or_default();
+        Ok(format!("{}/{list}{query}", self.store.path(settings)?))
+    }
 }
 
 impl Store {
@@ -77,19 +102,20 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
         Verb::Get(Key { store, key }) => {
             output::body(&client.value(&store.path(settings)?, &key).await?)
         }
-        Verb::Put { key: Key { store, key }, value } => {
+        Verb::Put { key: Key { store, key }, value, ttl } => {
             let store = store.path(settings)?;
             let read = || take_at_most(stdin(), OPERATION_BYTES_MAX, "a value");
             let value = value.map_or_else(read, |text| Ok(text.into()))?;
-            client.set_entries(&store, &[Entry::new(key, &value)]).await?;
+            let ttl_ms = ttl.map(|it| it.0.as_millis().try_into().unwrap_or(u64::MAX));
+            client.set_entries(&store, &[Entry { ttl_ms, ..Entry::new(key, &value) }]).await?;
             done("set", 1)
         }
         Verb::Delete(Key { store, key }) => {
             client.delete_key(&store.path(settings)?, &key).await?;
             done("deleted", 1)
         }
-        Verb::List(store) => {
-            let keys: Vec<String> = client.list(store.path(settings)? + "/keys").await?;
+        Verb::List(range) => {
+            let keys: Vec<String> = client.list(range.path("keys", settings)?).await?;
             match settings.json {
                 true => output::result(settings.json, &keys, ""),
                 false => {
@@ -97,10 +123,10 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
                 }
             }
         }
-        Verb::Export(store) => {
+        Verb::Export(range) => {
             let line = |entry: &Entry| output::body(format!("{}\n", json!(entry)).as_bytes());
             client
-                .pages(store.path(settings)? + "/entries", |page| page.iter().try_for_each(line))
+                .pages(range.path("entries", settings)?, |page| page.iter().try_for_each(line))
                 .await
         }
         Verb::Import(store) => {
@@ -116,6 +142,27 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
                 ));
             }
             done("set", all)
+        }
+        Verb::Batch(store) => {
+            let (store, input) =
+                (store.path(settings)?, take_at_most(stdin(), BATCH_BYTES_MAX, "a batch")?);
+            let json = text_file::decode(&input)?;
+            let Batch { conditions, writes } =
+                serde_json::from_str::<BatchBody>(json).context("the batch")?.batch()?;
+            let answer = client.write_batch(&store, json).await?;
+            if !answer.committed {
+                let failed = answer.failed.iter().filter_map(|place| conditions.get(*place));
+                let keys = Vec::from_iter(failed.map(|(key, _)| json!(key).to_string())).join(", ");
+                let cause = format!("nothing was written, as a condition does not hold for {keys}");
+                return Err(Exit::Conflict.because(cause).into());
+            }
+            let sums = String::from_iter(answer.counters.iter().map(|sum| format!("\n{sum}")));
+            let noun = if writes.len() == 1 { "write" } else { "writes" };
+            output::result(
+                settings.json,
+                &answer,
+                format_args!("made {} {noun}{sums}", writes.len()),
+            )
         }
     }
 }
@@ -138,8 +185,9 @@ fn batches(export: &str) -> anyhow::Result<Vec<Vec<Entry>>> {
 /// With the size of its key and its value.
 fn entry_of(line: &str) -> anyhow::Result<(Entry, usize)> {
     let entry: Entry = serde_json::from_str(line)?;
-    let (key, value) = entry.pair()?;
-    let bytes = key.len() + value.len();
-    KeyValueCall { store: String::new(), op: KeyValueOp::Set(vec![(key, value)]) }.validate()?;
+    let (key, write) = entry.write()?;
+    let bytes = key.len() + write.value_bytes();
+    let batch = Batch { conditions: Vec::new(), writes: vec![(key, write)] };
+    KeyValueCall { store: String::new(), op: KeyValueOp::Batch(batch) }.validate()?;
     Ok((entry, bytes))
 }

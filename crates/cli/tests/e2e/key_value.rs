@@ -1,6 +1,7 @@
 //! Key-value data, as a real guest uses it.
 
 mod command;
+mod expiry;
 
 use std::collections::BTreeSet;
 

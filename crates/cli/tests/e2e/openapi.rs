@@ -121,6 +121,9 @@ impl Described {
         self.set("{store}", "default");
         self.send("put S/stores/{store}/keys/{key}", [0xff]);
         self.ok("post S/stores/{store}/entries", json!({"items": [{"key": "a", "value": "b"}]}));
+        let write = json!({"op": "set", "key": "a", "value": "c", "ttl_ms": 60_000});
+        let batch = json!({"conditions": [{"key": "a", "exists": true}], "writes": [write]});
+        self.ok("post S/stores/{store}/batch", batch);
         for read in ["keys", "keys/{key}", "entries"] {
             self.send(&format!("get S/stores/{{store}}/{read}"), "");
         }

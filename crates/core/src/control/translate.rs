@@ -110,9 +110,14 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
                 (question.tenant().expect("taken earlier").clone(), TenantQuery::Lifecycle);
             (Hash::of_tenant(&tenant), Op::Query(Query::Tenant { tenant, query }))
         }
-        ControlRequest::ReadKeys(access) => {
-            (access.hash(), Op::Query(Query::KeyValue { access, bytes_max: KEYS_ANSWER_BYTES_MAX }))
-        }
+        ControlRequest::ReadKeys(access) => (
+            access.hash(),
+            Op::Query(Query::KeyValue {
+                access,
+                bytes_max: KEYS_ANSWER_BYTES_MAX,
+                present: Default::default(),
+            }),
+        ),
         ControlRequest::KeyValueQuota { tenant } => (
             Hash::of_tenant(&tenant),
             Op::Query(Query::Tenant { tenant, query: TenantQuery::Status }),
@@ -121,8 +126,7 @@ pub(super) fn ops(request: &ControlRequest, io: &mut Io) -> Vec<(GroupId, Op)> {
             // A repeat may meet a later generation.
             let asked = (&access.service, &access.call);
             let token = key.map_or_else(|| io.token(), |key| Token::of_owner(&key, &asked));
-            let (hash, write) =
-                (access.hash(), KeyValueCommand { access, token, quota_bytes, claims: Vec::new() });
+            let (hash, write) = (access.hash(), KeyValueCommand::new(access, token, quota_bytes));
             (hash, Op::Command(Command::KeyValue(write), Guard::None))
         }
         ControlRequest::Backup(cursor) => (cursor.start, Op::Query(Query::Page(cursor))),

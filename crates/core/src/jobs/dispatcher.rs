@@ -239,7 +239,7 @@ impl Dispatcher {
         }
         for (service, ended) in self.ended.drain(..self.ended.len().min(ENDED_MAX)) {
             let place = *places.entry(service.clone()).or_insert_with(|| {
-                visits.push(Visit { service, ended: Vec::new(), abandoned: None, claims: None });
+                visits.push(Visit::of(service));
                 visits.len() - 1
             });
             visits[place].ended.push(ended);
@@ -314,7 +314,7 @@ impl Dispatcher {
             visits.insert(visit.service.clone(), visit);
         }
         for (service, ended) in self.ended {
-            let new = Visit { service, ended: Vec::new(), abandoned: None, claims: None };
+            let new = Visit::of(service);
             visits.entry(new.service.clone()).or_insert(new).ended.push(ended);
         }
         visits.retain(|_, it| it.abandoned.is_some() || !it.ended.is_empty());

@@ -1,4 +1,4 @@
-//! The time that a leader gives to changes and to jobs. Schedules and delays start from it, and it orders the audit trail.
+//! The time that a leader gives to changes, jobs and keys. Schedules, delays and lives start from it, and it orders the audit trail.
 //!
 //! The clock of the node that took the request never counts by itself.
 
@@ -6,11 +6,13 @@ use torpor_model::api::Change;
 use torpor_model::call::job::JobOp;
 use torpor_model::key_value::KeyValueOp;
 use torpor_model::{Code, Executed, Problem};
-use torpor_state::Command;
+use torpor_state::planted::Bug;
+use torpor_state::{Command, Query};
 
 use super::{Doubt, Scheduler, WallTime};
 use crate::io::Io;
 use crate::shard::leader::Requester;
+use crate::wire::Op;
 
 /// How long a change waits for clocks to agree.
 pub(super) const DISPUTE_TICKS: u32 = 30;
@@ -22,17 +24,40 @@ pub(crate) enum Undated {
 }
 
 impl Scheduler {
-    /// Gives the present to a command that has a time.
-    pub fn date(
+    /// Gives the present to whatever has a time.
+    pub fn date(&mut self, requester: Requester, op: &mut Op, io: &Io) -> Result<(), Undated> {
+        match op {
+            Op::Query(Query::KeyValue { present, .. }) if !io.planted(Bug::ReadIgnoresExpiry) => {
+                *present = WallTime::present(self.group, io);
+            }
+            Op::Query(_) => {}
+            Op::Command(Command::KeyValue(write), _)
+                if !matches!(write.access.call.op, KeyValueOp::Job(_)) =>
+            {
+                write.present = WallTime::present(self.group, io);
+                if let KeyValueOp::Batch(batch) = &mut write.access.call.op
+                    && batch.needs_date()
+                {
+                    batch.date(self.start_of_wait(requester, io)?);
+                }
+            }
+            Op::Command(command, _) => self.date_command(requester, command, io)?,
+        }
+        Ok(())
+    }
+
+    fn date_command(
         &mut self,
         requester: Requester,
         command: &mut Command,
         io: &Io,
     ) -> Result<(), Undated> {
-        let is_delayed = is_delayed_job(command);
         let (unix_ms, needs_present) = match command {
             Command::KeyValue(it) => match &mut it.access.call.op {
-                KeyValueOp::Job(call) => (&mut call.unix_ms, is_delayed),
+                KeyValueOp::Job(call) if matches!(&call.op, JobOp::Send(it) if it.delay_ms > 0) => {
+                    return self.start_of_wait(requester, io).map(|ms| call.unix_ms = ms);
+                }
+                KeyValueOp::Job(call) => (&mut call.unix_ms, false),
                 _ => return Ok(()),
             },
             Command::Jobs(it) => (&mut it.unix_ms, false),
@@ -44,7 +69,22 @@ impl Scheduler {
             },
             _ => return Ok(()),
         };
-        let time = match WallTime::agreed(self.group, io) {
+        *unix_ms = self.time(requester, needs_present, io)?.unix_ms();
+        Ok(())
+    }
+
+    /// Of a job's delay or a key's life, which must not end early.
+    fn start_of_wait(&mut self, requester: Requester, io: &Io) -> Result<u64, Undated> {
+        self.time(requester, true, io)?.no_earlier_ms(io).ok_or(Undated::ForNow)
+    }
+
+    fn time(
+        &mut self,
+        requester: Requester,
+        needs_present: bool,
+        io: &Io,
+    ) -> Result<WallTime, Undated> {
+        Ok(match WallTime::agreed(self.group, io) {
             Ok(time) => time,
             // A revocation or a delete must not wait for a clock. It takes the earlier time.
             Err(Doubt::Disputed(_)) if !needs_present => {
@@ -62,18 +102,8 @@ impl Scheduler {
                 return Err(Undated::Refused(Problem { executed: Executed::Maybe, ..problem }));
             }
             Err(_) => return Err(Undated::ForNow),
-        };
-        *unix_ms = match is_delayed {
-            true => time.no_earlier_ms(io).ok_or(Undated::ForNow)?,
-            false => time.unix_ms(),
-        };
-        Ok(())
+        })
     }
-}
-
-fn is_delayed_job(command: &Command) -> bool {
-    matches!(command, Command::KeyValue(it) if matches!(&it.access.call.op, KeyValueOp::Job(call)
-        if matches!(&call.op, JobOp::Send(job) if job.delay_ms > 0)))
 }
 
 /// As far as can be told without the service's history.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use torpor_model::cron::UNIX_SECONDS_MAX;
 use torpor_model::{Instant, MachineTime};
+use torpor_state::Present;
 use torpor_state::map::{GroupId, NodeId};
 
 use crate::config::{LEASE, TICK, max_elapsed};
@@ -250,13 +251,25 @@ impl WallTime {
     /// node's own is not, so that counts if it agrees with them. None if it has jumped ahead of readings that may
     /// be from before a pause.
     pub fn no_earlier_ms(self, io: &Io) -> Option<u64> {
+        let own = io.fresh_clock.last.map(|(unix, _)| unix).filter(|it| *it <= self.unix + DISPUTE);
+        let own_ms = own.unwrap_or_default().as_millis() as u64;
+        self.jump(io).is_none().then_some(own_ms.max(self.latest_ms) + 1)
+    }
+
+    /// How far this node's clock is ahead, if it has only just jumped there.
+    fn jump(self, io: &Io) -> Option<Duration> {
         let FreshClock { last, jumped } = io.fresh_clock;
-        let own = match last.map_or(Duration::ZERO, |(unix, _)| unix) {
-            own if own <= self.unix + DISPUTE => own,
-            _ if jumped.is_some_and(|at| io.on_machine(io.now).0 - at.0 < LEASE) => return None,
-            _ => Duration::ZERO,
+        let ahead = last?.0.saturating_sub(self.unix);
+        (ahead > DISPUTE && io.on_machine(io.now).0 - jumped?.0 < LEASE).then_some(ahead)
+    }
+
+    /// For the expiry of keys. An operation that meets no such key needs no clock, so none waits for one.
+    pub fn present(group: GroupId, io: &Io) -> Present {
+        let Some(time) = WallTime::of(group, io) else {
+            return Present { reached_ms: 0, doubt_ms: u64::MAX };
         };
-        Some((own.as_millis() as u64).max(self.latest_ms) + 1)
+        let doubt_ms = time.jump(io).map_or(0, |it| it.as_millis() as u64);
+        Present { reached_ms: time.unix_ms(), doubt_ms }
     }
 
     /// How long after `unix_ms` it is `at`. That may be longer than this machine has been up.

@@ -112,7 +112,8 @@ fn query(id: HostCallId, read: Read, expires: Instant, io: &mut Io) {
     let (access, bytes_max) = (read.access.clone(), read.bytes_max);
     let kind = Kind::Read(Box::new(read));
     if let Some(operation) = Operation::admit(id, &access, bytes_max, expires, kind, io) {
-        let (hash, query) = (access.hash(), Query::KeyValue { access, bytes_max });
+        let (hash, query) =
+            (access.hash(), Query::KeyValue { access, bytes_max, present: Default::default() });
         super::ask(hash, Op::Query(query), Purpose::Operation(operation), expires, io);
     }
 }
@@ -150,7 +151,10 @@ impl Write {
         *sent_on = basis;
         let (access, claims) = (write.access.clone(), write.claims.clone());
         let (hash, token, expires) = (access.hash(), io.token(), operation.expires);
-        let command = Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims });
+        let command = Command::KeyValue(KeyValueCommand {
+            claims,
+            ..KeyValueCommand::new(access, token, quota_bytes)
+        });
         let (id, (fence, _)) = (operation.id, io.accounts.in_flight.writes[&operation.id]);
         let guard = match basis {
             Basis::Trial => Guard::FenceAnd(fence, Growth::MayBeNone),

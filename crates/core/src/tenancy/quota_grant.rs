@@ -255,7 +255,11 @@ pub(crate) fn room_for_attempts(tenant: &Name, running: usize, io: &mut Io) -> u
     }
     let is_known = |it: &Known| it.is_younger(TRUSTED_FOR, now);
     let known = io.accounts.quota_grants.known.get(tenant);
-    if is_blind && !known.is_some_and(is_known) && expects_news(tenant, io) { 0 } else { room as usize }
+    if is_blind && !known.is_some_and(is_known) && expects_news(tenant, io) {
+        0
+    } else {
+        room as usize
+    }
 }
 
 /// One of the tenant's calls has ended, and its client may send the next to another node.

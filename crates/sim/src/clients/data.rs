@@ -10,7 +10,10 @@ use torpor_check::history::{Access, Effect, Record};
 use torpor_core::wire::Lane;
 use torpor_model::activation::Activation;
 use torpor_model::host_call::{HostCall, HostCallId, HostFailure, HostReply, HostResult};
-use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
+use torpor_model::key_value::{
+    Batch, BatchResult, Condition, Expiry, Item, KeyValueCall, KeyValueOp, KeyValueReply, Listing,
+    Write,
+};
 use torpor_model::{CallKey, Code, Executed, Instant, ServiceId};
 use torpor_state as state;
 use torpor_state::map::NodeId;
@@ -91,6 +94,7 @@ pub fn signer(key: &CallKey, life: Duration) -> String {
 
 impl World {
     pub(super) fn plan_data(&mut self, end: Instant) {
+        self.plan_expiry(end);
         if let Some(gap) = self.dice.pick(&[None, Some(ms(60)), Some(ms(250))]) {
             self.recur(gap, end, World::call_for_data);
             self.recur(ms(500), end, World::call_for_long_data_use);
@@ -274,7 +278,8 @@ impl World {
     /// A write has reached a node that would take it, if it led. Only a value tells whose it is.
     pub fn observe_write_offered(&mut self, access: &state::Access) {
         let op = &access.call.op;
-        let has_value = matches!(op, KeyValueOp::Set(_) | KeyValueOp::Swap { .. });
+        let has_value =
+            matches!(op, KeyValueOp::Set(_) | KeyValueOp::Swap { .. } | KeyValueOp::Batch(_));
         if let Some(open) = self.clients.data.open.values().find(|it| has_value && it.op == *op) {
             self.observe_act(&open.guest.actor.clone(), access);
         }
@@ -286,11 +291,24 @@ impl World {
         match self.dice.number(0..=11) {
             0..=1 => KeyValueOp::Get(TEXTS.into_iter().chain([COUNTER]).map(Into::into).collect()),
             2 => KeyValueOp::Get(vec![key]),
-            3 => self.dice.pick(&[KeyValueOp::Exists(key), KeyValueOp::Keys { cursor: None }]),
+            3 => {
+                let listing = Listing { prefix: key.clone(), has_values: true, ..Listing::all() };
+                let all = KeyValueOp::Keys { cursor: None };
+                self.dice.pick(&[KeyValueOp::Exists(key), all, KeyValueOp::List(listing)])
+            }
             4 => KeyValueOp::Set(vec![(key, value.into())]),
             5 => KeyValueOp::Set(TEXTS.map(|key| (key.into(), value.clone().into())).into()),
             6 => KeyValueOp::Delete(vec![key]),
-            7..=8 => KeyValueOp::Swap { key, expected: read.flatten(), value: value.into() },
+            7 => KeyValueOp::Swap { key, expected: read.flatten(), value: value.into() },
+            8 => KeyValueOp::Batch(Batch {
+                conditions: vec![(
+                    key,
+                    read.flatten().map_or(Condition::Absent, Condition::Equals),
+                )],
+                writes: TEXTS
+                    .map(|key| (key.into(), Write::Set(value.clone().into(), Expiry::Never)))
+                    .into(),
+            }),
             _ => KeyValueOp::Increment { key: COUNTER.into(), delta: 1 },
         }
     }
@@ -365,8 +383,7 @@ impl World {
         let Operation { guest, op, start, unknown_at, is_late, is_unaware } = operation;
         let deadline = self.true_deadline(&guest).min(unknown_at);
         let Guest { node, service, actor, is_stranded, .. } = guest;
-        let is_read =
-            matches!(op, KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. });
+        let is_read = op.is_read();
         if !is_read && reply.is_some() {
             self.observe_trace_of(&actor);
         }
@@ -408,7 +425,28 @@ pub(super) fn effects(op: KeyValueOp, reply: Option<KeyValueReply>) -> Vec<(Stri
     use {KeyValueOp as Op, KeyValueReply as Reply};
     let text = |value: Bytes| String::from_utf8_lossy(&value).into_owned();
     match (op, reply) {
-        (Op::Get(_) | Op::Exists(_) | Op::Keys { .. }, None) => Vec::new(),
+        (op, None) if op.is_read() => Vec::new(),
+        (Op::List(Listing { prefix, .. }), Some(Reply::Listed { items, cursor: None })) => {
+            // Any other key shows as a value that nobody has written.
+            let shown = |it: Item| if it.key == prefix { text(it.value) } else { it.key };
+            vec![(prefix.clone(), Effect::Get(items.into_iter().map(shown).next_back()))]
+        }
+        (Op::Batch(Batch { mut conditions, writes }), reply) => {
+            let (guarded, condition) = conditions.pop().expect("it has one");
+            let expected =
+                if let Condition::Equals(it) = condition { Some(text(it)) } else { None };
+            if let Some(Reply::Batch(BatchResult::Failed(_))) = reply {
+                return vec![(guarded, Effect::Mismatch { expected })];
+            }
+            let effect = |(key, write): (String, Write)| match write {
+                Write::Set(new, _) if key == guarded => {
+                    (key, Effect::Swap { expected: expected.clone(), new: text(new) })
+                }
+                Write::Set(new, _) => (key, Effect::Set(Some(text(new)))),
+                other => unreachable!("no guest makes {other:?}"),
+            };
+            writes.into_iter().map(effect).collect()
+        }
         (Op::Get(keys), Some(Reply::Values(values))) => {
             keys.into_iter().zip(values.into_iter().map(|it| Effect::Get(it.map(text)))).collect()
         }

@@ -10,6 +10,7 @@ mod domains;
 mod doors;
 mod edge;
 mod errands;
+mod expiry;
 mod images;
 mod jobs;
 mod noise;
@@ -68,6 +69,7 @@ pub struct Clients {
     turnover: turnover::Turnover,
     tokens: Vec<tenants::Token>,
     data: data::Data,
+    expiring: expiry::ExpiringKeys,
     limited: quotas::Limited,
     calls: BTreeMap<RequestId, calls::OpenCall>,
     /// Their node may have answered before it heard of that.

@@ -306,7 +306,7 @@ pub(super) fn values(world: &mut World, service: &ServiceId, keys: &[&str]) -> V
 }
 
 /// As the first replica of the service's shard has them, if that is up.
-pub(super) fn stored_values(
+pub fn stored_values(
     world: &World,
     service: &ServiceId,
     keys: &[&str],
@@ -317,7 +317,7 @@ pub(super) fn stored_values(
         op: KeyValueOp::Get(keys.iter().map(|&it| it.into()).collect()),
     };
     let access = Access { service: service.clone(), generation: Generation(u64::MAX), call };
-    let query = Query::KeyValue { access, bytes_max: usize::MAX };
+    let query = Query::KeyValue { access, bytes_max: usize::MAX, present: Default::default() };
     let store = &world.machines[shard.replicas[0]].process.as_ref()?.store;
     let read = store.read(&Read::Query { group: shard.group, query });
     let Ok(ReadResult::Query(ShardResponse::KeyValue(accessed))) = read else {

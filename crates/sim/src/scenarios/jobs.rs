@@ -231,7 +231,7 @@ mod tests {
             }
             world.run_for(secs(1));
             assert_eq!(world.clients.jobs.guests[&service], for_jobs, "{nodes} nodes, {quota}");
-            for entry in world.nodes().cycle().take(20).collect::<Vec<_>>() {
+            for entry in Vec::from_iter(world.nodes()).into_iter().cycle().take(20) {
                 let draft = CallDraft::plain(&service);
                 let answer = world.wait_on(secs(35), |it, then| _ = it.call(entry, draft, then));
                 let outcome = answer.unwrap().unwrap().outcome;

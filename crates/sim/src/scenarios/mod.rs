@@ -2,7 +2,7 @@
 
 mod activity;
 mod alone;
-mod backup;
+pub mod backup;
 mod broken_recovery;
 mod call_records;
 mod catalog;

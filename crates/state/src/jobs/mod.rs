@@ -9,7 +9,7 @@
 //!
 //! A sender writes a job by the key-value command (`operations.rs`). All else is the work of the shard's leader, which
 //! visits services in batches (`visit.rs`). It finds them in an index with one row for each service (`index.rs`), so a
-//! backlog stands before nobody else's jobs.
+//! backlog stands before nobody else's jobs. The same visits remove a service's expired keys.
 //!
 //! An attempt counts from its claim, and is given back only on proof that no guest started. So no leader needs to
 //! know what an earlier one did.
@@ -29,6 +29,7 @@ pub(crate) use self::index::{first as first_indexed, page as index_page};
 pub(crate) use self::operations::{growth_bytes_max, read, write};
 use self::queue::{Head, Queue, Time};
 pub use self::visit::{Abandoned, Ended, JobsCommand, Tokens, Verdict, Visit};
+use crate::data_account::Account;
 use crate::rows::{DiskError, Row, Rows, RowsMut};
 use crate::{GroupTime, Token, home};
 
@@ -50,7 +51,7 @@ pub struct Prospect {
     pub running: u64,
     /// How many may run at once.
     pub concurrency: u64,
-    /// When a delay ends or a record expires.
+    /// When a delay ends, or a record or a key expires.
     pub timer_ms: Option<u64>,
     /// By this entry.
     pub claimed: Vec<Claimed>,
@@ -88,6 +89,15 @@ pub(crate) fn follow(
     queue.head.configure(Some(record));
     let prospects = vec![(service.clone(), queue.close(rows)?)];
     Ok(Some(Outlook { prospects, first_indexed_ms: None }))
+}
+
+/// Puts the service into the index, for when its first key expires.
+pub(crate) fn index_expiry(
+    rows: &mut impl RowsMut,
+    data: (&ServiceId, Account),
+    (unix_ms, group): (u64, GroupTime),
+) -> Result<(), DiskError> {
+    Queue::open_or_begin(rows, data, Time { unix_ms, group })?.close(rows).map(drop)
 }
 
 /// What the records of ended jobs add to the service's data. Nobody would miss them.

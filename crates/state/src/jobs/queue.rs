@@ -17,6 +17,7 @@ use torpor_model::{GenerationRecord, ServiceId};
 
 use super::{Prospect, index};
 use crate::data_account::Account;
+use crate::key_value::Expiring;
 use crate::rows::{self, DiskError, Key, Rows, RowsMut, Space};
 use crate::storage::ROW_OVERHEAD_BYTES;
 use crate::timing::max_elapsed;
@@ -96,7 +97,7 @@ pub(super) struct Listed {
     due_ms: u64,
 }
 
-/// It exists while the service has any job.
+/// It exists while the service has any job, or any key that expires.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Head {
     /// None while the service takes no jobs.
@@ -285,7 +286,7 @@ impl Head {
 }
 
 impl<'a> Queue<'a> {
-    /// None if the service has no job.
+    /// None if the service has no head.
     pub fn open(
         rows: &impl Rows,
         service: &'a ServiceId,
@@ -326,12 +327,13 @@ impl<'a> Queue<'a> {
                 self.head.set_first(lane, first.place, first.due_ms);
             }
         }
-        let Queue { service, time, mut head, .. } = self;
-        if head.lanes.iter().all(|(count, _)| *count == 0) {
+        let Queue { service, time, mut head, account, .. } = self;
+        let keys_ms = account.expiring.map(Expiring::timer_ms);
+        if keys_ms.is_none() && head.lanes.iter().all(|(count, _)| *count == 0) {
             return head.remove(rows, service).map(|()| Prospect::default());
         }
         let delay_ends_ms = head.settings.and(head.first_time(Lane::Delayed));
-        head.timer_ms = delay_ends_ms.into_iter().chain(head.sweep_ms(time)).min();
+        head.timer_ms = [delay_ends_ms, head.sweep_ms(time), keys_ms].into_iter().flatten().min();
         let prospect = head.prospect();
         let indexed_ms = if prospect.due + prospect.running > 0 { Some(0) } else { head.timer_ms };
         index::shift(rows, service, head.indexed_ms, indexed_ms)?;

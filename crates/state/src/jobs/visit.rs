@@ -15,10 +15,11 @@ use super::{Claimed, Outlook, Prospect};
 use crate::map::Hash;
 use crate::planted::{Bug, Planted};
 use crate::rows::{DiskError, RowsMut};
+use crate::storage::Charged;
 use crate::timing::{LEASE, max_elapsed};
-use crate::{GroupTime, Standing, Token};
+use crate::{GroupTime, Standing, Token, key_value};
 
-/// The delays that one entry ends, and the records that it drops, beyond those that its claims need.
+/// The delays that one entry ends, and the records and keys that it drops, beyond those that its claims need.
 const CHORES_MAX: usize = 1024;
 /// A visit claims no more once its requests, or those of its entry, have this size.
 const VISIT_BYTES: u64 = 512 << 10;
@@ -86,6 +87,20 @@ pub enum Abandoned {
     Lost { own: Tokens, renewed: BTreeSet<Token> },
 }
 
+/// What is left of an entry for one visit.
+struct Room {
+    chores: usize,
+    request_bytes: u64,
+    key_bytes: u64,
+}
+
+impl Visit {
+    /// It does only what has come due.
+    pub fn of(service: ServiceId) -> Visit {
+        Visit { service, ended: Vec::new(), abandoned: None, claims: None }
+    }
+}
+
 impl Tokens {
     pub fn contain(self, token: Token) -> bool {
         token.incarnation == self.first.incarnation
@@ -96,16 +111,17 @@ impl Tokens {
 impl JobsCommand {
     pub(crate) fn apply(
         self,
-        rows: &mut impl RowsMut,
+        rows: &mut Charged<impl RowsMut>,
         now: GroupTime,
         planted: Planted,
     ) -> Result<Outlook, DiskError> {
         let time = Time { unix_ms: self.unix_ms, group: now };
-        let (chores, mut bytes_left) = (CHORES_MAX.div_ceil(self.visits.len().max(1)), ENTRY_BYTES);
+        let chores = CHORES_MAX.div_ceil(self.visits.len().max(1));
+        let mut room = Room { chores, request_bytes: ENTRY_BYTES, key_bytes: ENTRY_BYTES };
         let mut outlook = Outlook::default();
         for visit in self.visits {
             let service = visit.service.clone();
-            let prospect = visit.apply(rows, time, (chores, &mut bytes_left), planted)?;
+            let prospect = visit.apply(rows, time, &mut room, planted)?;
             outlook.prospects.push((service, prospect));
         }
         Ok(outlook)
@@ -115,9 +131,9 @@ impl JobsCommand {
 impl Visit {
     fn apply(
         self,
-        rows: &mut impl RowsMut,
+        rows: &mut Charged<impl RowsMut>,
         time: Time,
-        (chores, bytes_left): (usize, &mut u64),
+        Room { chores, request_bytes, key_bytes }: &mut Room,
         planted: Planted,
     ) -> Result<Prospect, DiskError> {
         let standing = Standing::load(rows, &self.service.tenant)?;
@@ -127,6 +143,11 @@ impl Visit {
             _ => Queue::open(rows, &self.service, time)?,
         };
         let Some(mut queue) = queue else { return Ok(Prospect::default()) };
+        let (chores, held_bytes) = (*chores, queue.account.bytes);
+        let unix_ms = time.unix_ms + if planted.has(Bug::RemoveKeysEarly) { 2000 } else { 0 };
+        let data = (&self.service, &mut queue.account);
+        key_value::remove_expired(rows, data, unix_ms, (chores, key_bytes))?;
+        rows.tell_exactly(&self.service.tenant, queue.account.bytes as i64 - held_bytes as i64);
         let sweeps = chores + self.ended.len();
         let abandoned = self.abandoned.map(|it| it.ends(rows, &queue, planted)).transpose()?;
         for ended in self.ended.into_iter().chain(abandoned.unwrap_or_default()) {
@@ -148,7 +169,7 @@ impl Visit {
                 } else {
                     tokens.count.min(room)
                 };
-                claimed = claim(rows, &mut queue, Tokens { count, ..tokens }, bytes_left)?;
+                claimed = claim(rows, &mut queue, Tokens { count, ..tokens }, request_bytes)?;
             }
         }
         Ok(Prospect { claimed, owner: (standing.number, standing.deletion), ..queue.close(rows)? })

@@ -74,8 +74,13 @@ impl Command {
                 Command::Finish(Finish { service, key, token, recorded, wrote: None })
             }
             Command::KeyValue0_4(access, token, quota_bytes) => {
-                let claims = Vec::new();
-                Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims })
+                Command::KeyValue(KeyValueCommand::new(access, token, quota_bytes))
+            }
+            Command::KeyValue0_5(access, token, quota_bytes, claims) => {
+                Command::KeyValue(KeyValueCommand {
+                    claims,
+                    ..KeyValueCommand::new(access, token, quota_bytes)
+                })
             }
             Command::Code(CodeCommand::Record0_4(service, component, facts, age)) => {
                 let role = Role::Component;

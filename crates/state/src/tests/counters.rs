@@ -9,12 +9,7 @@ fn an_unsigned_increment_that_fails_writes_nothing() {
         let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service("s"), generation: Generation(1), call };
         let token = Token { incarnation: Incarnation(1), number: group.index };
-        match group.run(Command::KeyValue(KeyValueCommand {
-            access,
-            token,
-            quota_bytes: 999,
-            claims: Vec::new(),
-        })) {
+        match group.run(Command::KeyValue(KeyValueCommand::new(access, token, 999))) {
             ShardResponse::KeyValue(Accessed { reply: KeyValueReply::Counter(sum), .. }) => Ok(sum),
             ShardResponse::Rejected(problem) => Err(problem.code),
             other => panic!("{other:?}"),

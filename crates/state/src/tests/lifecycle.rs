@@ -226,7 +226,7 @@ pub(super) fn put(name: &str, generation: Generation, token: Token) -> Command {
         op: KeyValueOp::Set(vec![("k".into(), "v".into())]),
     };
     let access = Access { service: service(name), generation, call };
-    Command::KeyValue(KeyValueCommand { access, token, quota_bytes: 999, claims: Vec::new() })
+    Command::KeyValue(KeyValueCommand::new(access, token, 999))
 }
 
 pub(super) fn rejection(found: ShardResponse) -> Option<Code> {

@@ -24,6 +24,7 @@ impl Group {
             token: Token { incarnation: Incarnation(1), number: self.index },
             quota_bytes: 1 << 20,
             claims: Vec::new(),
+            present: Present::default(),
         })
     }
 

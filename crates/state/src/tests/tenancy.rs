@@ -26,12 +26,7 @@ fn reply(found: ShardResponse) -> Result<KeyValueReply, Code> {
 
 impl Group {
     fn write(&mut self, number: u64, access: Access) -> Result<KeyValueReply, Code> {
-        let command = KeyValueCommand {
-            access,
-            token: token(number),
-            quota_bytes: u64::MAX,
-            claims: Vec::new(),
-        };
+        let command = KeyValueCommand::new(access, token(number), u64::MAX);
         reply(self.run(Command::KeyValue(command)))
     }
 
@@ -75,6 +70,7 @@ fn pages_list_each_key_once() {
             &Query::KeyValue {
                 access: access(1, KeyValueOp::Keys { cursor }),
                 bytes_max: usize::MAX,
+                present: Default::default(),
             },
         );
         let Ok(KeyValueReply::Keys { keys, cursor }) = reply(page.unwrap()) else { panic!() };

@@ -11,12 +11,7 @@ impl Group {
         let call = KeyValueCall { store: "default".into(), op: KeyValueOp::Set(pairs) };
         let access = Access { service: service("s"), generation: Generation(generation), call };
         let token = Token { incarnation: Incarnation(1), number: self.index };
-        self.run(Command::KeyValue(KeyValueCommand {
-            access,
-            token,
-            quota_bytes: u64::MAX,
-            claims: Vec::new(),
-        }));
+        self.run(Command::KeyValue(KeyValueCommand::new(access, token, u64::MAX)));
     }
 
     /// Gives the service about 1 MB of history.

@@ -28,7 +28,10 @@ impl Group {
         let (key, retention) = ("k".parse().unwrap(), Duration::from_secs(10));
         let claims = vec![WriteClaim { key, begun: point(1, run), recovery_epoch, retention }];
         let token = token(number);
-        self.run(Command::KeyValue(KeyValueCommand { access, token, quota_bytes, claims }));
+        self.run(Command::KeyValue(KeyValueCommand {
+            claims,
+            ..KeyValueCommand::new(access, token, quota_bytes)
+        }));
     }
 
     fn writes(&self, key: &str, recovery_epoch: RecoveryEpoch) -> Writes {

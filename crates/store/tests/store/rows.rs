@@ -228,18 +228,16 @@ fn a_brief_read_gives_up_over_many_deletions_and_never_answers_with_less() {
     };
     let write = |number, op| {
         let token = Token { incarnation: Incarnation(0), number };
-        let command = KeyValueCommand {
-            access: access(op),
-            token,
-            quota_bytes: u64::MAX,
-            claims: Vec::new(),
-        };
+        let command = KeyValueCommand::new(access(op), token, u64::MAX);
         store.write(&to(SHARD, batch(number, [Command::KeyValue(command)].into_iter()))).unwrap();
     };
     let keys = |range: std::ops::Range<u32>| range.map(|number| format!("{number:05}"));
     let list = |cursor: &str| {
         let access = access(KeyValueOp::Keys { cursor: Some(cursor.into()) });
-        Read::Query { group: SHARD, query: Query::KeyValue { access, bytes_max: usize::MAX } }
+        Read::Query {
+            group: SHARD,
+            query: Query::KeyValue { access, bytes_max: usize::MAX, present: Default::default() },
+        }
     };
     write(1, KeyValueOp::Set(keys(0..20_001).map(|key| (key, "".into())).collect()));
     write(2, KeyValueOp::Delete(keys(0..20_000).collect()));

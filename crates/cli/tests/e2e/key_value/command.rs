@@ -11,7 +11,7 @@ use serde_json::json;
 use super::{CAPABLE, STORES, guest};
 use crate::harness::{Cluster, Ran, process, run, wait_for};
 
-fn with_input(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Ran {
+pub(super) fn with_input(cluster: &Cluster, arguments: &[&str], input: impl AsRef<[u8]>) -> Ran {
     fs::write(cluster.path("input"), input).unwrap();
     run(cluster.command(arguments).stdin(File::open(cluster.path("input")).unwrap()))
 }

@@ -242,7 +242,7 @@ impl HostCalls {
                     KeyValueOp::Open => {
                         io.signal(Signal::Answer(id, Ok(HostReply::KeyValue(KeyValueReply::Done))));
                     }
-                    KeyValueOp::Get(_) | KeyValueOp::Exists(_) | KeyValueOp::Keys { .. } => {
+                    _ if access.call.op.is_read() => {
                         key_value::read(id, access, pinned.stops_by(io.now), io);
                     }
                     _ => return Ok(self.write(id.activation, host, access, pinned)),
@@ -557,8 +557,7 @@ impl HostCalls {
 }
 
 fn has_effect(call: &HostCall) -> bool {
-    use KeyValueOp::{Exists, Get, Keys, Open};
-    !matches!(call, HostCall::KeyValue(it) if matches!(it.op, Open | Get(_) | Exists(_) | Keys { .. }))
+    !matches!(call, HostCall::KeyValue(it) if it.op == KeyValueOp::Open || it.op.is_read())
 }
 
 impl Pending {

@@ -118,9 +118,7 @@ impl Leader {
             }
             return;
         }
-        if let Op::Command(command, _) = &mut rpc.op
-            && let Err(undated) = self.scheduler.date(requester, command, io)
-        {
+        if let Err(undated) = self.scheduler.date(requester, &mut rpc.op, io) {
             if let Undated::Refused(problem) = undated {
                 self.send_answer(requester, ShardResponse::Rejected(problem), io);
             }

@@ -31,6 +31,9 @@ impl Leader {
             self.clock.show(time, io.now);
         }
         let found = match found {
+            ShardResponse::MetExpiredKey { access, bytes_max, unix_ms } => {
+                return self.read_after_expiry(requester, (*access, bytes_max), unix_ms, io);
+            }
             ShardResponse::Token(token) => match self.check_expiry(&token, io) {
                 Ok(()) => ShardResponse::Token(token),
                 Err(problem) => ShardResponse::Rejected(problem),

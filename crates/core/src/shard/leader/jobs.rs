@@ -1,11 +1,11 @@
 //! The leader's part in jobs: it gives its dispatcher the time and the index, and proposes its entries.
 
 use torpor_state::disk::Read;
-use torpor_state::jobs::Outlook;
+use torpor_state::jobs::{JobsCommand, Outlook, Visit};
 use torpor_state::planted::Bug;
-use torpor_state::{Command, Query};
+use torpor_state::{Access, Command, Present, Query};
 
-use super::{Chore, Leader};
+use super::{Chore, Leader, Purpose, Requester};
 use crate::io::{Io, Reader, Signal};
 use crate::schedule::WallTime;
 
@@ -36,6 +36,20 @@ impl Leader {
         if let Some(command) = command {
             self.start_chore(Chore::Jobs, &Command::Jobs(command), io);
         }
+    }
+
+    /// Has the log say that the service's keys up to `unix_ms` have expired. The read then goes by the log alone.
+    pub(super) fn read_after_expiry(
+        &mut self,
+        requester: Requester,
+        (access, bytes_max): (Access, usize),
+        unix_ms: u64,
+        io: &Io,
+    ) {
+        let visit = JobsCommand { unix_ms, visits: vec![Visit::of(access.service.clone())] };
+        let query = Box::new(Query::KeyValue { access, bytes_max, present: Present::default() });
+        let purpose = Purpose::Query { requester, query, is_overtaken: false };
+        self.propose(&Command::Jobs(visit), purpose, io);
     }
 
     /// An entry about jobs has been applied, which may be the dispatcher's `own`.

@@ -151,7 +151,7 @@ impl Lone {
         let call = KeyValueCall { store: "default".into(), op };
         let access = Access { service: service_of("hoarder"), generation: Generation(1), call };
         let (token, quota_bytes) = (self.io.token(), u64::MAX);
-        let write = KeyValueCommand { access, token, quota_bytes, claims: Vec::new() };
+        let write = KeyValueCommand::new(access, token, quota_bytes);
         self.ask(Command::KeyValue(write), Duration::from_secs(5));
     }
 
@@ -275,7 +275,7 @@ fn a_read_goes_behind_a_write_that_is_taken_between_two_leaps() {
     lone.set_values(1);
     let call = KeyValueCall { store: "default".into(), op: KeyValueOp::Get(vec!["0".into()]) };
     let access = Access { service: service_of("hoarder"), generation: Generation(1), call };
-    let op = Op::Query(Query::KeyValue { access, bytes_max: 1 << 20 });
+    let op = Op::Query(Query::KeyValue { access, bytes_max: 1 << 20, present: Default::default() });
     let (id, recovery_epoch) = (RpcId(lone.io.number()), lone.io.recovery_epoch);
     let read = Rpc { id, term: 1, recovery_epoch, expires: lone.io.now + TICK, op };
     lone.leader.receive(lone.io.config.node, LeaderMessage::Rpc(read.into()), &mut lone.io);

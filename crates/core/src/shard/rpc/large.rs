@@ -25,7 +25,7 @@ impl Op {
                 (description.tenant?, description.cost.bytes?.size())
             }
             Op::Query(Query::LargeCall { service, bytes_max, .. }) => (&service.tenant, *bytes_max),
-            Op::Query(Query::KeyValue { access, bytes_max }) => {
+            Op::Query(Query::KeyValue { access, bytes_max, .. }) => {
                 (&access.service.tenant, *bytes_max)
             }
             Op::Query(_) => return None,

@@ -1,32 +1,14 @@
 //! The bodies, headers and queries of control requests. A body is JSON whatever its content type.
 
-use std::borrow::Cow;
-
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::request::Parts;
-use serde::de::DeserializeOwned;
+pub(super) use torpor_http::parse::{PAGE_ITEMS_DEFAULT, object, page_among, settings};
 use torpor_model::activity::Window;
 use torpor_model::api::{Change, ChangeBody};
-use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::secret::Sealed;
 use torpor_model::{Generation, Invalid, Name, Problem, ServiceId};
 
 use crate::edge::{headers, invalid};
-
-pub(super) const PAGE_ITEMS_DEFAULT: usize = 100;
-
-fn without_bom(body: &[u8]) -> &[u8] {
-    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii_end()
-}
-
-pub(super) fn object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
-    let body = without_bom(body);
-    // Serde would also fill a struct from an array.
-    if !body.trim_ascii_start().starts_with(b"{") {
-        return Err(invalid("the body must be a JSON object, in UTF-8"));
-    }
-    serde_json::from_slice(body).map_err(|error| invalid(format!("bad JSON body: {error}")))
-}
 
 pub(super) fn change(
     body: &[u8],
@@ -55,11 +37,6 @@ pub(super) fn delete(head: &Parts) -> Result<Change, Problem> {
         "purge" | "purge=true" => Ok(Change::Purge),
         _ => Err(invalid("a delete takes only the parameter \"purge=true\"")),
     }
-}
-
-/// An object that may be left out.
-pub(super) fn settings<T: DeserializeOwned + Default>(body: &[u8]) -> Result<T, Problem> {
-    if without_bom(body).is_empty() { Ok(T::default()) } else { object(body) }
 }
 
 /// The body of a request that has no settings.
@@ -98,27 +75,6 @@ pub(super) fn page<T>(
     page_among(form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()), cursor)
 }
 
-/// The same, for a list that has taken its own parameters out.
-pub(super) fn page_among<'a, T>(
-    parameters: impl IntoIterator<Item = (Cow<'a, str>, Cow<'a, str>)>,
-    cursor: impl Fn(&str) -> Option<T>,
-) -> Result<(Option<T>, usize), Problem> {
-    let (mut after, mut limit) = (None, PAGE_ITEMS_DEFAULT);
-    for (name, value) in parameters {
-        match (&*name, headers::whole_number(&value)) {
-            ("after", _) if value.is_empty() => after = None,
-            ("after", _) => {
-                let bad = || invalid("\"after\" must be the \"next\" of an earlier page");
-                after = Some(cursor(&value).ok_or_else(bad)?);
-            }
-            ("limit", Some(items @ 1..)) => limit = items.min(PAGE_ITEMS_MAX as u64) as usize,
-            ("limit", _) => return Err(invalid("\"limit\" must be a positive integer")),
-            _ => return Err(invalid("a list takes only the parameters \"after\" and \"limit\"")),
-        }
-    }
-    Ok((after, limit))
-}
-
 /// `step_seconds` and `points`. By default, the last five minutes.
 pub(super) fn window(head: &Parts) -> Result<Window, Problem> {
     let mut window = Window::new(5, 60);
@@ -137,6 +93,8 @@ pub(super) fn window(head: &Parts) -> Result<Window, Problem> {
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::limits::PAGE_ITEMS_MAX;
+
     use super::*;
 
     fn head(uri: &str, if_match: &str) -> Parts {

@@ -1,56 +1,16 @@
 //! A service's key-value data, for its owner. Each request has a guest's operations, limits and quotas.
 
 use bytes::Bytes;
-use http::StatusCode;
 use http::request::Parts;
-use serde::Deserialize;
-use serde_json::json;
 use torpor_core::control::{ControlReply, ControlRequest};
-use torpor_model::api::Page;
-use torpor_model::key_value::{
-    Entry, KeyValueCall, KeyValueOp, KeyValueReply, OPERATION_BYTES_MAX, OPERATION_KEYS_MAX,
-};
+pub(super) use torpor_http::stores::StoreRoute;
+use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::{CallKey, Code, Generation, Problem, Release, ServiceId};
 use torpor_state::Access;
 
-use super::{ControlEdge, JSON_TIME_MAX, parse, render};
+use super::{ControlEdge, JSON_TIME_MAX};
 use crate::driver::{ControlSeat, Steps};
-use crate::edge::{Answer, Body, answer_of, headers};
-
-/// JSON can take six bytes for one.
-const ENTRIES_BYTES_MAX: usize = 7 * OPERATION_BYTES_MAX;
-
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum StoreRoute {
-    Keys,
-    Entries,
-    SetEntries,
-    Get(String),
-    Put(String),
-    Delete(String),
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Entries {
-    items: Vec<Entry>,
-}
-
-impl StoreRoute {
-    pub fn find(method: &str, segments: &[&str]) -> Option<StoreRoute> {
-        Some(match (method, segments) {
-            ("GET", ["keys"]) => StoreRoute::Keys,
-            ("GET", ["entries"]) => StoreRoute::Entries,
-            ("POST", ["entries"]) => StoreRoute::SetEntries,
-            (_, ["keys"]) => return None,
-            // A key may hold slashes, and not every client encodes them.
-            ("GET", ["keys", key @ ..]) => StoreRoute::Get(key.join("/")),
-            ("PUT", ["keys", key @ ..]) => StoreRoute::Put(key.join("/")),
-            ("DELETE", ["keys", key @ ..]) => StoreRoute::Delete(key.join("/")),
-            _ => return None,
-        })
-    }
-}
+use crate::edge::{Answer, Body, headers};
 
 /// One that the service's present generation is granted, or without a name its jobs.
 pub(super) struct Store<'a> {
@@ -70,39 +30,16 @@ impl ControlEdge {
         head: &Parts,
         body: &mut Body,
     ) -> Result<Answer, Problem> {
-        let bytes_max =
-            if route == StoreRoute::SetEntries { ENTRIES_BYTES_MAX } else { OPERATION_BYTES_MAX };
-        let body = match route {
-            StoreRoute::SetEntries | StoreRoute::Put(_) => {
-                self.read(&mut seat, body, bytes_max, JSON_TIME_MAX).await?
-            }
-            _ => Bytes::new(),
+        let body = match route.body_bytes_max() {
+            Some(bytes_max) => self.read(&mut seat, body, bytes_max, JSON_TIME_MAX).await?,
+            None => Bytes::new(),
         };
         let store = Store::open(seat, service, name).await?;
-        let page = || parse::page(head, |cursor| Some(cursor.to_owned()));
-        let op = match route {
-            StoreRoute::Keys => {
-                return Ok(render::json(StatusCode::OK, &store.keys(page()?).await?));
-            }
-            StoreRoute::Entries => {
-                return Ok(render::json(StatusCode::OK, &store.entries(page()?).await?));
-            }
-            StoreRoute::Get(key) => {
-                let value = store.values(&[key]).await?.remove(0);
-                let value =
-                    value.ok_or_else(|| Code::NotFound.because("the store has no such key"))?;
-                return Ok(answer_of(StatusCode::OK, "application/octet-stream", value));
-            }
-            StoreRoute::SetEntries => {
-                let Entries { items } = parse::object(&body)?;
-                KeyValueOp::Set(items.iter().map(Entry::pair).collect::<Result<_, _>>()?)
-            }
-            // The body holds a permit, and a log may keep its command for long.
-            StoreRoute::Put(key) => KeyValueOp::Set(vec![(key, Bytes::copy_from_slice(&body))]),
-            StoreRoute::Delete(key) => KeyValueOp::Delete(vec![key]),
-        };
-        store.write(op, headers::key(&head.headers)?).await?;
-        Ok(render::json(StatusCode::OK, &json!({})))
+        let op = route.operation(head.uri.query().unwrap_or_default(), &body)?;
+        route.answer(match op.is_read() {
+            true => store.read(op).await?,
+            false => store.write(op, headers::key(&head.headers)?).await?,
+        })
     }
 }
 
@@ -134,45 +71,6 @@ impl<'a> Store<'a> {
             return Err(Code::NotFound.because(detail));
         }
         Ok(Store { name, ..store })
-    }
-
-    async fn keys(
-        &self,
-        (cursor, limit): (Option<String>, usize),
-    ) -> Result<Page<String>, Problem> {
-        let reply = self.read(KeyValueOp::Keys { cursor }).await?;
-        let KeyValueReply::Keys { mut keys, cursor } = reply else {
-            unreachable!("{reply:?} for keys")
-        };
-        let next = keys.drain(limit.min(keys.len())..).next().or(cursor);
-        Ok(Page { items: keys, next })
-    }
-
-    /// It has fewer if their values are large, and lacks any that is deleted meanwhile.
-    async fn entries(
-        &self,
-        (cursor, limit): (Option<String>, usize),
-    ) -> Result<Page<Entry>, Problem> {
-        let Page { items: mut keys, mut next } =
-            self.keys((cursor, limit.min(OPERATION_KEYS_MAX))).await?;
-        let values = loop {
-            match self.values(&keys).await {
-                Err(problem) if problem.code == Code::ResponseTooLarge && keys.len() > 1 => {
-                    next = keys.drain(keys.len().div_ceil(4)..).next();
-                }
-                values => break values?,
-            }
-        };
-        let items =
-            keys.into_iter().zip(values).filter_map(|(key, it)| Some(Entry::new(key, &it?)));
-        Ok(Page { items: items.collect(), next })
-    }
-
-    async fn values(&self, keys: &[String]) -> Result<Vec<Option<Bytes>>, Problem> {
-        match self.read(KeyValueOp::Get(keys.into())).await? {
-            KeyValueReply::Values(values) => Ok(values),
-            reply => unreachable!("{reply:?} for values"),
-        }
     }
 
     pub async fn read(&self, op: KeyValueOp) -> Result<KeyValueReply, Problem> {

@@ -41,7 +41,7 @@ impl Route {
                 | Route::Logs(_)
                 | Route::Requests(_)
                 | Route::Stats(_)
-                | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries)
+                | Route::Store(_, _, StoreRoute::Keys | StoreRoute::Entries | StoreRoute::Put(_))
                 | Route::Schedules(_)
                 | Route::Jobs(_, JobRoute::List)
                 | Route::Domains(_, DomainRoute::List)
@@ -65,7 +65,11 @@ impl Route {
             self,
             Route::Change(_)
                 | Route::SetSecret(..)
-                | Route::Store(_, _, StoreRoute::Put(_) | StoreRoute::SetEntries)
+                | Route::Store(
+                    _,
+                    _,
+                    StoreRoute::Put(_) | StoreRoute::SetEntries | StoreRoute::Batch
+                )
                 | Route::Jobs(_, JobRoute::Send)
                 | Route::Publish(..)
                 | Route::Upload(..)

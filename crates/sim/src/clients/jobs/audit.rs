@@ -93,7 +93,7 @@ impl World {
         }
     }
 
-    fn has_a_clock_jumped(&self) -> bool {
+    pub fn has_a_clock_jumped(&self) -> bool {
         self.machines.0.iter().any(|machine| machine.clock.has_jumped())
     }
 
@@ -162,7 +162,7 @@ impl World {
         let is_early = |it: &JobRun| it.start + CLOCK_ERROR < job.first_sent + job.draft.delay;
         let is_cancelled =
             |it: &JobRun| !it.is_unaware && job.cancelled.is_some_and(|at| at < it.start);
-        let purged = self.purges(job).filter_map(|it| match it.result {
+        let purged = self.purges(&job.draft.service).filter_map(|it| match it.result {
             ChangeResult::Acknowledged(generation)
                 if job.accepted?.1 < it.start && it.key.is_none() =>
             {
@@ -187,8 +187,7 @@ impl World {
     fn broken_by_end(&self, job: &Job, status: Option<&JobStatus>) -> Option<&'static str> {
         let has_succeeded = job.may_have_ended || job.runs.iter().any(|it| it.succeeds);
         let Some(status) = status else {
-            let service = &job.draft.service;
-            let may_be_erased = self.purges(job).next().is_some() || self.may_have_expired(service);
+            let may_be_erased = self.may_be_erased(&job.draft.service);
             let may_be_gone = has_succeeded || job.may_be_cancelled || may_be_erased;
             return (job.accepted.is_some() && !may_be_gone).then_some("JobLost");
         };
@@ -211,12 +210,15 @@ impl World {
         }
     }
 
-    /// Those of its service that may have taken effect.
-    fn purges(&self, job: &Job) -> impl Iterator<Item = &Change> {
+    pub fn may_be_erased(&self, service: &ServiceId) -> bool {
+        self.purges(service).next().is_some() || self.may_have_expired(service)
+    }
+
+    /// Those that may have taken effect.
+    fn purges(&self, service: &ServiceId) -> impl Iterator<Item = &Change> {
         self.history.iter().filter_map(move |record| match record {
             Record::Change(it @ Change { action: Action::Purge, result, .. })
-                if it.service == job.draft.service
-                    && !matches!(result, ChangeResult::Rejected(_)) =>
+                if it.service == *service && !matches!(result, ChangeResult::Rejected(_)) =>
             {
                 Some(it)
             }
