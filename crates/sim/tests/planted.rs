@@ -116,8 +116,6 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
         Scenario::GivenUp | Scenario::HeldOutcome | Scenario::ChangeAfterMove => Some(10),
         Scenario::Connections | Scenario::Domains | Scenario::Tenants => Some(10),
         Scenario::SlowElection => Some(5),
-        // One wrong clock is enough there.
-        Scenario::Random if matches!(bug, Bug::UnloggedExpiry) => Some(1),
         Scenario::ForgottenAck
         | Scenario::Channels
         | Scenario::ExpiredClaim

@@ -17,7 +17,7 @@ use torpor_model::limits::PAGE_ITEMS_MAX;
 use torpor_model::{Code, Generation, Problem, ServiceId, Size};
 
 pub use self::expiry::Present;
-pub(crate) use self::expiry::{Expiring, remove_expired};
+pub(crate) use self::expiry::{Expiring, expiry_in, remove_expired};
 use self::store::{READ_BYTES_MAX, SCAN_ROWS, Store};
 use super::data_account::Account;
 use super::expiry::{GroupClock, GroupTime};
@@ -247,7 +247,6 @@ impl KeyValueCommand {
             return Ok(Accessed { reply: KeyValueReply::Job(reply.into()), grown_bytes: 0 });
         }
         let (edits, reply) = edits::of(rows, &store, &self.access.call.op, planted)?;
-        store.is_ahead_of_log.update(|it| it && !planted.has(Bug::UnloggedExpiry));
         let after = store.write(rows, edits, self.quota_bytes)?;
         let timer_ms = |account: Account| account.expiring.map(Expiring::timer_ms);
         if timer_ms(after) != timer_ms(before) && !planted.has(Bug::UnindexedExpiry) {

@@ -319,8 +319,6 @@ bugs! {
     TickWithoutJob,
     /// A read shows a key until that is removed.
     ReadIgnoresExpiry,
-    /// A write takes a key for expired, and the log does not say so.
-    UnloggedExpiry,
     /// A service's keys expire without its leader's knowledge.
     UnindexedExpiry,
     /// A leader removes the keys that are about to expire too.

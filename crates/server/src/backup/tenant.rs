@@ -11,7 +11,7 @@ use torpor_model::files::{Role, part_name};
 use torpor_model::tenant::{Quotas, TenantState};
 use torpor_model::{Digest, Name, Revision, ServiceId};
 use torpor_packs::Record;
-use torpor_state::backup::tenant::{Excerpt, SavedService, SavedValue};
+use torpor_state::backup::tenant::{Excerpt, SavedExpiries, SavedService, SavedValue};
 
 use super::{Restoring, flattened};
 use crate::code::FileUpload;
@@ -104,10 +104,11 @@ impl Restoring {
 impl SavedShard<'_> {
     /// The values of all its services in one pass, each after the place of its service.
     pub fn values(&self) -> impl Iterator<Item = anyhow::Result<(usize, SavedValue)>> {
-        let value = |row: anyhow::Result<torpor_state::Row>| {
+        let mut expiries = SavedExpiries::default();
+        let value = move |row: anyhow::Result<torpor_state::Row>| {
             let row = row?;
             let place = self.data.partition_point(|it| *it <= row.key) - 1;
-            Ok(self.services[place].value(row)?.map(|value| (place, value)))
+            Ok(self.services[place].value(row, &mut expiries)?.map(|value| (place, value)))
         };
         self.backup.rows(self.place, Some(&self.data)).map(value).filter_map(Result::transpose)
     }

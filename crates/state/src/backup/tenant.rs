@@ -10,7 +10,7 @@ use torpor_model::{GenerationRecord, Name, ServiceId};
 
 use crate::data_account::Account;
 use crate::rows::{self, DiskError, Key, Row, Rows, Space};
-use crate::{Standing, catalog};
+use crate::{Standing, catalog, key_value};
 
 /// Some rows of one shard.
 pub struct Excerpt(BTreeMap<Bytes, Bytes>);
@@ -29,7 +29,12 @@ pub struct SavedValue {
     pub store: String,
     pub key: String,
     pub value: Bytes,
+    pub expires_unix_ms: Option<u64>,
 }
+
+/// By the rows of their values, which have yet to come. A service's expiries lie before all of its stores.
+#[derive(Default)]
+pub struct SavedExpiries(BTreeMap<Vec<u8>, u64>);
 
 impl FromIterator<Row> for Excerpt {
     fn from_iter<T: IntoIterator<Item = Row>>(rows: T) -> Excerpt {
@@ -109,16 +114,27 @@ impl Excerpt {
 }
 
 impl SavedService {
-    /// For a row under `data`. None if it is a job's, as only those lie under a name that no store can have.
-    pub fn value(&self, row: Row) -> Result<Option<SavedValue>, DiskError> {
+    /// For a row under `data`. None if it is a job's or an expiry, as only those lie under a name that no store can have.
+    pub fn value(
+        &self,
+        row: Row,
+        expiries: &mut SavedExpiries,
+    ) -> Result<Option<SavedValue>, DiskError> {
         let names = str::from_utf8(&row.key[self.data.len()..]);
         if row.key[self.data.len()..].starts_with(b"#") {
+            expiries.0.extend(key_value::expiry_in(&row, &self.data)?);
             return Ok(None);
         }
         let (store, key) = names
             .ok()
             .and_then(|it| it.split_once('\0'))
             .ok_or_else(|| DiskError::Damaged("a value has no store or no key".into()))?;
-        Ok(Some(SavedValue { store: store.into(), key: key.into(), value: row.value }))
+        let expires_unix_ms = expiries.0.remove(&row.key[..]);
+        Ok(Some(SavedValue {
+            store: store.into(),
+            key: key.into(),
+            value: row.value,
+            expires_unix_ms,
+        }))
     }
 }

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use torpor_model::ServiceId;
 
 use crate::data_account::Account;
-use crate::rows::{self, DiskError, Key, Rows, RowsMut};
+use crate::rows::{self, DiskError, Key, Row, Rows, RowsMut};
 use crate::storage::ROW_OVERHEAD_BYTES;
 
 /// No manifest can grant a store of this name.
 const STORE: &str = "#expiry";
+const BY_NAME: &[u8] = b"n";
+const BY_TIME: &[u8] = b"t";
 /// So that one visit removes many.
 const REMOVED_AFTER_MS: u64 = 2000;
 
@@ -73,11 +75,11 @@ impl Deadlines {
     }
 
     fn by_name(&self, (store, key): (&str, &str)) -> Key {
-        self.0.clone().bytes(b"n").name(store).bytes(key.as_bytes())
+        self.0.clone().bytes(BY_NAME).name(store).bytes(key.as_bytes())
     }
 
     fn by_time(&self, Deadline { unix_ms, sequence }: Deadline) -> Key {
-        self.0.clone().bytes(b"t").number(unix_ms).number(sequence)
+        self.0.clone().bytes(BY_TIME).number(unix_ms).number(sequence)
     }
 
     pub fn get(&self, rows: &impl Rows, name: (&str, &str)) -> Result<Option<Deadline>, DiskError> {
@@ -96,6 +98,13 @@ impl Deadlines {
         self.by_time(new).put(rows, &(new, name))?;
         self.by_name(name).put(rows, &new)
     }
+}
+
+/// If `row` has the expiry of a key: the row key of that one's value, and the time. `data` begins the service's rows.
+pub(crate) fn expiry_in(row: &Row, data: &[u8]) -> Result<Option<(Vec<u8>, u64)>, DiskError> {
+    let names = Key(data.into()).name(STORE).bytes(BY_NAME);
+    let Some(name) = row.key.strip_prefix(&names.0[..]) else { return Ok(None) };
+    Ok(Some(([data, name].concat(), rows::decode::<Deadline>(&row.value)?.unix_ms)))
 }
 
 /// Hides the service's keys whose time has come, and removes up to `limit` of them while `bytes_left` lasts.

@@ -167,7 +167,8 @@ impl<I: Iterator<Item = anyhow::Result<(usize, SavedValue)>>> Values<'_, I> {
         }) {
             let (_, next) = next?;
             (bytes, store) = (bytes + next.key.len() + next.value.len(), Some(next.store));
-            entries.push(Entry::new(next.key, &next.value));
+            let expires_unix_ms = next.expires_unix_ms;
+            entries.push(Entry { expires_unix_ms, ..Entry::new(next.key, &next.value) });
         }
         Ok(store.map(|store| (store, entries)))
     }

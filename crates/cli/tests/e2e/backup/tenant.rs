@@ -34,6 +34,7 @@ fn fill(cluster: &Cluster) {
         _ = guest(cluster, 0, "app", &format!("kv other set {key}\n{}", "v".repeat(400_000)))
     });
     guest(cluster, 0, "app", "kv default set k\nkept");
+    cluster.cli(&["kv", "put", "app", "session", "--value=", "--ttl=1h"]).ok();
     cluster.deploy_hello("stable");
     cluster.manifest("hello", HELLO, "variables.greeting = 'canary'");
     cluster.change(&["deploy", "--canary", "10"]);
@@ -78,7 +79,7 @@ fn a_deleted_tenant_comes_back_whole_and_no_other_is_touched() {
         .fails(1, "no service default/nothing");
     assert_eq!(cluster.control(0, "/v1/tenants/default").send().status, 404);
     let restored = restore(&cluster, &["--number", "1", "--key", ".torpor"]).json();
-    assert_eq!(restored["services"][0]["values"], 304);
+    assert_eq!(restored["services"][0]["values"], 305);
     assert!(contents(&cluster, "default") == before);
     visit(&cluster, "www.example.test", "/").text();
     assert_eq!(visit(&cluster, "app.other.localhost", "/").status, 404);
