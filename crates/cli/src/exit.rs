@@ -97,6 +97,11 @@ pub fn took_partial_effect(advice: impl Display) {
     *effect() = Some(advice.to_string());
 }
 
+/// The cluster's answer says that it has changed nothing after all.
+pub fn had_no_effect() {
+    *effect() = None;
+}
+
 /// Whether the cluster answered with `code`.
 pub fn is(error: &anyhow::Error, code: Code) -> bool {
     error.downcast_ref::<Stop>().is_some_and(|stop| stop.code == Some(code))

@@ -151,6 +151,7 @@ pub async fn run(verb: Verb, settings: &Settings) -> anyhow::Result<()> {
                 serde_json::from_str::<BatchBody>(json).context("the batch")?.batch()?;
             let answer = client.write_batch(&store, json).await?;
             if !answer.committed {
+                exit::had_no_effect();
                 let failed = answer.failed.iter().filter_map(|place| conditions.get(*place));
                 let keys = Vec::from_iter(failed.map(|(key, _)| json!(key).to_string())).join(", ");
                 let cause = format!("nothing was written, as a condition does not hold for {keys}");
