@@ -36,7 +36,9 @@ def ask(store: str, path: str, body: object = None) -> Any:
     host.require("use a key-value store")
     data = None if body is None else json.dumps(body).encode()
     try:
-        with urlopen(Request(f"{STORES}{quote(store, safe='')}/{path}", data)) as answer:
+        with urlopen(
+            Request(f"{STORES}{quote(store, safe='')}/{path}", data)
+        ) as answer:
             return json.load(answer)
     except HTTPError as answer:
         problem = json.load(answer)
@@ -123,9 +125,13 @@ class Store:
     def set(self, key: str, value: bytes | str, *, ttl: float | None = None) -> None:
         self.set_many({key: value}, ttl=ttl)
 
-    def set_many(self, entries: Mapping[str, bytes | str], *, ttl: float | None = None) -> None:
+    def set_many(
+        self, entries: Mapping[str, bytes | str], *, ttl: float | None = None
+    ) -> None:
         if ttl is None:
-            bucket(self.name).set_many([(key, as_bytes(it)) for key, it in entries.items()])
+            bucket(self.name).set_many(
+                [(key, as_bytes(it)) for key, it in entries.items()]
+            )
             return
         batch = self.batch()
         for key, value in entries.items():
@@ -168,7 +174,12 @@ class Store:
 
     def items(self, prefix: str = "") -> Iterator[tuple[str, bytes]]:
         for it in self._pages("entries", prefix):
-            yield it["key"], it["value"].encode() if "value" in it else b64decode(it["value_base64"])
+            yield (
+                it["key"],
+                it["value"].encode()
+                if "value" in it
+                else b64decode(it["value_base64"]),
+            )
 
     def keys(self, prefix: str = "") -> Iterator[str]:
         if prefix:
