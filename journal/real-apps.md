@@ -65,6 +65,41 @@ Its disk and its cold call were measured fairly only together with the faster en
 When the engine's base came from Express and other large apps, and not from an empty service, it took 405 KB and woke in 1.1 to 2.3 ms. 0.5.0 has this too. After an empty first upload and after one of 1.7 MB, a node's packs grew by 135 and 228 KiB for a later Hono app there, and by 108 and 264 KiB now.
 For the first Hono app after the large one they grew by 1.4 MiB there and 6.9 MiB now, in one run each. That was not traced.
 
+## Beside workerd
+
+One run of `torpor-bench apps` on `guests/apps/workers.sh`, with four copies of each app, a development build of the node, and a load average of 167. Times are in ms, with workerd's after the slash.
+
+| App | Cold call | Second call's CPU | Warm CPU | Disk, MB | Deploy's CPU |
+|---|---|---|---|---|---|
+| Astro | 14 / 44 | 7.0 / 2.1 | 3.2 / 0.6 | 3.1, as the first app | 172 |
+| Express | 15 / 73 | 8.2 / 2.9 | 2.2 / 0.6 | 3.1 | 172 |
+| Next.js | 106 / 336 | 72 / 24 | 60 / 7.9 | 6.8 | 395 |
+| Nuxt | 20 / 82 | 20 / 8.1 | 11 / 3.4 | 1.9 | 158 |
+| React Router | 29 / 82 | 27 / 11 | 19 / 3.5 | 1.5 | 80 |
+| SvelteKit | 15 / 51 | 14 / 3.3 | 7.5 / 0.9 | 0.9 | 88 |
+| TanStack Start | 21 / 78 | 17 / 4.9 | 5.0 / 1.9 | 2.1 | 122 |
+
+So a cold call is 2.8 to 4.9 times as fast as workerd's, and a warm one takes 2.7 to 8 times its CPU. workerd keeps its heap and its compiled code. The tool gives it no disk.
+
+## A Hono API and a page, against 0.5.0
+
+Three alternating runs of release builds, with 12 copies of the API, at a load average of about 115. Each release built the apps itself, with their warm-ups.
+
+| ms | 0.5.0 | Now |
+|---|---|---|
+| The API's cold call | 2.6, 4.5, 5.1 | 3.1, 2.9, 2.2 |
+| Its warm CPU | 0.88, 1.26, 1.16 | 0.46, 0.50, 0.43 |
+| The page's warm CPU | 3.8, 6.6, 5.4 | 1.9, 2.2, 1.9 |
+| The API's deploy, CPU | 36, 38, 32 | 69, 68, 69 |
+| Its disk in MB, with 12 copies; with 96 | 0.87; 0.79 | 1.35; 0.86 |
+
+So each further copy takes 0.79 MB against 0.78, and a node takes about 6 MB more once. A deploy takes twice the CPU, and the component is twice as large.
+The API was at 0.75 of its former CPU in the rig of [the faster engine](faster-javascript.md), where zod still compiled in every call. Repeated warm-ups have ended that.
+
+## `cloudflare.config.ts`
+
+It is a program, which imports its Worker's code. Running it would need Cloudflare's loader, so Torpor reads the JSON that its build writes, and turns that into wrangler's keys. One piece of code then checks both forms.
+
 ## Wrong guesses
 
 - Express logs an error in an immediate, and a call dropped those at its end. So a 500 left no line.

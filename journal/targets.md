@@ -15,11 +15,11 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
 | The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. | Met when weak. The rest is missed |
 | Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. | Missed by a little |
-| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [In a rig](faster-javascript.md) on a busy machine, the page takes 0.55 times the CPU, and the API 0.75. | Missed |
+| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | Half is met by the median |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
 | | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
-| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). Hono costs no more than before, on a busy machine and with a faster engine. The AI SDK's long stream does not fit the default CPU. | Met in part |
+| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). On a busy machine, Hono's cold call and disk are [as before](real-apps.md#a-hono-api-and-a-page-against-050), and its warm CPU is half. The AI SDK's 10,000 tokens take [about 3 of their 5 s](streams-in-javascript.md#in-a-real-node), and did not fit while the machine was at its busiest. | Met, with little room for the stream |
 | | A sign-up and a sign-in with better-auth in 1 s | 0.33 to 0.52 s, on a busy machine | Met |
 | | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
 | Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL, also with [`psycopg2` and `create_all()`](python-ordinary-apps.md). Other top-level code has no network. | Met |

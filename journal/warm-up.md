@@ -47,3 +47,26 @@ Top-level code still has the build's clock and random numbers. It cannot be refu
 A `random.Random()` with no seed is seeded anew in each call. The seed of `hash` cannot be, since every dictionary in the image is laid out by it.
 
 **A wrong guess.** Flask's first two calls take about 70 ms each, and we suspected the collector of touching the whole heap. With `gc.freeze()` they took 71 and 68 ms, against 74 and 67.
+
+## Default warm-ups
+
+Few people write a warm-up, so a Worker or a `build.main` gets two guesses: its first page, and a path that only its router sees. A guess must never fail a build or change an answer, so it is dropped at any doubt.
+
+| Doubt | How it shows | Met in |
+|---|---|---|
+| It keeps the host | A second run with another host of that length leaves another memory | SvelteKit and Next.js, which keep their origin. Without this check every call would have had a wrong one. |
+| It needs the host | The usual refusal | Astro, for a session and for its page of 404 |
+| It makes each deploy need a preparation | It is the first to read one of the manifest's variables | The template |
+
+The last rule was first "it is the first to read any name". That dropped React Router's for a name that nobody sets.
+
+Warm CPU in ms, in three runs on a busy machine, each with both builds:
+
+| | Without | With | Disk, MB |
+|---|---|---|---|
+| Nuxt | 5.0, 6.4, 4.8 | 3.5, 3.6, 3.5 | 1.70 to 1.88 |
+| TanStack Start | 3.3, 4.1, 2.4 | 3.0, 2.1, 1.8 | 2.04 to 2.11 |
+| React Router | 16, 9.2, 8.5 | 15, 9.0, 9.6 | 1.28 to 1.49 |
+| Express, whose `/` is a 404 | 0.76, 0.58, 1.05 | 0.62, 0.58, 1.01 | |
+
+A guess cannot reach a route that needs a body or a token, such as one with a validator. Python has no default.
