@@ -30,8 +30,8 @@ None of the other options was built, so these rest on reasoning and not on measu
 
 ## Figures
 
-`torpor-bench scenario jobs --nodes 5 --own-code-every 100` measures the targets. So far it has run only in a debug build, with three nodes and the senders on
-three cores of a machine whose load was over 100. These figures show that the command works, and say little about the targets.
+`torpor-bench scenario jobs --nodes 5 --own-code-every 100` measures the targets. These first figures are of a debug build, with three nodes and the senders on
+three cores of a machine whose load was over 100.
 
 | Measure | Figure |
 |---|---|
@@ -40,6 +40,22 @@ three cores of a machine whose load was over 100. These figures show that the co
 | From the 202 to the recorded end, at half of that | p50 13 ms, p99 99 ms |
 | Other tenants' jobs, while a backlog of 4,000 ran | p99 203 ms |
 | Memory at rest, over all three nodes | 38 MB more with 40,000 jobs, and 86 MB with 400,000. It has to level off at 100 MB. |
+
+### The lanes that every job passes
+
+In a release build on a quiet machine of 32 cores, five nodes ran 8,829, 9,774 and 22,525 jobs a second for one service, and 9,416, 11,926 and 15,846 for many. The first two runs lost time to
+their host. At half of those rates, the p99 from the 202 to the end was 175, 36 and 41 ms. Only 8 cores were busy.
+
+Each of five replicas applies each job, on one thread for all of its shards. A profile gave that thread 38% of all CPU, or about 55 µs for each job on each node. So it allows 18,000 a second at most.
+Half of its time went into scans of the lanes: each has the store sort its recent changes, among which jobs' random IDs lie everywhere, and seek in every run on disk.
+
+| Option | Verdict |
+|---|---|
+| IDs that begin with the time | Not built. They shorten the sort, but not for keys, and leave the seeks. |
+| Consecutive places in the lanes of ready and running jobs, read by key | Chosen. The thread's part fell from 38% to 29% for many services, and from 40% to 32% for one. |
+
+The profiles before and after are one each, on three busy cores, and the second is of a debug build. The rates have not been taken again in a release build. What remains is about twenty
+changes of rows for each job, of which four are its receipt's. The next step is to apply different shards on different threads.
 
 ## Wrong guesses
 
@@ -66,12 +82,38 @@ ahead, a leader dates no delay until the others agree. A clock that is really se
 A leader that is cut off is usually its own holder, and loses its route lease too, which hid the lack of this guard from the first scenario. Now the leader's cell hosts die first, so
 that its attempts run elsewhere. It then loses only the lane that keeps it leader.
 
+## Four wrong answers, traced
+
+| Sign | Cause | Remedy |
+|---|---|---|
+| `TooManyAttempts`, in one of 2,000 seeds on one node: a job with 2 attempts ran 12 times | It was retried while its generation had no `[jobs]`, and got the default of 10 | A retry gives the job as many as it was sent with |
+| `JobStuck`, as often | [A backlog took every cell that came free](#a-backlog-took-every-cell) | The holder keeps turns |
+| A delayed job was 133 ms late after an election, and another 396 ms behind a backlog | Both had their cells in time. The simulator makes a few wakes slow, and these took 119 and 389 ms. | The scenario measures to the cell, with 50 ms allowed in place of 100. It holds the guest's start to the promised second. |
+| Callers were refused while jobs ran | [Attempts took the whole quota](#a-part-of-the-quota-for-callers) | They stop at three quarters |
+
+The third had been listed as a fault of elections. Its trace showed the claim 9 ms after the job's time.
+
+### A backlog took every cell
+
+Both seeds had a node with one cell. A refused service pauses for up to a second, while a service whose attempt has ended claims its next at once. So the cell was free for
+a millisecond at a time, and one tenant's job was refused for as long as another's backlog lasted. Two services of one tenant met the same on any node, at that tenant's half of the cells.
+
+| Option | Verdict |
+|---|---|
+| The leader ends the longest pause whenever an attempt ends | It knows only its own shard, and a node runs the attempts of many |
+| Attempts wait in the holder's queue | They would stand before callers, and hold their claims meanwhile |
+| The holder keeps a place for each service that it has refused | With hundreds refused, all cells would be idle and kept for somebody who is pausing |
+| It keeps one place, for whoever it has refused for longest | Chosen, among tenants and among each tenant's services. It costs one idle cell, for up to a second. |
+
+### A part of the quota for callers
+
+Shares follow demand, so a node that only ran attempts came to hold the whole quota. A share now says how many calls the other nodes have, and an attempt is refused
+once the sum reaches three quarters. It is judged before it counts as demand. Unlike a call, it gets no burst before the node knows the quota.
+
+Counting attempts twice in a node's demand was the other option. That keeps the spare calls on the wrong node, and another's callers get them only after a second.
+The price of the rule is that jobs wait for as long as callers alone use three quarters of the quota.
+
 ## Left open
 
 - New jobs are not slowed while a replica is far behind.
-- Key-value data has no expiry, listing by prefix or batch with conditions yet.
-- Attempts can fill a tenant's quota of concurrent calls, and its callers are then refused. On three nodes with a quota of 12 and 60 slow jobs, that hit every call through the shard's leader.
-  Leaving callers a part needs shares that tell attempts from calls.
 - A text message of `torpor:jobs` loses a byte order mark at its start, as the consumer reads it with `text()`.
-- One of about 400 random seeds with jobs breaks `TooManyAttempts`: a job that its owner had retried once ran three times. The likely cause is that a retry takes the default of 10 attempts while the generation has no `[jobs]` (`operations.rs`). It should then give the job as many as it had.
-- One of 90 seeds of `jobs` starts a delayed job 133 ms late after an election, where the scenario allows 100.

@@ -27,7 +27,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Django and FastAPI beside CPython, with no target | [On a busy machine](python-ordinary-apps.md#beside-cpython): a cold call in 14 to 25 and 11 to 20 ms, where CPython starts with a second of CPU. A warm call takes 2.4 to 3.4 and 5 to 14 times CPython's CPU. | |
 | A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. Ten nodes were not measured. | Met, but for stolen cores |
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
-| Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | 4,000, 3,200 and 99 ms, but [in a debug build on three cores of a busy machine](jobs.md#figures). All were accounted for. | Not measured |
+| Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | On a quiet machine in three runs: 8,829 to 22,525, 9,416 to 15,846, and p99 36 to 175 ms to the end of the job. All were accounted for. That was before [a change that saves a quarter of the busiest thread](jobs.md#the-lanes-that-every-job-passes). | One service: met in one run of three. The others: missed |
 | | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs, on that machine | Not measured |
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a busy machine: 5,000 take 3.6 KiB each and no CPU that shows, and a core makes 97,000 deliveries a second. In five runs, 0 to 80% of another tenant's calls failed while all reconnected. [More](websockets.md#figures) | Memory is met. The rest is open |
 | An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
