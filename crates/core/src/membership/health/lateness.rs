@@ -14,8 +14,8 @@ use crate::config::TICK;
 const TICKS: usize = 20;
 /// So many of the worst ticks are left out, as one stall or one cut is no sickness.
 const HICCUPS: usize = 3;
-/// So many of the next worst count. Calls are judged by their tail, which a mean of all ticks would hide.
-const TAIL: usize = 5;
+/// So many of the timer's next worst count. A throttle spares most ticks, so a mean of all would hide it.
+const TIMER_TAIL: usize = 5;
 /// Mates are not told of less.
 const REPORTED_MIN: Duration = Duration::from_millis(2);
 /// The timer is read this much later in each tick. It is the golden section, so no throttle keeps in step with it.
@@ -35,10 +35,11 @@ impl Window {
         self.0.iter().sum::<Duration>() / TICKS as u32
     }
 
-    fn tail(&self) -> Duration {
+    /// The mean of the `count` worst that are no hiccups.
+    fn tail(&self, count: usize) -> Duration {
         let mut sorted = self.0;
         sorted.sort_unstable();
-        sorted.iter().rev().skip(HICCUPS).take(TAIL).sum::<Duration>() / TAIL as u32
+        sorted.iter().rev().skip(HICCUPS).take(count).sum::<Duration>() / count as u32
     }
 }
 
@@ -68,7 +69,7 @@ impl Timer {
     }
 
     pub fn delay(&self) -> Duration {
-        self.window.tail()
+        self.window.tail(TIMER_TAIL)
     }
 }
 
@@ -118,7 +119,7 @@ impl Links {
         let mut means: Vec<_> = self.links.values().map(|link| link.window.mean()).collect();
         means.sort_unstable();
         let median = means.get(means.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.any.tail().min(2 * median)
+        self.any.tail(TICKS - HICCUPS).min(2 * median)
     }
 }
 
