@@ -223,6 +223,10 @@ impl RouteLeases {
     pub fn tick(&mut self, group: GroupId, leader: Option<NodeId>, io: &mut Io) {
         let Some(lease) = self.leases.get_mut(&group) else { return };
         lease.advance(group, io);
+        let is_alone = io.config.map.replicas(group) == [io.config.node];
+        if let Some(ends) = lease.ends.filter(|_| is_alone && !self.given_back) {
+            self.subleases.go_on_under(group, ends, io);
+        }
         if let Some(leader) = leader
             && lease.granted_until - io.now <= LEASE - RENEW_AFTER
         {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use torpor_fair::Tally;
 use torpor_model::{Digest, Generation, Instant, Name, ServiceId};
 use torpor_state::Route;
-use torpor_state::map::{Hash, home};
+use torpor_state::map::{GroupId, Hash, home};
 
 use super::{LeaseRun, SUBLEASE};
 use crate::code::in_use::InUse;
@@ -132,6 +132,16 @@ impl HeldSubleases {
         held.filter(|it| it.record.generation == generation)
             .for_each(|it| it.until = it.until.max(until));
         hosted.advance(service, floor, io);
+    }
+
+    /// A move has made this node the only replica of `group`, so nobody renews its subleases. Their calls go on
+    /// under its own route lease, which `ends` then. None starts by that.
+    pub fn go_on_under(&mut self, group: GroupId, ends: Instant, io: &Io) {
+        let own = self.services.iter().filter(|(service, _)| io.shard_of(service) == group);
+        for run in own.filter_map(|(_, hosted)| hosted.run) {
+            let until = self.runs.get_mut(&run).filter(|until| io.now < **until);
+            until.into_iter().for_each(|until| *until = ends.min(io.now + SUBLEASE).max(*until));
+        }
     }
 
     /// Of a renewal with all replicas, another may have granted it.

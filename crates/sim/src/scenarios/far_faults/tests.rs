@@ -10,6 +10,7 @@ use torpor_state::planted::{Bug, Planted};
 use super::*;
 use crate::Plan;
 use crate::dice::Dice;
+use crate::rare::{Rare, State};
 use crate::scenarios::calls;
 use crate::scenarios::load::add_tenant;
 use crate::scenarios::tenants::await_free_name;
@@ -276,7 +277,7 @@ fn rejected_changes_hold_up_no_other() {
 }
 
 #[test]
-fn known_issue_a_sublease_lapses_once_its_holder_is_the_only_replica() {
+fn a_call_under_a_sublease_goes_on_once_its_holder_is_the_only_replica() {
     let mut world = World::new(Default::default(), Setup::calm(10), Dice::new(0), None);
     world.nodes().for_each(|node| world.start(node));
     (world.setup.workload.services, world.setup.workload.timeout) = (1, secs(300));
@@ -293,5 +294,32 @@ fn known_issue_a_sublease_lapses_once_its_holder_is_the_only_replica() {
     world.wait_for("the drains", secs(150), is_alone).unwrap();
     world.run_for(secs(201));
     let answer = calls(&world).find(|it| it.start == since).and_then(|it| it.answer()).unwrap();
-    torpor_check::expect_failure("it asks only others", || assert_eq!(answer.code, None));
+    assert_eq!(answer.code, None);
+    assert_eq!(world.report.failures, []);
+}
+
+#[test]
+fn a_wake_may_outlast_what_its_lease_had_left() {
+    let setup = Setup { evicted_percent: 100, ..Setup::calm(3) };
+    let mut world = World::new(Default::default(), setup, Dice::new(0), None);
+    world.nodes().for_each(|node| world.start(node));
+    world.setup.workload.timeout = secs(30);
+    world.wait_until_ready().unwrap();
+    let service = add_tenant(&mut world, "acme", 1).unwrap().remove(0);
+    let since = world.now;
+    for _ in 0..60 {
+        let leader = world.leader_of(world.shard_of(&service)).unwrap();
+        let holder = world.nodes().find(|it| *it != leader).unwrap();
+        let (from, to) = ([leader].into(), [holder].into());
+        world.raise(Barrier { from, to, both_ways: false, lane: None, holds: true }, ms(1700));
+        for _ in 0..250 {
+            world.call(holder, CallDraft::plain(&service), Box::new(|_, _| {}));
+            world.run_for(ms(10));
+        }
+    }
+    world.wait_for_answers().unwrap();
+    let codes = calls(&world).filter(|it| it.start >= since).filter_map(|it| it.answer()?.code);
+    assert_eq!(Vec::from_iter(codes), []);
+    assert!(world.reached.contains_key(&State::Rare(Rare::StartedTooLate)));
+    assert_eq!(world.report.failures, []);
 }

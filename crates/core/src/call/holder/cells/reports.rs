@@ -172,6 +172,13 @@ impl Cells {
                 admitted.remark_on_deadline(&problem, io);
                 problem.into()
             }
+            // The host knew only the end that the lease had then. The next start goes by its renewals.
+            (Ending::TooLate, Answer::Owed)
+                if admitted.repairs == 0
+                    && leases.ends(admitted.pinned.lease, io.now).is_some() =>
+            {
+                return self.enter(admitted.pinned, 1, leases, io);
+            }
             (Ending::TooLate, Answer::Owed) => too_late().into(),
             (Ending::NoFile, Answer::Owed) if host == HostId::FILES => {
                 let mut pinned = admitted.pinned;
