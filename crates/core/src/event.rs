@@ -342,6 +342,11 @@ impl FencedReply {
         }
     }
 
+    /// Whether its service was found.
+    pub fn has_generation(&self) -> bool {
+        self.reply.generation.is_some()
+    }
+
     /// For a call whose body was to follow: whether to collect that, and call again.
     pub fn wants_whole(&self) -> bool {
         matches!(&self.reply.outcome, Outcome::Problem(it) if it.code == Code::BodyTooLarge)

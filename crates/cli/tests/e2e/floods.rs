@@ -283,7 +283,7 @@ fn bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others() {
 }
 
 #[test]
-fn known_issue_each_invented_name_has_its_own_pace_for_bodies_with_keys() {
+fn invented_names_share_one_pace_for_bodies_with_keys() {
     const CALLS: u32 = 16;
     let cluster = Cluster::start(1);
     let more =
@@ -302,8 +302,7 @@ fn known_issue_each_invented_name_has_its_own_pace_for_bodies_with_keys() {
         answers.iter().any(|it| it.contains("come faster than its share"))
     };
     assert!(is_paced(2));
-    let are_many_paced = is_paced(CALLS);
-    torpor_check::expect_failure("the edge knows no tenant", || assert!(are_many_paced));
+    assert!(is_paced(CALLS));
 }
 
 /// Of the tenant `flood`, with the file `/large`.

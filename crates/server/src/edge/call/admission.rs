@@ -107,9 +107,12 @@ impl CallEdge {
         if leaves_ahead {
             call.request.streams = Streams::Declined;
         }
-        let tenant = call.service.tenant.clone();
+        let (tenant, has_key) = (call.service.tenant.clone(), call.key.is_some());
         let mut id = None;
         let (fenced, place) = seat.call(call, arrived, |it| id = Some(it)).await?;
+        if has_key && fenced.has_generation() {
+            Pace::note_real(&tenant);
+        }
         Ok(self.end(tenant, (id.expect("the core has had it"), fenced, place, None), seat, slot))
     }
 
