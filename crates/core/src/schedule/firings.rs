@@ -79,7 +79,7 @@ impl Firings {
 
     /// How many more ticks could start at once, if they were claimed.
     pub(super) fn room_for_claims(&self) -> usize {
-        self.window.size().saturating_sub(self.ready.len() + self.backlog.claiming())
+        self.window.claims_max().saturating_sub(self.ready.len() + self.backlog.claiming())
     }
 
     /// The tenants that have their share of the room.
@@ -88,7 +88,11 @@ impl Firings {
     }
 
     pub(super) fn next_due(&self) -> Instant {
-        self.ready.next_due().max(self.window.opens_at()).min(self.backlog.next_due())
+        self.ready
+            .next_due()
+            .max(self.window.opens_at())
+            .min(self.backlog.next_due())
+            .min(self.window.rests_until())
     }
 
     /// Takes a tick that an entry of that `time` has reserved or claimed.
@@ -111,11 +115,13 @@ impl Firings {
 
     /// The command that claims up to `room` ticks of the backlog, and ends the claims of refused ones.
     pub(super) fn claim(&mut self, room: usize, now: Instant) -> Option<ScheduleCommand> {
+        self.window.claiming(now);
         self.backlog.claim(room, now, |expired| self.ended.push_back(expired.end()))
     }
 
     /// That command has been applied.
     pub(super) fn claimed(&mut self, io: &mut Io) {
+        self.window.claimed(|delay| io.rpcs.log_window.rest(delay, io.now), io.now);
         self.backlog.claimed().for_each(|tick| self.make_ready(tick, io.now, io));
     }
 

@@ -3,6 +3,8 @@
 //! A burst waits at the leader. In the holders' queues it would be refused, and in the core's turns it would hold
 //! up other calls. The window's size follows the share of refusals and not their number. The backlog keeps that
 //! share small for a tenant whose firings are all refused, as long as others have ticks that wait.
+//!
+//! A claim is a commit like any other. If it was slow, so were other tenants' writes, and the next claim waits.
 
 use std::time::Duration;
 
@@ -22,23 +24,55 @@ const STAY_MAX: Duration = Duration::from_millis(250);
 const OVERHEAD_PARTS: u32 = 8;
 /// A refusal shrinks the window by as much as this many calls that ran make it grow.
 const REFUSAL_WEIGHT: usize = 4;
+/// A claim may take this much longer than the quickest.
+const CLAIM_DELAY_MAX: Duration = Duration::from_millis(2);
+/// So a shard still starts about 500 firings a second.
+const REST_MAX: Duration = Duration::from_millis(50);
 
 pub(super) struct Window {
     calls: Timed<RequestId, ()>,
     size: usize,
     /// What recent calls took beyond their guests' time.
     overhead: Duration,
+    claimed_at: Instant,
+    quickest_claim: Duration,
+    rests_until: Option<Instant>,
 }
 
 impl Default for Window {
     fn default() -> Window {
-        Window { calls: Timed::default(), size: CALLS_MAX, overhead: Duration::ZERO }
+        let (calls, overhead, claimed_at, rests_until) = Default::default();
+        Window {
+            calls,
+            size: CALLS_MAX,
+            overhead,
+            claimed_at,
+            quickest_claim: Duration::MAX,
+            rests_until,
+        }
     }
 }
 
 impl Window {
-    pub fn size(&self) -> usize {
-        self.size
+    /// How many ticks may be claimed and not started.
+    pub fn claims_max(&self) -> usize {
+        if self.rests_until.is_some() { 0 } else { self.size }
+    }
+
+    pub fn rests_until(&self) -> Instant {
+        self.rests_until.unwrap_or(Instant::NEVER)
+    }
+
+    pub fn claiming(&mut self, now: Instant) {
+        self.claimed_at = now;
+    }
+
+    /// `rest` says how long to wait after a delay, if other tenants are writing.
+    pub fn claimed(&mut self, rest: impl FnOnce(Duration) -> Option<Duration>, now: Instant) {
+        let took = now - self.claimed_at;
+        self.quickest_claim = self.quickest_claim.min(took);
+        let rest = (took - self.quickest_claim).checked_sub(CLAIM_DELAY_MAX).and_then(rest);
+        self.rests_until = rest.map(|it| now + it.min(REST_MAX));
     }
 
     /// When it may next have room.
@@ -47,6 +81,7 @@ impl Window {
     }
 
     pub fn has_room(&mut self, now: Instant) -> bool {
+        self.rests_until.take_if(|until| *until <= now);
         while self.calls.pop_due(now).is_some() {}
         self.calls.len() < self.size
     }
