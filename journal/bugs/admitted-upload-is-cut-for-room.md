@@ -12,6 +12,8 @@
 
 **Cost.** More uploads are refused at their start.
 
-**Open.** An upload with no claim is still cut if it piles up while there is no room. A tester showed that for a declared length too, after a pause of its client. Keeping the claim to the end would refuse the 49th slow upload for each GiB, though its guest keeps up. About 35,000 tiny frames beyond the 256 KiB still end a connection. Both need windows that start small and that the node grants itself, which hyper does not offer.
+**Tiny frames.** About 35,000 of them beyond the 256 KiB still ended a connection. Once an upload has its window, its frames are now taken from `h2` and joined, and the client's window stays shut (`edge/incoming.rs`).
 
-**Test.** `streams::backlogs`, and the 250 ms on a paused clock in `backlog.rs`. `known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room` and `known_issue_small_messages_behind_a_backlog_end_their_connection` are expected to fail.
+**Open.** An upload with no claim is still cut if it piles up while there is no room. A tester showed that for a declared length too, after a pause of its client. Keeping the claim to the end would refuse the 49th slow upload for each GiB, though its guest keeps up. It needs windows that start small and grow with room, which [`h2` does not offer](../http2-on-h2.md#what-h2-cannot-do).
+
+**Test.** `streams::backlogs`, and the 250 ms on a paused clock in `backlog.rs`. `known_issue_an_upload_of_unknown_length_is_cut_for_want_of_room` is expected to fail.

@@ -4,6 +4,6 @@
 
 **Cause.** Hyper sends no interim answer over HTTP/2. That client sends its body after 1 s without one, but never once it has a final status.
 
-**Open.** No fix was built. The screen could write the interim answer, but only in order with hyper's frames, and not before the settings are acknowledged, which is when a first request comes. Holding the head back until the body begins would delay each client that waits for either.
+**Fix.** The edge [serves HTTP/2 with `h2`](../http2-on-h2.md), which can send one. It does so when the body is first asked for, as over HTTP/1, and so not for a call that is refused unread.
 
-**Test.** `known_issue_an_http2_client_that_expects_an_invitation_gets_the_echos_head_first` is expected to fail.
+**Test.** `an_http2_client_that_expects_an_invitation_gets_it_before_the_echos_head`.

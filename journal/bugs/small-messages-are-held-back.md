@@ -14,4 +14,5 @@
 
 **A PING,** as a new tester found, still held up every message until the download moved. Hyper reads nothing until it can write its answer, so the screen now answers in its place: `a_ping_beside_a_stalled_download_holds_up_no_message_and_is_answered`.
 
-**Open.** New SETTINGS do the same. Only hyper can apply them, and it acknowledges them first. `known_issue_new_settings_beside_a_stalled_download_hold_up_later_messages` is expected to fail.
+**New SETTINGS** did the same, and only `h2` can apply them. It reads nothing until it has room for their acknowledgment. So while one is due, the writer takes up to 512 KiB beyond what the full socket does, which counts toward the connection's memory:
+`new_settings_beside_a_stalled_download_hold_up_no_message_and_are_acknowledged`.

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use torpor_cell::now;
 use torpor_core::event::{Event, Port};
 use torpor_fair::Budget;
@@ -223,10 +223,13 @@ impl End {
 }
 
 /// What has come of a body, and its trailers or its error if that was all.
-pub(crate) type Gathered = (Bytes, Option<hyper::Result<Headers>>);
+pub(crate) type Gathered<E> = (Bytes, Option<Result<Headers, E>>);
 
 /// Joins what hyper has at hand, as each frame costs a turn, and a small one keeps a large buffer alive.
-pub(crate) fn poll_gather(body: &mut Incoming, context: &mut Context) -> Poll<Gathered> {
+pub(crate) fn poll_gather<B: Body<Data = Bytes> + Unpin>(
+    body: &mut B,
+    context: &mut Context,
+) -> Poll<Gathered<B::Error>> {
     let mut bytes = Vec::new();
     let end = loop {
         let frame = match Pin::new(&mut *body).poll_frame(context) {

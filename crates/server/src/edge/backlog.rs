@@ -1,19 +1,20 @@
 //! The memory for what an HTTP/2 client has sent, and its guest has not read.
 //!
-//! Hyper holds up to a stream's window of that, and does not say how much. A guest that runs can no longer be refused.
+//! A client may send up to a stream's window of that. A guest that runs can no longer be refused.
 //! So an upload of a declared length claims the window before its call, and keeps it unless its client is the slower
-//! side. One of unknown length may well be a few messages. Those are taken from hyper and counted as they come, and
-//! the window is claimed only if they pile up. That also spares hyper, which ends a connection with many small frames.
+//! side. One of unknown length may well be a few messages. Those are read ahead and counted as they come, and
+//! the window is claimed only if they pile up.
 
 use std::future::{pending, poll_fn};
 use std::time::Duration;
 
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use tokio::time::{Instant, sleep};
 use torpor_fair::{Budget, Limit, Permit, Tenant};
 use torpor_model::Problem;
 
-use super::connection::STREAM_WINDOW_BYTES;
+use super::http2::STREAM_WINDOW_BYTES;
+use super::incoming::Incoming;
 use super::upload::Unread;
 use crate::budget::no_room_for;
 use crate::driver::{Gathered, poll_gather};
@@ -28,7 +29,7 @@ const DECLARED_PATIENCE_MAX: Duration = Duration::from_secs(3);
 const AHEAD_BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Backlog {
-    /// For what hyper holds. It also stands for the bytes that were read ahead before it was claimed.
+    /// For what the client may send. It also stands for the bytes that were read ahead before it was claimed.
     window: Permit,
     ahead: Permit,
     /// How much longer it may wait for its client, and keep the window.
@@ -69,6 +70,7 @@ impl Backlog {
             if !self.window.try_grow_to(window_bytes(left), Limit::Share) {
                 return no_room_for("bodies");
             }
+            poll_fn(|it| rest.poll_set_aside(it)).await;
         }
         pending().await
     }
@@ -85,8 +87,8 @@ impl Backlog {
             && self.ahead.try_grow_to(counted, Limit::Share)
     }
 
-    /// For when the guest has had all that was taken from hyper.
-    pub async fn gather(&mut self, rest: &mut Incoming) -> Gathered {
+    /// For when the guest has had all that was read ahead.
+    pub async fn gather(&mut self, rest: &mut Incoming) -> Gathered<Problem> {
         self.await_client(poll_fn(|it| poll_gather(rest, it))).await
     }
 
@@ -112,7 +114,7 @@ fn window_bytes(left: Option<u64>) -> usize {
     left.unwrap_or(u64::MAX).min(STREAM_WINDOW_BYTES.into()) as usize
 }
 
-/// Memory for what hyper can hold of a body of which so many bytes are `left`.
+/// Memory for what a client can send of a body of which so many bytes are `left`.
 pub(super) fn claim_window(
     left: Option<u64>,
     tenant: Tenant,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::Version;
 use http_body_util::BodyExt;
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Body as _;
 use tokio::task::JoinHandle;
 use torpor_cell::now;
 use torpor_fair::{Budget, Permit, Tenant};
@@ -25,8 +25,8 @@ use torpor_model::{Code, Executed, Instant, Name, Problem, Size, Span};
 use super::activity::{Exchange, Shared, Stage};
 use super::arrival::ArrivalTime;
 use super::backlog::claim_window;
-use super::connection::spawn_unless_done;
-use super::invalid;
+use super::http2::spawn_unless_done;
+use super::incoming::Incoming;
 use super::transfer::Transfer;
 use super::upload::{Unread, Upload};
 use crate::budget::{no_room_for, tie};
@@ -95,7 +95,7 @@ impl Body {
         Ok(())
     }
 
-    /// Over HTTP/2, waits until hyper has had all that came with a request that lay unread. If its
+    /// Over HTTP/2, waits until `h2` has had all that came with a request that lay unread. If its
     /// client has given it up, the reset is there, and this future is dropped.
     pub(super) async fn await_reset(
         &mut self,
@@ -112,7 +112,7 @@ impl Body {
         waited.map_err(|_| Overload::Unread.into())
     }
 
-    /// For a wait in which nobody reads it. What hyper buffers meanwhile counts as the tenant's, so that
+    /// For a wait in which nobody reads it. What `h2` buffers meanwhile counts as the tenant's, so that
     /// its HTTP/2 connection is read on.
     pub(super) fn set_aside(
         &mut self,
@@ -263,14 +263,14 @@ async fn collect(
     let length_max = incoming.size_hint().exact().map_or(bytes_max, |length| length as usize);
     let mut bytes = Vec::new();
     let (mut start, end) = std::mem::take(start);
-    let has_ended = end.transpose().map_err(cut_short)?.map(|it| *trailers = it).is_some();
+    let has_ended = end.transpose()?.map(|it| *trailers = it).is_some();
     loop {
         let data = match std::mem::take(&mut start) {
             start if !start.is_empty() => start,
             _ if has_ended => break,
             _ => match incoming.frame().await {
                 Some(frame) => {
-                    let frame = frame.map_err(cut_short)?;
+                    let frame = frame?;
                     *trailers =
                         frame.trailers_ref().map(super::headers::flatten).unwrap_or_default();
                     frame.into_data().unwrap_or_default()
@@ -294,10 +294,6 @@ async fn collect(
         counts.fresh.fetch_add(data.len(), Relaxed);
     }
     Ok(held(bytes, claim))
-}
-
-pub(super) fn cut_short(error: hyper::Error) -> Problem {
-    invalid(format!("the body is cut short or malformed: {:#}", anyhow::anyhow!(error)))
 }
 
 fn held(bytes: Vec<u8>, claim: Option<Permit>) -> Bytes {

@@ -6,20 +6,23 @@
 //! When its listener closes, its next answer says that it is the last, and one that stays idle for
 //! `GRACE` is closed.
 
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use http::header::CONNECTION;
 use http::{HeaderValue, Method, Request, Response, Version};
-use hyper::body::Incoming;
+use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto::Builder;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -30,6 +33,7 @@ use super::activity::{Activity, Output, Stage, request_weight, weight};
 use super::arrival::Arrivals;
 use super::body::Body;
 use super::call::{Download, Handover, Held, Transport};
+use super::incoming::Incoming;
 use super::linger::Lingering;
 use super::passing::{History, Origin, PASSING_GRACE};
 use super::payload::Payload;
@@ -38,10 +42,10 @@ use super::screen::HEADER_LIST_BYTES_MAX;
 use super::streamed::Streamed;
 use super::takeover::{Successor, Takeover};
 use super::tls::HANDSHAKE_RECORD;
-use super::transfer::until_cut;
 use super::writer::{Answering, ConnectionWriter};
 use super::{
-    Answer, Certificates, Client, ConnectionSlot, Edge, Proxies, headers, proxy_protocol, reply,
+    Answer, Certificates, Client, ConnectionSlot, Edge, Proxies, headers, http2, proxy_protocol,
+    reply,
 };
 
 pub(super) const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -51,44 +55,23 @@ const KEEP_ALIVE: Duration = Duration::from_secs(16 * 60);
 const KEEP_ALIVE_WHEN_BUSY: Duration = Duration::from_secs(75);
 /// How long a connection has to close, and an unwelcome one of HTTP/2 before it is asked to.
 const GRACE: Duration = Duration::from_secs(1);
-const STREAMS_MAX: u32 = 4096;
-/// What hyper buffers of one HTTP/2 body that nobody reads. So many of those stop a connection's uploads.
-pub(super) const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-const STALLED_UPLOADS_MAX: u32 = 16;
 /// What TLS holds for a connection, and what a client's first message can add to that.
 const TLS_BYTES: usize = 24 << 10;
 const HANDSHAKE_BYTES: usize = 64 << 10;
 
-/// Starts an HTTP/2 stream within its connection's task, so that a refusal needs none of its own.
-#[derive(Clone)]
-pub(super) struct Eager;
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Eager {
-    fn execute(&self, stream: F) {
-        spawn_unless_done(until_cut(stream));
-    }
+pub(super) fn http1() -> Builder {
+    let mut http = Builder::new();
+    http.max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(headers::HEADERS_PARSED_MAX);
+    http
 }
 
-pub(super) fn spawn_unless_done(mut work: impl Future<Output: Send> + Send + Unpin + 'static) {
-    // The connection's budget is for its socket.
-    let first_poll = pin!(tokio::task::coop::unconstrained(&mut work));
-    if first_poll.poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-        tokio::spawn(work);
-    }
-}
-
-pub(super) fn protocols() -> Builder<Eager> {
-    let mut http = Builder::new(Eager);
+/// For the requests that no [`Edge`] gets, in a switch to another program.
+pub(super) fn protocols() -> auto::Builder<TokioExecutor> {
+    let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(HEAD_BYTES_PARSED_MAX).max_headers(headers::HEADERS_PARSED_MAX);
     http.http2()
         .max_header_list_size(HEADER_LIST_BYTES_MAX as u32)
-        .max_concurrent_streams(STREAMS_MAX)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(STALLED_UPLOADS_MAX * STREAM_WINDOW_BYTES)
-        // Hyper's count never falls, so a proxy would reach any limit. `Activity` counts their memory.
-        .max_local_error_reset_streams(None)
-        // A proxy whose own clients leave cancels many streams at once.
-        .max_pending_accept_reset_streams(STREAMS_MAX as usize);
+        .max_concurrent_streams(http2::STREAMS_MAX);
     http
 }
 
@@ -97,7 +80,7 @@ pub(super) async fn serve(
     certificates: Option<Arc<Certificates>>,
     proxies: Proxies,
     mut slot: ConnectionSlot,
-    http: &Builder<Eager>,
+    http: &Builder,
     edge: Arc<impl Edge>,
 ) {
     let opened_by = Instant::now() + CLIENT_TIMEOUT;
@@ -172,7 +155,7 @@ struct Connection<E> {
 impl<E: Edge> Connection<E> {
     async fn run(
         self: Arc<Self>,
-        http: &Builder<Eager>,
+        http: &Builder,
         socket: impl Socket + Transport + 'static,
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
@@ -195,19 +178,15 @@ impl<E: Edge> Connection<E> {
 
     async fn converse(
         self: &Arc<Self>,
-        http: &Builder<Eager>,
+        http: &Builder,
         socket: impl Socket + Transport + 'static,
         arrivals: Arrivals,
         plain: Option<(RawFd, Origin)>,
     ) {
         self.slot.activity.lock().socket = Some(socket.tcp().as_raw_fd());
-        let service = service_fn(|request| self.clone().respond(request));
-        let socket = TokioIo::new(ConnectionWriter::new(
-            socket,
-            ConnectionReader::new(arrivals),
-            self.clone(),
-        ));
-        let (slot, mut served) = (&self.slot, pin!(http.serve_connection(socket, service)));
+        let socket = ConnectionWriter::new(socket, ConnectionReader::new(arrivals), self.clone());
+        let must_leave = AtomicBool::new(false);
+        let (slot, mut served) = (&self.slot, pin!(self.speak(http, socket.into(), &must_leave)));
         tokio::select! {
             biased;
             _ = slot.unless_evicted(served.as_mut()) => return,
@@ -221,7 +200,7 @@ impl<E: Edge> Connection<E> {
             }
         }
         let _known_before_the_farewell = slot.activity.lock().is_delivered();
-        served.as_mut().graceful_shutdown();
+        must_leave.store(true, Relaxed);
         let mut served = slot.unless_evicted(served);
         if tokio::time::timeout(GRACE, &mut served).await.is_err() {
             tokio::select! {
@@ -230,6 +209,36 @@ impl<E: Edge> Connection<E> {
                 () = self.finished() => {}
             }
         }
+    }
+
+    /// Chooses the version. Once `must_leave` is set, its next poll begins a graceful end.
+    async fn speak(
+        self: &Arc<Self>,
+        http: &Builder,
+        mut socket: Box<ConnectionWriter<impl Socket + Transport, Arc<Self>>>,
+        must_leave: &AtomicBool,
+    ) {
+        let must_leave = || must_leave.load(Relaxed) && must_leave.swap(false, Relaxed);
+        let is_http2 = poll_fn(|context| match must_leave() {
+            true => Poll::Ready(None),
+            false => socket.poll_is_http2(context).map(Result::ok),
+        });
+        let Some(is_http2) = is_http2.await else { return };
+        if is_http2 {
+            let respond = |request| self.clone().respond(request);
+            return Box::pin(http2::serve(socket, must_leave, respond)).await;
+        }
+        let service = service_fn(|request: Request<_>| {
+            self.clone().respond(request.map(Incoming::Http1)).map(Ok::<_, Infallible>)
+        });
+        let mut served = pin!(http.serve_connection(TokioIo::new(socket), service));
+        poll_fn(|context| {
+            if must_leave() {
+                served.as_mut().graceful_shutdown();
+            }
+            served.as_mut().poll(context).map(drop)
+        })
+        .await
     }
 
     /// Over HTTP/1, an unwelcome connection ends with its first answer.
@@ -270,7 +279,7 @@ impl<E: Edge> Connection<E> {
     fn respond(
         self: Arc<Self>,
         request: Request<Incoming>,
-    ) -> impl Future<Output = io::Result<Response<Payload>>> {
+    ) -> impl Future<Output = Response<Payload>> {
         let (head, body) = request.into_parts();
         let bytes = if E::CLAIMS_REQUESTS { 0 } else { E::TASK_BYTES + request_weight(&head) };
         let mut body = Body::new(body, &self.slot.activity, bytes);
@@ -290,7 +299,7 @@ impl<E: Edge> Connection<E> {
                 exchange.enter(Stage::Running);
                 return match handover.take() {
                     Held::Stream(stream) if head.version == Version::HTTP_2 => {
-                        Ok(answer.map(|_| Payload::held(stream, exchange)))
+                        answer.map(|_| Payload::held(stream, exchange))
                     }
                     held => {
                         takeover.begin(Successor { held, head: answer, exchange });
@@ -318,12 +327,10 @@ impl<E: Edge> Connection<E> {
             }
             let download = answer.extensions_mut().remove::<Arc<Download>>();
             let trailers = torpor_http::trailers::announce(&mut answer, &head);
-            Ok(answer.map(|bytes| match download {
+            answer.map(|bytes| match download {
                 None => Payload::new(bytes, trailers, exchange, head.version),
-                Some(download) => {
-                    Payload::streamed(Streamed::new(download, exchange, head.version))
-                }
-            }))
+                Some(download) => Payload::streamed(Streamed::new(download, exchange)),
+            })
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Refuses HTTP/2 requests before hyper hears of them, at a fraction of the cost. See `journal/cheap-refusals.md`.
+//! Refuses HTTP/2 requests before `h2` hears of them, at a fraction of the cost. See `journal/cheap-refusals.md`.
 //!
-//! Hyper takes such a stream for one that the client skipped. So its other frames end here too, and their window is
-//! refunded. The answers neither use nor change the table of compressed fields. Whatever cannot be answered at once is left to hyper.
+//! `h2` takes such a stream for one that the client skipped. So its other frames end here too, and their window is
+//! refunded. The answers neither use nor change the table of compressed fields. Whatever cannot be answered at once is left to `h2`.
 
 use std::collections::BTreeSet;
 
@@ -61,7 +61,7 @@ impl Summary<'_> {
 #[derive(Default)]
 pub(super) struct EarlyRefusals {
     pub window: SendWindow,
-    /// The client's latest stream, and the latest that hyper has had.
+    /// The client's latest stream, and the latest that `h2` has had.
     last_stream: u32,
     last_passed: u32,
     /// Refused streams whose bodies are still coming.
@@ -70,8 +70,8 @@ pub(super) struct EarlyRefusals {
     dropped_bytes: usize,
     /// The head and the body of each different refusal in this batch.
     rendered: Vec<(Reply, Vec<u8>, Bytes)>,
-    unacknowledged_settings: usize,
-    /// The first head after the client's settings may have to resize the table, so it must be hyper's.
+    pub unacknowledged_settings: usize,
+    /// The first head after the client's settings may have to resize the table, so it must be `h2`'s.
     has_settled: bool,
     /// The connection is closing, or its streams' windows are too small.
     is_over: bool,
@@ -168,9 +168,9 @@ impl EarlyRefusals {
         });
     }
 
-    pub fn hyper_wrote(&mut self, frame: Header) {
+    pub fn h2_wrote(&mut self, frame: Header) {
         match frame.kind() {
-            DATA => self.window.hyper_wrote(frame.length()),
+            DATA => self.window.h2_wrote(frame.length()),
             HEADERS => self.has_settled = self.unacknowledged_settings == 0,
             SETTINGS if frame.has(ACK) => {
                 self.unacknowledged_settings = self.unacknowledged_settings.saturating_sub(1);

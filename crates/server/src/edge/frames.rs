@@ -1,4 +1,4 @@
-//! Where the frames of an HTTP/2 connection begin and end. Hyper parses them, and does not say.
+//! Where the frames of an HTTP/2 connection begin and end. `h2` parses them, and does not say.
 
 use bytes::BytesMut;
 

@@ -1,6 +1,6 @@
 //! Joins the small writes of one poll of an HTTP/2 connection, and sends them in its next poll.
 //!
-//! Hyper would write and flush each refusal by itself, and each body of 256 bytes or more.
+//! `h2` would write and flush each refusal by itself, and each body of 256 bytes or more.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -12,6 +12,7 @@ use tokio::io::AsyncWrite;
 use super::frames::FRAME_BYTES_MAX;
 
 const GATHERED_BYTES_MAX: usize = 32 << 10;
+const OVERDRAWN_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Gathered {
@@ -49,7 +50,18 @@ impl Gathered {
         Poll::Ready(Ok(length))
     }
 
-    /// Hyper goes on only once a flush is done. So that of this poll's bytes only seems to be.
+    /// Takes a write although the socket is full.
+    pub fn overdraw(&mut self, cx: &Context, bufs: &[IoSlice]) -> Poll<usize> {
+        let length = bufs.iter().map(|buf| buf.len()).sum();
+        if self.len() + length > OVERDRAWN_BYTES_MAX {
+            return Poll::Pending;
+        }
+        bufs.iter().for_each(|buf| self.bytes.extend_from_slice(buf));
+        cx.waker().wake_by_ref();
+        Poll::Ready(length)
+    }
+
+    /// `h2` goes on only once a flush is done. So that of this poll's bytes only seems to be.
     pub fn poll_flush(
         &mut self,
         stream: &mut (impl AsyncWrite + Unpin),

@@ -45,6 +45,10 @@ impl Socket for TlsStream<Lingering> {
     fn tcp(&self) -> &TcpStream {
         self.get_ref().0.tcp()
     }
+
+    fn has_chosen_http2(&self) -> bool {
+        self.get_ref().1.alpn_protocol() == Some(b"h2")
+    }
 }
 
 type Polled<T> = Poll<io::Result<T>>;

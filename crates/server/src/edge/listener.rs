@@ -93,7 +93,7 @@ impl Listener {
     }
 
     async fn accept(&self, mut inherited: Vec<Passed>, edge: Arc<impl Edge>, workers: Workers) {
-        let http = Arc::new(connection::protocols());
+        let http = Arc::new(connection::http1());
         let mut accepted = 0;
         loop {
             if accepted == ACCEPTS_PER_PASS * workers.main_threads() {

@@ -1,6 +1,6 @@
 //! Takes the padding out of HTTP/2 `DATA` frames, so that [small ones](super::small_frames) can be joined.
 //!
-//! Padding uses up the client's windows. Hyper never sees it, so the frames that refund it are made here.
+//! Padding uses up the client's windows. `h2` never sees it, so the frames that refund it are made here.
 
 use bytes::BytesMut;
 

@@ -1,4 +1,4 @@
-//! An answer's body, which keeps its request counted until hyper has written its last byte.
+//! An answer's body, which keeps its request counted until its last byte is written.
 
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -13,7 +13,7 @@ use torpor_model::Problem;
 use super::activity::Exchange;
 use super::call::HeldStream;
 use super::streamed::{Flow, Streamed};
-use super::transfer::{Transfer, answer_stream_with};
+use super::transfer::Transfer;
 
 pub(super) struct Payload {
     unwritten: Option<Unwritten>,
@@ -48,6 +48,11 @@ impl Payload {
         }
     }
 
+    /// Over HTTP/2, its stream is to be reset once this is cut.
+    pub fn transfer(&self) -> Option<Weak<Transfer>> {
+        self.streamed.as_ref().map(Streamed::transfer).or_else(|| self.awaited.clone())
+    }
+
     pub fn held(stream: HeldStream, exchange: Exchange) -> Payload {
         let held = Some(Box::new((stream, exchange)));
         Payload { unwritten: None, awaited: None, trailers: None, streamed: None, held }
@@ -61,7 +66,6 @@ impl Payload {
     ) -> Payload {
         let awaited =
             exchange.transfer().filter(|_| version == Version::HTTP_2).map(Arc::downgrade);
-        awaited.clone().into_iter().for_each(answer_stream_with);
         Payload {
             unwritten: (!bytes.is_empty())
                 .then_some(Unwritten { bytes, keeper: Keeper::Exchange(exchange) }),

@@ -1,6 +1,6 @@
-//! What hyper reads from a client, and when.
+//! What hyper or `h2` reads from a client, and when.
 //!
-//! Hyper takes all that a socket has before any of it is worked on. Over HTTP/2 one read can be a
+//! Either takes all that a socket has before any of it is worked on. Over HTTP/2 one read can be a
 //! thousand requests or pieces of bodies. So each poll gets an allowance, and what was read beyond it
 //! is kept here. Nothing is read while it could only add to what the connection holds: TCP then makes
 //! the client wait.
@@ -30,7 +30,7 @@ use crate::workers;
 
 /// Hyper refuses a larger HTTP/1 head unread. Below this, we can say exactly what is wrong.
 pub(super) const HEAD_BYTES_PARSED_MAX: usize = 8 * torpor_model::limits::HEADER_BYTES_MAX;
-/// Hyper ends a connection that has 2,048 small frames of bodies waiting.
+/// `h2` ends a connection that has 2,048 small frames of bodies waiting.
 const ALLOWANCE: Allowance = Allowance { frames: 256, heads: 32, head_bytes: 16 << 10 };
 /// While the listener's memory is used up.
 const ALLOWANCE_WHEN_FULL: Allowance = Allowance { frames: 4, heads: 1, ..ALLOWANCE };
@@ -38,11 +38,11 @@ const ALLOWANCE_WHEN_FULL: Allowance = Allowance { frames: 4, heads: 1, ..ALLOWA
 const HTTP1_READ_BYTES_MAX: usize = 8 * BUFFER_BYTES - 1;
 /// For HTTP/2, and for what a late read takes ahead.
 const KEPT_BYTES_MAX: usize = 16 << 10;
-/// Hyper's buffers and tables for HTTP/2, and what is kept here.
+/// The buffers and tables of `h2`, and what is kept here.
 const HTTP2_BYTES: usize = 40 << 10;
 /// How much may pass while a body waits for its reader, counting each frame's bookkeeping.
 const UNATTENDED_BYTES_MAX: usize = 64 << 10;
-/// What hyper holds for a frame, or for its answer to one.
+/// What `h2` holds for a frame, or for its answer to one.
 const FRAME_BYTES: usize = 256;
 /// A balancer's connection often has one tenant twice in a row, and must not make the others wait for that one's turn.
 const MIXED_READS: u8 = 128;
@@ -52,14 +52,19 @@ const HANG_UP_SEEN_WITHIN: Duration = Duration::from_millis(20);
 
 pub(super) trait Socket: AsyncRead + Unpin {
     fn tcp(&self) -> &TcpStream;
+
+    /// Whether its client has asked for that in the handshake of TLS.
+    fn has_chosen_http2(&self) -> bool {
+        false
+    }
 }
 
 pub(super) struct ConnectionReader {
     arrivals: Arrivals,
     frames: Frames,
-    /// What passes over HTTP/2 reaches hyper through it.
+    /// What passes over HTTP/2 reaches `h2` through it.
     screen: Screen,
-    /// Read from the socket, and not yet given to hyper.
+    /// Read from the socket, and not yet given out.
     kept: Bytes,
     /// The poll of the connection that the next two are for.
     poll: u64,
@@ -134,7 +139,7 @@ impl ConnectionReader {
         }
         let (start, frames) = (buf.filled().len(), self.allowance.frames);
         let passed = ready!(if self.frames.is_http2() {
-            // Early refusals never use up what is left of hyper's buffer, however little that is.
+            // Early refusals never use up what is left of `h2`'s buffer, however little that is.
             let mut space = [MaybeUninit::uninit(); KEPT_BYTES_MAX];
             let own = &mut ReadBuf::uninit(&mut space);
             self.poll_pass(socket, (activity, edge), KEPT_BYTES_MAX, context, own)
@@ -150,7 +155,7 @@ impl ConnectionReader {
         buf.set_filled(start);
         self.give_screened(activity, buf);
         if passed > 0 && buf.filled().len() == start {
-            // Hyper would take an empty read for the end of the connection.
+            // `h2` would take an empty read for the end of the connection.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -238,7 +243,7 @@ impl ConnectionReader {
         }
     }
 
-    /// For when the socket is full. A download can keep hyper from ever writing all that it has.
+    /// For when the socket is full. A download can keep `h2` from ever writing all that it has.
     pub fn limit_wait_of_small_frames(&mut self, context: &mut Context) {
         let timer = || Box::pin(tokio::time::sleep(SMALL_FRAMES_HELD_MAX));
         while self.screen.has_small_frames()
@@ -254,7 +259,7 @@ impl ConnectionReader {
             && self.screen.has_small_frames()
     }
 
-    /// Whether the connection needs another poll, once hyper has written all that it has.
+    /// Whether the connection needs another poll, once `h2` has written all that it has.
     pub fn waits_for_flush(&self, activity: &Activity) -> bool {
         self.poll == activity.polls && (self.may_release_small_frames() || self.may_lend_window())
     }
@@ -268,8 +273,12 @@ impl ConnectionReader {
         &mut self.screen.to_client
     }
 
-    pub fn hyper_wrote(&mut self, frame: Header) {
-        self.screen.hyper_wrote(frame);
+    pub fn has_unacknowledged_settings(&self) -> bool {
+        self.screen.has_unacknowledged_settings()
+    }
+
+    pub fn h2_wrote(&mut self, frame: Header) {
+        self.screen.h2_wrote(frame);
     }
 
     /// For while an HTTP/1 call runs. Hyper does not read while it holds bytes that follow a request.
@@ -352,7 +361,7 @@ impl ConnectionReader {
                 };
             }
             Some(Arrived::Earlier(all)) => {
-                // Hyper would start these calls before it came to the end of the stream.
+                // These calls would start before the end of the stream was read.
                 refuse_if_hung_up(socket.tcp())?;
                 self.arrivals.mark(queued(socket.tcp()));
                 let is_all = self.read_ahead(socket, read, context)? && queued(socket.tcp()) == 0;
@@ -399,7 +408,7 @@ impl ConnectionReader {
         Ok(is_all)
     }
 
-    /// Counts what hyper holds, now that it has been given `bytes` more, in which `frames` begin.
+    /// Counts what `h2` holds, now that it has been given `bytes` more, in which `frames` begin.
     fn weigh_http2(&mut self, activity: &mut Activity, bytes: usize, frames: usize) {
         if !std::mem::replace(&mut activity.is_http2, true) {
             activity.fixed_bytes += HTTP2_BYTES;

@@ -1,4 +1,4 @@
-//! The memory that hyper holds for the HTTP/2 streams that it has reset.
+//! The memory that `h2` holds for the HTTP/2 streams that it has reset.
 //!
 //! It remembers each for some seconds, in a table that never shrinks. So the busiest time counts.
 

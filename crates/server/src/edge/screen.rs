@@ -1,7 +1,7 @@
 //! Keeps the faults of one HTTP/2 request from ending its connection, which a proxy may share.
 //!
-//! Hyper ends a connection for a field that it cannot represent, as it then loses its place in the
-//! compression table. So heads are decoded here, and hyper gets each one uncompressed. In place of a
+//! `h2` ends a connection for a field that it cannot represent, as it then loses its place in the
+//! compression table. So heads are decoded here, and `h2` gets each one uncompressed. In place of a
 //! faulty one it gets a stand-in, for which it fails only that stream. Only a fault in the framing or
 //! in the compression, which is the proxy's own, ends the connection. See `journal/shared-http2.md`.
 
@@ -22,7 +22,7 @@ use super::small_frames::SmallFrames;
 
 /// What HTTP/2 adds for each field when it sizes a head.
 const FIELD_OVERHEAD_BYTES: usize = 32;
-/// The largest legal head, as HTTP/2 counts it. Nothing else bounds the fields that hyper puts into
+/// The largest legal head, as HTTP/2 counts it. Nothing else bounds the fields that `h2` puts into
 /// its map, at a cost that can grow with the square of their number.
 pub(super) const HEADER_LIST_BYTES_MAX: usize =
     HEADER_BYTES_MAX + FIELD_OVERHEAD_BYTES * HEADERS_MAX;
@@ -30,12 +30,12 @@ pub(super) const HEADER_LIST_BYTES_MAX: usize =
 const COMPRESSED_BYTES_MAX: usize = 4 * HEADER_LIST_BYTES_MAX;
 /// No other frame may come until a head ends. One that goes on beyond this ends its connection.
 const HEAD_FRAMES_MAX: usize = COMPRESSED_BYTES_MAX / HEADER_BYTES;
-/// A field in hyper's map, beside its text.
+/// A field in `h2`'s map, beside its text.
 const PARSED_FIELD_BYTES: usize = 80;
 const PING_BYTES: usize = 8;
 const PRIORITY: u8 = 0x20;
 const PRIORITY_BYTES: usize = 5;
-/// A block with a field that HTTP/2 forbids. Hyper resets its stream, in whatever state that is.
+/// A block with a field that HTTP/2 forbids. `h2` resets its stream, in whatever state that is.
 const MALFORMED: &[u8] = b"\x00\x0aconnection\x00";
 
 #[derive(Default)]
@@ -46,14 +46,14 @@ pub(super) struct Screen {
     small_frames: SmallFrames,
     is_release_due: bool,
     refusals: EarlyRefusals,
-    /// The streams whose bodies hyper still takes.
+    /// The streams whose bodies `h2` still takes.
     uploads: BTreeSet<u32>,
     way: Way,
-    /// Frames that hyper knows nothing of. Nothing more is read from a client that does not read these.
+    /// Frames that `h2` knows nothing of. Nothing more is read from a client that does not read these.
     pub to_client: BytesMut,
-    /// What hyper is to read next.
+    /// What `h2` is to read next.
     output: BytesMut,
-    /// The most that hyper holds of heads which it has only partly read from `output`.
+    /// The most that `h2` holds of heads which it has only partly read from `output`.
     parsed_bytes: usize,
     is_broken: bool,
 }
@@ -69,12 +69,14 @@ enum Way {
 }
 
 /// A head that is not complete.
+#[derive(Default)]
 struct Head {
     first: Header,
     block: Vec<u8>,
     frames: usize,
     /// Some of its fields were dropped.
     is_oversized: bool,
+    depends_on_itself: bool,
 }
 
 impl Screen {
@@ -82,13 +84,17 @@ impl Screen {
     pub fn take(&mut self, piece: Piece, allowance: &mut Allowance, judge: Judge) {
         if !self.is_broken && self.try_take(piece, allowance, judge).is_none() {
             (self.is_broken, self.head) = (true, None);
-            // Hyper answers an index of zero with GOAWAY.
+            // `h2` answers an index of zero with GOAWAY.
             put_head(Header::new(HEADERS, 0, 1, 0), &[0x80], &mut self.output);
         }
     }
 
     pub fn has_output(&self) -> bool {
         !self.output.is_empty()
+    }
+
+    pub fn has_unacknowledged_settings(&self) -> bool {
+        self.refusals.unacknowledged_settings > 0
     }
 
     pub fn has_small_frames(&self) -> bool {
@@ -108,8 +114,8 @@ impl Screen {
         self.refusals.end_batch(&mut self.to_client);
     }
 
-    pub fn hyper_wrote(&mut self, frame: Header) {
-        self.refusals.hyper_wrote(frame);
+    pub fn h2_wrote(&mut self, frame: Header) {
+        self.refusals.h2_wrote(frame);
         if frame.kind() == RESET {
             self.small_frames.note_reset(frame.stream());
             self.uploads.remove(&frame.stream());
@@ -138,7 +144,7 @@ impl Screen {
         }
     }
 
-    /// What it and hyper hold of requests that have not begun.
+    /// What it and `h2` hold of requests that have not begun.
     pub fn held_bytes(&self) -> usize {
         let head = self.head.as_ref().map_or(0, |head| HEADER_BYTES + head.block.capacity());
         head + self.output.capacity() + self.parsed_bytes
@@ -177,12 +183,17 @@ impl Screen {
                     self.refusals.heed(&payload);
                     put_frame(SETTINGS, 0, 0, &payload, &mut self.output);
                 }
-                // Hyper would read nothing more until it could write the answer.
+                // `h2` would read nothing more until it could write the answer.
                 Way::Studied(payload) if frame.kind() == PING => {
                     put_frame(PING, ACK, 0, &payload, &mut self.to_client)
                 }
-                Way::Studied(payload) => self.refusals.window.grow(&payload)?,
-                Way::Passed | Way::Dropped => {}
+                // `h2` ends the connection at the first that it finds invalid, with the right code.
+                Way::Studied(payload) if self.refusals.window.grow(&payload).is_none() => {
+                    for update in [&payload[..], &i32::MAX.to_be_bytes(), &i32::MAX.to_be_bytes()] {
+                        put_frame(WINDOW_UPDATE, 0, 0, update, &mut self.output);
+                    }
+                }
+                Way::Studied(_) | Way::Passed | Way::Dropped => {}
             },
             (Piece::End(frame), Some(head)) => {
                 if frame.kind() == HEADERS {
@@ -218,7 +229,7 @@ impl Screen {
         }
         match frame.kind() {
             HEADERS => {
-                let head = Head { first: frame, block: Vec::new(), frames: 0, is_oversized: false };
+                let head = Head { first: frame, ..Head::default() };
                 return self.head.insert(head).expect_frame(frame);
             }
             CONTINUATION => return None,
@@ -237,7 +248,7 @@ impl Screen {
         Some(())
     }
 
-    /// Has hyper reset the stream before it gets the last bytes, so that they complete no body.
+    /// Has `h2` reset the stream before it gets the last bytes, so that they complete no body.
     fn abandon(&mut self, stream: u32) {
         put_frame(HEADERS, END_HEADERS, stream, MALFORMED, &mut self.output);
         self.small_frames.end_stream(stream, &mut self.output);
@@ -245,7 +256,8 @@ impl Screen {
 
     fn finish(&mut self, head: Head, allowance: &mut Allowance, judge: Judge) -> Option<()> {
         let list_bytes = if head.is_oversized { HEADER_LIST_BYTES_MAX } else { 0 };
-        let mut fields = Fields { plain: Vec::with_capacity(512), list_bytes, ..Fields::default() };
+        let (plain, is_malformed) = (Vec::with_capacity(512), head.depends_on_itself);
+        let mut fields = Fields { plain, list_bytes, is_malformed, ..Fields::default() };
         self.decoder.decode(&head.block, |name, value| fields.add(name, value))?;
         let stream = head.first.stream();
         if self.refusals.drops(head.first) {
@@ -263,7 +275,7 @@ impl Screen {
             }
             return Some(());
         }
-        // Hyper may have forgotten the stream that it reset, and would end the connection for its trailers.
+        // `h2` may have forgotten the stream that it reset, and would end the connection for its trailers.
         if self.refusals.has_seen(stream) && !is_awaited && !fields.has_method {
             return Some(());
         }
@@ -311,6 +323,8 @@ impl Head {
             (start, end) = (1, end.checked_sub(usize::from(*self.block.first()?))?);
         }
         if self.first.has(PRIORITY) {
+            let parent = u32::from_be_bytes(*self.block.get(start..)?.first_chunk()?);
+            self.depends_on_itself = parent << 1 >> 1 == self.first.stream();
             start += PRIORITY_BYTES;
         }
         self.block.truncate(end);
@@ -359,7 +373,7 @@ impl Fields {
         is_valid && is_in_place
     }
 
-    /// Hyper resets a stream for the first stand-in, and answers the second with 431.
+    /// `h2` resets a stream for the first stand-in, and answers the second with 431.
     fn into_block(mut self) -> Vec<u8> {
         if self.is_malformed {
             self.plain = MALFORMED.into();

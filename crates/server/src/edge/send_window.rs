@@ -1,6 +1,6 @@
-//! The bytes of bodies that an HTTP/2 client will take on its connection, shared between hyper and [early refusals](super::early_refusals).
+//! The bytes of bodies that an HTTP/2 client will take on its connection, shared between `h2` and [early refusals](super::early_refusals).
 //!
-//! Nothing can be taken back from hyper. So the client's updates of that window end here, and hyper is lent a little at a time.
+//! Nothing can be taken back from `h2`. So the client's updates of that window end here, and `h2` is lent a little at a time.
 
 use bytes::BytesMut;
 
@@ -9,9 +9,9 @@ use super::frames::{FRAME_BYTES_MAX, WINDOW_UPDATE, put_frame};
 /// What the protocol gives a new connection.
 pub(super) const FIRST_WINDOW_BYTES: usize = (64 << 10) - 1;
 const WINDOW_BYTES_MAX: usize = (1 << 31) - 1;
-/// Hyper gets more once it has used half of this.
+/// `h2` gets more once it has used half of this.
 const LOAN_BYTES: usize = 256 << 10;
-/// Hyper gives a download all the window that it can use, and other answers would wait for the next loan.
+/// `h2` gives a download all the window that it can use, and other answers would wait for the next loan.
 const DOWNLOADS_LOAN_BYTES: usize = 64 << 20;
 
 pub(super) struct SendWindow {
@@ -44,15 +44,15 @@ impl SendWindow {
     }
 
     /// For between two frames.
-    pub fn lend(&mut self, to_hyper: &mut BytesMut) {
+    pub fn lend(&mut self, to_h2: &mut BytesMut) {
         if self.has_more_to_lend() {
             let bytes = self.spare.min(self.loan() - self.lent);
             (self.lent, self.spare) = (self.lent + bytes, self.spare - bytes);
-            put_frame(WINDOW_UPDATE, 0, 0, &(bytes as u32).to_be_bytes(), to_hyper);
+            put_frame(WINDOW_UPDATE, 0, 0, &(bytes as u32).to_be_bytes(), to_h2);
         }
     }
 
-    pub fn hyper_wrote(&mut self, bytes: usize) {
+    pub fn h2_wrote(&mut self, bytes: usize) {
         self.lent = self.lent.saturating_sub(bytes);
         self.has_downloads |= bytes >= FRAME_BYTES_MAX;
     }

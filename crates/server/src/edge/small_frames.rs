@@ -1,10 +1,10 @@
-//! Holds the small frames of HTTP/2 bodies until it is known whether hyper has reset their streams.
+//! Holds the small frames of HTTP/2 bodies until it is known whether `h2` has reset their streams.
 //!
-//! Hyper charges a small frame that is not its stream's last to a budget of the connection, and ends
+//! `h2` charges a small frame that is not its stream's last to a budget of the connection, and ends
 //! the connection when that is spent. It never refunds one of a stream that it has reset. So such
-//! frames are joined until they are large or last, or until hyper has written all its resets.
+//! frames are joined until they are large or last, or until `h2` has written all its resets.
 //!
-//! Every byte still reaches hyper in the end, as only it can give the client its window back.
+//! Every byte still reaches `h2` in the end, as only it can give the client its window back.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use bytes::BytesMut;
 
 use super::frames::{DATA, END_STREAM, FRAME_BYTES_MAX, Header, put_frame};
 
-/// Hyper charges nothing for a frame of this size.
+/// `h2` charges nothing for a frame of this size.
 const LARGE_BYTES: usize = 256;
 /// So a sixteenth of the connection's window can wait here.
 const STREAMS_MAX: usize = 256;
@@ -81,7 +81,7 @@ impl SmallFrames {
     pub fn release(&mut self, stream: u32, output: &mut BytesMut) {
         let Some(Stream { bytes, trailers, is_reset }) = self.0.get_mut(&stream) else { return };
         let trailers = Some(std::mem::take(trailers)).filter(|_| !*is_reset);
-        // Hyper ignores the frames of a stream that it has reset, so each may pass for the last.
+        // `h2` ignores the frames of a stream that it has reset, so each may pass for the last.
         let (bytes, flags) = (std::mem::take(bytes), if *is_reset { END_STREAM } else { 0 });
         if !*is_reset {
             self.0.remove(&stream);
@@ -96,7 +96,7 @@ impl SmallFrames {
         self.0.values().any(|it| !it.bytes.is_empty())
     }
 
-    /// For when hyper has worked on all that it was given, and has written all that it had.
+    /// For when `h2` has worked on all that it was given, and has written all that it had.
     pub fn release_all(&mut self, output: &mut BytesMut) {
         let waiting = self.0.iter().filter(|(_, it)| !it.bytes.is_empty());
         for stream in Vec::from_iter(waiting.map(|(stream, _)| *stream)) {
@@ -108,7 +108,7 @@ impl SmallFrames {
         self.0.entry(stream).or_default().is_reset = true;
     }
 
-    /// The oldest go first, since hyper has long had its chance to reset them.
+    /// The oldest go first, since `h2` has long had its chance to reset them.
     pub fn make_room(&mut self, output: &mut BytesMut) {
         while self.0.len() > STREAMS_MAX {
             let oldest = *self.0.keys().next().expect("there are many");

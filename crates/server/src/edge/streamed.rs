@@ -1,7 +1,7 @@
-//! The body of a streamed answer, as hyper takes it.
+//! The body of a streamed answer, as its connection takes it.
 //!
-//! A failure is an error here, for which hyper resets the HTTP/2 stream or closes without a last chunk. But
-//! hyper asks for nothing while its client does not read. So once the call is over, that client has only
+//! A failure is an error here, which resets the HTTP/2 stream or closes without a last chunk. But
+//! nothing is asked for while its client does not read. So once the call is over, that client has only
 //! a short time to take the rest, unless the call has succeeded and the client reads on.
 
 use std::convert::Infallible;
@@ -9,7 +9,6 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use http::Version;
 use hyper::body::Frame;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -21,7 +20,7 @@ use super::activity::{Exchange, Stage};
 use super::call::Download;
 use super::connection::CLIENT_TIMEOUT;
 use super::payload::{Keeper, Unwritten};
-use super::transfer::{Transfer, answer_stream_with};
+use super::transfer::Transfer;
 use crate::driver::End;
 
 const GRACE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -32,7 +31,7 @@ pub(super) struct Streamed {
     has_ended: bool,
 }
 
-/// It lasts until hyper has written the last byte.
+/// It lasts until the last byte is written.
 pub(super) struct Flow {
     download: Arc<Download>,
     exchange: Exchange,
@@ -43,12 +42,9 @@ pub(super) struct Flow {
 }
 
 impl Streamed {
-    pub fn new(download: Arc<Download>, mut exchange: Exchange, version: Version) -> Streamed {
+    pub fn new(download: Arc<Download>, mut exchange: Exchange) -> Streamed {
         exchange.enter(Stage::Running);
         let transfer = Transfer::new(exchange.tenant.clone(), true, 0);
-        if version == Version::HTTP_2 {
-            answer_stream_with(Arc::downgrade(&transfer));
-        }
         let flow = Arc::new_cyclic(|flow: &Weak<Flow>| {
             let (mut _watch, end, flow) = (JoinSet::new(), download.end(), flow.clone());
             let moved = Arc::new(Notify::new());
@@ -75,6 +71,10 @@ impl Streamed {
         Streamed { flow, has_ended: false }
     }
 
+    pub fn transfer(&self) -> Weak<Transfer> {
+        Arc::downgrade(&self.flow.transfer)
+    }
+
     pub fn poll_frame(
         &mut self,
         context: &Context,
@@ -90,7 +90,7 @@ impl Streamed {
                 self.flow.download.trailers(&trailers).map(|it| Ok(Frame::trailers(it)))
             }
             Err(problem) if had_ended => Some(Err(problem)),
-            // Hyper would drop what it has not written yet.
+            // What is not written yet would be dropped.
             Err(_) => {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
@@ -99,7 +99,7 @@ impl Streamed {
     }
 }
 
-/// Hyper may hold half a megabyte of a stream that has succeeded.
+/// Its connection may hold half a megabyte of a stream that has succeeded.
 async fn until_client_stops(moved: &Notify) {
     let reading = async { while timeout(CLIENT_TIMEOUT, moved.notified()).await.is_ok() {} };
     let _it_only_trickles = timeout(REST_TIME_MAX, reading).await;

@@ -79,6 +79,10 @@ impl<S: Socket + Transport> Socket for Lent<S> {
     fn tcp(&self) -> &TcpStream {
         self.socket.as_ref().expect("only its drop takes it").tcp()
     }
+
+    fn has_chosen_http2(&self) -> bool {
+        self.socket.as_ref().is_some_and(S::has_chosen_http2)
+    }
 }
 
 type Polled<T> = Poll<io::Result<T>>;

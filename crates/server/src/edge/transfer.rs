@@ -1,11 +1,6 @@
 //! An upload or a large answer that waits for its client, and can be given up apart from its connection.
-//!
-//! Hyper has no way to reset one HTTP/2 stream, but does so when the stream's task is dropped. So that
-//! task lasts until its answer is written, and ends early if the answer is cut.
 
-use std::cell::Cell;
-use std::future::poll_fn;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -19,11 +14,6 @@ use super::headway::Headway;
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// The kernel takes up to so much of an answer at a time.
 const STEP_BYTES: usize = 256 << 10;
-
-thread_local! {
-    /// Hyper passes nothing from a service to the task that runs it.
-    static ANSWERED: Cell<Option<Weak<Transfer>>> = const { Cell::new(None) };
-}
 
 /// It lasts as long as its bytes are held.
 pub(super) struct Transfer {
@@ -82,22 +72,4 @@ impl Drop for Transfer {
     fn drop(&mut self) {
         self.progress().task.iter().for_each(Waker::wake_by_ref);
     }
-}
-
-/// Makes it the answer of the HTTP/2 stream whose task is being polled.
-pub(super) fn answer_stream_with(answer: Weak<Transfer>) {
-    ANSWERED.set(Some(answer));
-}
-
-/// The task of an HTTP/2 stream.
-pub(super) fn until_cut<F: Future>(stream: F) -> impl Future<Output = ()> + Unpin {
-    let (mut stream, mut answer) = (Box::pin(stream), None);
-    poll_fn(move |context| {
-        let polled = stream.as_mut().poll(context);
-        answer = ANSWERED.take().or(answer.take());
-        match answer.as_ref().and_then(Weak::upgrade) {
-            Some(answer) if polled.is_pending() => answer.poll_cut(context),
-            _ => polled.map(drop),
-        }
-    })
 }

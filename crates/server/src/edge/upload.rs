@@ -7,21 +7,20 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tokio::sync::watch;
 use torpor_fair::Budget;
 use torpor_model::stream::Writer;
 use torpor_model::{Name, Problem};
 
 use super::backlog::Backlog;
-use super::body::cut_short;
+use super::incoming::Incoming;
 use super::linger::LINGER_MAX;
 use crate::driver::{End, Gathered, poll_gather};
 
 /// What is left of a request's body.
 pub(super) struct Unread {
-    /// Taken from hyper already.
-    pub start: Gathered,
+    /// Taken from its connection already.
+    pub start: Gathered<Problem>,
     pub rest: Incoming,
 }
 
@@ -54,7 +53,7 @@ pub(super) struct Upload {
     pub invited: Option<watch::Receiver<()>>,
 }
 
-/// Hyper sends `100 Continue` when a body is first polled, but no longer once it has the answer's head.
+/// `100 Continue` is sent when a body is first polled, but no longer after the answer's head.
 pub(super) struct Invitation(pub watch::Sender<()>);
 
 impl Invitation {
@@ -106,7 +105,7 @@ impl Upload {
             };
             tokio::select! {
                 biased;
-                end = write => if let Some(trailers) = end.transpose().map_err(cut_short)? {
+                end = write => if let Some(trailers) = end.transpose()? {
                     to.finish(Ok(trailers));
                     return Ok(Some(()));
                 },

@@ -1,9 +1,9 @@
-//! What hyper writes to a client, with three changes for which it has no setting.
+//! What hyper or `h2` writes to a client, with changes for which they have no setting.
 //!
-//! A proper answer takes the place of its bare one to a head that it cannot parse. On HTTP/1 that is
+//! A proper answer takes the place of hyper's bare one to a head that it cannot parse. On HTTP/1 that is
 //! all it writes while no request is being answered, so no byte of a guest's can be mistaken for it.
 //!
-//! On HTTP/2 its small writes are [gathered](super::gathering). And the screen's own frames go between its frames.
+//! On HTTP/2 the small writes are [gathered](super::gathering). And the screen's own frames go between the others.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -17,7 +17,7 @@ use torpor_model::Size;
 use torpor_model::limits::HEADER_BYTES_MAX;
 
 use super::activity::{Output, Stage};
-use super::frames::{Frames, RESET};
+use super::frames::{Frames, PREFACE, RESET};
 use super::gathering::{Gathered, poll_write_all};
 use super::reader::{ConnectionReader, Socket};
 use super::{Answer, ConnectionSlot, Edge, invalid};
@@ -38,6 +38,8 @@ pub(super) struct ConnectionWriter<S, A> {
     replacement: Option<Bytes>,
     gathered: Gathered,
     rest: Option<Pin<Box<Sleep>>>,
+    /// What was read to tell the version, and is yet to be given out.
+    first: Vec<u8>,
 }
 
 impl<S, A> ConnectionWriter<S, A> {
@@ -48,6 +50,7 @@ impl<S, A> ConnectionWriter<S, A> {
             answering,
             frames: Frames::without_preface(),
             replacement: None,
+            first: Vec::new(),
             gathered: Gathered::default(),
             rest: None,
         }
@@ -82,9 +85,35 @@ fn encode(answer: &Answer, bare: &[u8]) -> Bytes {
 type Polled<T> = Poll<io::Result<T>>;
 
 impl<S: Socket, A: Answering> AsyncRead for ConnectionWriter<S, A> {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
-        let ConnectionWriter { stream, reader, answering, frames, .. } = self.get_mut();
-        // An early refusal must leave before all that hyper writes later.
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
+        if self.first.is_empty() {
+            return self.poll_reader(cx, buf);
+        }
+        let rest = buf.remaining().min(self.first.len());
+        let rest = self.first.split_off(rest);
+        buf.put_slice(&std::mem::replace(&mut self.first, rest));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: Socket, A: Answering> ConnectionWriter<S, A> {
+    /// For before any read.
+    pub fn poll_is_http2(&mut self, cx: &mut Context) -> Polled<bool> {
+        while self.first.len() < PREFACE.len() && PREFACE.starts_with(&self.first) {
+            let mut space = [0; PREFACE.len()];
+            let buf = &mut ReadBuf::new(&mut space[self.first.len()..]);
+            ready!(self.poll_reader(cx, buf))?;
+            if buf.filled().is_empty() {
+                break;
+            }
+            self.first.extend_from_slice(buf.filled());
+        }
+        Poll::Ready(Ok(self.first == PREFACE || self.stream.has_chosen_http2()))
+    }
+
+    fn poll_reader(&mut self, cx: &mut Context, buf: &mut ReadBuf) -> Polled<()> {
+        let ConnectionWriter { stream, reader, answering, frames, .. } = self;
+        // An early refusal must leave before all that `h2` writes later.
         let edge = frames.may_interject().then(|| answering.edge());
         reader.poll_read(stream, (answering.slot(), edge), cx, buf)
     }
@@ -109,7 +138,11 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
             if frames.may_interject() {
                 gathered.take_from(reader.own_frames(), activity.polls);
             }
-            let written = gathered.poll_write(stream, cx, bufs, activity.polls);
+            let mut written = gathered.poll_write(stream, cx, bufs, activity.polls);
+            // `h2` reads nothing more until it has room to acknowledge them.
+            if written.is_pending() && reader.has_unacknowledged_settings() {
+                written = gathered.overdraw(cx, bufs).map(Ok);
+            }
             activity.gathered_bytes = gathered.len();
             if written.is_pending() {
                 reader.limit_wait_of_small_frames(cx);
@@ -121,7 +154,7 @@ impl<S: Socket + AsyncWrite, A: Answering> AsyncWrite for ConnectionWriter<S, A>
                 left -= bytes;
                 frames.find_starts(&buf[..bytes], |frame| {
                     resets += usize::from(frame.kind() == RESET);
-                    reader.hyper_wrote(frame);
+                    reader.h2_wrote(frame);
                 });
             }
             activity.wrote_http2(written, resets);

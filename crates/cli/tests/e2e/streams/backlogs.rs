@@ -176,7 +176,7 @@ fn send_apart(socket: &mut TcpStream, frames: &[u8]) {
 }
 
 #[test]
-fn known_issue_small_messages_behind_a_backlog_end_their_connection() {
+fn small_messages_behind_a_backlog_end_no_connection() {
     const STREAMS: u32 = 24;
     let cluster = Cluster::start(1);
     cluster.deploy("flow", FLOW, STREAMING);
@@ -187,9 +187,7 @@ fn known_issue_small_messages_behind_a_backlog_end_their_connection() {
     let backlogs = of_all(STREAMS, |it| raw::frame(raw::DATA, 0, it, &[0; 16 << 10]).repeat(32));
     send_apart(&mut socket, &[raw::frame(raw::SETTINGS, ACK, 0, &[]), backlogs].concat());
     let messages = of_all(STREAMS, |it| raw::frame(raw::DATA, 0, it, b"x"));
-    let mut send = |rounds| (0..rounds).for_each(|_| send_apart(&mut socket, &messages));
-    send(500);
-    torpor_check::expect_failure("hyper counts each as 256 bytes", || send(2000));
+    (0..2500).for_each(|_| send_apart(&mut socket, &messages));
 }
 
 /// Stream 1 is a download that only the socket holds back, and stream 3 a POST to `path`.
@@ -227,13 +225,16 @@ fn a_ping_beside_a_stalled_download_holds_up_no_message_and_is_answered() {
 }
 
 #[test]
-fn known_issue_new_settings_beside_a_stalled_download_hold_up_later_messages() {
+fn new_settings_beside_a_stalled_download_hold_up_no_message_and_are_acknowledged() {
     let (cluster, mut socket) = beside_a_stalled_download();
     let message = raw::frame(raw::DATA, raw::END_STREAM, 3, b"ping");
     raw::send(&mut socket, &[stream_windows(1 << 29), message].concat());
-    std::thread::sleep(Duration::from_secs(2));
-    let has_arrived = has_logged(&cluster, "flow", "4 bytes");
-    torpor_check::expect_failure("hyper answers before it reads on", || assert!(has_arrived));
+    let sent = Instant::now();
+    wait_until("its guest's line", || has_logged(&cluster, "flow", "4 bytes"));
+    assert!(sent.elapsed() < Duration::from_secs(30), "it waited for the connection's own timer");
+    let frames = std::iter::repeat_with(|| next_frame(&mut socket, raw::SETTINGS).0);
+    // The opening, `open_windows` and the new ones.
+    assert_eq!(frames.filter(|flags| *flags == ACK).take(3).count(), 3);
 }
 
 #[test]

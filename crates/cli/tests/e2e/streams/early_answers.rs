@@ -307,7 +307,7 @@ fn known_issue_a_dropped_answer_resets_a_server_whose_kernel_has_the_whole_uploa
 }
 
 #[test]
-fn known_issue_an_http2_client_that_expects_an_invitation_gets_the_echos_head_first() {
+fn an_http2_client_that_expects_an_invitation_gets_it_before_the_echos_head() {
     const STATUS_200: u8 = 0x88;
     let cluster = Cluster::start(1);
     cluster.deploy("flow", FLOW, STREAMING);
@@ -316,9 +316,8 @@ fn known_issue_an_http2_client_that_expects_an_invitation_gets_the_echos_head_fi
     let fields = [("expect", "100-continue"), ("content-length", "3000000")];
     let head = raw::head(1, "flow.default.localhost", "/echo", &fields, 0);
     raw::send(&mut socket, &[raw::opening(), head].concat());
-    let mut frames = std::iter::repeat_with(|| raw::read_frame(&mut socket));
-    let (.., first) = frames.find(|(kind, ..)| *kind == raw::HEADERS).unwrap();
-    torpor_check::expect_failure("hyper has no interim answers in HTTP/2", || {
-        assert_ne!(first[0], STATUS_200)
-    });
+    let frames = std::iter::repeat_with(|| raw::read_frame(&mut socket));
+    let heads = frames.filter(|(kind, ..)| *kind == raw::HEADERS);
+    let is_final = Vec::from_iter(heads.take(2).map(|(.., block)| block[0] == STATUS_200));
+    assert_eq!(is_final, [false, true]);
 }

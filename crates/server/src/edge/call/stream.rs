@@ -74,7 +74,7 @@ impl CallEdge {
         let reserve = || Backlog::reserve(body.declared_length(), body.tenant(), &budget);
         let backlog = is_http2.then(reserve).transpose()?;
         let arrived = body.arrival.earliest;
-        let is_expecting = !is_http2 && head.headers.contains_key(EXPECT);
+        let is_expecting = head.headers.contains_key(EXPECT);
         let (invitation, invited) = is_expecting.then(|| watch::channel(())).unzip();
         let open = |id| {
             let end = opened.insert((id, self.inputs.open_end(Port::Client(id)))).1.0.clone();
