@@ -53,7 +53,7 @@ mod tests {
     async fn a_crowd_of_slow_ends_delays_another_tenants_handshake_by_one_turn() {
         let (storms, began) = (Storms::new(1), Instant::now());
         let [crowd, other] = ["crowd", "other"].map(|it| it.parse().unwrap());
-        let ends = (0..4000).map(|_| storms.end(&crowd, sleep(100 * HELD_MAX)));
+        let ends = (0..4000).map(|_| storms.end(&crowd, async { sleep(100 * HELD_MAX).await }));
         let shake = async |tenant| {
             sleep(HELD_MAX / 2).await;
             (storms.handshake(tenant, Duration::MAX).await.is_ok(), began.elapsed())
