@@ -1,11 +1,12 @@
-//! `torpor.channels`, and GRIP's public library for Python.
+//! `torpor.channels`, and the public libraries for Python: GRIP's, and the usual client.
 
 use std::fs;
+use std::process::Command;
 
 use tungstenite::Message;
 
 use super::{HOST, TAKES, has_logged, open, upgrade};
-use crate::harness::{Cluster, Flow, raw, repo};
+use crate::harness::{Cluster, Flow, raw, repo, run};
 
 fn serving(source: &str, requirements: &str, app: &str) -> Cluster {
     let cluster = Cluster::start(1);
@@ -62,4 +63,27 @@ fn grips_own_library_works_unchanged() {
     let [mut ann, mut bob] = [(); 2].map(|()| open(&cluster, 0, "/"));
     assert_eq!(ann.ask("né"), "né");
     assert_eq!(bob.next().unwrap(), "né");
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn pythons_usual_client_sends_fragments_pings_and_subscribes() {
+    const CLIENT: &str = "
+import socket, sys
+from websockets.sync.client import connect
+address, port = sys.argv[2].split(':')
+with connect(f'ws://{sys.argv[1]}/ws/a', sock=socket.create_connection((address, int(port)))) as it:
+    it.send(['in ', 'pieces'])
+    print(it.recv(), it.ping().wait(60))
+    it.send('!publish a news')
+    print(it.recv())
+print(it.close_code)";
+    let cluster = super::serving(1);
+    open(&cluster, 0, "/ws/");
+    let packages = cluster.path("packages");
+    let install = ["-m", "pip", "install", "--quiet", "websockets==15.0.1", "--target"];
+    run(Command::new("python3").args(install).arg(&packages)).ok();
+    let arguments = ["-c", CLIENT, HOST, &cluster.file.nodes[0].calls];
+    let said = run(Command::new("python3").args(arguments).env("PYTHONPATH", packages)).ok();
+    assert_eq!(said, "in pieces True\nnews\n1000\n");
 }
