@@ -35,3 +35,15 @@ Of the 147 cases of `h2spec --strict`, three failed before.
 | A stream that depends on itself | The screen dropped priorities unread |
 | A connection's window beyond 2^31 - 1 | The screen ended the connection with the wrong code |
 | An invalid preface | It was answered as HTTP/1. That is still so without TLS, where one port takes both versions. |
+
+Now all 147 pass over TLS, and 146 without. One more fails in a quarter of the runs, before and after: it overflows the window of a stream that our 404 may have ended already. The suite was run by hand.
+
+## What it costs
+
+The node's own process, under `h2load`, in three alternating runs of development builds on a very busy machine. No difference shows through the noise. Early refusals never reach `h2`.
+
+| CPU for each request | Through hyper | With `h2` |
+|---|---|---|
+| A small call | 76, 40 and 71 µs | 77, 66 and 57 µs |
+| An unknown service | 26, 16 and 26 µs | 28, 25 and 25 µs |
+| A flood, of which 95% are refused | 7.3, 4.7 and 5.5 µs | 5.3, 6.5 and 5.4 µs |

@@ -29,7 +29,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Background work keeps others' writes under 30 ms at p99 | 180 to 300 ms | Open |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | On a quiet machine in three runs: 8,829 to 22,525, 9,416 to 15,846, and p99 36 to 175 ms to the end of the job. All were accounted for. That was before [a change that saves a quarter of the busiest thread](jobs.md#the-lanes-that-every-job-passes). | One service: met in one run of three. The others: missed |
 | | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs, on that machine | Not measured |
-| WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a busy machine: 5,000 take 3.6 KiB each and no CPU that shows, and a core makes 97,000 deliveries a second. In five runs, 0 to 80% of another tenant's calls failed while all reconnected. [More](websockets.md#figures) | Memory is met. The rest is open |
+| WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a very busy machine. 5,000 take 3.9 KiB each (12.2 with TLS), and no CPU that shows. A core makes 68,000 to 520,000 deliveries a second, against Pushpin's 7,000, and 10,000 echoes against 700. All 26,839 calls of another tenant succeeded in four storms. [More](websockets.md#figures) | Memory, Pushpin and bystanders are met at that size. The full size and the p99 are open |
 | An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
 | | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Open |
 | Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
