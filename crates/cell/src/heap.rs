@@ -8,22 +8,29 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::ffi::CStr;
 use std::sync::OnceLock;
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
+use torpor_model::Instant;
 
 use crate::thread_cache::{self, rounded};
 
 /// Set for a child that must use the C library's allocator.
 pub(crate) const PLAIN_VARIABLE: &CStr = c"TORPOR_PLAIN_HEAP";
 
+const TIDY_INTERVAL: Duration = Duration::from_secs(10);
+
 pub struct Heap;
 
 impl Heap {
     /// How often a process that [defers purges](Heap::defer_purges) has to [`purge`](Heap::purge).
     pub const PURGE_INTERVAL: Duration = Duration::from_secs(4);
+
+    /// A thread that has waited this long for work should [`tidy`](Heap::tidy).
+    pub const IDLE_AFTER: Duration = Duration::from_secs(2);
 
     /// For a busy thread.
     pub fn enable_thread_cache() {
@@ -48,6 +55,30 @@ impl Heap {
         unsafe { mimalloc::sys::mi_arenas_purge() }
     }
 
+    /// Leaves to the next purge what this thread keeps for its next allocations, and what others have freed of its
+    /// earlier ones. No other thread can do that, so one that went to sleep after a burst would keep megabytes.
+    pub fn tidy() {
+        empty_thread_cache();
+        mimalloc::collect(false);
+    }
+
+    /// For a thread that never sleeps for long. It mostly does nothing.
+    pub fn tidy_now_and_then() {
+        let now = crate::now();
+        if now - TIDIED.get() >= TIDY_INTERVAL {
+            TIDIED.set(now);
+            Heap::tidy();
+        }
+    }
+
+    /// For a thread that runs tasks, and may sleep for long.
+    pub async fn keep_tidy() -> Infallible {
+        loop {
+            tokio::time::sleep(TIDY_INTERVAL).await;
+            Heap::tidy_now_and_then();
+        }
+    }
+
     /// Purges, and includes what this thread keeps for its next allocations.
     pub fn trim() {
         empty_thread_cache();
@@ -58,6 +89,7 @@ impl Heap {
 thread_local! {
     /// Allocated less freed, since the innermost [`weigh`] began.
     static NET_BYTES: Cell<i64> = const { Cell::new(0) };
+    static TIDIED: Cell<Instant> = const { Cell::new(Instant(0)) };
 }
 
 /// Runs `work`, and says how many more bytes it allocated than it freed. An outer `weigh` does not

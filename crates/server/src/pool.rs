@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tokio::sync::{Semaphore, oneshot};
+use torpor_cell::Heap;
 
 use crate::metrics::Level;
 
@@ -29,7 +30,13 @@ impl Pool {
             let queue = queue.clone();
             let work = move || {
                 rustix::process::nice(niceness).expect("anybody may lower a priority");
-                queue.iter().for_each(|job| job())
+                let after_tidying = |_| {
+                    Heap::tidy();
+                    queue.recv()
+                };
+                while let Ok(job) = queue.recv_timeout(Heap::IDLE_AFTER).or_else(after_tidying) {
+                    job();
+                }
             };
             std::thread::Builder::new().name(name.into()).spawn(work)?;
         }

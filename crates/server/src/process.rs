@@ -330,6 +330,8 @@ fn serve(
                 follower.pause(listeners, timeouts, &mut sockets).await;
                 Some((program, sockets))
             }
+            // This thread has read the store, and others free that bit by bit.
+            never = Heap::keep_tidy() => match never {},
         }
     });
     // In a switch, clients wait for the next program.
@@ -438,8 +440,10 @@ fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
         .worker_threads(threads)
         .thread_name(name)
         .on_thread_start(Heap::enable_thread_cache)
+        .on_thread_park(Heap::tidy_now_and_then)
         .enable_all()
         .build()
+        .inspect(|runtime| drop(runtime.spawn(Heap::keep_tidy())))
 }
 
 fn inside<T>(runtime: &Runtime, work: impl FnOnce() -> T) -> T {

@@ -135,6 +135,7 @@ fn keep(
 ) {
     let mut collected = clock();
     loop {
+        Heap::tidy_now_and_then();
         let slot_ends =
             Duration::from_secs((collected.unix.as_secs() / SLOT_SECONDS + 1) * SLOT_SECONDS);
         let task = tasks.recv_timeout(collected.now + (slot_ends - collected.unix) - now());

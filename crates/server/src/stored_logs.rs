@@ -178,6 +178,7 @@ struct Thread {
 impl Thread {
     fn run(mut self, orders: &Receiver<Order>, inputs: &Inputs) {
         loop {
+            Heap::tidy_now_and_then();
             let due = if self.reads.is_empty() { self.append_at.min(self.step_at) } else { now() };
             let first = orders.recv_timeout(due - now());
             if matches!(first, Err(RecvTimeoutError::Disconnected)) {

@@ -149,6 +149,7 @@ impl Workers {
         let (mut runtime, mut threads) = (Builder::new_current_thread(), Threads(Vec::new()));
         let runtime =
             threads.add("control-edge", runtime.max_io_events_per_tick(connections), || {})?;
+        runtime.spawn(torpor_cell::Heap::keep_tidy());
         Ok((Workers::of([runtime]), threads))
     }
 

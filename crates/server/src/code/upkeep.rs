@@ -30,6 +30,7 @@ pub(super) fn start(files: Weak<CodeFiles>, reader: Reader) -> io::Result<()> {
             }
             failed = done.is_err();
             drop(files);
+            torpor_cell::Heap::tidy_now_and_then();
             std::thread::sleep(STEP);
         }
     };

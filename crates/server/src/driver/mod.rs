@@ -115,7 +115,10 @@ pub(crate) fn start(
     node.resume_usage(&usage_left);
     node.share_body_budget(outputs.room.bodies.clone());
     node.handle(now(), Event::Notices(outputs.links.notices.known().notices.clone()));
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .on_thread_park(Heap::tidy_now_and_then)
+        .enable_io()
+        .build()?;
     let (alarm, alarm_listener) = {
         let _context = runtime.enter();
         Alarm::new()?

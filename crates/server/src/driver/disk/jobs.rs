@@ -4,6 +4,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
+use torpor_cell::Heap;
 use torpor_fair::{FairQueue, Tenant};
 use torpor_model::Instant;
 
@@ -45,9 +46,18 @@ impl<T: Send + 'static> Jobs<T> {
 
     /// Waits for the next job. `work` gets it with the time of its submission, and says how long it took.
     pub fn serve(&self, work: impl FnOnce(Instant, T) -> Duration) {
+        Heap::tidy_now_and_then();
         let mut state = self.state();
         state.idle_threads += 1;
-        let waited = self.arrived.wait_while(state, |state| state.queue.is_empty());
+        let is_empty = |state: &mut State<T>| state.queue.is_empty();
+        let waited = self.arrived.wait_timeout_while(state, Heap::IDLE_AFTER, is_empty);
+        let (mut state, wait) = waited.expect("a panic ends the process");
+        if wait.timed_out() {
+            drop(state);
+            Heap::tidy();
+            state = self.state();
+        }
+        let waited = self.arrived.wait_while(state, is_empty);
         let mut state = waited.expect("a panic ends the process");
         state.idle_threads -= 1;
         let (tenant, (submitted, job)) = state.queue.pop().expect("it waited for one");
