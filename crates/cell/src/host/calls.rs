@@ -237,7 +237,10 @@ impl Calls {
         self.scheduler.ran(id, cost);
         match progress {
             Poll::Ready((ending, wake)) => self.end_started(id, ending, wake, end),
-            Poll::Pending => self.report_response(id, end),
+            Poll::Pending => {
+                self.host.machine.note_unfinished(*cpu);
+                self.report_response(id, end)
+            }
         }
         end
     }

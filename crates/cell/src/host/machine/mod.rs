@@ -37,6 +37,11 @@ impl RealMachine {
         Ok(Arc::new(RealMachine { reaper: Reaper::start(cells)?, router, archives }))
     }
 
+    /// After the turn of a call that has used so much `cpu`, and goes on.
+    pub fn note_unfinished(&self, cpu: Duration) {
+        ticker::note_unfinished(cpu);
+    }
+
     pub fn rest(&self) {
         ticker::rest();
     }
@@ -82,9 +87,7 @@ impl Machine for RealMachine {
     fn charge(&self, step: &mut dyn FnMut()) -> Duration {
         let stopwatch = Stopwatch::start(now());
         ticker::during(step);
-        let cost = stopwatch.stop(now());
-        ticker::note_step(cost);
-        cost
+        stopwatch.stop(now())
     }
 
     fn free_large(&self, store: Store<State>) {

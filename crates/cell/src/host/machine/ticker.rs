@@ -14,14 +14,15 @@ use wasmtime::Engine;
 
 use crate::guest::preemption;
 
-/// A tick costs tens of microseconds on a virtual machine, so there are few while all calls are short.
+/// A tick costs tens of microseconds on a virtual machine, and guests that take turns evict each other from the
+/// CPU's caches. So there are few, unless a call hogs the host.
 const CALM_TICK_US: libc::suseconds_t = 2000;
 const BRISK_TICK_US: libc::suseconds_t = 500;
 /// By then the host has mostly returned to its guest.
 const RETRY_US: libc::suseconds_t = 100;
-/// A step that takes this long makes the next so many ticks brisk.
-const LONG_STEP: Duration = Duration::from_micros(400);
-const BRISK_TICKS: u32 = 16;
+/// Each turn of a call that has used this much makes the next so many ticks brisk. Ordinary apps need less.
+const HOGGING_CPU: Duration = Duration::from_millis(10);
+const BRISK_TICKS: u32 = 8;
 
 static ENGINES: OnceLock<Vec<Engine>> = OnceLock::new();
 static GUESTS_THREAD: OnceLock<libc::pthread_t> = OnceLock::new();
@@ -63,8 +64,8 @@ pub(super) fn rest() {
     }
 }
 
-pub(super) fn note_step(cost: Duration) {
-    if cost >= LONG_STEP {
+pub(super) fn note_unfinished(cpu: Duration) {
+    if cpu >= HOGGING_CPU {
         BRISK_TICKS_LEFT.store(BRISK_TICKS, SeqCst);
     }
 }
