@@ -93,6 +93,11 @@ fn resident_eighth(budget_bytes: u64) -> usize {
     budget_bytes.saturating_sub(BUDGET_BYTES_LEAN) as usize / 8
 }
 
+/// The most that the idle slots of Wasmtime's pool keep.
+pub(crate) fn pool_resident_bytes(budget_bytes: u64) -> usize {
+    4 * resident_eighth(budget_bytes)
+}
+
 /// The WebAssembly that guests may use, however they are metered.
 pub(crate) fn language_config() -> Config {
     let mut config = Config::new();
@@ -162,7 +167,7 @@ pub(crate) fn pooled(
 ) -> wasmtime::Result<Engine> {
     assert!((1..=CELLS_MAX + SPARE_CELLS_MAX).contains(&cells));
     let slot_bytes =
-        (4 * resident_eighth(budget_bytes) / cells as usize).min(RESIDENT_BYTES_PER_MEMORY_MAX);
+        (pool_resident_bytes(budget_bytes) / cells as usize).min(RESIDENT_BYTES_PER_MEMORY_MAX);
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(cells)
         .max_component_instance_size(INSTANCE_BYTES_MAX)

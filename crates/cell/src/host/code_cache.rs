@@ -134,7 +134,7 @@ impl CodeCache {
             permits: HashMap::new(),
             loaded: Cache::new(cache_bytes),
             files: LfuCache::default(),
-            room: Room::new(cache_bytes, files_max, guests),
+            room: Room::new(cache_bytes, files_max, guests, &engines[Profile::Mapped as usize]),
             growth: Growth::new(),
         }));
         tokio::spawn(expire(entries.clone(), pages.clone(), settings.cache_round));

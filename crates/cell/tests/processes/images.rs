@@ -8,8 +8,8 @@ use torpor_model::activation::Activation;
 use crate::fixture::*;
 use crate::split::{Splitting, like, marked};
 
-/// More than a base has spare files, and more than the cache alone can hold.
-const LETTERS: std::ops::Range<u8> = b'A'..b'Y';
+/// More than a base has spare files, and more than the cache and the idle pool can hold.
+const LETTERS: std::ops::Range<u8> = b'-'..b'Y';
 /// The base's own, and its stock of spares.
 const FILES_OF_A_BASE: usize = 4;
 

@@ -1,7 +1,8 @@
 //! Which services get a file of their own, with which a call costs no more than a hot one's.
 //!
-//! Such files and the spare ones lie in what the host's code leaves of the cache, and in the memory that its guests are not
-//! using. That memory goes back after the very turn in which guests take it. Files then keep up to half of the cache.
+//! Such files and the spare ones lie in what the host's code leaves of the cache, and in the memory that its guests and
+//! Wasmtime's pool are not using. That memory goes back after the very turn in which they take it. Files then keep up to
+//! half of the cache.
 //! Calls that only wait are parked first, since they have touched little of what they hold.
 
 use std::sync::{Arc, Mutex};
@@ -11,9 +12,10 @@ use tokio::task::spawn_blocking;
 use torpor_model::Digest;
 use torpor_sched::{LfuBound, LfuCache};
 use torpor_split::Patch;
+use wasmtime::{Engine, PoolingAllocatorMetrics};
 
 use super::{Base, Budget, CodeCache, Entries, Expanded, Handler, Loaded, Service, SpareRoom};
-use crate::now;
+use crate::{engine, now};
 
 /// Each has a descriptor and a mapping, beside its slot.
 pub(super) const FILES_MAX: u64 = 2048;
@@ -28,14 +30,30 @@ pub(super) struct Room {
     pub spares: Arc<SpareRoom>,
     guests: Budget,
     slack_bytes: u64,
+    pool: PoolingAllocatorMetrics,
+    pool_bytes_max: u64,
 }
 
 impl Room {
     /// No call has started yet.
-    pub fn new(cache_bytes: u64, files_max: u64, guests: Budget) -> Room {
-        let slack_bytes = guests.unused_bytes(0) / SLACK_PARTS;
-        let spares = Arc::new(SpareRoom::new(cache_bytes / 2));
-        Room { cache_bytes, files_max: files_max as usize, spares, guests, slack_bytes }
+    pub fn new(cache_bytes: u64, files_max: u64, guests: Budget, pooled: &Engine) -> Room {
+        let budget_bytes = guests.unused_bytes(0);
+        Room {
+            cache_bytes,
+            files_max: files_max as usize,
+            spares: Arc::new(SpareRoom::new(cache_bytes / 2)),
+            guests,
+            slack_bytes: budget_bytes / SLACK_PARTS,
+            pool: pooled.pooling_allocator_metrics().expect("it has a pool"),
+            pool_bytes_max: engine::pool_resident_bytes(budget_bytes) as u64,
+        }
+    }
+
+    /// What guests and the pool leave, once calls that wait have been parked to leave what is `wanted`.
+    fn unused_bytes(&self, wanted: u64) -> u64 {
+        let kept_bytes = self.pool.unused_memory_bytes_resident() as u64;
+        let of_pool = self.pool_bytes_max.saturating_sub(kept_bytes);
+        of_pool + self.guests.unused_bytes(wanted.saturating_sub(of_pool))
     }
 
     /// What files and spares may have of the cache.
@@ -98,7 +116,7 @@ impl Entries {
 
     /// Files grow only while that leaves the slack, but one may always take the place of others.
     fn bound_for_newcomers(&self) -> LfuBound {
-        let borrowed_bytes = self.room.guests.unused_bytes(0).saturating_sub(self.room.slack_bytes);
+        let borrowed_bytes = self.room.unused_bytes(0).saturating_sub(self.room.slack_bytes);
         let bound = self.room.bound(self.loaded.weight(), borrowed_bytes);
         LfuBound { weight: bound.weight.max(self.files.weight()), ..bound }
     }
@@ -108,7 +126,7 @@ impl Entries {
         let held_bytes = |files: &LfuCache<_>| files.weight() + room.spares.bytes();
         let borrowed_bytes = match held_bytes(files) {
             0 => 0,
-            held => room.guests.unused_bytes(held.saturating_sub(room.own_bytes(loaded.weight()))),
+            held => room.unused_bytes(held.saturating_sub(room.own_bytes(loaded.weight()))),
         };
         free(files.shrink_to(room.bound(loaded.weight(), borrowed_bytes)));
         let own_bytes = held_bytes(files).saturating_sub(borrowed_bytes);
