@@ -7,6 +7,7 @@ mod calls;
 pub mod fleet;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -42,6 +43,9 @@ pub struct Options {
     /// How often each service is called at each rate
     #[arg(long, default_value_t = 1)]
     rounds: u32,
+    /// Wait this long after the wakes, and print what the node then holds. Code is let go after 300 s
+    #[arg(long, value_name = "SECONDS")]
+    rest: Option<u64>,
     /// The node's cores. Calls are sent from the others
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     cores: u32,
@@ -75,33 +79,48 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
     let (address, control) = (entries.nodes[0].calls, Control::new(entries, described.token));
     control.settle().await?;
 
-    let deploys = [("first", 0..1), ("second", 1..2), ("next", 2..pioneers)];
-    for (name, services) in deploys.into_iter().chain([("further", further.clone())]) {
-        let (before, began, count) = (usage(&cluster)?, clock::now(), services.len() as u32);
+    let deploy = async |cluster: &Cluster, name, services: Range<u32>| {
+        let (before, began, count) = (usage(cluster)?, clock::now(), services.len() as u32);
         fleet.deploy(&control, services, sender_cores).await?;
-        let (after, took) = (usage(&cluster)?, clock::now() - began);
+        let (after, took) = (usage(cluster)?, clock::now() - began);
         let cpu = after.0.saturating_sub(before.0) / count;
         let megabytes = after.1.saturating_sub(before.1) as f64 / f64::from(count) / MEGABYTE;
         println!(
             "{name} {count}: {cpu:.1?} of CPU and {megabytes:.3} MB of disk each, in {took:.1?}"
         );
-    }
-
-    for &rate in &options.rates {
+        anyhow::Ok(())
+    };
+    let restart = async |cluster: &mut Cluster, services| {
         cluster.restart_cold(&Plan::faultless(1), &Network::new(1)).await?;
         control.settle().await?;
         let engine = calls::wake(address, 0..pioneers, options.cores, sender_cores).await?;
         println!("loading the engine: {engine}");
+        println!("with {services} further services: {}", holdings(cluster)?);
+        anyhow::Ok(())
+    };
+    for (name, services) in [("first", 0..1), ("second", 1..2), ("next", 2..pioneers)] {
+        deploy(&cluster, name, services).await?;
+    }
+    if options.rest.is_some() {
+        restart(&mut cluster, 0).await?;
+    }
+    deploy(&cluster, "further", further.clone()).await?;
+
+    for &rate in &options.rates {
+        restart(&mut cluster, options.services).await?;
         for round in 1..=options.rounds {
             let before = usage(&cluster)?.0;
             let wakes = calls::wake(address, further.clone(), rate, sender_cores).await?;
             let cpu = usage(&cluster)?.0.saturating_sub(before) / options.services;
-            let node = cluster.nodes[0].process.as_ref().context("the node is down")?;
-            let memory = node.memory_bytes()? as f64 / MEGABYTE;
             println!(
-                "{rate}/s, round {round}: {wakes}; {cpu:.1?} of CPU each; {memory:.0} MB in memory"
+                "{rate}/s, round {round}: {wakes}; {cpu:.1?} of CPU each; {}",
+                holdings(&cluster)?
             );
         }
+    }
+    if let Some(seconds) = options.rest {
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        println!("{seconds} s later: {}", holdings(&cluster)?);
     }
 
     let (lasting, service) = (Duration::from_secs(options.warm), further.start);
@@ -116,6 +135,19 @@ async fn play(options: &Options, folder: &Path) -> Result<()> {
         println!("warm: {:.0}/s from {command}", rate?);
     }
     Ok(())
+}
+
+/// Of all the node's processes.
+fn holdings(cluster: &Cluster) -> Result<String> {
+    let node = cluster.nodes[0].process.as_ref().context("the node is down")?;
+    let (mut mappings, mut descriptors) = (0, 0);
+    for stat in node.tree()? {
+        let process = procfs::process::Process::new(stat.pid)?;
+        mappings += process.maps()?.len();
+        descriptors += process.fd_count()?;
+    }
+    let memory = node.memory_bytes()? as f64 / MEGABYTE;
+    Ok(format!("{memory:.0} MB in memory, {mappings} mappings, {descriptors} descriptors"))
 }
 
 /// CPU time so far, and bytes on disk.
