@@ -45,5 +45,14 @@ A probation ends when the others are no quorum. Without that, a sickness that mo
 
 [Performance](../docs/performance.md#a-sick-node) has one run of each. Runs under a load of 70 to 150 from other work, which include all on ten nodes, failed calls with any fault or none, and are left out.
 
-Beside a throttled node the p99 stayed at 32 ms after the lead had moved. We guess that it comes forward again among the [lazy followers](keyed-speed.md#followers-in-reserve), and is asked to check clocks. That was not traced.
-In the simulator, about one seed in 16 of `sick-node` misses the 3 s, beside lost packets or stolen cores.
+## Stolen cores
+
+Beside a throttled node the p99 stayed at 32 ms after the lead had moved, and one seed in four on three nodes missed the 3 s. Two things changed.
+
+- **The timer's mean was at the bound.** A node that stands still for 67 ms of each 100 reads 22 ms on average, and 16 without its three worst ticks, against a bound of 13 to 16. It is now judged by the mean of the five next worst, which is about 35.
+  Sixteen seeds on three nodes then held, and `NoProbation` is sought on three nodes again.
+- **A sick follower came forward again** among the [lazy followers](keyed-speed.md#followers-in-reserve) with each hiccup of the others. It now stays last.
+
+We first judged the links by their tail too. A link that had only become 20 ms longer then made its node sick, which failed `spill`.
+
+`torpor-bench scenario sick-node --nodes 5 --services 15000 --sicknesses cpu` ran once with each build, on four cores of a machine with a load over 100. Against a healthy p99 of 40 ms, the p99 was 91 ms before and 32 ms after. The two changes were not measured apart.

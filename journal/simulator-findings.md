@@ -221,3 +221,8 @@ After those fixes, 150 random seeds from 62,000,000 held. These are open:
 | `slow-election`, 100, the only one of 40 | `Scenario` | The election took 11 s, and leases are extended for 8 s at most. Calls got `lease_lost`, and none a wrong answer. |
 | `sick-node`, 2 of 8 on three nodes and none of 8 on five | `Scenario` | Beside a throttled leader, the p99 after 3 s was 40 ms, against a bound of 15 |
 | `random`, 806 of an earlier build | `StoppedByLink` | Not traced. It does not repeat in later builds. |
+
+## A wake that outlasts its lease
+
+Seed 50000025 of `far-from-outposts` is fixed. A host knows only the end that a lease had when the call got its cell. If it finds that passed while the lease still lasts, the holder starts the call once more, with its code now loaded.
+Sending each renewal to the hosts would cost a message for each waiting call. The test is `a_wake_may_outlast_what_its_lease_had_left`, which uses a route lease.

@@ -6,6 +6,7 @@
 
 **Cause.** Only other replicas renew a sublease, and none is left.
 
-**Open.** A node that asks itself was [tried earlier](../simulator-findings.md): its own cache keeps the record in use, so the sublease never ends. The run would have to go over to the node's own route lease. That was not tried.
+**Fix.** Once a node is its shard's only replica, its own route lease prolongs the runs of its subleases. No call starts by that.
+A node that asks itself was [tried earlier](../simulator-findings.md): its own cache keeps the record in use, so the sublease never ends.
 
-**Test.** `known_issue_a_sublease_lapses_once_its_holder_is_the_only_replica` is expected to fail.
+**Test.** `a_call_under_a_sublease_goes_on_once_its_holder_is_the_only_replica`, which was an expected failure.

@@ -12,6 +12,9 @@
 
 **Cost.** A call whose body comes after its head takes a lock for each piece, and can be refused for lack of a seat once its body has come.
 
-**Left.** A call to an invented name has a share of its own while it waits for a shard that is down, for up to 2 s. The pace of large keyed bodies and a connection's share still go by the name. `known_issue_each_invented_name_has_its_own_pace_for_bodies_with_keys` is expected to fail.
+**Left.** A call to an invented name has a share of its own while it waits for a shard that is down, for up to 2 s. A connection's share still goes by the name.
+
+**The pace.** Names share one pace for large bodies with keys, until a call with a key has found a service of theirs on that thread. So a flood of invented names can refuse a real tenant's first such body, but a small call with a key gets that tenant its own pace.
+`invented_names_share_one_pace_for_bodies_with_keys` was an expected failure.
 
 **Test.** `bodies_that_are_withheld_under_many_names_leave_seats_and_room_to_others`, which replaces an expected failure that took seats below the edge. Like that one, it requires a seat and room for 1 MiB. `invented_tenants_have_one_share_of_the_room_for_spans`.

@@ -106,13 +106,33 @@ And making each large write wait for a new sum held writes that add nothing.
 
 `a_new_leader_leaves_reserved_room_alone` was an expected failure. The run on real nodes was not repeated.
 
+## Writes under claims
+
+A write under a claim could still take reserved room, so a tenant stored up to twice its quota. A guest's later writes and its outcome are both unknown at its claim, so something must give.
+
+| Way | Price |
+|---|---|
+| Reserve all that a guest may write | Gigabytes for each call |
+| Take writes out of the call's own reservation | Its outcome may no longer fit, and the result of a guest that has acted is lost |
+| Refuse them at their leader, like other writes | That sum is 300 ms old, and writes follow their claims at once. A wait there would block the small writes of the calls that could free room. |
+| Ask the ledger's leader for a larger reservation | A new request, and that leader knows only its own shard |
+| **Reserve the first write, and let later ones take turns at the tenant's leader** | A later write can fail while little is stored, after a wait of 2 s |
+
+- A claim that its guest waits for reserves that write too, so a lack of room is `undecided` and is not recorded. Each claim also has 4 KiB for writes that need no turn.
+- For more, the holder tells the tenant's leader of all its claims, quick ones too, and of the bytes that it is about to write (`tenancy/quota_grant/turns.rs`). It sends what the answer has room for.
+- A node tells only its smallest waiting write. If it told all, two nodes would block each other while one write fits.
+- One answer lets a node write a sixteenth of a shard's part of what is left, so a tenant far from its quota seldom asks.
+- A write with no room is first tried with none, as it may only replace a value.
+- For a minute after a write had to ask, that node makes no early claims for the tenant, since those cannot know their first write.
+
+**What failed.** The first version added a node's own request back to a room that had been cut off at zero, so each request fitted. A guest that writes five times stored 19 MB under a quota of 10. The older test, whose guests write one key, had passed.
+
+**Tests.** `writes_of_calls_with_keys_leave_reserved_room_alone` was an expected failure. `later_writes_of_calls_with_keys_leave_reserved_room_alone` and `a_write_of_a_call_with_a_key_waits_for_reserved_room_to_come_free` are new. All are in the simulator, and the run on real nodes was not repeated.
+
 ## Open
 
-A write under a claim can still take reserved room, so a tenant can store up to twice its quota until the outcomes expire. `writes_of_calls_with_keys_leave_reserved_room_alone` is an expected failure.
-A guest's later writes and its outcome are both unknown at its claim. So one of three must give: reserving for all that it may write, which is gigabytes; failing a write while little is stored, which its key then records for good; or the quota.
-To reserve only for the first write would pass that test, and mend no guest that writes twice.
-
-The sum also lags. A reservation counts after 300 ms, and a shard's sum can be 1.5 s old.
+The sum lags. A reservation counts after 300 ms, unless its own node has a write that takes turns, and a shard's sum can be 1.5 s old. `known_issue_writes_without_keys_take_room_that_was_just_reserved` is an expected failure.
+To close that, every claim near the quota would have to reach the tenant's leader before its guest acts, and every write would have to take turns.
 
 Reservations also refuse calls that 0.5.0 served, for tenants that store next to nothing. Each guest here writes once and has the default `limits.outcome`. The share is of `undecided` answers, in one run on three nodes:
 

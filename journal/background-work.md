@@ -1,0 +1,27 @@
+# Background work and other tenants' writes
+
+## The problem
+
+A rebuild, a tenant's deletion or a large tick raised the p99 of others' writes from under 10 ms to between 180 and 300. The target is 30.
+`torpor-bench scenario background` now plays all three beside calls with keys, each of which is a commit.
+
+## What we found
+
+Three nodes shared three or four cores of a machine with a load of 100 or more. With no background work the p99 was 15 to 55 ms there, so these runs cannot show whether the target is met.
+
+| Work | Finding |
+|---|---|
+| A tick of 60,000 services | It took 2.3 of 3 cores. Each shard keeps 32 firings under way, whatever that costs others, whose writes had a median of 24 ms against 5. Single entries of 14 bytes took 10 ms of CPU. We took those for sweeps, but their size and times fit `ReserveDue`, which moved 1,024 ticks. |
+| A deletion of 30,000 | The one thread that applies entries took half of the node's CPU. A step takes up to 9 ms, but all shards took theirs back to back, so a write waited for a step of each. |
+| A rebuild of 60,000 | It took a second, and others' p99 stayed at 12 ms. The rebuild of large values, which gave 181 ms, was not traced, and the scenario does not play it. |
+
+Syncs were not the cause: with the store in memory, the figures were as bad.
+
+## Ticks
+
+| Option | Verdict |
+|---|---|
+| Shrink the window as firings' overhead grows | Not built. A cold disk or a far zone would shrink it too. |
+| Rest after a claim that was slower than the quickest, while several tenants write | Chosen. A claim is a commit, so it sees what others' writes see, and distance cancels out. |
+
+With 20,000 ticks, one run each: a p99 of 230 ms without the rest and 102 with it, and a median of 27 and 21. The tick took 13.4 and 9.7 s, so the machine was busier in the first run, and some of the gain is the machine's.
