@@ -1,0 +1,62 @@
+# What is left of a real app's call
+
+## The problem
+
+With [kept images](kept-images.md) and the [faster engine](faster-javascript.md), the [waking load](app-loads.md) made 2.9 times the calls of 0.5.0. The targets are 3 times, 5 times workerd, and 70% of the hot capacity.
+
+All figures here are from `torpor-bench apps` with 4,000 services, on one or two cores of a machine with a load average of 60 to 190.
+
+## Where the time goes
+
+One profile of a release build, a minute into the waking load on two cores. About one call in eight loaded code.
+
+| Part | % of the node's CPU | Could go |
+|---|---|---|
+| Guests' own code | 48 | Only with a faster engine |
+| The front, with cold caches and two wakeups a call | 11 | Little |
+| Wasmtime, WASI and the host's loop. No function has 0.4%. | 10 | Little |
+| Making and freeing files, as the cache was still filling | 8 | It ends by itself |
+| Ticks, switches and `mprotect` | 7 | Most |
+| Reading and expanding images | 6 | With more room |
+| Copies: mostly putting back the pages that a call wrote | 5 | Little |
+| Reading the page map | 2 | |
+
+## What we changed
+
+Two nodes shared one core, and their load tools were stopped in turn, for 0.25 s each. Each figure is the CPU of a call over ten such turns.
+
+| Change | Load | Against the build before, by round |
+|---|---|---|
+| Slices of 2 ms in place of 0.5 | `hot` | -4%, -7%, -6%, -9%, +2% |
+| The same with 1 ms, not taken | `hot` | -1%, -6%, +1%, -7%, -11% |
+| Slices of 2 ms until a call has used 10 ms, and the pool's idle memory lent to images | `waking` | -8%, -14%, -13%, -7%, -14%, -18%, -22%, -3% |
+
+The lending was not timed alone. It gives a host at 4 GiB about 45% more room, which in a model cuts the calls that load from 21% to 16%.
+
+**The price of longer slices.** A quick call can wait 2 ms behind an ordinary one, where it waited 0.5. Beside a call that has used 10 ms, slices are short as before.
+In `scenario noisy`, modest tenants kept all their calls beside `spinners`, with a p99 of 22 ms against 26 beside nobody. `all` showed nothing: on five shared cores the sender itself was a second late, for both builds.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Both nodes at once on two cores | Three copies of one build differed by 57%. |
+| Stricter admission, as making files looked like churn | In a model the cache stops changing after its first minute, whatever the rule. |
+| Putting pages back just before the next call, which then finds them in the caches | 1% ± 1.2 in 16 rounds. An idle slot would keep the last call's bytes, so it is not worth that. |
+| Sending a rare service to an idle host once its own has three calls | Not built. A model of eight hosts gains no capacity. At 70% its wake p99 falls from 18 to 14 ms, and 3 more calls in 100 load. |
+
+## The roofline
+
+**Five times workerd is out of reach.** In one run on the JavaScript services, workerd made 1,271 calls a second a core, and Torpor 339 before these changes. All 1,540 isolates fitted, in 6.6 GiB against our 2.8.
+Five times is 0.16 ms a call. Our guests alone took 1.5 ms, so a host and a front that cost nothing would reach half of workerd. It keeps its heaps and has a JIT, and we have neither.
+
+workerd pays 27 to 30 ms for a call whose isolate does not fit. At 2.2 ms a call we draw level once 5% of its calls miss, and reach five times at 37%.
+By Zipf's law those need about 1.4 and 20 times as many active services as fit [calculated], and our own misses would rise too.
+
+**70% of the hot capacity** allows 0.5 ms beyond a hot call's 1.15. Loads take about 0.2 ms, and the rest is caches: a guest that is seldom called finds its heap and its page tables in none.
+
+**A small Rust guest** took 45 µs on two busy cores, where `wasmtime serve` took 66 with fresh instances and 27 with reused ones. A third is the kernel's, and the largest function of ours has under 1%.
+
+## Not built
+
+Wasmtime's loading in a storm, and paging in large components' data. [Cold functions](cold-functions.md#large-components) has the figures and the obstacles of both.
