@@ -92,25 +92,57 @@ declare module "torpor:key-value" {
     bytes: Uint8Array<ArrayBuffer>;
   }
 
+  /** With neither, the key lasts. */
+  type Expiry = { ttlSeconds?: number; expiresAt?: never } | { expiresAt?: Date; ttlSeconds?: never };
+
+  /** A value of `null` stands for an absent key. */
+  type Condition = { key: string; value: Value | null } | { key: string; exists: boolean };
+
+  type Write =
+    | ({ op: "set"; key: string; value: Value } & Expiry)
+    | { op: "delete"; key: string }
+    | ({ op: "increment"; key: string; delta?: number | bigint } & Expiry)
+    | ({ op: "expire"; key: string } & Expiry);
+
+  interface BatchResult {
+    committed: boolean;
+    /** The places of the conditions that do not hold. */
+    failed: number[];
+    /** The sum of each increment. */
+    counters: (number | bigint)[];
+  }
+
+  /** The listing is complete once `cursor` is `null`. Any page may be short, or empty. */
+  interface Page<Read> {
+    entries: { key: string; value: Read; expiresAt: Date | null }[];
+    cursor: string | null;
+  }
+
   /** Each method but `keys` is atomic. An absent key reads as `null`. */
   interface Store {
     get<Form extends keyof Forms = "text">(key: string, form?: Form): Promise<Forms[Form] | null>;
     getMany<Form extends keyof Forms = "text">(keys: string[], form?: Form): Promise<(Forms[Form] | null)[]>;
     has(key: string): Promise<boolean>;
-    set(key: string, value: Value): Promise<void>;
-    setMany(entries: Iterable<[string, Value]>): Promise<void>;
+    /** It replaces the key's expiry too. */
+    set(key: string, value: Value, expiry?: Expiry): Promise<void>;
+    setMany(entries: Iterable<[string, Value]>, expiry?: Expiry): Promise<void>;
     delete(key: string): Promise<void>;
     deleteMany(keys: string[]): Promise<void>;
-    /** Adds to a counter, which starts at zero, and gives the sum. A sum that a number would round comes as a bigint. */
-    increment(key: string, delta?: number): Promise<number>;
-    increment(key: string, delta: bigint): Promise<bigint>;
+    /** Adds to a counter, which starts at zero, and gives the sum. A sum that a number would round comes as a bigint. Only a new counter gets the expiry. */
+    increment(key: string, delta?: number, expiry?: Expiry): Promise<number>;
+    increment(key: string, delta: bigint, expiry?: Expiry): Promise<bigint>;
+    /** Replaces the key's expiry, and says whether the key exists. */
+    expire(key: string, expiry?: Expiry): Promise<boolean>;
+    /** Makes all of the writes if all conditions hold, and otherwise none. */
+    batch(batch: { conditions?: Condition[]; writes?: Write[] }): Promise<BatchResult>;
     /** Stores what `change` makes of the value. It runs again if another call has changed the value meanwhile. */
     update<Next extends Value, Form extends keyof Forms = "text">(
       key: string,
       change: (current: Forms[Form] | null) => Next | Promise<Next>,
       form?: Form,
     ): Promise<Next>;
-    keys(): AsyncIterable<string>;
+    keys(options?: { prefix?: string }): AsyncIterable<string>;
+    list<Form extends keyof Forms = "text">(options?: { prefix?: string; cursor?: string | null; limit?: number; form?: Form }): Promise<Page<Forms[Form]>>;
   }
 
   /** The name must be among the manifest's `key_value_stores`. The default is `default`. */

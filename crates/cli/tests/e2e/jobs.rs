@@ -275,7 +275,7 @@ export default {
   async fetch() {
     const ids = await sendBatch(["ack", "retry", "throw", "never"].map((does) => ({ body: { does } })));
     ids.push(await queue("a b").send(new Uint8Array([1, 2]), { delaySeconds: 0.1 }));
-    ids.push(await send("once", { key: "k", contentType: "text" }), await send("once", { key: "k", contentType: "text" }));
+    ids.push(await send("\uFEFFonce", { key: "k", contentType: "text" }), await send("\uFEFFonce", { key: "k", contentType: "text" }));
     const refused = await send("x".repeat(300000)).catch((error) => `${error.code} ${error.executed}`);
     return Response.json({ ids, refused });
   },
@@ -308,7 +308,7 @@ fn javascript_sends_messages_and_its_queue_handler_acknowledges_or_retries_each(
         ("done", "default throw 2"),
         ("dead", "default never 3"),
         ("done", "a b 2 1"),
-        ("done", "default once 1"),
+        ("done", "default \u{feff}once 1"),
     ];
     for (id, (state, seen)) in sent["ids"].as_array().unwrap().iter().zip(ends) {
         wait_state(&cluster, "js", id.as_str().unwrap(), state);

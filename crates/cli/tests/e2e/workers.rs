@@ -94,12 +94,13 @@ fn keeps_values_as_a_namespace_does(cluster: &Cluster) {
         .json(200);
     assert_eq!((&rest["keys"], &rest["list_complete"]), (&json!([{"name": "a:3"}]), &json!(true)));
 
-    call("/put?key=old").post("\0torpor-kv\0{\"expiration\":1}\nas it is").send().json(200);
-    assert!(call("/get?key=old").send().text().contains("as it is"));
-    fs::write(cluster.path("old"), "\0torpor-kv\0{\"expiration\":1}\ngone").unwrap();
-    let mut put = cluster.command(&["kv", "put", "--store", "LINKS", "old"]);
-    run(put.stdin(fs::File::open(cluster.path("old")).unwrap())).ok();
-    assert_eq!(call("/get?key=old").send().json(200)["value"], Value::Null);
+    call("/put?key=old").post("\0torpor-kv\0{\"metadata\":1}\nas it is").send().json(200);
+    assert!(call("/get?key=old").send().text().contains("\\nas it is"));
+    let export = cluster.cli(&["kv", "export", "--store", "LINKS", "--prefix=a:2"]).ok().to_owned();
+    let stored: Value = serde_json::from_str(&export).unwrap();
+    assert_eq!(first["keys"][1]["expiration"], stored["expires_unix_ms"].as_u64().unwrap() / 1000);
+    cluster.cli(&["kv", "put", "--store", "LINKS", "old", "--value=gone", "--ttl=1ms"]).ok();
+    wait_until("the expiry", || call("/get?key=old").send().json(200)["value"].is_null());
     assert_eq!(call("/list?prefix=old").send().json(200)["keys"], json!([]));
 }
 

@@ -46,7 +46,7 @@ const STORING: [(&str, &str, &str); 33] = [
     ("await store.set('key', 'new', { expirationTtl: 60 })", NO_OPTION, "old"),
     ("await store.set('key', 'new', { expirationTtl: undefined })", "", "new"),
     ("await store.get('key', { type: 'json' })", NO_OPTION, "old"),
-    ("await Array.fromAsync(store.keys({ prefix: 'a' }))", NO_OPTION, "old"),
+    ("await Array.fromAsync(store.keys({ start: 'a' }))", NO_OPTION, "old"),
     ("await Promise.all(['default'].map(open).map((it) => it.set('key', 'new')))", "", "new"),
     ("await store.setMany([['key', 'new']])", "", "new"),
     ("await store.setMany([['key', 'new', { expirationTtl: 60 }]])", NO_OPTION, "old"),

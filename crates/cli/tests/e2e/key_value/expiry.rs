@@ -160,3 +160,47 @@ fn python_has_expiry_prefixes_and_batches() {
         ])
     );
 }
+
+const JAVASCRIPT: &str = r#"
+import { open } from "torpor:key-value";
+const store = open();
+export default {
+  async fetch() {
+    const expiresAt = new Date(4e12);
+    await store.setMany([["s/1", "\uFEFFé"], ["s/2", "2"], ["t", ""]], { expiresAt });
+    const seen = [await store.increment("n", 2, { ttlSeconds: 3600 }), await store.expire("u")];
+    await store.set("s/&", new Uint8Array([255]), { ttlSeconds: 3600 });
+    seen.push(await store.expire("t", { ttlSeconds: 0.001 }), await store.expire("s/&"));
+    while (await store.has("t"));
+    const writes = [{ op: "set", key: "t", value: "x" }, { op: "increment", key: "n" }, { op: "delete", key: "s/2" }];
+    for (const _ of [1, 2]) seen.push(await store.batch({ conditions: [{ key: "t", value: null }], writes }));
+    const first = await store.list({ prefix: "s/", limit: 1, form: "bytes" });
+    seen.push(first, await store.list({ prefix: "s/", cursor: first.cursor }));
+    seen.push(await Array.fromAsync(store.keys({ prefix: "s/" })), `${await store.increment("big", 2n ** 62n + 1n, { expiresAt })}`);
+    for (const wrong of [{ ttlSeconds: 0 }, { expiresAt: 5 }, { ttl: 5 }, 5, expiresAt]) {
+      seen.push(await store.set("k", "", wrong).catch((error) => error.name));
+    }
+    seen.push(await open("third").set("k", "", { expiresAt }).catch((error) => error.code));
+    return Response.json(seen);
+  },
+};"#;
+
+#[test]
+fn javascript_has_expiry_prefixes_and_batches() {
+    let cluster = Cluster::start(1);
+    let manifest = "name = 'js'\nsource = 'app.wasm'\nbuild.script = 'app.js'\n";
+    fs::write(cluster.path("torpor.toml"), format!("{manifest}{STORES}")).unwrap();
+    fs::write(cluster.path("app.js"), JAVASCRIPT).unwrap();
+    cluster.cli(&["deploy", "--build"]).ok();
+    let text = json!({"key": "s/1", "value": "\u{feff}é", "expiresAt": "2096-10-02T07:06:40.000Z"});
+    let expected = json!([
+        2, false, true, true,
+        {"committed": true, "failed": [], "counters": [3]},
+        {"committed": false, "failed": [0], "counters": []},
+        {"entries": [{"key": "s/&", "value": {"0": 255}, "expiresAt": null}], "cursor": "s/1"},
+        {"entries": [text], "cursor": null},
+        ["s/&", "s/1"], "4611686018427387905",
+        "TypeError", "TypeError", "TypeError", "TypeError", "TypeError", "forbidden",
+    ]);
+    assert_eq!(cluster.call(0, "js", "/").send().json(200), expected);
+}

@@ -1,6 +1,6 @@
 // Gives the messages of `torpor:jobs` to a service's `queue` handler. Each is one job, so a batch has one message.
 
-const { Request, Response, URL, report } = engine;
+const { Request, Response, URL, exactText, report } = engine;
 
 type Request = InstanceType<typeof Request>;
 type Response = InstanceType<typeof Response>;
@@ -21,7 +21,7 @@ function again(why: string, { delaySeconds }: Retry = {}): Response {
 async function consume(request: Request, queue: string, handle: (batch: object) => unknown): Promise<Response> {
   const header = (name: string) => request.headers.get(name) ?? "";
   const type = header("content-type");
-  const body = await (type.startsWith("application/json") ? request.json() : type.startsWith("text/") ? request.text() : request.arrayBuffer());
+  const body = await (type.startsWith("application/json") ? request.json() : type.startsWith("text/") ? request.bytes().then(exactText) : request.arrayBuffer());
   const retry = (options?: Retry) => again("the handler asked for a retry", options);
   let own: Response | undefined;
   let ofBatch: Response | undefined;

@@ -1,12 +1,12 @@
 // A Worker's KV namespace, on one of the service's stores.
 //
-// A value with an expiry or metadata is stored behind a head: `MARK`, a line of JSON, and a line feed.
+// A value with metadata is stored behind a head: `MARK`, a line of JSON, and a line feed.
 // Any other is stored as it is, so that `torpor kv` reads and writes the same data.
 
 const { ReadableStream, Response, bytesOf, exactText, native, utf8 } = engine;
 
 type Bytes = Uint8Array;
-type Entry = { value: Bytes; expiration?: number; metadata?: unknown };
+type Entry = { value: Bytes; metadata?: unknown };
 
 const MARK = utf8("\0torpor-kv\0");
 const [TTL_MIN, METADATA_BYTES_MAX, LIST_MAX] = [60, 1024, 1000];
@@ -16,15 +16,13 @@ const KEYS_AT_ONCE = 128;
 
 const isMarked = (bytes: Bytes) => !native.compare_bytes(bytes.subarray(0, MARK.length), MARK);
 
-/** Nothing for one that is absent or has expired. */
 function entryOf(stored: unknown): Entry | undefined {
   const bytes = stored as Bytes | null;
   if (!bytes || !isMarked(bytes)) {
     return bytes ? { value: bytes } : undefined;
   }
   const end = bytes.indexOf(10);
-  const entry = { ...JSON.parse(exactText(bytes.subarray(MARK.length, end))), value: bytes.subarray(end + 1) };
-  return entry.expiration * 1000 <= Date.now() ? undefined : entry;
+  return { ...JSON.parse(exactText(bytes.subarray(MARK.length, end))), value: bytes.subarray(end + 1) };
 }
 
 function valueOf(entry: Entry | undefined, options?: string | Options): unknown {
@@ -48,24 +46,30 @@ function keyOf(key: unknown): string {
   return `${key}`.toWellFormed();
 }
 
-function headOf({ expiration, expirationTtl, metadata }: Options): object {
+function expiryOf({ expiration, expirationTtl }: Options): object {
   const now = Math.floor(Date.now() / 1000);
   const end = (expirationTtl ?? expiration) === undefined ? undefined : Math.trunc(expirationTtl === undefined ? expiration : now + Number(expirationTtl));
   if (end !== undefined && !(end >= now + TTL_MIN)) {
     throw new TypeError(`a key must expire at least ${TTL_MIN} seconds from now`);
   }
+  if (end === undefined) {
+    return {};
+  }
+  return expirationTtl === undefined ? { expiresAt: new Date(end * 1000) } : { ttlSeconds: end - now };
+}
+
+function headOf({ metadata }: Options): object {
   if (utf8(JSON.stringify(metadata)).length > METADATA_BYTES_MAX) {
     throw new TypeError(`metadata may take ${METADATA_BYTES_MAX} bytes as JSON`);
   }
-  return { expiration: end, metadata: metadata ?? undefined };
+  return { metadata: metadata ?? undefined };
 }
 
 class KvNamespace {
-  #name: string;
   #store: ReturnType<typeof engine.open>;
 
   constructor(name: string) {
-    [this.#name, this.#store] = [name, engine.open(name)];
+    this.#store = engine.open(name);
   }
 
   get(key: unknown, options?: string | Options): Promise<unknown> {
@@ -79,24 +83,22 @@ class KvNamespace {
   async put(key: unknown, given: unknown, options?: Options): Promise<void> {
     const value = typeof given === "string" || typeof given === "number" ? utf8(given) : given instanceof ReadableStream ? await new Response(given).bytes() : bytesOf(given);
     const head = JSON.stringify(options ? headOf(options) : {});
-    await this.#store.set(keyOf(key), head === "{}" && !isMarked(value) ? value : engine.joined([MARK, utf8(`${head}\n`), value]));
+    await this.#store.set(keyOf(key), head === "{}" && !isMarked(value) ? value : engine.joined([MARK, utf8(`${head}\n`), value]), expiryOf(options ?? {}));
   }
 
   async delete(key: unknown): Promise<void> {
     await this.#store.delete(keyOf(key));
   }
 
-  /** A cursor of the store is the key to go on from. A page has fewer keys than its limit if some have expired. */
+  /** A page has fewer keys than its limit if some have expired, or their values are large. */
   async list({ prefix, limit, cursor }: Options = {}): Promise<object> {
-    const [start, most] = [`${prefix ?? ""}`, Math.min(limit > 0 ? limit : LIST_MAX, LIST_MAX)];
-    const [page, after] = native.kv_keys(this.#name, cursor ? exactText(Uint8Array.fromBase64(cursor)) : start);
-    const matching = [...page, ...(after === undefined ? [] : [after])].filter((it) => it.startsWith(start));
-    const names = matching.splice(0, Math.min(most, page.length));
-    const keys = (await this.#entries(names)).flatMap((entry, at) => {
-      const { expiration, metadata } = entry ?? {};
-      return entry ? [{ name: names[at], ...(expiration && { expiration }), ...(metadata !== undefined && { metadata }) }] : [];
+    const [most, from] = [limit >= 1 ? Math.min(Math.trunc(limit), LIST_MAX) : LIST_MAX, cursor ? exactText(Uint8Array.fromBase64(cursor)) : ""];
+    const page = await this.#store.list({ prefix: `${prefix ?? ""}`.toWellFormed(), limit: most, cursor: from, form: "bytes" });
+    const keys = (page.entries as Options[]).map(({ key, value, expiresAt }) => {
+      const { metadata } = entryOf(value)!;
+      return { name: key, ...(expiresAt && { expiration: Math.floor(expiresAt / 1000) }), ...(metadata !== undefined && { metadata }) };
     });
-    return { keys, list_complete: !matching.length, ...(matching.length && { cursor: utf8(matching[0]).toBase64() }), cacheStatus: null };
+    return { keys, list_complete: page.cursor === null, ...(page.cursor !== null && { cursor: utf8(page.cursor).toBase64() }), cacheStatus: null };
   }
 
   async #read(key: unknown, shown: (entry: Entry | undefined) => unknown): Promise<unknown> {

@@ -145,6 +145,7 @@ export class ByteSource extends Source {
     const fill = this.fills.first;
     if (this.queuedSize) {
       this.isClosing = true;
+      this.isActive = false;
     } else if (fill && fill.filled % fill.elementSize) {
       this.error(new TypeError("the stream ends within an element of the reader's buffer"));
       throw this.reason;

@@ -71,6 +71,7 @@ export class Sink {
   aborting: (PromiseWithResolvers<undefined> & { reason: unknown; wasErroring: boolean }) | undefined;
   /** They are dropped at its end. */
   callbacks: SinkCallbacks;
+  onWriteError: ((reason: unknown) => void) | undefined;
   controller: object | undefined;
   /** For Node's `finished`. */
   ended: Outcome | undefined;
@@ -191,6 +192,7 @@ export class Sink {
   };
 
   notWritten = (reason: unknown): void => {
+    this.onWriteError?.(reason);
     if (this.state === "writable") {
       this.#takeCallbacks();
     }

@@ -50,7 +50,8 @@ export abstract class Source {
   queuedSize = 0;
   highWaterMark: number;
   isDisturbed = false;
-  isStarted = false;
+  /** From its start until it is asked to close, or ends. */
+  isActive = false;
   /** It closes once its queue is empty. */
   isClosing = false;
   isPulling = false;
@@ -83,7 +84,7 @@ export abstract class Source {
   /** `result` is that of its `start`. */
   start(result?: unknown): this {
     const begin = () => {
-      this.isStarted = true;
+      this.isActive = !this.isClosing && this.state === "readable";
       this.pullIfNeeded();
     };
     upon(slowly(result), begin, this.error);
@@ -107,12 +108,8 @@ export abstract class Source {
     }
   }
 
-  wantsMore(): boolean {
-    return (this.reads.first !== undefined || this.highWaterMark > this.queuedSize) && this.isStarted && !this.isClosing && this.state === "readable";
-  }
-
   pullIfNeeded(): void {
-    if (this.onPull && this.wantsMore()) {
+    if ((this.reads.first || this.highWaterMark > this.queuedSize) && this.onPull && this.isActive) {
       if (this.isPulling) {
         this.pullsAgain = true;
       } else {
@@ -171,6 +168,7 @@ export abstract class Source {
 
   #end(state: "closed" | "errored"): void {
     this.state = state;
+    this.isActive = false;
     this.onPull = this.onCancel = undefined;
     this.tell(this.lock?.closed);
     this.tell(this.ended);
@@ -237,6 +235,7 @@ export class ValueSource extends Source {
   close(): void {
     if (!this.isClosing && this.state === "readable") {
       this.isClosing = true;
+      this.isActive = false;
       if (!this.queue.first) {
         this.finish();
       }

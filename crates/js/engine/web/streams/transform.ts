@@ -5,11 +5,10 @@ import { type Callback, callbackOf, innerOf, ownerOf, requireInner, type Strateg
 import { ReadableStream } from "./readable.js";
 import { Sink } from "./sink.js";
 import { ValueSource } from "./source.js";
-import { after, deferred, rejected, resolved, shallowly, slowly, upon } from "./steps.js";
+import { after, deferred, rejected, shallowly, slowly, upon } from "./steps.js";
 import { WritableStream } from "./writable.js";
 
-interface Transformer {
-  transform?: Callback;
+interface Endings {
   flush?: Callback;
   cancel?: Callback;
 }
@@ -18,21 +17,30 @@ interface Transformer {
 class Transform extends ValueSource {
   isBlocked = true;
   unblock: (() => void) | undefined;
+  transform: Callback;
   /** They are dropped at its end. */
-  callbacks: Transformer;
+  callbacks: Endings;
+  /** Whether a write has failed without the transformer's doing. */
+  #isSkipped = false;
   sink: Sink;
   /** Only the first of a close, an abort and a cancel calls the transformer. */
   #ending: Promise<undefined> | undefined;
 
-  constructor(callbacks: Transformer, writing: Strategy, reading: Strategy) {
+  constructor(transform: Callback | undefined, callbacks: Endings, writing: Strategy, reading: Strategy) {
     super(reading, undefined, (reason) => this.#cancelled(reason));
     this.callbacks = callbacks;
     this.controller = new TransformStreamDefaultController(INNER, this);
-    this.sink = new Sink(writing, { write: (chunk) => (this.isBlocked ? this.#wait(chunk) : this.transform(chunk)), close: () => this.#flush(), abort: (reason) => this.#aborted(reason) });
+    this.transform = transform ?? ((chunk) => this.pass(chunk));
+    this.sink = new Sink(writing, {
+      write: (chunk) => (this.isBlocked ? this.#wait(chunk) : this.transform(chunk, this.controller)),
+      close: () => this.#flush(),
+      abort: (reason) => this.#aborted(reason),
+    });
+    this.sink.onWriteError = (reason) => this.#isSkipped || this.fail(reason);
   }
 
   pullIfNeeded(): void {
-    if (this.isBlocked && this.wantsMore()) {
+    if ((this.reads.first || this.highWaterMark > this.queuedSize) && this.isActive) {
       this.goOn();
     }
   }
@@ -49,18 +57,10 @@ class Transform extends ValueSource {
   #wait(chunk: unknown): Promise<unknown> {
     const { promise, resolve } = deferred();
     this.unblock = resolve as () => void;
-    return after(promise, () => (this.sink.state === "erroring" ? rejected(this.sink.reason) : this.transform(chunk)));
-  }
-
-  transform(chunk: unknown): unknown {
-    let result;
-    try {
-      const { transform } = this.callbacks;
-      result = transform ? transform(chunk, this.controller) : this.pass(chunk);
-    } catch (error) {
-      result = rejected(error);
-    }
-    return result === undefined ? result : after(resolved(result), undefined, (reason) => (this.fail(reason), rejected(reason)));
+    return after(promise, () => {
+      this.#isSkipped = this.sink.state === "erroring";
+      return this.#isSkipped ? rejected(this.sink.reason) : this.transform(chunk, this.controller);
+    });
   }
 
   pass(chunk: unknown): void {
@@ -75,7 +75,9 @@ class Transform extends ValueSource {
         throw this.reason;
       }
     }
-    this.isBlocked ||= !this.wantsMore();
+    if (!((this.reads.first || this.highWaterMark > this.queuedSize) && this.isActive)) {
+      this.isBlocked = true;
+    }
   }
 
   fail(reason: unknown): void {
@@ -103,7 +105,7 @@ class Transform extends ValueSource {
   }
 
   /** `other` is the side that has not asked for the end. */
-  #end(call: (callbacks: Transformer) => unknown, other: { state: string; reason: unknown }, onDone: () => void, onError: (reason: unknown) => void): Promise<undefined> {
+  #end(call: (callbacks: Endings) => unknown, other: { state: string; reason: unknown }, onDone: () => void, onError: (reason: unknown) => void): Promise<undefined> {
     if (!this.#ending) {
       const { promise, resolve, reject } = deferred();
       this.#ending = promise;
@@ -130,7 +132,7 @@ export class TransformStream<Input = any, Output = any> {
     if (readableType !== undefined || writableType !== undefined) {
       throw new RangeError("a transformer has no type");
     }
-    const inner = new Transform({ transform, flush, cancel }, withMark(ofWriting, 1), withMark(ofReading, 0));
+    const inner = new Transform(transform, { flush, cancel }, withMark(ofWriting, 1), withMark(ofReading, 0));
     const started = deferred();
     this.#writable = new WritableStream(INNER, inner.sink.start(started.promise));
     this.#readable = new ReadableStream(INNER, inner.start(started.promise));

@@ -11,7 +11,9 @@ export const sinkOf = (stream: unknown): Sink => innerOf(stream, Sink, "Writable
 export class WritableStream {
   [INNER]: Sink;
 
-  /** The modules here give `INNER` and the state. */
+  constructor(given: { write?(chunk: unknown): unknown; close?(): unknown; abort?(reason: unknown): unknown });
+  /** Only the modules here have `INNER`. */
+  constructor(key: typeof INNER, state: Sink);
   constructor(given: unknown = undefined, options?: unknown) {
     if (given === INNER) {
       this[INNER] = options as Sink;
