@@ -116,4 +116,3 @@ The price of the rule is that jobs wait for as long as callers alone use three q
 ## Left open
 
 - New jobs are not slowed while a replica is far behind.
-- A text message of `torpor:jobs` loses a byte order mark at its start, as the consumer reads it with `text()`.

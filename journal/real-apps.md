@@ -119,7 +119,7 @@ It is a program, which imports its Worker's code. Running it would need Cloudfla
 | A hash ignored its stream's options, and TLS its `minVersion`. | Neither was passed on. The latter now throws. |
 | On a route with files and a component, WebSockets did not upgrade, and a `GET` kept a client's `Meta-` headers. | Whether a call speaks the protocol was decided by its first route, which was the files'. |
 
-Expired KV keys stay. A read cannot delete one, as that could delete another call's new value, and the store has no expiry of its own.
+Expired KV keys stayed, since a read that deleted one could have deleted another call's new value. They now use [the store's own expiry](expiry.md).
 
 ## The client of `node:http`
 
