@@ -42,3 +42,38 @@ The founding leaves a plan in each data folder: the manifest's checksum, and the
 Filling could have been the first step of `node run`. But nodes finish at different times, and the root would mark the slow ones dead and rebuild them. A node would also keep the bucket's credentials.
 
 A drill uses the pause that a leader already has while it hands over. It is a key of the node's file and no row, so a backup of a drill restores as any other.
+
+## Figures
+
+Three nodes, the commands and SeaweedFS 4.18 shared three cores, in a debug build, on a machine with a load of 130 to 240. So times of CPU mean more than the others.
+
+| What | Figure |
+|---|---|
+| 20,000 idle services, 135,000 rows: a further backup | 0.75 and 0.90 s, and 45 and 121 KB sent. A first one sent 38 MB. |
+| 200,000 services, 1.28 million rows: a further backup | 5.2 and 5.9 s, and 1.1 and 0.7 MB sent. The command took 2.8 s of CPU, and the nodes 7.8 s, with an audit by the load tool beside it. |
+| 20,000 services at 500 calls a second | The newest backup was at most 15.6 s old. Each sent 0.5 to 0.8 MB. |
+| Their p99, alone and beside backups | 18 and 34 ms, 16 and 32, 72 and 103. **The target of a fifth more is missed.** The phases were 5 s with one backup, so backups ran three times as much of the time as by default, and on the nodes' cores. |
+| One node restores 600 MB of files | 1.2 to 1.3 s, nearly all of it CPU. Writing as many zeros took 0.21 to 0.27 s, so that is **a fifth of this disk's speed**, where the target is 70%. |
+| Twelve nodes restore the 200,000 services | 27 s for 926 MiB, with 62 s of CPU. The founding took 0.3 s. Rows are the limit there, and not the disk. |
+
+| Tried | Gain |
+|---|---|
+| Reserving an answer's buffer by its length | None that this machine could show: 1.8 to 2.2 s against 1.8 to 2.5, in three pairs |
+| Writing code and rows on two threads | Taken out again. With all cores busy it could gain nothing here, and two readers of one file broke a test that feeds a restore through a pipe. |
+
+### At the target's size
+
+These are linear estimates, for two million services of 350 KB on 400 machines.
+
+| | Estimate |
+|---|---|
+| The first backup, 700 GB at the 150 MB/s that was measured | 80 minutes |
+| A further one, at 230,000 rows a second | About a minute, so the newest is up to two minutes old |
+| The same with an hour's outcomes at 30,000 keys a second, two rows each | **About 17 minutes.** One command reads all rows, and most pages of outcomes are new each time. |
+| A restore: each node reads 9 GB of code and writes 3 million rows | About a minute for a node. All read 3.6 TB, so a store that gives 100 Gbit/s takes five minutes. One machine took 75. |
+
+## What is left
+
+- The walk reads four shards at a time in one process. More processes, or shards that send their own pages, would make its time fall with the cluster's size too.
+- Nothing paces the rows. Spreading a backup over its interval should lower its cost to callers' p99.
+- A node whose shard is a part of one in the backup reads all rows of that one, though only its own code. From three shards to twelve, each node read four times the rows that it kept.

@@ -4,6 +4,7 @@
 //! target as met or missed. A missed target is a figure; only a broken promise fails the command.
 
 mod background;
+mod backup;
 mod busy;
 mod capacity;
 mod forwarded;
@@ -77,6 +78,9 @@ pub struct Options {
     /// Play only these parts of `jobs` [default: each in turn]
     #[arg(long, value_delimiter = ',')]
     job_parts: Option<Vec<jobs::Part>>,
+    /// Where `backup` writes, with the `AWS_` variables of `torpor cluster backup`. It leaves its objects there
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", required_if_eq("scenarios", "backup"))]
+    bucket: Option<String>,
     /// Take this for the capacity in `overload` and `stalls`, so that two builds are offered the same calls
     #[arg(long, value_name = "CALLS_PER_S", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
     capacity: Option<u32>,
@@ -141,6 +145,8 @@ enum Scenario {
     Background,
     /// Wakes at the peak, on machines that pay for each packet and lose their cores. It needs root, and two cores for each node and for the load
     BusyMachines,
+    /// Steady calls with and without continuous backups, and then twelve nodes that restore themselves
+    Backup,
 }
 
 /// The number of services for which the targets are stated.
@@ -196,6 +202,7 @@ pub fn run(options: &Options) -> Result<bool> {
                     overload::play(&setting, Ordeal::Surges, &mut summary).await?
                 }
                 Scenario::Stalls => overload::play(&setting, Ordeal::Stalls, &mut summary).await?,
+                Scenario::Backup => backup::play(&setting, &mut summary).await?,
                 Scenario::Keyed => keyed::play(&setting, &mut summary).await?,
                 Scenario::Jobs => jobs::play(&setting, &mut summary).await?,
                 Scenario::Forwarded => forwarded::play(&setting, &mut summary).await?,

@@ -254,6 +254,8 @@ impl Described {
         self.send("post /v1/cluster/backup/rows", [6, 0, 0, 0, 0]);
         let digest = Digest::of(&fs::read(repo(crate::key_value::CAPABLE)).unwrap());
         self.send("post /v1/cluster/backup/code", [&[6, 0, 1][..], &digest.0].concat());
+        self.send("post /v1/cluster/backup/sign", [&[6][..], &digest.0].concat());
+        self.send("post /v1/cluster/backup/made", [6, 0, 0]);
         self.ok("post /v1/cluster/members/{member}/drain", Value::Null);
         self.ok("delete /v1/cluster/members/{member}", Value::Null);
     }
@@ -276,6 +278,11 @@ fn the_description_matches_the_server() {
     api.use_a_domain();
     api.use_a_tenant();
     api.use_the_cluster();
+    drop(api.cluster);
+    let doubted;
+    (api.cluster, doubted) = crate::released::of_0_5::with_a_tenant_in_doubt();
+    api.set("{tenant}", doubted);
+    api.ok("post T/resume-new-owner", Value::Null);
 
     for (path, item) in api.document["paths"].as_object().unwrap() {
         let refusal = api.cluster.control(0, &api.fill(path)).method("PATCH").send();

@@ -4,7 +4,7 @@
 //! record one again with a later build.
 
 mod of_0_4;
-mod of_0_5;
+pub mod of_0_5;
 
 use std::fs;
 use std::net::TcpListener;

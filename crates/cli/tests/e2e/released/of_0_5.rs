@@ -38,6 +38,12 @@ fn in_doubt(cluster: &Cluster) -> Vec<String> {
     doubted.map(|it| it["tenant"].as_str().unwrap().into()).collect()
 }
 
+pub fn with_a_tenant_in_doubt() -> (Cluster, String) {
+    let cluster = restored(UNCONFIRMED, &["--number", "3"]);
+    let tenant = in_doubt(&cluster).remove(0);
+    (cluster, tenant)
+}
+
 fn assert_confirmed(cluster: &Cluster) {
     assert_whole(cluster);
     ["keyed", "ended"].into_iter().for_each(|tenant| assert_stays_void(cluster, tenant));

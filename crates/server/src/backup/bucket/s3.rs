@@ -29,6 +29,7 @@ const BYTES_PER_SECOND_MIN: u64 = 128 << 10;
 const RETRY_TIME_MAX: Duration = Duration::from_secs(20);
 const RETRIES_MAX: usize = 6;
 const ANSWER_BYTES_MAX: usize = 3 << 30;
+const RESERVED_BYTES_MAX: u64 = 16 << 20;
 
 pub(super) fn connect(
     bucket: &str,
@@ -116,7 +117,9 @@ impl Transport {
             HttpError::new_boxed(kind, format!("{:#}", anyhow::Error::new(error)).into())
         })?;
         let (head, mut body) = answer.into_parts();
-        let (began, mut bytes) = (tokio::time::Instant::now(), Vec::new());
+        let expected = hyper::body::Body::size_hint(&body).lower().min(RESERVED_BYTES_MAX);
+        let (began, mut bytes) =
+            (tokio::time::Instant::now(), Vec::with_capacity(expected as usize));
         loop {
             let until =
                 (began + time_for(bytes.len())).min(tokio::time::Instant::now() + SILENCE_MAX);
