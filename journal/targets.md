@@ -32,7 +32,9 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a very busy machine. 5,000 take 3.9 KiB each (12.2 with TLS), and no CPU that shows. A core makes 68,000 to 520,000 deliveries a second, against Pushpin's 7,000, and 10,000 echoes against 700. All 26,839 calls of another tenant succeeded in four storms. [More](websockets.md#figures) | Memory, Pushpin and bystanders are met at that size. The full size and the p99 are open |
 | An operator | Yesterday's logs, a ranking by CPU, a quota on it, a hold, and usage by day | Built: [logs](stored-logs.md) and [the others](cpu-of-tenants.md). Their speed was not measured. | Met |
 | | Scoped operator tokens, rotating the key of secrets, and a fleet's settings in one place | Not built | Open |
-| Backups | The newest is under 60 s old, and a restore runs at 70% of the disks' speed | Not built | Open |
+| Backups, on a very busy machine | With 200,000 services under load, the newest is under 60 s old | [A backup](bucket-backups.md#figures) of 200,000 idle services takes 6 s. With 20,000 under load, the newest was at most 15.6 s old. | Met in part |
+| | Bystanders' p99 rises by under a fifth | 1.4 to 2.0 times, with the command and the store on the nodes' cores | Missed |
+| | Twelve nodes restore at 70% of the disk's speed | One node writes code at 490 MB/s, a fifth of that. Twelve on three cores wrote mostly rows at 35 MB/s. | Missed |
 | The release | New features cost a plain call at most 3% | [22% more CPU, and 23% fewer calls](#on-a-quiet-machine) on two full cores. [Paired runs](plain-call.md) on a busy machine found 3.1% ± 1.4. The difference is not explained, and nothing is mended. | Missed |
 | | A dormant service takes under 256 bytes | 289 to 322 | Open |
 
