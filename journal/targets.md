@@ -19,7 +19,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
 | | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
-| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). On a busy machine, Hono's cold call and disk are [as before](real-apps.md#a-hono-api-and-a-page-against-050), and its warm CPU is half. The AI SDK's 10,000 tokens take [about 3 of their 5 s](streams-in-javascript.md#in-a-real-node), and did not fit while the machine was at its busiest. | Met, with little room for the stream |
+| JavaScript | Ordinary apps run unmodified, at under 5% of cost to a plain Hono app | Six frameworks, Express, both PostgreSQL drivers and better-auth [run as they are](real-apps.md#figures). On a busy machine, Hono's cold call and disk are [as before](real-apps.md#a-hono-api-and-a-page-against-050), and its warm CPU is half. The AI SDK's 10,000 tokens take [about 3 of their 5 s](streams-in-javascript.md#in-a-real-node), and did not fit while the machine was at its busiest. | Met, but for the stream on a saturated machine |
 | | A sign-up and a sign-in with better-auth in 1 s | 0.33 to 0.52 s, on a busy machine | Met |
 | | The time of a change of secret, where top-level code reads it | 0.3 s for a small script and 1.2 to 1.6 s for better-auth, on a busy machine. The first for an engine takes 6 s. | Measured |
 | Python | Django, Flask and FastAPI run unmodified | 3 of 3, with PostgreSQL, also with [`psycopg2` and `create_all()`](python-ordinary-apps.md). Other top-level code has no network. | Met |
