@@ -1531,6 +1531,8 @@ components:
         concurrent_calls: {type: [integer, "null"]}
         calls_per_second: {type: [integer, "null"]}
         cpu_ms_per_second: {type: [integer, "null"]}
+        connections: {type: [integer, "null"]}
+        deliveries_per_second: {type: [integer, "null"]}
         max_memory_bytes: {type: [integer, "null"]}
         max_timeout_ms: {type: [integer, "null"]}
         max_cpu_ms: {type: [integer, "null"]}
@@ -1543,7 +1545,7 @@ components:
         storage_bytes: {type: integer, minimum: 0}
     Usage:
       type: object
-      required: [calls, cpu_us, memory_mib_us, request_bytes, response_bytes, key_value_operations]
+      required: [calls, cpu_us, memory_mib_us, request_bytes, response_bytes, key_value_operations, connection_ms, deliveries]
       properties:
         calls: {type: integer, minimum: 0}
         cpu_us: {type: integer, minimum: 0}
@@ -1551,6 +1553,8 @@ components:
         request_bytes: {type: integer, minimum: 0}
         response_bytes: {type: integer, minimum: 0}
         key_value_operations: {type: integer, minimum: 0}
+        connection_ms: {type: integer, minimum: 0}
+        deliveries: {type: integer, minimum: 0}
     DayPage:
       type: object
       required: [items, next]

@@ -132,6 +132,7 @@ impl Closure {
     pub const FAILED: Closure = Closure::of(1011, "the service failed");
     pub const OVERSUBSCRIBED: Closure = Closure::of(1011, "a connection may have 64 channels");
     pub const MISSED: Closure = Closure::of(1013, "a message may have been missed: connect again");
+    pub const OVER_QUOTA: Closure = Closure::of(1013, "the tenant is at its quota of connections");
     pub const OVERLOADED: Closure = Closure::of(1013, "there is no room just now");
 
     const REASON_BYTES_MAX: usize = 123;

@@ -30,6 +30,9 @@ pub enum Quota {
     MaxCpuMs,
     MaxKeyRetentionMs,
     CpuMsPerSecond,
+    /// WebSockets and event streams that nodes hold.
+    Connections,
+    DeliveriesPerSecond,
 }
 
 impl Quota {
@@ -42,6 +45,8 @@ impl Quota {
             Quota::ConcurrentCalls => "concurrent_calls",
             Quota::CallsPerSecond => "calls_per_second",
             Quota::CpuMsPerSecond => "cpu_ms_per_second",
+            Quota::Connections => "connections",
+            Quota::DeliveriesPerSecond => "deliveries_per_second",
             Quota::MaxMemoryBytes => "max_memory_bytes",
             Quota::MaxTimeoutMs => "max_timeout_ms",
             Quota::MaxCpuMs => "max_cpu_ms",
@@ -64,6 +69,7 @@ pub fn validate(changes: &QuotaChanges) -> Result<(), Invalid> {
     let needs_one = |it: Quota| {
         it.is_ceiling()
             || matches!(it, Quota::ConcurrentCalls | Quota::CallsPerSecond | Quota::CpuMsPerSecond)
+            || it == Quota::DeliveriesPerSecond
     };
     match changes.iter().find(|(quota, limit)| needs_one(**quota) && **limit == Some(0)) {
         Some((quota, _)) => Err(Invalid(format!("{} must be at least 1", quota.as_str()))),
@@ -215,6 +221,21 @@ pub struct Usage {
     pub request_bytes: u64,
     pub response_bytes: u64,
     pub key_value_operations: u64,
+    /// How long each of its WebSockets and event streams was held.
+    #[serde(default)]
+    pub connection_ms: u64,
+    /// Each published message, times its subscribers.
+    #[serde(default)]
+    pub deliveries: u64,
+}
+
+/// The fields of [`Usage`] that release 0.5.0 had.
+pub type Usage0_5 = [u64; 6];
+
+impl From<Usage0_5> for Usage {
+    fn from([early @ .., request_bytes, response_bytes, key_value_operations]: Usage0_5) -> Usage {
+        Usage { request_bytes, response_bytes, key_value_operations, ..early.into() }
+    }
 }
 
 /// The first fields of [`Usage`], which are all that builds up to 14d1862 stored.
@@ -242,6 +263,8 @@ impl AddAssign for Usage {
         self.response_bytes = self.response_bytes.saturating_add(other.response_bytes);
         self.key_value_operations =
             self.key_value_operations.saturating_add(other.key_value_operations);
+        self.connection_ms = self.connection_ms.saturating_add(other.connection_ms);
+        self.deliveries = self.deliveries.saturating_add(other.deliveries);
     }
 }
 

@@ -47,7 +47,7 @@ fn likeliest(bug: Bug) -> (Scenario, Option<u16>) {
             Scenario::Connections
         }
         Bug::TrustOldCursor | Bug::IgnoreGap | Bug::DeliverRepeats => Scenario::Channels,
-        Bug::LeaveAtDeposedRelay => Scenario::Channels,
+        Bug::LeaveAtDeposedRelay | Bug::SocketsBeyondQuota => Scenario::Channels,
         Bug::ListingWithoutParts | Bug::UnheldParts => Scenario::Sites,
         Bug::ShortOwnersReceipt => Scenario::Stores,
         Bug::RetryLiveAttempts | Bug::ResumptionForgetsJobs | Bug::TickWithoutJob => Scenario::Jobs,

@@ -341,6 +341,8 @@ bugs! {
     LeaveAtDeposedRelay,
     /// A deletion or a suspension closes no idle socket.
     SocketOutlivesService,
+    /// An entry closes no socket for its tenant's quota.
+    SocketsBeyondQuota,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

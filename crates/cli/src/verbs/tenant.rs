@@ -126,6 +126,12 @@ pub struct Quotas {
     /// Milliseconds of CPU in a second, in the whole cluster: 1000 is one core
     #[arg(long, value_name = "N", value_parser = count)]
     cpu_ms_per_second: Option<Limit>,
+    /// WebSockets and event streams that are held at once, in the whole cluster
+    #[arg(long, value_name = "N", value_parser = count)]
+    connections: Option<Limit>,
+    /// Published messages in a second, each times its subscribers
+    #[arg(long, value_name = "N", value_parser = count)]
+    deliveries_per_second: Option<Limit>,
     /// The highest `limits.memory` of a new revision
     #[arg(long, value_name = "SIZE", value_parser = size)]
     max_memory: Option<Limit>,
@@ -169,6 +175,8 @@ impl Quotas {
             (Quota::ConcurrentCalls, self.concurrent_calls),
             (Quota::CallsPerSecond, self.calls_per_second),
             (Quota::CpuMsPerSecond, self.cpu_ms_per_second),
+            (Quota::Connections, self.connections),
+            (Quota::DeliveriesPerSecond, self.deliveries_per_second),
             (Quota::MaxMemoryBytes, self.max_memory),
             (Quota::MaxTimeoutMs, self.max_timeout),
             (Quota::MaxCpuMs, self.max_cpu),
@@ -294,6 +302,8 @@ fn describe(
         (Quota::ConcurrentCalls, count, None, None),
         (Quota::CallsPerSecond, count, None, None),
         (Quota::CpuMsPerSecond, count, None, None),
+        (Quota::Connections, count, None, None),
+        (Quota::DeliveriesPerSecond, count, None, None),
         (Quota::MaxMemoryBytes, size, None, None),
         (Quota::MaxTimeoutMs, count, None, None),
         (Quota::MaxCpuMs, count, None, None),
@@ -303,7 +313,7 @@ fn describe(
         let limit = quotas.get(&quota).copied().or(default).map_or("none".into(), show);
         [quota.as_str().into(), limit, held.map(show).unwrap_or_default()]
     });
-    let [calls, cpu, memory, received, sent, operations] = figures(usage);
+    let [calls, cpu, memory, received, sent, operations, held, deliveries] = figures(usage);
     let quotas = output::table(["QUOTA", "LIMIT", "HELD"], rows);
     let state = match ownership {
         0 => state.describe().into(),
@@ -313,19 +323,31 @@ fn describe(
     };
     format!(
         "{tenant} is {state}\n{quotas}\nused so far: {calls} calls, {cpu} s of CPU, {memory} MiB-s of memory, \
-         {received} bytes in, {sent} bytes out, {operations} key-value operations"
+         {received} bytes in, {sent} bytes out, {operations} key-value operations, \
+         {held} s of held connections, {deliveries} deliveries"
     )
 }
 
-pub(super) const USAGE_HEADING: [&str; 6] =
-    ["CALLS", "CPU (s)", "MEMORY (MiB-s)", "BYTES IN", "BYTES OUT", "KEY-VALUE"];
+pub(super) const USAGE_HEADING: [&str; 8] = [
+    "CALLS",
+    "CPU (s)",
+    "MEMORY (MiB-s)",
+    "BYTES IN",
+    "BYTES OUT",
+    "KEY-VALUE",
+    "HELD (s)",
+    "DELIVERIES",
+];
 
-pub(super) fn figures(usage: &Usage) -> [String; 6] {
+pub(super) fn figures(usage: &Usage) -> [String; 8] {
     let seconds = |micros| format!("{:.3}", Duration::from_micros(micros).as_secs_f64());
     let [calls, received, sent, operations] =
         [usage.calls, usage.request_bytes, usage.response_bytes, usage.key_value_operations]
             .map(|it| it.to_string());
-    [calls, seconds(usage.cpu_us), seconds(usage.memory_mib_us), received, sent, operations]
+    let [cpu, memory] = [usage.cpu_us, usage.memory_mib_us].map(seconds);
+    let [held, deliveries] =
+        [usage.connection_ms / 1000, usage.deliveries].map(|it| it.to_string());
+    [calls, cpu, memory, received, sent, operations, held, deliveries]
 }
 
 async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
@@ -354,11 +376,11 @@ async fn tokens(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::
 async fn usage(tenant: &Name, client: &Client, settings: &Settings) -> anyhow::Result<()> {
     let services: Vec<ServiceUsage> = client.list(format!("{}/usage", tenant_path(tenant))).await?;
     let rows = services.iter().map(|ServiceUsage { service, usage }| {
-        let [calls, cpu, memory, received, sent, operations] = figures(usage);
-        [service.to_string(), calls, cpu, memory, received, sent, operations]
+        let [a, b, c, d, e, f, g, h] = figures(usage);
+        [service.to_string(), a, b, c, d, e, f, g, h]
     });
-    let [a, b, c, d, e, f] = USAGE_HEADING;
-    let table = output::table(["SERVICE", a, b, c, d, e, f], rows);
+    let [a, b, c, d, e, f, g, h] = USAGE_HEADING;
+    let table = output::table(["SERVICE", a, b, c, d, e, f, g, h], rows);
     output::result(settings.json, &services, table)
 }
 

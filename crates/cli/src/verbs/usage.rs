@@ -21,13 +21,13 @@ pub async fn run(Arguments { from, to }: Arguments, settings: &Settings) -> anyh
     let days: Vec<TenantDay> =
         settings.client()?.list(format!("/v1/usage?from={from}{to}")).await?;
     let row = |it: &TenantDay| {
-        let [a, b, c, d, e, f] = figures(&it.usage);
-        [it.day.to_string(), it.tenant.to_string(), a, b, c, d, e, f]
+        let [a, b, c, d, e, f, g, h] = figures(&it.usage);
+        [it.day.to_string(), it.tenant.to_string(), a, b, c, d, e, f, g, h]
     };
-    let [a, b, c, d, e, f] = USAGE_HEADING;
+    let [a, b, c, d, e, f, g, h] = USAGE_HEADING;
     output::result(
         settings.json,
         &days,
-        output::table(["DAY", "TENANT", a, b, c, d, e, f], days.iter().map(row)),
+        output::table(["DAY", "TENANT", a, b, c, d, e, f, g, h], days.iter().map(row)),
     )
 }

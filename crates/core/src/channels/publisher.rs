@@ -105,11 +105,11 @@ impl Publisher {
         &mut self,
         number: u64,
         result: Result<u64, Problem>,
-    ) -> Option<(Asker, Result<u64, Problem>)> {
+    ) -> Option<(Asker, Arc<Publish>, Result<u64, Problem>)> {
         let pending = self.remove(number)?;
         // A refusal says nothing of another attempt.
         let result = result.map_err(|it| if pending.attempts > 1 { unknown() } else { it });
-        Some((pending.asker, result))
+        Some((pending.asker, pending.publish, result))
     }
 
     fn remove(&mut self, number: u64) -> Option<Pending> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use torpor_fair::Tally;
 use torpor_model::channel::{Channel, Closure, SUBSCRIPTIONS_MAX};
+use torpor_model::tenant::{Ownership, Usage};
 use torpor_model::{Cause, Code, Generation, Instant, Name, ServiceId};
 use torpor_state::map::{ClusterMap, GroupId, Hash, NodeId};
 use torpor_state::planted::{Bug, Planted};
@@ -20,6 +21,7 @@ use super::{
     FromRelay, Publish, SocketId, Topic,
 };
 use crate::config::TICK;
+use crate::tenancy::meter::Payer;
 use crate::timed::Timed;
 
 /// Of all sockets. Beyond its tenant's share, a socket is closed.
@@ -30,15 +32,22 @@ const DRIVER_WAIT: Duration = Duration::from_millis(200);
 const REMEMBER_FOR: Duration = Duration::from_secs(8);
 /// Fewer sockets than this are no storm.
 const CLOSES_PER_TICK_MIN: usize = 10;
+/// An open socket is billed after this, in a round over all of them that takes so many ticks.
+const BILL_AFTER: Duration = Duration::from_secs(9 * 60);
+const BILLING_TICKS: usize = 300;
 
 pub(crate) struct Subscribers {
     map: Arc<ClusterMap>,
+    now: Instant,
     planted: Planted,
     /// The driver bounds them.
     sockets: BTreeMap<SocketId, Socket>,
     services: BTreeMap<ServiceId, Held>,
     topics: BTreeMap<Topic, Audience>,
     subscriptions: Tally,
+    tenants: Tally,
+    /// Where the round of billing goes on.
+    billed_to: SocketId,
     sessions: BTreeMap<GroupId, Session>,
     /// The sessions that may have something to send.
     touched: BTreeSet<GroupId>,
@@ -52,13 +61,15 @@ pub(crate) struct Subscribers {
     numbers: u64,
     pub outbox: Vec<(NodeId, ChannelMessage)>,
     pub effects: Vec<ChannelEffect>,
-    /// The bytes that were delivered, for the meter.
-    pub sent: Vec<(Arc<Publish>, u64)>,
+    /// For the meter. Each socket that ends is among them.
+    pub used: Vec<(Payer, Usage)>,
 }
 
 struct Socket {
     service: ServiceId,
     generation: Generation,
+    opened_at: Instant,
+    billed_at: Instant,
     topics: Vec<Topic>,
     /// It keeps these of them until a relay that still leads has answered, since it may have missed a publish to one.
     unwanted: Vec<Topic>,
@@ -70,6 +81,8 @@ struct Socket {
 struct Held {
     sockets: BTreeSet<SocketId>,
     is_unchecked: bool,
+    /// As of the last check.
+    ownership: Ownership,
 }
 
 struct Audience {
@@ -86,11 +99,14 @@ impl Subscribers {
     pub fn new(map: Arc<ClusterMap>, planted: Planted) -> Subscribers {
         Subscribers {
             map,
+            now: Instant(0),
             planted,
             sockets: BTreeMap::new(),
             services: BTreeMap::new(),
             topics: BTreeMap::new(),
             subscriptions: Tally::default(),
+            tenants: Tally::default(),
+            billed_to: SocketId(0),
             sessions: BTreeMap::new(),
             touched: BTreeSet::new(),
             unchecked: VecDeque::new(),
@@ -101,7 +117,7 @@ impl Subscribers {
             numbers: 0,
             outbox: Vec::new(),
             effects: Vec::new(),
-            sent: Vec::new(),
+            used: Vec::new(),
         }
     }
 
@@ -113,10 +129,15 @@ impl Subscribers {
         self.subscriptions.total()
     }
 
+    pub fn sockets_of(&self, tenant: &Name) -> u64 {
+        self.tenants.held(tenant) as u64
+    }
+
     pub fn has_work(&self) -> bool {
         !(self.touched.is_empty()
             && self.unchecked.is_empty()
             && self.outbox.is_empty()
+            && self.used.is_empty()
             && self.effects.is_empty())
     }
 
@@ -131,7 +152,8 @@ impl Subscribers {
     }
 
     /// Each successor of a shard gets its part of the session, with the cursor.
-    pub fn follow(&mut self, map: &Arc<ClusterMap>) {
+    pub fn follow(&mut self, map: &Arc<ClusterMap>, now: Instant) {
+        self.now = now;
         if Arc::ptr_eq(&self.map, map) {
             return;
         }
@@ -162,9 +184,12 @@ impl Subscribers {
                 if self.services[&service].sockets.len() == 1 {
                     self.recheck(&service);
                 }
-                let (topics, unwanted) = Default::default();
-                self.sockets
-                    .insert(socket, Socket { service, generation, topics, unwanted, waits: false });
+                self.tenants.add(&service.tenant);
+                let (topics, unwanted, waits) = Default::default();
+                let (opened_at, billed_at) = (self.now, self.now);
+                let new =
+                    Socket { service, generation, opened_at, billed_at, topics, unwanted, waits };
+                self.sockets.insert(socket, new);
                 if self.is_closed {
                     self.close(socket, Closure::DRAINING);
                 }
@@ -270,7 +295,9 @@ impl Subscribers {
 
     /// Returns whether it was open.
     fn remove(&mut self, id: SocketId) -> bool {
+        self.bill(id);
         let Some(Socket { service, topics, .. }) = self.sockets.remove(&id) else { return false };
+        self.tenants.remove(&service.tenant);
         topics.into_iter().for_each(|topic| self.leave(id, topic));
         let held = self.services.get_mut(&service).expect("it has a socket");
         held.sockets.remove(&id);
@@ -281,7 +308,34 @@ impl Subscribers {
         true
     }
 
-    fn close(&mut self, id: SocketId, closure: Closure) {
+    fn bill(&mut self, id: SocketId) {
+        let Some(Socket { service, generation, billed_at, .. }) = self.sockets.get_mut(&id) else {
+            return;
+        };
+        let connection_ms = (self.now - std::mem::replace(billed_at, self.now)).as_millis() as u64;
+        let payer = (service.clone(), *generation, self.services[service].ownership);
+        self.used.push((payer, Usage { connection_ms, ..Usage::default() }));
+    }
+
+    fn bill_some(&mut self) {
+        let round = self.sockets.range(self.billed_to..).chain(&self.sockets);
+        let mut due = Vec::new();
+        for (id, socket) in round.take(self.sockets.len().div_ceil(BILLING_TICKS)) {
+            self.billed_to = SocketId(id.0 + 1);
+            due.extend((self.now - socket.billed_at >= BILL_AFTER).then_some(*id));
+        }
+        due.into_iter().for_each(|id| self.bill(id));
+    }
+
+    /// Closes all but so many of the tenant's sockets, from the newest.
+    pub fn close_beyond(&mut self, tenant: &Name, most: u64) {
+        let own = self.sockets.iter().filter(|(_, it)| it.service.tenant == *tenant);
+        let mut own = Vec::from_iter(own.map(|(id, it)| (it.opened_at, *id)));
+        own.sort_unstable();
+        own.iter().skip(most as usize).rev().for_each(|it| self.close(it.1, Closure::OVER_QUOTA));
+    }
+
+    pub fn close(&mut self, id: SocketId, closure: Closure) {
         if self.remove(id) {
             self.effects.push(ChannelEffect::Close(id, closure));
         }
@@ -397,7 +451,9 @@ impl Subscribers {
         self.numbers += 1;
         let (id, tenant) = (DeliveryId(self.numbers), publish.service.tenant.clone());
         self.effects.push(ChannelEffect::Deliver(Delivery { id, tenant, items }));
-        self.sent.push((publish, bytes));
+        let payer = (publish.service.clone(), publish.generation, publish.ownership);
+        self.used
+            .push((payer, Usage { response_bytes: bytes, deliveries: count, ..<_>::default() }));
         (Some(id), count)
     }
 
@@ -463,6 +519,7 @@ impl Subscribers {
             self.touched.insert(*group);
         }
         lost.into_iter().for_each(|topic| self.close_topic(topic, &Closure::MISSED));
+        self.bill_some();
         let (departing, pace) = &mut self.departing;
         let now_due = departing.split_off(departing.len().saturating_sub(*pace));
         now_due.into_iter().for_each(|id| self.close(id, Closure::DRAINING));
@@ -496,6 +553,9 @@ impl Subscribers {
             _ if self.planted.has(Bug::SocketOutlivesService) => return true,
             ShardResponse::Route(Some(it)) if it.cause == Cause::Hold => (ALL, Closure::SUSPENDED),
             ShardResponse::Route(Some(it)) if it.release.is_some() => {
+                self.services
+                    .entry(service.clone())
+                    .and_modify(|held| held.ownership = it.ownership);
                 (it.ownership.floor, Closure::DELETED)
             }
             ShardResponse::Route(Some(deleted)) => (deleted.generation, Closure::DELETED),

@@ -2,23 +2,24 @@
 
 use std::time::Duration;
 
-use torpor_model::channel::Item;
+use torpor_model::channel::{Closure, Item};
 use torpor_model::host_call::HostReply;
-use torpor_model::tenant::Usage;
 use torpor_model::{Instant, MachineTime, Problem, ServiceId};
 use torpor_state::map::NodeId;
+use torpor_state::planted::Bug;
 use torpor_state::{Query, Route, ShardResponse};
 
 use super::Node;
 use crate::channels::{
-    Asker, Attempt, ChannelMessage, Pending, Publish, Publisher, Subscribers, leaderless,
+    Asker, Attempt, ChannelEvent, ChannelMessage, Pending, Publish, Publisher, Subscribers,
+    leaderless,
 };
 use crate::config::{Config, LEASE};
 use crate::control::ControlReply;
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
 use crate::shard::rpc::RpcCaller;
-use crate::tenancy::meter;
+use crate::tenancy::{channels as quotas, meter};
 use crate::timed::Timed;
 use crate::wire::{Op, RpcId};
 
@@ -56,8 +57,23 @@ impl Channels {
 
     /// Use it for all that concerns a shard.
     pub fn subscribers(&mut self, io: &Io) -> &mut Subscribers {
-        self.subscribers.follow(&io.config.map);
+        self.subscribers.follow(&io.config.map, io.now);
         &mut self.subscribers
+    }
+
+    pub fn handle(&mut self, event: ChannelEvent, io: &mut Io) {
+        let opened = match &event {
+            ChannelEvent::Opened { socket, service, .. } => Some((*socket, service.tenant.clone())),
+            _ => None,
+        };
+        let subscribers = self.subscribers(io);
+        subscribers.handle(event);
+        if let Some((socket, tenant)) = opened
+            && !quotas::count_sockets(&tenant, subscribers.sockets_of(&tenant), io)
+            && !io.planted(Bug::SocketsBeyondQuota)
+        {
+            subscribers.close(socket, Closure::OVER_QUOTA);
+        }
     }
 
     pub fn publish(
@@ -69,8 +85,11 @@ impl Channels {
         io: &mut Io,
     ) {
         let (generation, ownership) = (route.generation, route.ownership);
+        let admitted = quotas::admit_publish(&service.tenant, ownership, io);
         let publish = Publish { token: io.token(), service, generation, ownership, items };
-        if let Err(problem) = self.publisher.add(asker, publish, fence, io.now) {
+        if let Err(problem) =
+            admitted.and_then(|()| self.publisher.add(asker, publish, fence, io.now))
+        {
             answer(asker, Err(problem), io);
         }
     }
@@ -136,6 +155,11 @@ impl Channels {
             };
             self.publisher.poll(send, now);
         }
+        while let Some((tenant, most)) = io.accounts.channels.excess.pop() {
+            if !io.planted(Bug::SocketsBeyondQuota) {
+                self.subscribers(io).close_beyond(&tenant, most);
+            }
+        }
         if !self.subscribers.has_work() {
             return;
         }
@@ -149,12 +173,16 @@ impl Channels {
         {
             self.read(Purpose::Check(service), io);
         }
-        let Subscribers { outbox, effects, sent, .. } = &mut self.subscribers;
+        let Subscribers { outbox, effects, used, .. } = &mut self.subscribers;
         outbox.drain(..).for_each(|(to, message)| io.send_aside(to, message));
         io.effects.extend(effects.drain(..).map(Effect::Channel));
-        for (publish, response_bytes) in sent.drain(..) {
-            let payer = (publish.service.clone(), publish.generation, publish.ownership);
-            meter::record(&payer, Usage { response_bytes, ..Usage::default() }, io);
+        for (payer, usage) in std::mem::take(used) {
+            meter::record(&payer, usage, io);
+            quotas::count_sockets(
+                &payer.0.tenant,
+                self.subscribers.sockets_of(&payer.0.tenant),
+                io,
+            );
         }
     }
 
@@ -212,7 +240,10 @@ impl Node {
                 if token.incarnation == io.config.incarnation =>
             {
                 let answered = channels.publisher.answered(token.number, result);
-                answered.into_iter().for_each(|(asker, result)| answer(asker, result, io));
+                let Some((asker, publish, result)) = answered else { return };
+                let deliveries = *result.as_ref().unwrap_or(&0);
+                quotas::charge_publish(&publish.service.tenant, publish.ownership, deliveries, io);
+                answer(asker, result, io);
             }
             ChannelMessage::Published { .. } => {}
             ChannelMessage::FromRelay { session, sequence, cursor, message } => {

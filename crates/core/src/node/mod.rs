@@ -180,6 +180,9 @@ impl Node {
                     _ if self.recovery.is_shut_out => {
                         client.reject(Code::RouteUnavailable.because(SHUT_OUT), io)
                     }
+                    _ if let Err(problem) = crate::tenancy::channels::admit_call(&call, io) => {
+                        client.reject(problem, io)
+                    }
                     Some(host) => self.names.call(host, client, call, io),
                     None => self.entry.call(client, call, &self.cells, leases, io),
                 }
@@ -209,7 +212,7 @@ impl Node {
             Event::Control { id, request: ControlRequest::Publish { service, items, expires } } => {
                 self.channels.publish_for_owner(id, (service, items), expires, io)
             }
-            Event::Channel(event) => self.channels.subscribers(io).handle(event),
+            Event::Channel(event) => self.channels.handle(event, io),
             Event::Control { id, request } => self.control.request(id, request, io),
             Event::Envelope { from, envelope } => self.open(from, envelope),
             Event::LinkBroke { peer } => self.link_broke(peer),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::activation::{Ending, Finished};
-use torpor_model::tenant::{Day, EarlyUsage, Ownership, Usage};
+use torpor_model::tenant::{Day, EarlyUsage, Ownership, Usage, Usage0_5};
 use torpor_model::{Executed, Generation, Instant, Name, ServiceId};
 use torpor_state::map::Hash;
 use torpor_state::{Command, Growth, ShardResponse, TenantAction, TenantCommand, Token};
@@ -97,6 +97,8 @@ enum Step {
     Close,
     /// The tenant is deleted, and the next one of its name must not pay.
     Forget,
+    /// Only in journals of release 0.5.0 and before.
+    Use0_5(Name, Usage0_5, Generation),
     Use(Name, Usage, Generation),
 }
 
@@ -185,6 +187,7 @@ impl Meter {
     fn carry_out(&mut self, tenant: &Name, step: Step, now: Instant) {
         match step {
             Step::Use(service, usage, by) => self.add(tenant, service, usage, by, now),
+            Step::Use0_5(service, usage, by) => self.add(tenant, service, usage.into(), by, now),
             Step::EarlyUse(service, usage) => {
                 self.add(tenant, service, usage.into(), Generation(0), now)
             }

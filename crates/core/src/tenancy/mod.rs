@@ -4,6 +4,7 @@
 //! A call waits for none of this, unless it would pass its node's share of a quota. Nothing is kept for a
 //! tenant that has had no call for a minute.
 
+pub(crate) mod channels;
 pub(crate) mod cpu;
 pub(crate) mod key_value;
 pub(crate) mod limited;
@@ -41,6 +42,7 @@ pub(crate) struct Accounts {
     limited: Limited,
     rates: Rates,
     cpu: cpu::CpuUse,
+    pub channels: channels::ChannelUse,
     pub read_habits: ReadHabits,
 }
 
@@ -116,6 +118,7 @@ pub(crate) fn tick(io: &mut Io) {
     io.accounts.quota_grants.forget_idle(io.now);
     io.accounts.rates.tick(io.now);
     cpu::tick(io);
+    channels::tick(io);
     limited::tick(io);
     meter::report(io);
 }

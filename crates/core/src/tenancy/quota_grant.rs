@@ -20,7 +20,7 @@ use torpor_state::{Demand, Query, QuotaGrant, ShardResponse, Share, TenantQuery}
 use self::turns::Turns;
 use super::key_value::{Basis, Write};
 use super::share::{self, BURST_CALLS, LULL, Peak, Verdict};
-use super::{Purpose, limited, meter};
+use super::{Purpose, channels, limited, meter};
 use crate::config::{TICK, min_elapsed};
 use crate::io::{Io, Signal};
 use crate::telemetry::note::Note;
@@ -29,7 +29,7 @@ use crate::wire::Op;
 
 /// How often a node asks while the tenant has a quota on calls or storage, and how often otherwise.
 pub(crate) const SHARE_REFRESH: Duration = Duration::from_secs(1);
-const QUOTA_REFRESH: Duration = Duration::from_secs(5);
+pub(crate) const QUOTA_REFRESH: Duration = Duration::from_secs(5);
 /// Room that a guest has kept for this long is not worth waiting for, and all shards hear of it.
 pub(crate) const QUICK_RUN: Duration = Duration::from_millis(300);
 /// A claim, or a write under one, waits for reserved room this long at most.
@@ -106,9 +106,11 @@ struct Known {
 
 impl Known {
     fn needs_refresh(&self, now: Instant) -> bool {
-        let QuotaGrant { share, per_second, cpu_us, storage_bytes, .. } = self.quota_grant;
-        let soon =
-            share.is_some() || per_second.or(cpu_us).or(storage_bytes).is_some() || !self.answered;
+        let QuotaGrant { share, per_second, cpu_us, deliveries, storage_bytes, .. } =
+            self.quota_grant;
+        let soon = share.is_some()
+            || per_second.or(cpu_us).or(deliveries).or(storage_bytes).is_some()
+            || !self.answered;
         let every = if soon { SHARE_REFRESH } else { QUOTA_REFRESH };
         self.asked.is_none_or(|(at, demand)| {
             now - at >= if demand.claims > 0 && self.answered { RESERVED_REFRESH } else { every }
@@ -186,6 +188,11 @@ impl QuotaGrants {
     pub fn cpu_share(&self, tenant: &Name, now: Instant) -> Option<(u64, bool)> {
         let known = self.known.get(tenant)?;
         Some((known.quota_grant.cpu_us?, now < known.fresh_until))
+    }
+
+    /// With whether it is fresh.
+    pub fn get(&self, tenant: &Name, now: Instant) -> Option<(&QuotaGrant, bool)> {
+        self.known.get(tenant).map(|known| (&known.quota_grant, now < known.fresh_until))
     }
 
     pub fn forget_idle(&mut self, now: Instant) {
@@ -361,6 +368,7 @@ fn refresh(tenant: &Name, mut calls: Demand, is_urgent: bool, io: &mut Io) {
     let was_unlimited = known.answered && known.quota_grant == QuotaGrant::USUAL;
     let still_at = (was_unlimited && !is_urgent).then(|| was_unlimited_at(tenant, io)).flatten();
     calls.cpu_us = io.accounts.cpu.wanted_us(tenant);
+    (calls.connections, calls.deliveries) = io.accounts.channels.demand(tenant);
     calls.per_second = io.accounts.rates.per_second(Hash::of_tenant(tenant));
     (calls.claims, calls.reserved_bytes) =
         io.accounts.quota_grants.reserved.get(tenant).copied().unwrap_or_default();
@@ -546,6 +554,10 @@ pub(crate) fn use_portion(tenant: &Name, bytes: u64, io: &mut Io) {
 /// The tenant stores much more than it did. A quota that was set just now must bind it, and so must
 /// what other shards have taken since this one last grew.
 pub(crate) fn grew(tenant: &Name, io: &mut Io) {
+    refresh_now(tenant, io);
+}
+
+pub(super) fn refresh_now(tenant: &Name, io: &mut Io) {
     if io.accounts.quota_grants.has_room_for(tenant) {
         refresh(tenant, demand(tenant, io), true, io);
     }
@@ -578,5 +590,6 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     }
     turns::take(tenant, io);
     waiting.into_iter().for_each(|write| turns::join(write, io));
+    channels::learn(tenant, io);
     give_back(tenant, io);
 }

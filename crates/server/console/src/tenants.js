@@ -81,6 +81,8 @@ function holdings({ state, holdings, quotas, usage }) {
       ["CPU so far", micros(usage.cpu_us)],
       ["Bodies so far", `${bytes(usage.request_bytes)} in, ${bytes(usage.response_bytes)} out`],
       ["Key-value operations", count(usage.key_value_operations)],
+      ["Connections held for", `${count(Math.round(usage.connection_ms / 1000))} s`],
+      ["Deliveries", count(usage.deliveries)],
       ...limits,
     ]),
   ];

@@ -124,6 +124,8 @@ interface TenantStatus {
     request_bytes: number;
     response_bytes: number;
     key_value_operations: number;
+    connection_ms: number;
+    deliveries: number;
   };
 }
 interface ServiceSummary {

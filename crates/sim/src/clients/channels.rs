@@ -12,7 +12,8 @@ use torpor_core::event::Event;
 use torpor_model::activation::Activation;
 use torpor_model::channel::{Action, Channel, Closure, Item};
 use torpor_model::host_call::{HostCall, HostFailure, HostResult};
-use torpor_model::{Code, Executed, Generation, Instant, MachineTime, Problem, ServiceId};
+use torpor_model::tenant::Quota;
+use torpor_model::{Code, Executed, Generation, Instant, MachineTime, Name, Problem, ServiceId};
 use torpor_state::map::NodeId;
 
 use super::{CallDraft, ControlResult, turnover};
@@ -272,9 +273,34 @@ impl World {
         for service in self.clients.channels.services.clone() {
             self.audit_sockets_of(service, bound)?;
         }
+        self.audit_quota_on_sockets(bound)?;
         self.clients.channels.open().into_iter().for_each(|id| self.hang_up_socket(id));
         self.clients.channels.services.clear();
         Ok(())
+    }
+
+    /// Of the tenant's open sockets at members.
+    fn sockets_of(&self, tenant: &Name) -> u64 {
+        let counts = |it: &&Socket| {
+            it.record.service.tenant == *tenant
+                && !it.record.is_closed
+                && self.map.member(it.entry).is_some()
+        };
+        self.clients.channels.sockets.values().filter(counts).count() as u64
+    }
+
+    /// A quota closes the idle sockets that are beyond it.
+    fn audit_quota_on_sockets(&mut self, bound: std::time::Duration) -> Script {
+        let tenant = self.clients.channels.services[0].tenant.clone();
+        let quota = self.sockets_of(&tenant) / 2;
+        if quota == 0 {
+            return Ok(());
+        }
+        self.set_quotas(tenant.clone(), [(Quota::Connections, Some(quota))].into())?;
+        let is_within = |world: &mut World| (world.sockets_of(&tenant) <= quota).then_some(());
+        self.wait_for(format_args!("{quota} sockets of {tenant}"), bound, is_within)
+            .map_err(|it| failure("SocketsBeyondQuota", it.detail))?;
+        self.set_quotas(tenant, [(Quota::Connections, None)].into())
     }
 
     fn audit_sockets_of(&mut self, service: ServiceId, bound: std::time::Duration) -> Script {
@@ -318,9 +344,96 @@ fn number_of(item: &Item) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use torpor_core::control::{ControlReply, TenantReply, TenantRequest};
+    use torpor_model::tenant::Usage;
+    use torpor_state::map::Hash;
+
     use super::*;
     use crate::dice::Dice;
     use crate::setup::Setup;
+
+    /// Seven nodes, and a service whose tenant has this quota.
+    fn limited(seed: u64, quota: Quota, limit: u64) -> (World, ServiceId, Channel) {
+        let mut world = World::new(Default::default(), Setup::calm(7), Dice::new(seed), None);
+        world.nodes().for_each(|node| world.start(node));
+        world.wait_until_ready().unwrap();
+        let (service, channel) = (world.name_services(1).remove(0), world.any_channel());
+        world.deploy(&service, None).unwrap();
+        world.set_quotas(service.tenant.clone(), [(quota, Some(limit))].into()).unwrap();
+        (world, service, channel)
+    }
+
+    fn open_at_each_node(world: &mut World, service: &ServiceId, channel: &Channel) {
+        for entry in world.nodes() {
+            world.open_socket(entry, service.clone(), channel.clone());
+        }
+    }
+
+    fn usage(world: &mut World, service: &ServiceId) -> Usage {
+        let status = TenantRequest::Status { tenant: service.tenant.clone() };
+        match world.ask(None, &ControlRequest::Tenant(status)).unwrap() {
+            Ok(ControlReply::Tenant(TenantReply::Status(it))) => it.usage,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn a_tenant_holds_just_its_quota_of_sockets_and_keeps_its_old_ones() {
+        for seed in 0..4 {
+            let (mut world, service, channel) = limited(seed, Quota::Connections, 10);
+            let crowd_in = |world: &mut World| {
+                (0..5).for_each(|_| open_at_each_node(world, &service, &channel));
+                world.run_for(secs(3));
+                assert_eq!(world.sockets_of(&service.tenant), 10, "seed {seed}");
+                world.clients.channels.open()
+            };
+            let first = crowd_in(&mut world);
+            world.run_for(secs(70));
+            assert_eq!(crowd_in(&mut world), first);
+            first.into_iter().for_each(|id| world.hang_up_socket(id));
+            world.run_for(secs(2));
+            crowd_in(&mut world);
+            let leader = world.leader_of(world.map.shard_of(Hash::of_tenant(&service.tenant)));
+            world.stop(leader.unwrap(), secs(1));
+            world.run_for(secs(10));
+            crowd_in(&mut world);
+        }
+    }
+
+    #[test]
+    fn a_tenant_gets_its_deliveries_and_no_more_and_is_billed_for_them() {
+        const QUOTA: usize = 140;
+        let (mut world, service, channel) = limited(0, Quota::DeliveriesPerSecond, QUOTA as u64);
+        open_at_each_node(&mut world, &service, &channel);
+        world.run_for(secs(1));
+        let mut delivered_per_second = |publishes: u32| {
+            let before = world.deliveries();
+            for _ in 0..30 * publishes {
+                let entry = world.any_entry().unwrap();
+                world.publish_as_owner(entry, service.clone(), channel.clone());
+                world.run_for(secs(1) / publishes);
+            }
+            (world.deliveries() - before) / 30
+        };
+        assert_eq!(delivered_per_second(5), 5 * 7);
+        let flooded = delivered_per_second(100);
+        assert!(flooded.abs_diff(QUOTA) <= QUOTA / 5, "{flooded}");
+        world.run_for(secs(10));
+        assert_eq!(usage(&mut world, &service).deliveries, world.deliveries() as u64);
+    }
+
+    #[test]
+    fn an_idle_socket_is_billed_within_ten_minutes_and_at_its_end() {
+        let (mut world, service, channel) = limited(0, Quota::Connections, 7);
+        open_at_each_node(&mut world, &service, &channel);
+        world.run_for(secs(600));
+        assert!(usage(&mut world, &service).connection_ms >= 7 * 540_000);
+        world.clients.channels.open().into_iter().for_each(|id| world.hang_up_socket(id));
+        world.run_for(secs(10));
+        let billed_ms = usage(&mut world, &service).connection_ms;
+        let drift_ms = 7 * 600 * torpor_state::timing::DRIFT_PPM_MAX / 1000;
+        assert!(billed_ms.abs_diff(7 * 600_000) <= drift_ms, "{billed_ms}");
+    }
 
     #[test]
     fn sockets_outlast_their_shards_leader_and_miss_nothing() {

@@ -19,6 +19,16 @@ use crate::world::{Script, World, failure};
 /// Has a quota of `SERVICES_MAX`, and one client, who makes one change after another.
 const FRUGAL: &str = "frugal";
 const SERVICES_MAX: usize = 2;
+const DRAWN: [(Quota, u64); 8] = [
+    (Quota::ConcurrentCalls, 2),
+    (Quota::KeyValueBytes, 150),
+    (Quota::StorageBytes, 200),
+    (Quota::StorageBytes, 10_000),
+    (Quota::DeploysPerMinute, 3),
+    (Quota::CpuMsPerSecond, 1),
+    (Quota::Connections, 3),
+    (Quota::DeliveriesPerSecond, 5),
+];
 
 #[derive(Default)]
 pub struct Limited {
@@ -62,14 +72,7 @@ impl World {
     fn change_quota(&mut self) {
         let Some(entry) = self.workload_entry() else { return };
         let tenant = self.dice.pick(&self.clients.services).tenant;
-        let (quota, limit) = self.dice.pick(&[
-            (Quota::ConcurrentCalls, 2),
-            (Quota::KeyValueBytes, 150),
-            (Quota::StorageBytes, 200),
-            (Quota::StorageBytes, 10_000),
-            (Quota::DeploysPerMinute, 3),
-            (Quota::CpuMsPerSecond, 1),
-        ]);
+        let (quota, limit) = self.dice.pick(&DRAWN);
         self.clients.limited.tenants.insert(tenant.clone());
         let limit = self.dice.percent(80).then_some(limit);
         self.control(entry, put(tenant, [(quota, limit)].into()), Box::new(|_, _| {}));
@@ -156,11 +159,7 @@ impl World {
     }
 
     pub fn lift_quotas(&mut self) -> Script {
-        use Quota::{
-            ConcurrentCalls, CpuMsPerSecond, DeploysPerMinute, KeyValueBytes, StorageBytes,
-        };
-        let none = [ConcurrentCalls, CpuMsPerSecond, DeploysPerMinute, KeyValueBytes, StorageBytes]
-            .map(|it| (it, None));
+        let none = DRAWN.map(|(quota, _)| (quota, None));
         for tenant in std::mem::take(&mut self.clients.limited.tenants) {
             self.set_quotas(tenant, none.into())?;
         }

@@ -96,6 +96,16 @@ impl Command {
                 let action = TenantAction::Report { node, usage, oldest: Generation(0), growth };
                 Command::Tenant(TenantCommand { action, ..it.clone() })
             }
+            Command::Tenant(
+                ref it @ TenantCommand {
+                    action: TenantAction::Report0_5(node, ref usage, oldest, growth),
+                    ..
+                },
+            ) => {
+                let usage = usage.iter().map(|(name, it)| (name.clone(), (*it).into())).collect();
+                let action = TenantAction::Report { node, usage, oldest, growth };
+                Command::Tenant(TenantCommand { action, ..it.clone() })
+            }
             other => other,
         }
     }

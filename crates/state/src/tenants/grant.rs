@@ -18,6 +18,10 @@ pub struct Demand {
     pub reserved_bytes: u64,
     /// What its writes under claims are about to add.
     pub writing_bytes: u64,
+    /// The sockets that it holds.
+    pub connections: u64,
+    /// The deliveries that it wants for a second.
+    pub deliveries: u64,
 }
 
 /// The leader's answer.
@@ -41,6 +45,10 @@ pub struct QuotaGrant {
     pub per_second: Option<u64>,
     /// The same of any quota on CPU, for a second.
     pub cpu_us: Option<u64>,
+    /// The same of any quota on deliveries.
+    pub deliveries: Option<u64>,
+    /// What the other nodes leave of any quota on connections.
+    pub connections: Option<u64>,
     /// For each service. Zero while the tenant's storage is full.
     pub key_value_bytes: u64,
     /// The quota on storage, how much of it seems to be left, and whether the tenant seems to have reached it.
@@ -66,6 +74,8 @@ impl QuotaGrant {
         share: None,
         per_second: None,
         cpu_us: None,
+        deliveries: None,
+        connections: None,
         key_value_bytes: KEY_VALUE_BYTES_DEFAULT,
         storage_bytes: None,
         storage_left_bytes: 0,

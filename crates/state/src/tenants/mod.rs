@@ -15,7 +15,7 @@ pub(super) mod usage;
 
 use serde::{Deserialize, Serialize};
 use torpor_model::tenant::{
-    AuditAction, Day, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage,
+    AuditAction, Day, EarlyUsage, QuotaChanges, TenantState, TokenId, Usage, Usage0_5,
 };
 use torpor_model::{Code, Digest, Generation, Name, Problem};
 
@@ -95,6 +95,14 @@ pub enum TenantAction {
         terms: TokenTerms,
         unix_ms: u64,
     },
+    /// Only in logs of release 0.5.0 and before.
+    Report0_5(NodeId, Vec<(Name, Usage0_5)>, Generation, Growth),
+    /// As `Release`, for a deploy that was charged and then not made.
+    Refund(Token),
+    /// A `Report`, which also counts toward that day.
+    OnDay(Day, Box<TenantAction>),
+    /// Accepts the deletion for which the tenant is in doubt. The next order erases all that its former owner has left.
+    ConfirmDeletion,
     /// What one node has metered since its last report. It may come again at any later time.
     Report {
         node: NodeId,
@@ -103,12 +111,6 @@ pub enum TenantAction {
         oldest: Generation,
         growth: Growth,
     },
-    /// As `Release`, for a deploy that was charged and then not made.
-    Refund(Token),
-    /// A `Report`, which also counts toward that day.
-    OnDay(Day, Box<TenantAction>),
-    /// Accepts the deletion for which the tenant is in doubt. The next order erases all that its former owner has left.
-    ConfirmDeletion,
 }
 
 /// The result of an action, as its receipt keeps it.
@@ -325,7 +327,9 @@ impl TenantCommand {
                 Ok(UnsealedDeletion::confirm(rows, tenant)?
                     .map_or_else(Verdict::Rejected, |()| done))
             }
-            TenantAction::EarlyReport(..) => unreachable!("it was updated"),
+            TenantAction::EarlyReport(..) | TenantAction::Report0_5(..) => {
+                unreachable!("it was updated")
+            }
             TenantAction::Counted(..) | TenantAction::OnDay(..) => {
                 unreachable!("an action is wrapped once at most")
             }

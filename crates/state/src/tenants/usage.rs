@@ -38,20 +38,21 @@ pub(super) fn is_new_report(
     key.put(rows, &counted).map(|()| true)
 }
 
-/// A row of an earlier build ends after the first part.
-fn join(early: EarlyUsage, later: Option<[u64; 3]>) -> Usage {
-    let [request_bytes, response_bytes, key_value_operations] = later.unwrap_or_default();
-    Usage { request_bytes, response_bytes, key_value_operations, ..early.into() }
+/// A row of an earlier release ends after the first or the second part.
+fn decode(mut row: &[u8]) -> Result<Usage, DiskError> {
+    let early: EarlyUsage = rows::take_or_default(&mut row)?;
+    let [request_bytes, response_bytes, key_value_operations] = rows::take_or_default(&mut row)?;
+    let [connection_ms, deliveries] = rows::take_or_default(&mut row)?;
+    let usage = Usage { request_bytes, response_bytes, key_value_operations, ..early.into() };
+    Ok(Usage { connection_ms, deliveries, ..usage })
 }
 
-fn decode_service(row: &[u8]) -> Result<ServiceUsage, DiskError> {
-    let ((service, early), later) = rows::decode_extended(row)?;
-    Ok(ServiceUsage { service, usage: join(early, later) })
+fn decode_service(mut row: &[u8]) -> Result<ServiceUsage, DiskError> {
+    Ok(ServiceUsage { service: rows::take(&mut row)?, usage: decode(row)? })
 }
 
 pub(super) fn total(rows: &impl Rows, tenant: &Name) -> Result<Usage, DiskError> {
-    let (early, later) = usage_key(tenant).get_extended(rows)?.unwrap_or_default();
-    Ok(join(early, later))
+    decode(&rows.get(&usage_key(tenant).0)?.unwrap_or_default())
 }
 
 pub(super) fn list(
@@ -120,9 +121,10 @@ fn store(
     usage: Usage,
 ) -> Result<(), DiskError> {
     let early = [usage.calls, usage.cpu_us, usage.memory_mib_us];
-    if usage == early.into() {
-        key.put(rows, &(name, early))
-    } else {
-        key.put(rows, &(name, usage))
+    let later = [usage.request_bytes, usage.response_bytes, usage.key_value_operations];
+    match (later, [usage.connection_ms, usage.deliveries]) {
+        ([0, 0, 0], [0, 0]) => key.put(rows, &(name, early)),
+        (_, [0, 0]) => key.put(rows, &(name, early, later)),
+        _ => key.put(rows, &(name, usage)),
     }
 }

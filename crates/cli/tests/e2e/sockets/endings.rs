@@ -151,3 +151,44 @@ fn a_tenant_gets_only_its_share_of_connections_and_calls_still_have_room() {
     let mut other = open_with(|| raw::connect(address), "chat.second.localhost", "/ws/");
     assert_eq!([other.ask("hi"), held[0].ask("hi")], ["hi", "hi"]);
 }
+
+#[test]
+fn quotas_bound_a_tenants_connections_and_deliveries_and_both_are_billed() {
+    let cluster = serving(1);
+    expect_refusals();
+    let set = |quota, limit| cluster.cli(&["tenant", "quota", "default", quota, limit]).ok();
+    set("--connections", "2");
+    let [mut older, mut newer] = [(); 2].map(|()| open(&cluster, 0, "/ws/a"));
+    wait_until("a refused handshake", || {
+        match upgrade(raw::connect(&cluster.file.nodes[0].calls), (HOST, "/ws/"), &[]) {
+            Ok(mut beyond) => assert_eq!(beyond.next(), Err(1013)),
+            Err(status) => return status == 429,
+        }
+        false
+    });
+    assert_eq!(cluster.call(0, "chat", "/").send().status, 200);
+    assert_eq!([older.ask("hi"), newer.ask("hi")], ["hi", "hi"]);
+    set("--connections", "1");
+    assert_eq!(newer.next(), Err(1013));
+
+    set("--deliveries-per-second", "1");
+    let mut delivered = 0;
+    wait_until("a refused publish", || {
+        let answer = cluster.control(0, "S/chat/channels/a").post("news").once().unwrap();
+        delivered += u64::from(answer.status == 200);
+        answer.status == 429
+    });
+    (0..delivered).for_each(|_| assert_eq!(older.next().unwrap(), "news"));
+    wait_until("a guest's refused publish", || {
+        let answer = older.ask("!publish a more");
+        if answer == "more" {
+            delivered += 1;
+            assert!(older.next().unwrap().starts_with("200"));
+        }
+        answer.starts_with("429")
+    });
+    wait_until("the bill", || {
+        let usage = &cluster.cli(&["tenant", "usage", "--json"]).json()[0]["usage"];
+        usage["deliveries"] == delivered && usage["connection_ms"].as_u64() > Some(0)
+    });
+}

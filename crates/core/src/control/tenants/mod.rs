@@ -356,6 +356,8 @@ fn may_be_cached(quota: Quota, created: bool) -> bool {
         Quota::ConcurrentCalls
         | Quota::CallsPerSecond
         | Quota::CpuMsPerSecond
+        | Quota::Connections
+        | Quota::DeliveriesPerSecond
         | Quota::StorageBytes => !created,
         Quota::Services | Quota::DeploysPerMinute => false,
         Quota::MaxMemoryBytes | Quota::MaxTimeoutMs => false,

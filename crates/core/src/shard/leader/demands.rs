@@ -18,12 +18,14 @@ use torpor_state::{
 };
 
 use super::Leader;
-use crate::tenancy::quota_grant::{RESERVED_REFRESH, SHARE_REFRESH};
+use crate::tenancy::quota_grant::{QUOTA_REFRESH, RESERVED_REFRESH, SHARE_REFRESH};
 use crate::tenancy::share::BURST_CALLS;
 use crate::wire::Op;
 
 /// A node that has missed one turn to ask still has its calls.
 const DEMAND_LASTS: Duration = SHARE_REFRESH.saturating_mul(5).checked_div(2).unwrap();
+/// The same for its connections, of which it tells less often while their number stays the same.
+const CONNECTIONS_LAST: Duration = QUOTA_REFRESH.saturating_mul(3);
 /// How often a tenant whose storage may be full is counted, while it has calls.
 const RECOUNT_EVERY: Duration = Duration::from_secs(10);
 /// While its account is in doubt, it is counted up to so many times in that span, one after another. Its
@@ -37,10 +39,12 @@ pub(super) struct Demands {
     /// Every tenant that may have a quota, unless they are too many to list.
     limited: Option<BTreeSet<Hash>>,
     calls: BTreeMap<Name, BTreeMap<NodeId, Holding>>,
-    /// How many calls or how much CPU each node wants in a second, and when it said so.
+    /// How many calls or how much CPU or how many deliveries each node wants in a second, and when it said so.
     rates: BTreeMap<(Name, Quota), BTreeMap<NodeId, (u64, Instant)>>,
     /// Each node's claims and writes, and when it told of them.
     reserved: BTreeMap<Name, BTreeMap<NodeId, (Demand, Instant)>>,
+    /// The connections that each node has and may keep, and when it said so.
+    connections: BTreeMap<Name, BTreeMap<NodeId, (u64, Instant)>>,
     /// When a node first asked for the quota grant of a tenant that has a quota on storage.
     first_asked: Option<Instant>,
     recounted: BTreeMap<Name, Recounts>,
@@ -153,6 +157,14 @@ impl Demands {
         };
         let per_second = divide(Quota::CallsPerSecond, per_second, 1);
         let cpu_us = divide(Quota::CpuMsPerSecond, demand.cpu_us, 1000);
+        let deliveries = divide(Quota::DeliveriesPerSecond, demand.deliveries, 1);
+        let connections = account.quota(Quota::Connections).map(|quota| {
+            let nodes = self.connections.entry(tenant.clone()).or_default();
+            nodes.remove(&node);
+            let left = quota.saturating_sub(nodes.values().map(|(held, _)| held).sum());
+            nodes.insert(node, (demand.connections.min(left), now));
+            left
+        });
         let full = account.is_storage_full();
         let (census, recount) =
             (account.last_census(), self.begin_recount(tenant, account, recovery_epoch, now));
@@ -167,6 +179,8 @@ impl Demands {
             share,
             per_second,
             cpu_us,
+            deliveries,
+            connections,
             key_value_bytes,
             storage_bytes,
             storage_left_bytes,
@@ -232,6 +246,10 @@ impl Demands {
         self.rates.retain(|_, rates| {
             rates.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
             !rates.is_empty()
+        });
+        self.connections.retain(|_, nodes| {
+            nodes.retain(|_, (held, at)| *held > 0 && now - *at < CONNECTIONS_LAST);
+            !nodes.is_empty()
         });
         self.reserved.retain(|_, nodes| {
             nodes.retain(|_, (_, at)| now - *at < DEMAND_LASTS);
