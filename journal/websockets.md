@@ -81,6 +81,20 @@ A call gives its place up after 20 ms, so that slow handlers hold up nobody.
 
 An event stream's first request cannot be told from any other `GET`, and so does not wait. Only its end does.
 
+## Quotas
+
+| How to bound a tenant's connections | Why, or why not |
+|---|---|
+| Ask the tenant's leader at each handshake | A round trip for every tenant's clients, and none while that shard is down |
+| The shares of `concurrent_calls` | Each node would renew them every second, for connections that are idle for days |
+| **Each node may hold what the others leave, and closes its newest beyond that** | Taken. An idle node tells its count every 5 s. The same step applies a quota that is lowered. |
+
+A burst at several nodes passes the quota until each has its next grant. The leader counts only what it has allowed, so the excess is closed where it came last.
+Deliveries are known only once a publish has succeeded. So they are a debt of the node that published, as CPU is, and no publish is cut short, which would break the promise.
+An open socket is billed every 9 to 10 minutes, since each bill writes its service's row.
+
+Random seeds draw both quotas. At their end they set `connections` to half of what is open, and the planted bug `SocketsBeyondQuota` shows that this is checked.
+
 ## Figures
 
 They are from `torpor-bench sockets`, one run each, with a development build. One node and its clients shared three cores of a very busy machine. Pushpin 1.36 is Debian's, in front of the same guest, with no limit on its rate.
