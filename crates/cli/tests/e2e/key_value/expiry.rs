@@ -108,7 +108,7 @@ fn the_command_copies_expiries_and_an_expired_key_gives_its_room_back_unread() {
     assert!(quota.method("PUT").send().status < 300);
     let put = |path: &str| {
         let put = cluster.control(0, &format!("S/b/stores/default/keys/{path}"));
-        put.post(vec![0; 1200]).method("PUT").send().status
+        put.post(vec![0; 1200]).method("PUT").once().unwrap().status
     };
     assert_eq!(put("large?ttl_ms=100"), 200);
     wait_until("room", || put("other") == 200);
