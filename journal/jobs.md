@@ -57,6 +57,8 @@ Half of its time went into scans of the lanes: each has the store sort its recen
 The profiles before and after are one each, on three busy cores, and the second is of a debug build. The rates have not been taken again in a release build. What remains is about twenty
 changes of rows for each job, of which four are its receipt's. The next step is to apply different shards on different threads.
 
+At rest, 500,000 jobs over 5,000 services took 108 MB more on five nodes after a cold restart, in a debug build. That is more than ten million may take, and we have not found what holds it.
+
 ## Wrong guesses
 
 - The first runs showed up to three times the idle CPU while jobs waited. The store was sweeping the receipts of the sends, which last 12 s. Afterwards its threads were idle, and the benchmark now waits for that.
