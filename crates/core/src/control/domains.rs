@@ -28,6 +28,8 @@ pub enum DomainRequest {
     Bind { service: ServiceId, host: Host, is_proven: bool, key: Option<CallKey>, author: Author },
     /// `Stored`.
     Unbind { service: ServiceId, host: Host, key: Option<CallKey>, author: Author },
+    /// `Name`: its present row, under no lease.
+    Owner { host: Host },
     /// `Domains`. `limit` is at least 1.
     List { service: ServiceId, after: Option<Host>, limit: usize },
 }
@@ -70,6 +72,9 @@ impl DomainRequest {
                     DomainCommand::Unbind { host, service, token, author },
                     io,
                 )
+            }
+            DomainRequest::Owner { host } => {
+                vec![(io.config.map.shard_of(Hash::of_host(&host)), Op::Query(Query::Name(host)))]
             }
             DomainRequest::List { service, after, limit } => {
                 let op = Op::Query(Query::Domains { service, after, limit: limit + 1 });

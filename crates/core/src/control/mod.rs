@@ -43,6 +43,7 @@ use self::upload::{Push, Upload};
 use crate::config::{CONTROL_TIMEOUT, UPLOAD_TIMEOUT};
 use crate::event::{Effect, RequestId};
 use crate::io::{Io, Signal};
+use crate::names::NameLease;
 use crate::shard::rpc::RpcCaller;
 use crate::tenancy::meter;
 use crate::timed::Timed;
@@ -381,6 +382,9 @@ impl Control {
                 self.ask(id, request, ops, began + BIND_WITHIN, io);
                 self.asking.get_mut(id).expect("just asked").began = began;
                 return;
+            }
+            (ControlRequest::Domain(_), ShardResponse::Name(row)) => {
+                Ok(ControlReply::Name(NameLease { row, until: io.on_machine(io.now) }))
             }
             (ControlRequest::Prune { .. }, ShardResponse::Collected { next: Some(row), .. }) => {
                 return self.resume_prune(id, row, io);

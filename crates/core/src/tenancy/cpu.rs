@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
+use torpor_model::tenant::Ownership;
 use torpor_model::{Code, Generation, Instant, Name, Problem, ServiceId, Span};
 
+use super::meter::Payer;
 use super::quota_grant;
 use crate::event::Effect;
 use crate::io::Io;
@@ -29,6 +31,8 @@ pub(super) struct CpuUse {
 
 #[derive(Default)]
 struct Account {
+    /// The number of the name's ownership that has used all this.
+    owner: u64,
     this_second_us: u64,
     last_second_us: u64,
     /// Of its latest calls.
@@ -38,6 +42,14 @@ struct Account {
 }
 
 impl Account {
+    /// A later owner of the name starts anew, and an earlier one has no account any more.
+    fn of(&mut self, ownership: Ownership) -> Option<&mut Account> {
+        if ownership.number > self.owner {
+            *self = Account { owner: ownership.number, ..Account::default() };
+        }
+        (ownership.number == self.owner).then_some(self)
+    }
+
     /// With no share there is no quota, and nothing is owed.
     fn pay(&mut self, share_us: Option<u64>, now: Instant) {
         let elapsed_us = (now - std::mem::replace(&mut self.paid_at, now)).as_micros();
@@ -55,10 +67,12 @@ impl CpuUse {
     }
 }
 
-pub(super) fn charge(service: &ServiceId, generation: Generation, cpu_us: u64, io: &mut Io) {
+pub(super) fn charge((service, generation, ownership): &Payer, cpu_us: u64, io: &mut Io) {
     let (tenant, used) = (&service.tenant, &mut io.accounts.cpu);
-    *used.services.entry((service.clone(), generation)).or_default() += cpu_us;
-    let account = used.tenants.entry(tenant.clone()).or_default();
+    *used.services.entry((service.clone(), *generation)).or_default() += cpu_us;
+    let Some(account) = used.tenants.entry(tenant.clone()).or_default().of(*ownership) else {
+        return;
+    };
     account.pay(io.accounts.quota_grants.cpu_share(tenant, io.now).map(|it| it.0), io.now);
     account.mean_us =
         if account.mean_us == 0 { cpu_us } else { (7 * account.mean_us + cpu_us) / 8 };
@@ -72,14 +86,15 @@ pub(super) fn charge(service: &ServiceId, generation: Generation, cpu_us: u64, i
 
 /// Says whether a call may start beside so many of its tenant.
 pub(crate) fn admit(
-    tenant: &Name,
+    (tenant, ownership): (&Name, Ownership),
     running: impl FnOnce() -> usize,
     io: &mut Io,
 ) -> Result<(), Problem> {
     let Some((share_us, true)) = io.accounts.quota_grants.cpu_share(tenant, io.now) else {
         return Ok(());
     };
-    let Some(account) = io.accounts.cpu.tenants.get_mut(tenant) else { return Ok(()) };
+    let account = io.accounts.cpu.tenants.get_mut(tenant);
+    let Some(account) = account.and_then(|it| it.of(ownership)) else { return Ok(()) };
     account.pay(Some(share_us), io.now);
     let owed_us = account.debt_us + running() as u64 * account.mean_us;
     let wait_seconds = owed_us.div_ceil(share_us).saturating_sub(BURST_SECONDS);

@@ -281,7 +281,7 @@ pub(crate) fn usage_of(finished: &Finished, request_bytes: usize) -> Option<Usag
 
 pub(crate) fn record(payer: &Payer, usage: Usage, io: &mut Io) {
     if usage.cpu_us > 0 {
-        cpu::charge(&payer.0, payer.1, usage.cpu_us, io);
+        cpu::charge(payer, usage.cpu_us, io);
     }
     if usage != Usage::default() {
         io.accounts.meter.record(payer, usage, io.now);

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::column;
-use crate::harness::{Cluster, HELLO, PROBE, repo, run, wait_for, wait_until};
+use crate::harness::{Ask, Cluster, HELLO, PROBE, repo, run, wait_for, wait_until};
 use crate::key_value::{CAPABLE, STORES};
 
 fn deploy_miner(cluster: &Cluster) {
@@ -12,9 +12,7 @@ fn deploy_miner(cluster: &Cluster) {
 }
 
 fn dig(cluster: &Cluster, node: usize) -> crate::harness::Answer {
-    crate::harness::Ask::new(&cluster.file.nodes[node].calls, "dig.miner.localhost", "/spin")
-        .once()
-        .unwrap()
+    Ask::new(&cluster.file.nodes[node].calls, "dig.miner.localhost", "/spin").once().unwrap()
 }
 
 #[test]
@@ -65,6 +63,11 @@ fn a_held_service_takes_no_call_and_its_tenant_can_neither_undo_that_nor_erase_i
         run(cluster.command(&Vec::from_iter(line.split(' '))).env("TORPOR_TOKEN", token.trim()))
     };
     as_tenant(&cluster, "hold shop").fails(1, "operator's token");
+    cluster.cli(&["domain", "add", "shop", "shop.example"]).ok();
+    let publish = |cluster: &Cluster| {
+        let ask = cluster.anonymous(0, "S/shop/channels/news").post("hi");
+        ask.header("authorization", &format!("Bearer {}", token.trim())).send()
+    };
     cluster.kill(2);
     assert_eq!(cluster.change(&["hold", "shop"]), 2);
     cluster.restart(2);
@@ -84,14 +87,21 @@ fn a_held_service_takes_no_call_and_its_tenant_can_neither_undo_that_nor_erase_i
         "delete shop --purge",
         "prune shop",
         "kv delete shop k",
+        "domain add hello shop.example",
+        "domain add shop other.example",
+        "domain remove shop shop.example",
     ] {
         as_tenant(&cluster, line).fails(1, "on hold");
     }
+    assert!(as_tenant(&cluster, "domain list shop").ok().contains("shop.example"));
+    assert!(publish(&cluster).problem(403, "tenant_suspended").contains("on hold"));
     as_tenant(&cluster, "hold shop --lift").fails(1, "operator's token");
     assert_eq!(cluster.change(&["hold", "shop", "--lift"]), 3);
     assert_eq!(keyed(&cluster).status, 200);
     let trail = cluster.cli(&["tenant", "audit", "--limit", "2", "--json"]).json();
     assert_eq!(column(&trail, "action"), json!(["lift_hold", "hold"]));
+    assert_eq!(publish(&cluster).status, 200);
+    as_tenant(&cluster, "domain add hello shop.example").ok();
 
     cluster.cli(&["tenant", "suspend", "default"]).ok();
     for line in ["delete shop --purge", "prune shop"] {

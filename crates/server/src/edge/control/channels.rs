@@ -10,7 +10,7 @@ use torpor_grip::publish;
 use torpor_model::channel::Channel;
 use torpor_model::{MachineTime, Problem, ServiceId};
 
-use super::{ControlEdge, JSON_TIME_MAX};
+use super::{ControlEdge, JSON_TIME_MAX, hold};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body, answer_of};
 
@@ -32,6 +32,9 @@ impl ControlEdge {
         };
         // A token's revocation is acknowledged only a lease after it.
         let expires = MachineTime(now() + LEASE);
+        if super::author(&seat).is_some() {
+            hold::check(&seat.steps(), &service).await?;
+        }
         self.confirm(seat.bearer.as_ref().expect("it has a token")).await?;
         match seat.ask(ControlRequest::Publish { service, items, expires }, None).await? {
             ControlReply::Published(count) => {

@@ -10,7 +10,7 @@ use torpor_model::tenant::Author;
 use torpor_model::{Code, Digest, Invalid, Problem, ServiceId};
 use torpor_state::Retirement;
 
-use super::{ControlEdge, author, parse, render, unix_ms};
+use super::{ControlEdge, author, hold, parse, render, unix_ms};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, headers, invalid};
 
@@ -51,7 +51,8 @@ impl ControlEdge {
         if let DomainRoute::Add(host) = &route {
             host.check_custom(&self.health.domain).map_err(invalid)?;
         }
-        seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
+        let (_, hold) = hold::read(seat, &service).await?;
+        hold.filter(|_| route != DomainRoute::List).map_or(Ok(()), Err)?;
         let (reply, host) = match route {
             DomainRoute::List => {
                 let (after, limit) = parse::page(head, |text| text.parse().ok())?;
@@ -66,11 +67,16 @@ impl ControlEdge {
                 )
             }
             DomainRoute::Add(host) => {
-                let bind = |is_proven| {
+                let is_operator = matches!(bearer, Some(Bearer::Operator { .. }));
+                let bind = async |is_proven| {
+                    if !is_operator {
+                        hold::check_domain(&steps, &service.tenant, &host).await?;
+                    }
                     let (service, host, key) = (service.clone(), host.clone(), key.clone());
-                    DomainRequest::Bind { service, host, is_proven, key, author: author() }
+                    ask(DomainRequest::Bind { service, host, is_proven, key, author: author() })
+                        .await
                 };
-                let mut bound = ask(bind(matches!(bearer, Some(Bearer::Operator { .. })))).await;
+                let mut bound = bind(is_operator).await;
                 if bound.as_ref().is_err_and(|it| it.code == Code::DomainUnproven) {
                     let (tenant, seed) = (service.tenant.clone(), random_seed());
                     let seed =
@@ -79,7 +85,7 @@ impl ControlEdge {
                         ask(DomainRequest::Challenge { tenant, host: host.clone(), seed }).await?,
                     );
                     self.proofs.check(&service.tenant, &Proof::new(seed, &host)).await?;
-                    bound = ask(bind(true)).await;
+                    bound = bind(true).await;
                 }
                 (bound?, host)
             }

@@ -11,6 +11,7 @@ mod domains;
 mod download;
 mod expiry;
 mod files;
+mod hold;
 mod jobs;
 mod logs;
 mod map;

@@ -8,7 +8,7 @@ use torpor_model::key_value::{KeyValueCall, KeyValueOp, KeyValueReply};
 use torpor_model::{CallKey, Code, Generation, Problem, Release, ServiceId};
 use torpor_state::Access;
 
-use super::{ControlEdge, JSON_TIME_MAX};
+use super::{ControlEdge, JSON_TIME_MAX, hold};
 use crate::driver::{ControlSeat, Steps};
 use crate::edge::{Answer, Body, headers};
 
@@ -48,12 +48,8 @@ impl<'a> Store<'a> {
         seat: ControlSeat<'a>,
         service: ServiceId,
     ) -> Result<(Store<'a>, Release), Problem> {
-        let (steps, is_tenant) = (seat.steps(), super::author(&seat).is_some());
-        let reply = seat.ask(ControlRequest::Service { service: service.clone() }, None).await?;
-        let ControlReply::Generation(record) = reply else {
-            unreachable!("{reply:?} for a service")
-        };
-        let hold = record.cause.refusal(&service).filter(|_| is_tenant);
+        let steps = seat.steps();
+        let (record, hold) = hold::read(seat, &service).await?;
         let store =
             Store { steps, service, generation: record.generation, name: String::new(), hold };
         Ok((store, record.release.expect("a deleted service is not found")))

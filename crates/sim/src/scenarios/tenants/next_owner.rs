@@ -171,10 +171,14 @@ fn repeat_until(world: &mut World, end: Instant, call: (NodeId, CallDraft), firs
 
 #[cfg(test)]
 mod tests {
+    use torpor_model::tenant::Quota;
+
     use super::*;
     use crate::dice::Dice;
     use crate::faults::Fault;
     use crate::machine::Lag;
+    use crate::scenarios::load::{offer, sent_in};
+    use crate::scenarios::succeeded;
     use crate::setup::Setup;
     use crate::{Plan, churn};
 
@@ -187,6 +191,27 @@ mod tests {
         delete(&mut world, NodeId(1), &service).unwrap();
         world.deploy(&service, None).unwrap();
         (world, service)
+    }
+
+    #[test]
+    fn a_third_owner_does_not_owe_the_cpu_of_the_second() {
+        let (mut world, service) = second_owner();
+        let limit = |world: &mut World| {
+            let quotas = [(Quota::CpuMsPerSecond, Some(5))].into();
+            world.set_quotas(service.tenant.clone(), quotas).unwrap();
+        };
+        let refusals = |world: &mut World, target: &str, seconds| {
+            let stream = world.stream(std::slice::from_ref(&service), target, 5);
+            let span = offer(world, stream, secs(seconds));
+            world.wait_for_answers().unwrap();
+            sent_in(world, &span).into_iter().filter(|it| !succeeded(it)).count()
+        };
+        limit(&mut world);
+        assert!(refusals(&mut world, "/work/500000", 5) > 0);
+        delete(&mut world, NodeId(1), &service).unwrap();
+        limit(&mut world);
+        world.deploy(&service, None).unwrap();
+        assert_eq!(refusals(&mut world, "/work/100", 8), 0);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::shard::lease::RouteLeases;
 use crate::shares::OfTenant;
 use crate::telemetry::note::Note;
 use crate::tenancy::share::Verdict;
-use crate::tenancy::{quota_grant, rate};
+use crate::tenancy::{cpu, quota_grant, rate};
 
 #[derive(Default)]
 pub(super) struct AwaitingShare {
@@ -52,8 +52,10 @@ impl Cells {
             return refuse(pinned, Code::TenantSuspended.because(BEING_DELETED), io);
         }
         let (tenant, bounds) = (pinned.accepted.tenant(), io.config.bounds);
-        if let Err(problem) = rate::admit(tenant, pinned.accepted.arrival.tenant, io)
-            .and_then(|()| crate::tenancy::cpu::admit(tenant, || self.calls_of(tenant), io))
+        if let Err(problem) =
+            rate::admit(tenant, pinned.accepted.arrival.tenant, io).and_then(|()| {
+                cpu::admit((tenant, pinned.record.ownership), || self.calls_of(tenant), io)
+            })
         {
             return refuse(pinned, problem, io);
         }
