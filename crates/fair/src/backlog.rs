@@ -14,6 +14,8 @@ use torpor_model::Instant;
 pub const WAIT_MAX: Duration = Duration::from_secs(1);
 /// Enough that nothing idles between two batches.
 pub const SHORT_WAIT: Duration = Duration::from_millis(20);
+/// In an overload, a call that has joined a line is refused after this long.
+pub const HURRIED_WAIT: Duration = SHORT_WAIT.saturating_mul(3);
 /// A line is overloaded after this many periods in a row, in each of which it refused one call in so many.
 const OVERLOADED_PERIODS: u8 = 2;
 const PERIOD: Duration = Duration::from_millis(200);

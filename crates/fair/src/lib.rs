@@ -16,7 +16,7 @@ mod queue;
 mod share;
 mod stalls;
 
-pub use backlog::{Backlog, Pace, SHORT_WAIT, WAIT_MAX, longest_wait};
+pub use backlog::{Backlog, HURRIED_WAIT, Pace, SHORT_WAIT, WAIT_MAX, longest_wait};
 pub use budget::{Budget, Limit, Permit, Turn};
 pub use queue::{FairQueue, Head, Ticket};
 pub use share::{Tally, may_take};

@@ -61,6 +61,8 @@ pub struct Call {
     pub timeout: Option<Duration>,
     /// How much later than it is dated it may have arrived, because it lay unread among other bytes.
     pub uncertainty: Duration,
+    /// Its entry finds its tenant overloaded, so no line keeps it waiting for long.
+    pub is_hurried: bool,
     pub request: Request,
 }
 
@@ -301,6 +303,7 @@ mod tests {
             key: None,
             timeout,
             uncertainty,
+            is_hurried: false,
             request: Request::default(),
         }
     }

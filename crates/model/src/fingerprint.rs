@@ -335,6 +335,7 @@ mod tests {
             key: Some(key),
             timeout,
             uncertainty,
+            is_hurried: false,
             request,
         };
         let mut hashed = plain.clone();

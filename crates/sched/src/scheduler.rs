@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use torpor_fair::{Backlog, Pace};
+use torpor_fair::{Backlog, HURRIED_WAIT, Pace};
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
@@ -23,6 +23,8 @@ const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 const CALM_COLD_CALLS_MAX: u32 = 3;
 /// So that one dear call at the start of a burst does not set its tenant's pace.
 const CREDITED_CALLS: u32 = 4;
+/// A host that is off its core for longer is stalled, which says nothing of its pace.
+const GAP_MAX: Duration = Duration::from_millis(2);
 /// How far either of a service's new and CPU-bound calls may get ahead of the other.
 const LEAD_NS_MAX: i64 = CPU_BOUND_AFTER.as_nanos() as i64;
 
@@ -40,14 +42,33 @@ pub struct Scheduler {
     tenants: Fair<Tenant>,
     /// The calls that have had no turn, by when they are refused.
     due: BTreeSet<(Instant, ActivationId)>,
-    /// The cost of all turns so far. Lines move by this clock, which a stall does not advance.
-    worked: Duration,
+    clock: LineClock,
+    /// Of the tenants that have too few calls waiting to be judged by a line of their own.
+    crowd: Backlog,
     /// The tenants that get no turn for now.
     held: BTreeMap<Name, Seat>,
     cpu_bound_tenants: u32,
     cold_calls: u32,
     /// Of tenants that there was no guess for.
     strangers: CpuEstimate,
+}
+
+/// Lines move by this clock. It has the turns and the short gaps between them, but no stall.
+#[derive(Default)]
+struct LineClock {
+    time: Duration,
+    read_at: Instant,
+    /// How far it may go on: the cost of the turns since then, and a gap after each.
+    credit: Duration,
+}
+
+impl LineClock {
+    fn read(&mut self, now: Instant) -> Duration {
+        let passed = now - std::mem::replace(&mut self.read_at, now);
+        let counted = passed.min(self.credit);
+        (self.time, self.credit) = (self.time + counted, GAP_MAX.min(self.credit - counted));
+        self.time
+    }
 }
 
 struct Tenant {
@@ -78,6 +99,12 @@ enum Lane {
     CpuBound,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Line {
+    Tenants,
+    Crowd,
+}
+
 struct Call {
     tenant: Seat,
     service: Seat,
@@ -87,6 +114,8 @@ struct Call {
     cold: bool,
     /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
+    /// Where it counts until its first turn. None if it is refused as it arrives.
+    line: Option<Line>,
     used: Duration,
     due: Instant,
     deadline: Instant,
@@ -94,10 +123,20 @@ struct Call {
 
 impl Default for Scheduler {
     fn default() -> Scheduler {
-        let (calls, due, worked, held, cpu_bound_tenants, cold_calls, strangers) =
+        let (calls, due, clock, crowd, held, cpu_bound_tenants, cold_calls, strangers) =
             Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
-        Scheduler { calls, tenants, due, worked, held, cpu_bound_tenants, cold_calls, strangers }
+        Scheduler {
+            calls,
+            tenants,
+            due,
+            clock,
+            crowd,
+            held,
+            cpu_bound_tenants,
+            cold_calls,
+            strangers,
+        }
     }
 }
 
@@ -128,21 +167,35 @@ impl Scheduler {
         lease: &ActivationLease,
         cold: bool,
     ) -> Instant {
-        let tenant = self.tenants.join(&service.tenant);
+        let (tenant, time) = (self.tenants.join(&service.tenant), self.clock.read(now));
         let Tenant { services, new_calls, pace, backlog, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
         if *new_calls == 0 {
-            pace.restart(CREDITED_CALLS, self.worked);
+            pace.restart(CREDITED_CALLS, time);
         }
         // Services take turns, so a call does not wait for all of a busier one's.
         let rounds = services[service].lanes[Lane::New as usize].len() + 1;
-        let expected = pace.wait_behind((*new_calls).min(rounds * services.ready()), self.worked);
-        let turn_by = lease.turn_by_after_read(now);
-        let due = if backlog.admits(expected, turn_by - now, now) { turn_by } else { now };
+        let expected = pace.wait_behind((*new_calls).min(rounds * services.ready()), time);
+        let mut turn_by = lease.turn_by_after_read(now);
+        if self.crowd.is_overloaded(now) {
+            turn_by = turn_by.min(now + HURRIED_WAIT);
+        }
+        let line = if *new_calls < CREDITED_CALLS as usize { Line::Crowd } else { Line::Tenants };
+        let line = backlog.admits(expected, turn_by - now, now).then_some(line);
+        let due = if line.is_some() { turn_by } else { now };
         let (lane, ahead, used) = Default::default();
         self.cold_calls += u32::from(cold);
-        let call =
-            Call { tenant, service, lane, cold, ahead, used, due, deadline: lease.deadline.0 };
+        let call = Call {
+            tenant,
+            service,
+            lane,
+            cold,
+            ahead,
+            line,
+            used,
+            due,
+            deadline: lease.deadline.0,
+        };
         assert!(self.calls.insert(lease.id, call).is_none(), "an activation's ID was reused");
         self.due.insert((due, lease.id));
         self.shift(lease.id, Some(Lane::New));
@@ -182,7 +235,7 @@ impl Scheduler {
         if let Some(refusal) = self.overdue(now) {
             return Some(refusal);
         }
-        let tenant = self.tenants.pick()?;
+        let (time, tenant) = (self.clock.read(now), self.tenants.pick()?);
         let seat = self.tenants[tenant].services.pick().expect("the tenant is queued");
         let service = &self.tenants[tenant].services[seat];
         let [new, short, cpu_bound] = service.lanes.each_ref().map(|lane| lane.front().copied());
@@ -202,7 +255,10 @@ impl Scheduler {
             (None, _, cpu_bound) => cpu_bound.expect("the service is queued"),
         };
         if Some(id) == new {
-            self.tenants[tenant].pace.count(self.worked);
+            self.tenants[tenant].pace.count(time);
+            if self.calls[&id].line == Some(Line::Crowd) {
+                self.crowd.count_admitted(now);
+            }
         }
         self.shift(id, None);
         Some(Decision::Run(id))
@@ -211,6 +267,12 @@ impl Scheduler {
     /// Refuses a call that has waited too long, for a host that cannot give turns just now.
     pub fn overdue(&mut self, now: Instant) -> Option<Decision> {
         let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
+        let Call { tenant, line, .. } = self.calls[&id];
+        match line {
+            Some(Line::Crowd) if !self.is_held(tenant) => self.crowd.count_refused(1, now),
+            Some(_) => self.tenants[tenant].backlog.count_refused(1, now),
+            None => {}
+        }
         Some(self.refuse(now, id, "the tenant's share of the host's CPU is used up"))
     }
 
@@ -222,7 +284,8 @@ impl Scheduler {
     pub fn ran(&mut self, id: ActivationId, cost: Duration) {
         let call = self.calls.get_mut(&id).expect("it has just had a turn");
         let sign = if call.used < CPU_BOUND_AFTER { -1 } else { 1 };
-        (call.used, self.worked) = (call.used + cost, self.worked + cost);
+        call.used += cost;
+        self.clock.credit += cost + GAP_MAX;
         let (tenant, service) = (call.tenant, call.service);
         self.tenants.charge(tenant, cost);
         let services = &mut self.tenants[tenant].services;

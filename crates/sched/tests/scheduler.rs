@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use torpor_fair::SHORT_WAIT;
+use torpor_fair::{HURRIED_WAIT, SHORT_WAIT};
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Generation, Instant, MachineTime, ServiceId};
 use torpor_sched::{Decision, Scheduler};
@@ -168,6 +168,17 @@ fn a_standing_queue_is_answered_quickly_and_a_burst_after_it_is_absorbed() {
     assert!(slow <= 10 * (170 + 400 + 333), "{slow}");
     assert!(flood.refused.last() <= Some(&SLICE) && flood.done.len() >= 99_900);
     assert_eq!(burst.done.len(), 200);
+}
+
+#[test]
+fn a_lasting_flood_of_many_tenants_keeps_no_call_waiting_for_long() {
+    let mut flood = stream("t#/s", 5000, 3000, 6, ms(1));
+    let lasting = flood.split_off(2 * 3000);
+    let [_, lasting] = run([flood, lasting]);
+    assert!(lasting.done.len() >= 3900, "{}", lasting.done.len());
+    for times in [lasting.done, lasting.refused] {
+        assert!(p99(&times) <= HURRIED_WAIT + 2 * SLICE, "{:?}", p99(&times));
+    }
 }
 
 #[test]

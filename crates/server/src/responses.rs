@@ -315,6 +315,7 @@ mod tests {
                 key,
                 timeout,
                 uncertainty,
+                is_hurried: false,
                 request,
             },
             drop,

@@ -107,6 +107,11 @@ fn judge(name: &str, capacity: u32, played: &Played, summary: &mut Summary) {
         seconds.fold((u32::MAX, capacity), |(worst, best), it| (worst.min(it), best.max(it)));
     let share = f64::from(worst) / f64::from(best);
     let (p50, p99) = played.stream(SURGE).spread(|it| it.refused.then(|| (it.end - it.at).into()));
+    let success_p99 = |from_s: f64| {
+        let calls = played.tally(|it| it.stream == SURGE && it.at.as_secs_f64() >= from_s);
+        calls.spread(|it| it.good.then_some(it.overhead)).1
+    };
+    let (all, lasting) = (success_p99(SURGE_S.start), success_p99(SURGE_S.start + 1.0));
     let (late, elections) = (played.tally(|_| true).late(), played.elections);
     let recovery = recovery_s(played);
     let met = share > SUCCESS_SHARE_MIN
@@ -117,7 +122,8 @@ fn judge(name: &str, capacity: u32, played: &Played, summary: &mut Summary) {
     summary.target(
         met,
         format_args!(
-            "{name}: capacity {capacity}/s; worst second {percent}% of {best}; refusals p50 \
+            "{name}: capacity {capacity}/s; worst second {percent}% of {best}; successes \
+             p99 {all:.0} ms, and {lasting:.0} after a second; refusals p50 \
              {p50:.0} p99 {p99:.0} ms; {late} late; {elections} elections; normal in {recovery} s"
         ),
     );

@@ -22,7 +22,7 @@ mod timeouts;
 use std::sync::Arc;
 use std::time::Duration;
 
-use torpor_fair::longest_wait;
+use torpor_fair::{HURRIED_WAIT, longest_wait};
 use torpor_model::call::{Call, Reply, never_started};
 use torpor_model::limits::{BODY_BYTES_MAX, TIMEOUT_MAX};
 use torpor_model::overload::Overload;
@@ -219,7 +219,8 @@ impl PinnedCall {
 
     /// When a wait that began at `entered` is over, if that is `at_most` so long.
     fn waits_until(&self, entered: Instant, at_most: Duration) -> Instant {
-        let deadline = self.accepted.deadline;
+        let AcceptedCall { deadline, call, .. } = &self.accepted;
+        let at_most = if call.is_hurried { at_most.min(HURRIED_WAIT) } else { at_most };
         deadline.refuse_by().min(entered + longest_wait(deadline.at() - entered).min(at_most))
     }
 
@@ -386,7 +387,15 @@ mod tests {
             [500, 730, 600, 30_000].map(Duration::from_millis);
         let (now, service) = (Instant(0) + now, ServiceId::from_host("s.t.d", "d").unwrap());
         let (ids, request) = (Default::default(), Request::default());
-        let call = Call { ids, service, key: None, timeout: None, uncertainty, request };
+        let call = Call {
+            ids,
+            service,
+            key: None,
+            timeout: None,
+            uncertainty,
+            is_hurried: false,
+            request,
+        };
         let timing = CallTiming { waited, ..CallTiming::default() };
         let id = CallId { entry: NodeId(1), incarnation: Incarnation(1), request: RequestId(1) };
         let AcceptedCall { call, deadline, .. } = AcceptedCall::new(id, call, timing, now);

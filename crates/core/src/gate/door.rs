@@ -9,6 +9,9 @@
 //!
 //! The door only anticipates answers. It holds back no service that was not refused lately,
 //! and no key while the refusals of a burst are all recorded.
+//!
+//! The lines behind a door refuse few calls, so only the door can see that a tenant's overload lasts. It then *hurries*
+//! the calls that it lets in.
 
 #[cfg(test)]
 mod tests;
@@ -16,6 +19,7 @@ mod waits;
 
 use std::time::Duration;
 
+use torpor_fair::Backlog;
 use torpor_model::call::{Call, LedgerStatus, Reply};
 use torpor_model::{Instant, Name, ServiceId};
 
@@ -53,6 +57,8 @@ struct Tenant {
     waits: Waits,
     window: Window,
     refusals: u32,
+    /// Of the door and all lines behind it.
+    backlog: Backlog,
     /// Since when its window applies.
     held_since: Option<Instant>,
     /// The refusal of one of its keys could not be recorded, or they come too fast for that.
@@ -78,9 +84,10 @@ impl Tenant {
 impl Door {
     pub fn admits(&mut self, call: &Call, open: impl FnOnce() -> usize, now: Instant) -> bool {
         let held = self.held(&call.service, call.key.is_some(), now);
-        if let Some(Tenant { window, expected, .. }) = held {
+        if let Some(Tenant { window, expected, backlog, .. }) = held {
             expected.0 = expected.0.saturating_sub(1);
             if !window.has_room(open(), now) {
+                backlog.count_refused(1, now);
                 return false;
             }
             window.passed_at = now;
@@ -88,20 +95,28 @@ impl Door {
         true
     }
 
-    /// The same for a call that is not parsed yet. If it passes, its place is kept until it asks [`Door::admits`].
+    /// Ask for each call that it has admitted.
+    pub fn hurries(&mut self, tenant: &Name, now: Instant) -> bool {
+        self.tenants.get_mut(tenant).is_some_and(|it| it.backlog.is_overloaded(now))
+    }
+
+    /// Like [`Door::admits`], for a call that is not parsed yet. If it passes, its place is kept until it asks [`Door::admits`].
     pub fn expects(
         &mut self,
         (service, has_key): (&ServiceId, bool),
         open: impl FnOnce() -> usize,
         now: Instant,
     ) -> bool {
-        let Some(Tenant { window, expected, .. }) = self.held(service, has_key, now) else {
+        let Some(Tenant { window, expected, backlog, .. }) = self.held(service, has_key, now)
+        else {
             return true;
         };
         let earlier = if now - expected.1 > EXPECTED_WITHIN { 0 } else { expected.0 };
         let passes = window.has_room(open() + earlier, now);
         if passes {
             *expected = (earlier + 1, now);
+        } else {
+            backlog.count_refused(1, now);
         }
         passes
     }
@@ -137,6 +152,7 @@ impl Door {
         let is_onset = self.latest.0 >= ONSET_REFUSALS;
         let Some(tenant) = self.note_overloaded(service, now) else { return };
         tenant.refusals = tenant.refusals.saturating_add(1);
+        tenant.backlog.count_refused(1, now);
         tenant.holds_keys |= overload == Overload::Undecided;
         if tenant.held_since.is_some() {
             return tenant.window.cut_for_refusal(open, now);
@@ -153,9 +169,11 @@ impl Door {
         now: Instant,
     ) {
         self.forget(now);
-        let Some(Tenant { waits, window, .. }) = self.tenants.get_mut(&service.tenant) else {
+        let Some(Tenant { waits, window, backlog, .. }) = self.tenants.get_mut(&service.tenant)
+        else {
             return;
         };
+        backlog.count_admitted(now);
         match wait.and_then(|it| Some((it, waits.observe(it.in_all)?))) {
             None => window.widen(now),
             // One call makes no queue.

@@ -80,7 +80,15 @@ impl Attempts {
         // The holder knows the timeout of the generation which runs.
         Ok((
             call,
-            Call { ids, service, key: None, timeout: None, uncertainty: Duration::ZERO, request },
+            Call {
+                ids,
+                service,
+                key: None,
+                timeout: None,
+                uncertainty: Duration::ZERO,
+                is_hurried: false,
+                request,
+            },
         ))
     }
 

@@ -82,6 +82,7 @@ impl Tick {
             // The holder knows that of the generation which runs.
             timeout: None,
             uncertainty: Duration::ZERO,
+            is_hurried: false,
             request,
         }
     }

@@ -115,7 +115,7 @@ impl CallThread {
     /// None if the call is refused.
     pub fn join(
         &self,
-        call: Box<Call>,
+        mut call: Box<Call>,
         arrived: Instant,
     ) -> Option<(RequestId, oneshot::Receiver<(FencedReply, Place)>)> {
         let (service, now, mut state) = (call.service.clone(), now(), self.state());
@@ -124,6 +124,7 @@ impl CallThread {
         if !state.lines.join(&service.tenant, id, now, give_up) {
             return None;
         }
+        call.is_hurried = state.door.hurries(&service.tenant, now);
         let (answer, reply) = oneshot::channel();
         state.next_id += ID_PLACES;
         state

@@ -218,6 +218,7 @@ mod tests {
             key: None,
             timeout,
             uncertainty: Duration::ZERO,
+            is_hurried: false,
             request,
         };
         inputs.seat(&call, now()).unwrap().call(call.into(), now(), drop).await.err()

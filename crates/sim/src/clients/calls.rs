@@ -94,11 +94,11 @@ impl World {
         draft: CallDraft,
         then: Then<Option<Answer>>,
     ) -> RequestId {
-        let (id, call) = self.open_call(entry, draft, then);
+        let (id, mut call) = self.open_call(entry, draft, then);
         let (arrived, is_awake) = (self.clock(entry), self.machines[entry].is_awake());
         self.clients.calls.get_mut(&id).expect("it is open").begun =
             Some(Begun::of(&call, Origin::Client, arrived));
-        if !is_awake || self.clients.doors.admits(entry, id, &call, arrived) {
+        if !is_awake || self.clients.doors.admits(entry, id, &mut call, arrived) {
             self.pass_to_core(entry, id, call);
         } else {
             self.reach(Rare::RefusedAtDoor);
@@ -166,6 +166,7 @@ impl World {
                 key,
                 timeout,
                 uncertainty: Duration::ZERO,
+                is_hurried: false,
                 request,
             },
         )

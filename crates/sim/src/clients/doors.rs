@@ -13,8 +13,9 @@ use torpor_state::map::NodeId;
 pub struct Doors(BTreeMap<NodeId, (Door, BTreeMap<Name, BTreeSet<RequestId>>)>);
 
 impl Doors {
-    pub fn admits(&mut self, entry: NodeId, id: RequestId, call: &Call, now: Instant) -> bool {
+    pub fn admits(&mut self, entry: NodeId, id: RequestId, call: &mut Call, now: Instant) -> bool {
         let (door, open) = self.of(entry, &call.service);
+        call.is_hurried = door.hurries(&call.service.tenant, now);
         door.admits(call, || open.len(), now) && open.insert(id)
     }
 

@@ -249,7 +249,15 @@ impl World {
             ..Request::default()
         };
         let ids = CallIds::new(id.0);
-        let call = Call { ids, service, key, timeout: None, uncertainty: ms(0), request };
+        let call = Call {
+            ids,
+            service,
+            key,
+            timeout: None,
+            uncertainty: ms(0),
+            is_hurried: false,
+            request,
+        };
         let then: Then<_> = Box::new(move |world: &mut World, result: Result<JobId, Problem>| {
             world.end_send(number, &result);
             then(world, result.is_ok());

@@ -63,6 +63,7 @@ impl World {
             key,
             timeout,
             uncertainty,
+            is_hurried: false,
             request,
         };
         self.streaming.scripts.insert(number, draft.behaviour.clone());

@@ -60,7 +60,18 @@ pub(super) fn prepare(
     };
     let id = RequestId::of_call(Origin::Service, io.number());
     let ids = parent.ids.of_callee(io.draw_for(id));
-    Ok((id, Call { ids, service, key, timeout, uncertainty: Default::default(), request }))
+    Ok((
+        id,
+        Call {
+            ids,
+            service,
+            key,
+            timeout,
+            uncertainty: Default::default(),
+            is_hurried: false,
+            request,
+        },
+    ))
 }
 
 /// Holds a call that is made just now to its caller's time.

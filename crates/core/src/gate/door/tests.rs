@@ -18,6 +18,7 @@ fn call(host: &str, key: Option<&str>) -> Call {
         key,
         timeout: None,
         uncertainty: Duration::ZERO,
+        is_hurried: false,
         request,
     }
 }
@@ -155,4 +156,23 @@ fn the_end_of_a_long_queue_is_not_taken_for_distance() {
     waits.take_as_distance(ms(300));
     (0..8).for_each(|_| assert_eq!(waits.observe(ms(1)), None));
     assert_eq!((0..8).filter_map(|_| waits.observe(ms(100))).last(), Some(ms(79)));
+}
+
+#[test]
+fn calls_are_hurried_while_the_door_itself_refuses_a_large_share() {
+    let (mut door, flood) = (after(REFUSALS_MIN, Overload::Refusal), call("flood.t.c", None));
+    let mut hurries_after = |span_ms: std::ops::Range<u64>, open: [usize; 3]| {
+        let mut now = START;
+        for at in span_ms {
+            now = START + Duration::from_millis(at);
+            for open in open {
+                if door.admits(&flood, || open, now) {
+                    door.answered(&flood.service, None, || open, now);
+                }
+            }
+        }
+        door.hurries(&flood.service.tenant, now)
+    };
+    assert!(!hurries_after(0..300, [0, 1000, 1000]) && hurries_after(300..600, [0, 1000, 1000]));
+    assert!(!hurries_after(600..900, [0; 3]));
 }

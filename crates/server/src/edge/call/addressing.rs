@@ -36,6 +36,7 @@ pub(super) fn address(head: &Parts, service: ServiceId) -> Result<Call, Problem>
         key: headers::key(&head.headers)?,
         timeout: headers::timeout(&head.headers)?,
         uncertainty: Duration::ZERO,
+        is_hurried: false,
         request,
     })
 }

@@ -65,6 +65,7 @@ impl ControlEdge {
                     key: headers::key(&head.headers)?,
                     timeout: None,
                     uncertainty: Default::default(),
+                    is_hurried: false,
                 };
                 let (store, release) = Store::of_service(seat, service).await?;
                 return self.send_job(&store, &release.stable, call).await;

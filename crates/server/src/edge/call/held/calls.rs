@@ -49,7 +49,8 @@ impl Caller {
     async fn call_once(&self, service: &ServiceId, request: Request) -> (Reply, Author) {
         let (ids, arrived, service) = (new_ids(), now(), service.clone());
         let (key, timeout, uncertainty) = Default::default();
-        let call = Box::new(Call { ids, service, key, timeout, uncertainty, request });
+        let call =
+            Box::new(Call { ids, service, key, timeout, uncertainty, is_hurried: false, request });
         let opened = (Some(call.service.clone()), Begun::of(&call, Origin::Client, arrived));
         let reply = self.ask(call, arrived).await.unwrap_or_else(|it| Reply::unrecorded(it, false));
         let ended = now();
