@@ -82,7 +82,17 @@ Three nodes and the load tool shared four cores of a busy AMD EPYC virtual machi
 So the check adds about a fifth to the CPU of a trivial call, and about 0.3 ms to its median at the low rate. A segment counts when it is sent and when it is received,
 so a call causes 2.3 more at the low rate and 1.4 at the high one. Few calls share a question yet, as a node gets only about one in each round trip.
 One run refused 2% of its calls. Between runs with equal settings the median varied by up to two times, so the latencies at the high rate show little.
-Between real zones, a call that is shorter than the round trip takes that round trip. That was not measured.
+
+## The nearest peer
+
+Only a peer in another zone used to count, in case a zone's machines were paused together. So with zones 30 ms apart, every plain call took 32 ms in place of 0.8.
+The promise only ever assumed that two *machines* do not stop together. Now any peer on another machine counts, which is one with another zone or another host in its address.
+
+A node asks a peer of its own zone first, and among equals the one whose bound arrives least behind. A pool of five in three zones leaves one node alone in its zone, so a neighbour there will do.
+Whoever answered first is asked again, which would keep a far peer for good after one hiccup of the near one. So the nearest gets another try in each tick.
+
+In the simulator, with all peers but one 30 ms away, the p90 of local calls is under 5 ms, also a second after another peer has become the near one. It was not measured between real zones.
+Two virtual machines on one host can be paused together, and Torpor cannot see that they share it.
 
 ## Riding on other envelopes
 
@@ -118,7 +128,7 @@ Then one node took 100 calls a second while a mate was frozen, killed or deaf to
 | Cluster | Its local calls |
 |---|---|
 | Three zones | The p90 stayed under 30 ms, as it was with no fault on that busy machine. Two of 2,200 calls were lost after 1.8 s, as a call is that spills to a node which has just frozen. |
-| Two zones, and the only mate in the other one fails | None was lost. Some waited for 240 to 490 ms, until the node's own zone counted. |
+| Two zones, and the only mate in the other one fails | None was lost. Some waited for 240 to 490 ms, until the node's own zone counted, which it now does at once. |
 | Two nodes | Those of the first 250 ms end as `lease_lost`, and later ones are refused. Before, the node served until its lease ran out. |
 
 ## What was wrong at first

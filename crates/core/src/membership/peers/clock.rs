@@ -31,11 +31,13 @@ use crate::wire::{ClockBound, Envelope, MembershipMessage};
 
 /// A peer's bound falls short by under one part in this many of its age, as it allows for drift.
 const SHORTFALL_PARTS: u32 = 16;
-/// Machines of one zone may be paused together. One counts once the pool mates in other zones have
+/// Nodes of one machine are paused together. One counts once the pool mates on other machines have
 /// echoed nothing new for this long.
-const ZONES_SILENT_AFTER: Duration = Duration::from_millis(250);
+const MACHINES_SILENT_AFTER: Duration = Duration::from_millis(250);
 /// Another peer is asked after twice the usual round trip, but no sooner than this.
 const ASK_NEXT_AFTER_MIN: Duration = Duration::from_millis(2);
+/// So far does a bound fall short that is a tick old. Another zone is preferred only if it is nearer by more.
+const LAG_NOISE: Duration = TICK.checked_div(SHORTFALL_PARTS).expect("it is not zero");
 
 #[derive(Default)]
 pub(crate) struct Clock {
@@ -57,14 +59,14 @@ pub(crate) struct Clock {
     new_doubt: Option<MachineTime>,
     /// The newest stamp that any peer but a stranger has echoed. No lease was asked for later.
     watched: Instant,
-    /// The same, by a peer in another zone if there is one.
+    /// The same, by a peer on another machine if there is one.
     checked: Instant,
-    other_zone_heard_at: Instant,
+    other_machine_heard_at: Instant,
     /// Questions go out until it is checked up to here.
     wanted: Instant,
     question: Option<Question>,
-    /// Who answered the last question first.
-    witness: Option<NodeId>,
+    /// Who answered the last question first. In each tick the nearest gets another try.
+    pub(super) witness: Option<NodeId>,
     round_trip: Duration,
     free_checks: FreeChecks,
 }
@@ -73,7 +75,7 @@ pub(crate) struct Clock {
 pub(super) struct Witness {
     pub peer: NodeId,
     pub is_mate: bool,
-    pub is_in_other_zone: bool,
+    pub is_on_other_machine: bool,
     /// It is outside the pool, in a cluster so large that few calls need a check.
     pub is_of_crowd: bool,
 }
@@ -209,7 +211,7 @@ impl Clock {
     /// Takes a peer's envelope, once any leap is made. Returns whether the clock is now checked further.
     pub(super) fn hear(
         &mut self,
-        Witness { peer, is_mate, is_in_other_zone, is_of_crowd }: Witness,
+        Witness { peer, is_mate, is_on_other_machine, is_of_crowd }: Witness,
         watch: &mut Watch,
         echo: Option<(Instant, ClockBound)>,
         now: Instant,
@@ -238,13 +240,15 @@ impl Clock {
         }
         let before = (self.watched, self.checked);
         self.watched = self.watched.max(echoed);
-        // Only pool mates are asked, so no check waits for any other peer's zone.
-        if is_mate && is_in_other_zone && is_news {
-            self.other_zone_heard_at = now;
+        // Only pool mates are sure to be asked, so no check waits for any other peer's machine.
+        if is_mate && is_on_other_machine && is_news {
+            self.other_machine_heard_at = now;
         }
-        if is_in_other_zone || now - self.other_zone_heard_at >= ZONES_SILENT_AFTER {
+        if is_on_other_machine || now - self.other_machine_heard_at >= MACHINES_SILENT_AFTER {
             self.checked = self.checked.max(echoed);
-            if is_of_crowd {
+            // A neighbour's answer is no free check.
+            let is_asked = self.question.as_ref().is_some_and(|it| it.asked.contains(&peer));
+            if is_of_crowd && !is_asked {
                 // While no question is asked, nothing else would show that the network is quick again.
                 self.round_trip = self.round_trip.min(4 * (now - echoed));
                 self.free_checks.hear(echoed, self.round_trip, now);
@@ -337,13 +341,18 @@ impl Peers {
         self.clock.question = Some(question);
     }
 
-    /// Pool mates are asked in turn. Only a node that hears none asks others.
+    /// Pool mates and the neighbours in this zone are asked in turn, the nearest first. Only a node that hears none asks others.
     fn next_witness(&self, asked: &[NodeId], now: Instant) -> Option<NodeId> {
         let present = self.in_touch.iter().copied().filter(|node| self.is_present(*node, now));
         present.min_by_key(|node| {
             let peer = &self.peers[node];
             let turn = asked.iter().position(|it| it == node);
-            (!self.is_responsive(*node, now), !peer.shares_group, turn, !peer.is_in_other_zone)
+            let is_close = peer.is_neighbour && !peer.is_in_other_zone && peer.is_on_other_machine;
+            let is_usual = peer.shares_group || (is_close && self.stranger_since(*node).is_none());
+            let lag = peer.session.as_ref().map_or(TICK, |session| session.watch.lag);
+            let lag = if peer.is_in_other_zone { lag + LAG_NOISE } else { lag };
+            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), lag);
+            (!self.is_responsive(*node, now), !is_usual, turn, !peer.is_on_other_machine, distance)
         })
     }
 }

@@ -106,6 +106,7 @@ struct Peer {
     shares_group: bool,
     is_neighbour: bool,
     is_in_other_zone: bool,
+    is_on_other_machine: bool,
     /// Whether it is in `in_touch`, and in `unsent`.
     is_listed: bool,
     has_unsent: bool,
@@ -173,10 +174,12 @@ impl Peers {
         self.reports.wards = sharing.iter().filter(|it| **it != self.node).map(ward).collect();
         let neighbours = neighbours(self.node, map);
         self.reports.neighbours = neighbours.difference(&sharing).copied().collect();
-        let own_zone = map.member(self.node).map(|member| &member.zone);
+        let own = map.member(self.node);
         for member in map.members.iter().filter(|member| member.id != self.node) {
             let (id, peer) = (member.id, self.peers.entry(member.id).or_default());
-            peer.is_in_other_zone = Some(&member.zone) != own_zone;
+            peer.is_in_other_zone = own.is_none_or(|own| own.zone != member.zone);
+            peer.is_on_other_machine =
+                peer.is_in_other_zone || own.is_none_or(|own| own.machine() != member.machine());
             let shared = std::mem::replace(&mut peer.shares_group, sharing.contains(&id));
             peer.is_neighbour = neighbours.contains(&id);
             if peer.shares_group || peer.is_neighbour {
@@ -245,9 +248,9 @@ impl Peers {
         let is_witness = (peer.shares_group || peer.is_neighbour) && session.is_present(now);
         session.hear(sent.at, echoed, now);
         let echo = echoed.zip(envelope.bound).filter(|_| to == Some(self.incarnation));
-        let Peer { shares_group: is_mate, is_in_other_zone, .. } = *peer;
+        let Peer { shares_group: is_mate, is_on_other_machine, .. } = *peer;
         let witness =
-            Witness { peer: from, is_mate, is_in_other_zone, is_of_crowd: is_crowd && !is_mate };
+            Witness { peer: from, is_mate, is_on_other_machine, is_of_crowd: is_crowd && !is_mate };
         received.checked = self.clock.hear(witness, &mut session.watch, echo, now);
         if to == Some(self.incarnation) {
             self.behind.hear(&envelope, now);
@@ -403,6 +406,7 @@ impl Peers {
     }
 
     pub fn heartbeat(&mut self, now: Instant) {
+        self.clock.witness = None;
         self.ticks += 1;
         self.reports.tick(now);
         self.fillers.tick(now);

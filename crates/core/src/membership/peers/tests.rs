@@ -134,10 +134,10 @@ fn an_open_call_keeps_a_quiet_pair_alive_and_ends_a_lease_after_its_holder_froze
 }
 
 impl Crowd {
-    /// Three nodes, of which only the last is in another zone than the first.
-    fn in_two_zones() -> Crowd {
+    /// Three nodes, of which only the last is on another machine than the first.
+    fn on_two_machines() -> Crowd {
         let mut crowd = Crowd::of(3);
-        crowd.0[0].peers.get_mut(&NodeId(2)).unwrap().is_in_other_zone = false;
+        crowd.0[0].peers.get_mut(&NodeId(2)).unwrap().is_on_other_machine = false;
         (0..10).for_each(|_| _ = crowd.tick(None));
         crowd
     }
@@ -157,7 +157,7 @@ impl Crowd {
     }
 
     /// A tick passes in which node 1 hears both others, and only node 2 hears it.
-    fn is_checked_within_its_zone(&mut self) -> bool {
+    fn is_checked_on_its_machine(&mut self) -> bool {
         self.1 = self.1 + TICK;
         [(3, 1), (1, 2), (2, 1)].into_iter().for_each(|(from, hearer)| self.beat(from, hearer));
         self.0[0].clock.check(self.1)
@@ -165,16 +165,16 @@ impl Crowd {
 }
 
 #[test]
-fn a_clock_is_checked_within_its_zone_once_the_others_stop_echoing() {
-    let mut crowd = Crowd::in_two_zones();
-    let checks = [(); 4].map(|()| crowd.is_checked_within_its_zone());
+fn a_clock_is_checked_on_its_machine_once_the_others_stop_echoing() {
+    let mut crowd = Crowd::on_two_machines();
+    let checks = [(); 4].map(|()| crowd.is_checked_on_its_machine());
     assert_eq!(checks, [false, false, true, true]);
 }
 
 #[test]
-fn no_check_waits_for_a_zone_that_has_no_pool_mate() {
-    let mut crowd = Crowd::in_two_zones();
+fn no_check_waits_for_a_machine_that_has_no_pool_mate() {
+    let mut crowd = Crowd::on_two_machines();
     crowd.0[0].peers.get_mut(&NodeId(3)).unwrap().shares_group = false;
     (0..10).for_each(|_| _ = crowd.tick(None));
-    assert!(crowd.is_checked_within_its_zone());
+    assert!(crowd.is_checked_on_its_machine());
 }
