@@ -46,7 +46,7 @@ pub(crate) use self::ports::{End, Gathered, OpenEnd, poll_gather};
 pub(crate) use self::seat::{ControlSeat, Seat, Steps};
 use self::usage::UsageWriter;
 use crate::code::{CodeService, ReadAhead};
-use crate::links::Links;
+use crate::links::{Links, Sent};
 use crate::metrics::Metrics;
 use crate::outbound::Outbound;
 use crate::recorder::{Recorder, Task};
@@ -98,6 +98,8 @@ struct Driver {
     controls: HashMap<RequestId, Box<ControlClient>>,
     /// Peers for which an envelope was dropped in the last turn.
     dropped: BTreeSet<NodeId>,
+    /// The peers whose lanes for calls were filled when they were last looked at.
+    filled: BTreeSet<NodeId>,
 }
 
 /// `host_lives` tells of hosts that come and go.
@@ -123,7 +125,7 @@ pub(crate) fn start(
         let _context = runtime.enter();
         Alarm::new()?
     };
-    let (batch, effects, controls, dropped) = Default::default();
+    let (batch, effects, controls, dropped, filled) = Default::default();
     let files =
         FileHost::start(outputs.code.reader.clone(), inputs.clone(), workers.without_spares())?;
     executor.open(Driver {
@@ -140,6 +142,7 @@ pub(crate) fn start(
         wall_clock_due,
         controls,
         dropped,
+        filled,
     });
     for call_thread in 0..executor.call_threads.len() {
         let _context = workers.runtime(call_thread).enter();
@@ -176,6 +179,8 @@ impl Driver {
         while let Some(peer) = self.dropped.pop_first() {
             self.node.handle(taken, Event::LinkBroke { peer });
         }
+        self.filled.retain(|peer| self.outputs.links.is_filled(*peer));
+        self.node.note_filled_links(&self.filled);
         self.node.pause_large_outcomes(self.outputs.room.lagging_tenants());
         self.node.note_rests(taken, |host| self.inputs.executor.channels().rests(host));
         let mut batch = std::mem::take(&mut self.batch);
@@ -262,8 +267,10 @@ impl Driver {
                 let _client_left = client.answer.send(reply);
             }
             Effect::Send { to, lane, envelope } => {
-                if !links.send(to, lane, envelope, &mut deferred.wakes) {
-                    self.dropped.insert(to);
+                match links.send(to, lane, envelope, &mut deferred.wakes) {
+                    Sent::Queued => {}
+                    Sent::Filled => _ = self.filled.insert(to),
+                    Sent::Dropped => _ = self.dropped.insert(to),
                 }
             }
             Effect::Write(write) => deferred.tasks.extend(disk.write(write)),

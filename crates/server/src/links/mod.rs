@@ -37,8 +37,8 @@ use self::acks::Acks;
 pub(crate) use self::demand::Demand;
 pub(crate) use self::handshake::Stream;
 use self::handshake::{CHANNELS, Purpose};
-pub(crate) use self::outbox::Wakes;
 use self::outbox::{Outbox, Unsent};
+pub(crate) use self::outbox::{Sent, Wakes};
 use self::redial::Redial;
 use self::session::Source;
 use crate::code::CodeService;
@@ -209,12 +209,17 @@ impl Links {
         self.map().member(id).map_or_else(|| format!("member {}", id.0), |it| it.name.to_string())
     }
 
-    /// Never blocks. False if the envelope was dropped, which the caller reports as `LinkBroke`.
+    /// Never blocks. The caller reports an envelope that was dropped as `LinkBroke`.
     /// It leaves once the caller has called `send` on all of `wakes`.
     #[must_use]
-    pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
+    pub fn send(&self, to: NodeId, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> Sent {
         let peers = self.peers.read().expect(UNPOISONED);
-        peers.get(&to).is_some_and(|it| it.peer.outbox.push(lane, envelope, wakes))
+        peers.get(&to).map_or(Sent::Dropped, |it| it.peer.outbox.push(lane, envelope, wakes))
+    }
+
+    pub fn is_filled(&self, peer: NodeId) -> bool {
+        let peers = self.peers.read().expect(UNPOISONED);
+        peers.get(&peer).is_some_and(|it| it.peer.outbox.is_filled())
     }
 
     fn is_linked(&self, peer: NodeId) -> bool {

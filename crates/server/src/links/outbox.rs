@@ -30,9 +30,19 @@ const PONG_WAIT: Duration = LEASE.saturating_sub(PING_AFTER);
 const BUSY_BYTES: usize = 64 << 10;
 /// Waiting or being written, for one lane to one peer. Beyond it, envelopes are dropped.
 const QUEUE_BYTES_MAX: usize = 8 * ENVELOPE_BYTES_MAX;
+/// A queue is *filled* by one part in this many of the room that is left.
+const FILLED_PARTS: usize = 3;
 
 /// So little is sent by the thread that queued it, as a call or a commit is a chain of such steps.
 const SENT_AT_ONCE_BYTES_MAX: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sent {
+    Queued,
+    /// It is queued too, but the lane for calls should get no new ones until it is no longer filled.
+    Filled,
+    Dropped,
+}
 
 /// The queues that were given envelopes.
 pub(crate) type Wakes = Vec<Arc<Queue>>;
@@ -118,6 +128,12 @@ impl Unsent {
             || (held <= QUEUE_BYTES_MAX && self.bytes.fetch_update(Relaxed, Relaxed, more).is_ok())
     }
 
+    /// Whether a queue that holds so much should get no new work. The rest is for the calls that have begun.
+    fn is_filled_by(&self, held: usize) -> bool {
+        let free = self.bytes_max.saturating_sub(self.bytes.load(Relaxed));
+        held > SENT_AT_ONCE_BYTES_MAX && FILLED_PARTS * held > free.min(QUEUE_BYTES_MAX)
+    }
+
     fn release(&self, lane: Lane, bytes: usize) {
         if lane != Lane::Bodies {
             self.bytes.fetch_sub(bytes, Relaxed);
@@ -172,19 +188,21 @@ impl Queue {
         self.unsent.release(self.lane, bytes);
     }
 
-    fn push(&self, envelope: Envelope, bytes: usize) -> bool {
+    fn push(&self, envelope: Envelope, bytes: usize) -> Sent {
         if envelope.hails {
             self.doubt();
         }
         let mut contents = lock(&self.contents);
-        let fits = self.unsent.take(self.lane, bytes, contents.bytes + bytes);
-        if fits {
-            contents.bytes += bytes;
-            contents.envelopes.push_back(Waiting { envelope, bytes, since: now() });
-        } else {
+        if !self.unsent.take(self.lane, bytes, contents.bytes + bytes) {
             contents.signals.overflowed = true;
+            return Sent::Dropped;
         }
-        fits
+        contents.bytes += bytes;
+        contents.envelopes.push_back(Waiting { envelope, bytes, since: now() });
+        match self.lane == Lane::Calls && self.unsent.is_filled_by(contents.bytes) {
+            true => Sent::Filled,
+            false => Sent::Queued,
+        }
     }
 
     pub(super) fn dispel_doubt(&self) {
@@ -244,18 +262,18 @@ impl Queues {
         lane != Lane::Calls
     }
 
-    fn push(&self, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
+    fn push(&self, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> Sent {
         let (own, bytes) = (self.of(lane), torpor_state::size_of(&envelope));
         let is_connected = || lock(&own.contents).is_connected;
         let rides = self.count(lane, bytes) && !is_connected() && !own.has_backlog();
         let queue = if rides { self.of(Lane::Calls) } else { own };
-        let fits = queue.push(envelope, bytes);
+        let sent = queue.push(envelope, bytes);
         // Its connection may have closed just now.
         if !rides && lane != Lane::Calls && !is_connected() {
             self.demand(Channel::Lane(lane)).raise();
         }
         wakes.push(queue.clone());
-        fits
+        sent
     }
 }
 
@@ -285,9 +303,15 @@ impl Outbox {
         (contents.bytes, contents.envelopes.front().map(|it| it.since))
     }
 
-    pub fn push(&self, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> bool {
+    pub fn is_filled(&self) -> bool {
+        let Some(queues) = lock(&self.0).clone() else { return false };
+        let queue = queues.of(Lane::Calls);
+        queue.unsent.is_filled_by(lock(&queue.contents).bytes)
+    }
+
+    pub fn push(&self, lane: Lane, envelope: Envelope, wakes: &mut Wakes) -> Sent {
         let queues = lock(&self.0).clone();
-        queues.is_some_and(|queues| queues.push(lane, envelope, wakes))
+        queues.map_or(Sent::Dropped, |queues| queues.push(lane, envelope, wakes))
     }
 }
 

@@ -172,6 +172,10 @@ impl End {
     }
 
     fn send(&self, to: NodeId, lane: Lane, envelope: Envelope) -> bool {
+        self.queue(to, lane, envelope) != Sent::Dropped
+    }
+
+    fn queue(&self, to: NodeId, lane: Lane, envelope: Envelope) -> Sent {
         let mut wakes = Wakes::new();
         let queued = self.links.send(to, lane, envelope, &mut wakes);
         wakes.iter().for_each(|lane| lane.send());
@@ -311,12 +315,18 @@ async fn an_overflow_is_reported_at_both_ends() {
 }
 
 #[tokio::test]
-async fn a_burst_of_calls_breaks_no_link() {
+async fn a_burst_of_calls_fills_a_link_long_before_it_would_break() {
     let dir = issue(&charter_of(2));
-    let (dialer, _answerer) = pair(dir.path()).await;
+    let (dialer, mut answerer) = pair(dir.path()).await;
     let dispatches = envelope(1, PEER_BYTES / 16);
-    let is_whole = (0..20).all(|_| dialer.send(ANSWERER, Lane::Calls, dispatches.clone()));
-    torpor_check::expect_failure("the core does not learn that it fills", || assert!(is_whole));
+    // Nothing drains the queue until this task waits.
+    let sent = [(); 14].map(|()| dialer.queue(ANSWERER, Lane::Calls, dispatches.clone()));
+    assert_eq!((&sent[..3], &sent[3..]), (&[Sent::Queued; 3][..], &[Sent::Filled; 11][..]));
+    assert!(dialer.links.is_filled(ANSWERER));
+    for _ in sent {
+        assert_eq!(answerer.next(DIALER).await, Some(1));
+    }
+    assert!(!dialer.links.is_filled(ANSWERER));
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 #[cfg(test)]
 mod bodies;
+#[cfg(test)]
+mod filled;
 
 use std::time::Duration;
 

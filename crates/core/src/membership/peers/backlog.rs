@@ -159,7 +159,8 @@ impl Peers {
     /// Whether the way to `entry` has room for one more response of the tenant. Ask once for each call.
     pub fn admits_response(&mut self, entry: NodeId, tenant: Hash, now: Instant) -> bool {
         let session = self.peers.get_mut(&entry).and_then(|it| it.session.as_mut());
-        session.is_none_or(|it| it.backlog.admits(entry, tenant, &mut self.fillers, now))
+        !self.filled.contains(&entry)
+            && session.is_none_or(|it| it.backlog.admits(entry, tenant, &mut self.fillers, now))
     }
 }
 

@@ -99,6 +99,8 @@ pub(crate) struct Peers {
     lonely_at: Instant,
     reports: Reports,
     detours: Detours,
+    /// The driver has so much left to send them that no new call may add to it.
+    pub filled: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -154,6 +156,7 @@ impl Peers {
             lonely_at: Instant(0),
             reports: Reports::default(),
             detours: Detours::default(),
+            filled: BTreeSet::new(),
         };
         peers.follow(&config.map);
         peers.judge_if_alone(&config.map, &BTreeSet::new());

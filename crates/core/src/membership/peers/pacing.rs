@@ -80,7 +80,8 @@ impl Peers {
     /// Whether the node may be sent another call just now.
     pub fn has_room(&self, node: NodeId, now: Instant) -> bool {
         let limited = self.crowd().and_then(|crowd| Some((crowd, self.session(node)?)));
-        limited.is_none_or(|(crowd, session)| session.window.has_room(crowd, now))
+        !self.filled.contains(&node)
+            && limited.is_none_or(|(crowd, session)| session.window.has_room(crowd, now))
     }
 
     /// Whether its last answers were late. Never in a small cluster.

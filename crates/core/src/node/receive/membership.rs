@@ -1,5 +1,7 @@
 //! What other members say of themselves and of the map.
 
+use std::collections::BTreeSet;
+
 use torpor_state::map::NodeId;
 use torpor_state::planted::Bug;
 
@@ -8,6 +10,14 @@ use crate::telemetry::note::Note;
 use crate::wire::MembershipMessage;
 
 impl Node {
+    /// The driver has much left to send these peers on the lane for calls. Until the next call of this, the node
+    /// gives them no new call and takes none from them, so that the calls under way lose no envelope.
+    pub fn note_filled_links(&mut self, peers: &BTreeSet<NodeId>) {
+        if self.io.peers.filled != *peers {
+            self.io.peers.filled.clone_from(peers);
+        }
+    }
+
     pub(in crate::node) fn link_broke(&mut self, peer: NodeId) {
         self.channels.subscribers.link_broke(peer);
         self.io.peers.link_broke(peer, self.io.now);
