@@ -1283,7 +1283,8 @@ components:
         ready: {type: boolean}
         sick: {enum: [disk, cpu, network, null], description: "Why it serves much worse than the other replicas, if it does or lately did"}
         delay_ms: {type: integer, minimum: 0, description: "What its disk, its processor and its links would add to a request that it leads"}
-        peers_delay_ms: {type: [integer, "null"], minimum: 0, description: "The delay that a quorum of the other replicas keeps to"}
+        call_delay_ms: {type: integer, minimum: 0, description: "That, and what stalls have lately added to its calls. Balancers choose by it."}
+        peers_call_delay_ms: {type: [integer, "null"], minimum: 0, description: "The same, as a quorum of the other replicas keeps to it"}
         cells: {$ref: "#/components/schemas/Cells"}
         queued_calls: {type: integer, minimum: 0}
         wanted_components: {type: integer, minimum: 0}

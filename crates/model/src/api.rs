@@ -225,9 +225,12 @@ pub struct NodeStatus {
     /// What its disk, its processor and its links would add to a request that it leads.
     #[serde(default)]
     pub delay_ms: u64,
-    /// The delay that a quorum of the other replicas keeps to, if there is one.
+    /// That, and what stalls have lately added to its calls. Balancers choose by it.
     #[serde(default)]
-    pub peers_delay_ms: Option<u64>,
+    pub call_delay_ms: u64,
+    /// The same, as a quorum of the other replicas keeps to it, if there is one.
+    #[serde(default)]
+    pub peers_call_delay_ms: Option<u64>,
     pub cells: CellCounts,
     pub queued_calls: u64,
     /// Components that this node should have, and is fetching from its peers.

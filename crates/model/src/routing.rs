@@ -19,7 +19,7 @@ pub const LOAD_PARTS: u64 = 8;
 /// 32, a node that is no replica would forward them.
 pub const CALLS_PER_NODE_MIN: u64 = 40;
 
-/// In the answer of `/readyz`: the node's `delay_ms`.
+/// In the answer of `/readyz`: the node's `call_delay_ms`.
 pub const DELAY_HEADER: &str = "torpor-node-delay-ms";
 /// The home keeps all its calls up to this percentage of the second's delay, and so much more.
 pub const HOME_BONUS_PERCENT: u64 = 130;

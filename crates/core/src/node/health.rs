@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use torpor_model::Instant;
 use torpor_state::map::{GroupId, NodeId};
 use torpor_state::planted::Bug;
 
@@ -58,19 +59,33 @@ impl Node {
         others.filter_map(|it| io.peers.peer_status(*it, io.now))
     }
 
-    pub(super) fn mates(&self) -> Mates {
-        let map = &self.io.config.map;
-        let (mut delays, mut are_sick) = (Vec::new(), false);
-        for (&group, _) in self.replicas().filter(|(id, _)| map.group(**id).is_some()) {
+    fn own_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.replicas().map(|(id, _)| *id).filter(|id| self.io.config.map.group(*id).is_some())
+    }
+
+    /// The delay that a quorum of the other replicas keeps to, as [`Mates::delay`] describes it.
+    pub(super) fn quorums_delay(&self, delay: fn(&PeerStatus) -> Duration) -> Option<Duration> {
+        let of_group = |group| {
             let mut ready: Vec<_> =
-                self.other_replicas(group).filter(|it| it.ready).map(|it| it.delay).collect();
+                self.other_replicas(group).filter(|it| it.ready).map(delay).collect();
             ready.sort_unstable();
-            delays.push(ready.get(map.quorum(group) - 1).copied());
+            ready.get(self.io.config.map.quorum(group) - 1).copied()
+        };
+        self.own_groups().map(of_group).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    fn mates(&self) -> Mates {
+        let map = &self.io.config.map;
+        let are_sick = self.own_groups().any(|group| {
             let sick = self.other_replicas(group).filter(|it| it.sick.is_some()).count();
-            are_sick |= map.replicas(group).len() <= map.quorum(group) + sick;
-        }
-        let delays: Option<Vec<_>> = delays.into_iter().collect();
-        Mates { delay: delays.and_then(|it| it.into_iter().max()), are_sick }
+            map.replicas(group).len() <= map.quorum(group) + sick
+        });
+        Mates { delay: self.quorums_delay(|it| it.delay), are_sick }
+    }
+
+    /// Its health shows a node that is slow for long, and its calls' checks one that stalls now and then.
+    pub(super) fn call_delay(&self, now: Instant) -> Duration {
+        self.health.delay + self.io.peers.clock.check_delay(now)
     }
 
     /// Whether its disk is about to cost it a lease, and the calls that it holds then, while faster replicas serve.

@@ -81,6 +81,7 @@ impl Node {
             awaits: self.awaits(),
             program: self.io.upgrade.status.clone(),
             delay: self.health.announced,
+            call_delay: self.call_delay(now),
             late: self.health.links.report.clone(),
             sick: self.health.sickness(),
             unreached: self.io.peers.unreached(),
@@ -109,7 +110,10 @@ impl Node {
             ready: self.is_ready(now),
             sick: self.health.sickness(),
             delay_ms: self.health.delay.as_millis() as u64,
-            peers_delay_ms: self.mates().delay.map(|it| it.as_millis() as u64),
+            call_delay_ms: self.call_delay(now).as_millis() as u64,
+            peers_call_delay_ms: self
+                .quorums_delay(|it| it.call_delay)
+                .map(|it| it.as_millis() as u64),
             cells: self.cells.counts(),
             queued_calls: self.cells.queued() as u64,
             wanted_components: self.repair.wanted_count.max(self.repair.audit.owed_count()),

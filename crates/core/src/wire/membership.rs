@@ -82,6 +82,8 @@ pub struct PeerStatus {
     pub awaits: Vec<(GroupId, NodeId)>,
     /// What its disk, its processor and its links would add to a request that it leads.
     pub delay: Duration,
+    /// What it adds to a call that enters there, by which balancers choose.
+    pub call_delay: Duration,
     /// The pool mates whose envelopes came late in its last tick, with the milliseconds.
     pub late: Vec<(NodeId, u8)>,
     pub sick: Option<Sickness>,

@@ -24,6 +24,7 @@ use torpor_state::map::{ClusterMap, NodeId};
 use torpor_state::planted::{Bug, Planted};
 
 use super::Peers;
+use super::check_delay::CheckDelay;
 use super::free_checks::FreeChecks;
 use super::leaps::{Leap, Leaps};
 use crate::config::{Config, LEASE, TICK};
@@ -69,6 +70,7 @@ pub(crate) struct Clock {
     pub(super) witness: Option<NodeId>,
     round_trip: Duration,
     free_checks: FreeChecks,
+    delay: CheckDelay,
 }
 
 /// The sender of an envelope.
@@ -198,6 +200,11 @@ impl Clock {
         self.new_doubt = self.new_doubt.or(Some(self.on_machine(self.checked)));
     }
 
+    /// What checks have lately added to a call, beyond the way to the peer.
+    pub fn check_delay(&self, now: Instant) -> Duration {
+        self.delay.get(now)
+    }
+
     pub fn next_due(&self) -> Instant {
         self.question.as_ref().map_or(Instant::NEVER, |question| question.ask_next_at)
     }
@@ -259,6 +266,7 @@ impl Clock {
         {
             self.witness = question.asked.contains(&peer).then_some(peer).or(self.witness);
             self.round_trip = (3 * self.round_trip + (now - question.sent).min(TICK)) / 4;
+            self.delay.observe(now - question.sent, now);
         }
         before != (self.watched, self.checked)
     }
@@ -351,7 +359,11 @@ impl Peers {
             let is_usual = peer.shares_group || (is_close && self.stranger_since(*node).is_none());
             let lag = peer.session.as_ref().map_or(TICK, |session| session.watch.lag);
             let lag = if peer.is_in_other_zone { lag + LAG_NOISE } else { lag };
-            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), lag);
+            // Only pool mates tell of their delay. Another peer is taken to be like this node.
+            let status =
+                peer.session.as_ref().filter(|_| peer.shares_group).map(|it| &it.peer_status);
+            let delay = status.unwrap_or(&self.peer_status).call_delay;
+            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), lag + delay);
             (!self.is_responsive(*node, now), !is_usual, turn, !peer.is_on_other_machine, distance)
         })
     }

@@ -10,6 +10,7 @@
 
 mod backlog;
 mod behind;
+mod check_delay;
 mod clock;
 mod contact;
 mod detours;
@@ -399,6 +400,7 @@ impl Peers {
         self.peer_status.delay = peer_status.delay;
         self.peer_status.late.clone_from(&peer_status.late);
         self.peer_status.room = peer_status.room;
+        self.peer_status.call_delay = peer_status.call_delay;
         self.peer_status.heard.clone_from(&peer_status.heard);
         if peer_status != self.peer_status {
             self.peer_status = peer_status;

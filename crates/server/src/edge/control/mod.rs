@@ -390,7 +390,8 @@ impl ControlEdge {
 
     async fn ready(&self) -> Result<Answer, Problem> {
         let status = self.inputs.inspect().await.status;
-        let is_slow = status.peers_delay_ms.is_some_and(|it| is_avoided(status.delay_ms, it));
+        let is_slow =
+            status.peers_call_delay_ms.is_some_and(|it| is_avoided(status.call_delay_ms, it));
         self.watched.calls.avoidance.note_check(is_slow || status.sick.is_some());
         if !status.ready {
             let detail = match status.wanted_components {
@@ -406,7 +407,7 @@ impl ControlEdge {
             return Err(Code::ShardUnavailable.because(detail));
         }
         let mut answer = self.health();
-        answer.headers_mut().insert(DELAY_HEADER, status.delay_ms.into());
+        answer.headers_mut().insert(DELAY_HEADER, status.call_delay_ms.into());
         Ok(answer)
     }
 
