@@ -112,6 +112,18 @@ paths:
           description: The map
           content: {application/json: {schema: {$ref: "#/components/schemas/Map"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/map/domains:
+    get:
+      operationId: mapDomains
+      summary: List every custom domain with its service, for a balancer (the operator's token, or the one for the map)
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoutedDomainPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/backup/rows:
     post:
       operationId: backupRows
@@ -1556,6 +1568,20 @@ components:
         key_value_operations: {type: integer, minimum: 0}
         connection_ms: {type: integer, minimum: 0}
         deliveries: {type: integer, minimum: 0}
+    RoutedDomainPage:
+      type: object
+      required: [items, next]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [host, tenant, service]
+            properties:
+              host: {type: string}
+              tenant: {$ref: "#/components/schemas/Name"}
+              service: {$ref: "#/components/schemas/Name"}
+        next: {type: [string, "null"]}
     DayPage:
       type: object
       required: [items, next]

@@ -9,6 +9,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::domain::Host;
 use crate::{Name, ServiceId};
 
 /// How many positions there are.
@@ -32,6 +33,14 @@ pub struct RoutingMap {
     pub members: Vec<RoutedMember>,
     /// Ordered by `start`, and the first starts at zero.
     pub ranges: Vec<RoutedRange>,
+}
+
+/// An item of `GET /v1/map/domains`. The custom domain has its service's position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutedDomain {
+    pub host: Host,
+    pub tenant: Name,
+    pub service: Name,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

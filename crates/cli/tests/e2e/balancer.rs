@@ -2,6 +2,7 @@
 //!
 //! On a busy machine HAProxy may take a node for dead, so each check waits for a round without that.
 
+mod domains;
 mod slow_nodes;
 
 use std::collections::BTreeSet;
@@ -34,18 +35,26 @@ fn counted(cluster: &Cluster, nodes: &[usize], counter: &str) -> Vec<u64> {
 /// Calls each of `services` on a new connection, and returns how many entered at each of `nodes`.
 /// None if a call got no answer.
 fn entered(
+    nodes: (&Cluster, &[usize]),
+    door: (&str, &str),
+    services: &[String],
+) -> Option<Vec<u64>> {
+    // One that ends in `--` is called by its address of one label.
+    let dot = |service: &str| if service.ends_with("--") { "" } else { "." };
+    entered_for(nodes, door, services.iter().map(|it| format!("{it}{}Default.localhost", dot(it))))
+}
+
+fn entered_for(
     (cluster, nodes): (&Cluster, &[usize]),
     (scheme, address): (&str, &str),
-    services: &[String],
+    hosts: impl IntoIterator<Item = String>,
 ) -> Option<Vec<u64>> {
     let before = counted(cluster, nodes, "calls");
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--insecure", "--noproxy", "*", "--http1.1", "--fail-early"]);
     curl.args(["--max-time", "5", "-H", "Connection: close"]);
     curl.args(["--connect-to", &format!("::{address}")]);
-    // One that ends in `--` is called by its address of one label.
-    let dot = |service: &str| if service.ends_with("--") { "" } else { "." };
-    curl.args(services.iter().map(|it| format!("{scheme}://{it}{}Default.localhost:8/", dot(it))));
+    curl.args(hosts.into_iter().map(|host| format!("{scheme}://{host}:8/")));
     (run(&mut curl).code == Some(0)).then_some(())?;
     Some(
         counted(cluster, nodes, "calls")

@@ -247,6 +247,7 @@ impl Described {
         }
         self.ok("get /v1/cluster/metrics-token", Value::Null);
         self.ok("get /v1/cluster/map-token", Value::Null);
+        self.ok("get /v1/map/domains", Value::Null);
         self.ok("post /v1/cluster/upgrade", json!({"step": "confirm"}));
         self.ok("post /v1/cluster/trust-disks", json!({"boots": {"n2": "0"}}));
         self.ok("post /v1/cluster/recover", json!({"without_survivor": "empty"}));

@@ -45,7 +45,8 @@ impl Haproxy {
         cluster: &Cluster,
         edit: impl Fn(&str) -> String,
     ) -> Haproxy {
-        let printed = cluster.cli(&["cluster", "balancer", "haproxy"]).ok();
+        let domains = cluster.path("domains.map").display().to_string();
+        let printed = cluster.cli(&["cluster", "balancer", "haproxy", "--domains", &domains]).ok();
         let kept = printed.lines().filter(|line| !left_out.iter().any(|it| line.contains(it)));
         let mut text: String = kept.map(|line| edit(line) + "\n").collect();
         for (port, socket) in [(80, "bind fd@0"), (443, "bind fd@1")] {

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
+use torpor_model::ServiceId;
 use torpor_model::api::Page;
+use torpor_model::routing::RoutedDomain;
 use torpor_model::tenant::{
     AuditEntry, Day, Holdings, ServiceUsage, TenantDay, TenantStanding, TenantState, TenantStatus,
     TenantSummary, TokenId, TokenSummary,
 };
 use torpor_model::{CallKey, Code, Name};
+use torpor_state::map::Hash;
 use torpor_state::map::RecoveryEpoch;
 use torpor_state::{Item, ShardResponse, Stage, Survey, TenantAction, TenantQuery, Topic};
 
@@ -71,6 +74,11 @@ pub enum TenantRequest {
         after: Option<Bytes>,
         limit: usize,
     },
+    /// And here. It lists the custom domains of all tenants.
+    Domains {
+        after: Option<Bytes>,
+        limit: usize,
+    },
 }
 
 /// Each is the JSON body of its answer.
@@ -84,6 +92,7 @@ pub enum TenantReply {
     Usage(Page<ServiceUsage>),
     Audit(Page<AuditEntry>),
     Days(Page<TenantDay>),
+    Domains(Page<RoutedDomain>),
 }
 
 pub(super) struct Serving {
@@ -103,6 +112,9 @@ impl Serving {
                 survey(Topic::Tenants, after.map(|name| name.to_string().into()), limit)
             }
             TenantRequest::Days { days, after, limit } => survey(Topic::Days(days), after, limit),
+            TenantRequest::Domains { after, limit } => {
+                survey(Topic::Domains(Hash(0)..=Hash(u64::MAX)), after, limit)
+            }
             TenantRequest::Status { tenant } => count(&tenant, Bytes::new()),
             // A count needs every shard, so it is made only if the tenant's own has never heard of it.
             TenantRequest::Order { tenant, .. } | TenantRequest::Standing { tenant } => {
@@ -206,6 +218,13 @@ impl Serving {
             (TenantRequest::Days { limit, .. }, Heard::Gathered(all)) => {
                 TenantReply::Days(placed(all, *limit, |it| {
                     if let Item::Day(it) = it { Some(*it) } else { None }
+                }))
+            }
+            (TenantRequest::Domains { limit, .. }, Heard::Gathered(all)) => {
+                TenantReply::Domains(placed(all, *limit, |it| {
+                    let Item::Domain(found) = it else { return None };
+                    let (host, ServiceId { tenant, service }) = (found.0, found.1.service);
+                    Some(RoutedDomain { host, tenant, service })
                 }))
             }
             (

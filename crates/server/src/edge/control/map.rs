@@ -1,7 +1,17 @@
 //! `GET /v1/map`: where a balancer should send each service's calls.
 
+use http::request::Parts;
+use torpor_core::control::{ControlRequest, TenantRequest};
+use torpor_model::Problem;
 use torpor_model::routing::{RoutedMember, RoutedRange, RoutingMap};
 use torpor_state::map::{ClusterMap, Home, Member, NodeId};
+
+use super::parse;
+
+pub(super) fn domains(head: &Parts) -> Result<ControlRequest, Problem> {
+    let (after, limit) = parse::page(head, |text| Some(hex::decode(text).ok()?.into()))?;
+    Ok(ControlRequest::Tenant(TenantRequest::Domains { after, limit }))
+}
 
 pub(super) fn routing_map(map: &ClusterMap) -> RoutingMap {
     let name = |node: &NodeId| map.member(*node).map(|member| member.name.clone());

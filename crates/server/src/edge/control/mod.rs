@@ -140,6 +140,10 @@ impl ControlEdge {
             Ok(Route::Map) if self.bears_token_of(Reader::Map, head) => {
                 return self.routing_map(self.inputs.control_seat(None)?).await;
             }
+            Ok(Route::MapDomains) if self.bears_token_of(Reader::Map, head) => {
+                let reply = self.inputs.control_seat(None)?.ask(map::domains(head)?, None).await?;
+                return Ok(render::reply(reply, None, &head.method));
+            }
             route => {
                 let scope = route.as_ref().map_or(Scope::Read, Route::scope);
                 (self.authenticate(head, scope).await?, route?)
@@ -253,6 +257,7 @@ impl ControlEdge {
                 calls(Question::Activity(tenant, parse::window(head)?), &seat)
             }
             Route::Top(tenant) => return top::answer(tenant, seat, head).await,
+            Route::MapDomains => map::domains(head)?,
             Route::DailyUsage => tenants::days(head)?,
             Route::Hold(service, is_on) => change(head, &seat, service, Change::Hold { is_on })?,
             Route::Stats(service) => calls(requests::stats(service, head)?, &seat),

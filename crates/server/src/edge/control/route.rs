@@ -42,6 +42,7 @@ pub(super) enum Route {
     UpdateCredentials,
     Cluster,
     Map,
+    MapDomains,
     Upgrade,
     Member(MemberRoute),
     /// With the tenant that asks, unless the operator does.
@@ -173,6 +174,7 @@ impl Route {
             | Route::UpdateCredentials
             | Route::Cluster
             | Route::Map
+            | Route::MapDomains
             | Route::Upgrade
             | Route::DailyUsage
             | Route::Hold(..)
@@ -242,6 +244,7 @@ fn find(method: &str, path: &str) -> Result<Option<Route>, Invalid> {
             }
         }
         ("GET", ["v1", "map"]) => Route::Map,
+        ("GET", ["v1", "map", "domains"]) => Route::MapDomains,
         (_, ["v1", "cluster", "members", name, rest @ ..]) => {
             return Ok(MemberRoute::find(method, name, rest)?.map(Route::Member));
         }

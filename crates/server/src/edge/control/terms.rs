@@ -36,6 +36,7 @@ impl Route {
                 | Route::Activity(_)
                 | Route::Top(_)
                 | Route::DailyUsage
+                | Route::MapDomains
                 | Route::List(_)
                 | Route::History(_)
                 | Route::Logs(_)

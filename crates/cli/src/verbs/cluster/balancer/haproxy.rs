@@ -12,6 +12,7 @@ use torpor_model::routing::{
 };
 
 use super::Server;
+use super::domains::List;
 
 /// One connection carries any number of calls, so a few are reason enough for a further node.
 const CONNECTIONS_PER_NODE_MIN: u64 = 4;
@@ -73,7 +74,12 @@ const PLAIN: Door = Door {
 /// The ranges of each set of holders, each with its positions.
 type Sets<'a> = BTreeMap<BTreeSet<&'a Name>, Vec<(String, &'a RoutedRange)>>;
 
-pub(super) fn configuration(map: &RoutingMap, servers: &[Server], ipv6: bool) -> String {
+pub(super) fn configuration(
+    map: &RoutingMap,
+    servers: &[Server],
+    domains: Option<&List>,
+    ipv6: bool,
+) -> String {
     let mut sets = Sets::new();
     let ends = map.ranges.iter().skip(1).map(|next| next.start - 1).chain([u32::MAX]);
     for (range, last) in map.ranges.iter().zip(ends) {
@@ -97,7 +103,7 @@ backend readiness-{name} from readiness
         );
     }
     for door in [TLS, PLAIN] {
-        text += &door.frontend(&sets, servers, ipv6);
+        text += &door.frontend(&sets, servers, domains, ipv6);
         text += &door.backends(&sets, servers);
     }
     text
@@ -108,9 +114,22 @@ fn variable(kind: &str, node: &Name) -> String {
 }
 
 impl Door {
-    fn frontend(&self, sets: &Sets, servers: &[Server], ipv6: bool) -> String {
+    fn frontend(
+        &self,
+        sets: &Sets,
+        servers: &[Server],
+        domains: Option<&List>,
+        ipv6: bool,
+    ) -> String {
         let Door { name, port, rule, connection, first, exceptions, host, per_node_min } = self;
         let ipv6 = if ipv6 { format!("    bind [::]:{port} v6only\n") } else { String::new() };
+        // With the digest, a new list makes a new configuration.
+        let domains = domains.map_or(String::new(), |List { path, digest }| {
+            format!(
+                "    # A custom domain goes where its service does. The list has the digest {digest}.
+    {rule} set-var(txn.host) var(txn.host),field(1,:),rtrim(.),map_str({path})\n"
+            )
+        });
         let (per_node, last) = (POSITIONS / servers.len() as u64, POSITIONS - 1);
         let mut text = format!(
             "
@@ -120,7 +139,7 @@ frontend {name} from {name}
     acl new var(txn.age) -m int 0:2
 {first}    bind :{port}
 {ipv6}    {rule} set-var(txn.host) {host},lower
-    # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
+{domains}    # SERVICE--TENANT.DOMAIN goes where SERVICE.TENANT.DOMAIN does.
     {rule} set-var(txn.host) var(txn.host),regsub(--,.) if {{ var(txn.host),field(1,.) -m sub -- -- }}
     # The position is the upper half of the hash. HAProxy's integers are signed.
     {rule} set-var-fmt(txn.service) %[var(txn.host),field(2,.)]%%00%[var(txn.host),field(1,.)]%%00 if {{ var(txn.host) -m sub . }}
@@ -218,7 +237,7 @@ mod tests {
             let start = (POSITIONS * index / 3) as u32;
             ranges.push(RoutedRange { start, home: name.clone(), holders: names.to_vec() });
         }
-        let text = configuration(&RoutingMap { members: Vec::new(), ranges }, &servers, true);
+        let text = configuration(&RoutingMap { members: Vec::new(), ranges }, &servers, None, true);
         let shipped = include_str!("../../../../../../deploy/haproxy.cfg");
         assert!(text == shipped, "deploy/haproxy.cfg should be:\n{text}");
     }

@@ -1,6 +1,9 @@
 //! `torpor cluster balancer`.
 
+mod domains;
 mod haproxy;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use http::uri::Authority;
@@ -18,6 +21,9 @@ pub struct Arguments {
     /// Listen on IPv4 only, for a kernel without IPv6
     #[arg(long)]
     no_ipv6: bool,
+    /// Keep a list of the custom domains in this file, so that their calls skip the hop too
+    #[arg(long, value_name = "FILE")]
+    domains: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -42,7 +48,8 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let file = settings.cluster_file()?;
     let file =
         file.ok_or_else(|| Exit::Usage.because("give --cluster, for the nodes' addresses"))?;
-    let map: RoutingMap = settings.client()?.get("/v1/map".into()).await?;
+    let client = settings.client()?;
+    let map: RoutingMap = client.get("/v1/map".into()).await?;
     let mut servers = Vec::new();
     for RoutedMember { name, .. } in &map.members {
         let Some(node) = file.nodes.iter().find(|node| node.name == name.as_str()) else {
@@ -56,8 +63,14 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
         });
     }
     ensure!(!servers.is_empty(), "the cluster file lists no member of this cluster");
+    let domains = match &arguments.domains {
+        Some(path) => Some(domains::List::refresh(path, &client).await?),
+        None => None,
+    };
     let text = match arguments.product {
-        Product::Haproxy => haproxy::configuration(&map, &servers, !arguments.no_ipv6),
+        Product::Haproxy => {
+            haproxy::configuration(&map, &servers, domains.as_ref(), !arguments.no_ipv6)
+        }
     };
     output::result(settings.json, &serde_json::json!({ "configuration": text }), &text)
 }
