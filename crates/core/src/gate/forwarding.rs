@@ -18,7 +18,7 @@ mod under_way;
 
 use std::time::Duration;
 
-use torpor_fair::{Backlog, FairQueue, Stalls, Tally, Tenant};
+use torpor_fair::{Backlog, FairQueue, Stalls, Tally, Tenant, longest_wait};
 use torpor_model::{Instant, Name};
 use torpor_state::map::NodeId;
 
@@ -199,6 +199,12 @@ impl<T> Forwarding<T> {
     /// Whether this node has stalled just now, or is making up for that.
     pub fn is_catching_up(&self, now: Instant) -> bool {
         self.stalls.is_overdue(TICK, now) || self.stalls.is_catching_up(now)
+    }
+
+    /// Whether a call with so much time `left` cannot afford the usual wait at its holder. A queue on the way to most
+    /// holders lies at this machine. So the client's own packets wait as long, unseen, and the call pays it twice.
+    pub fn hurries(&self, left: Duration) -> bool {
+        self.limit.is_some() && 2 * self.transits.queue() + longest_wait(left) > left * 3 / 4
     }
 
     /// How much longer this transit is than that of the last round.

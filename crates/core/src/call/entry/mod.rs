@@ -234,6 +234,7 @@ impl Entry {
         let (id, deadline) = (client.id, client.deadline);
         let doubt = io.peers.clock.doubt_of_age(deadline.arrived);
         call.uncertainty += doubt.saturating_sub(std::mem::replace(&mut client.doubt, doubt));
+        call.is_hurried |= self.gate.hurries(deadline.at() - io.now);
         call.timeout = call.timeout.and(Some(deadline.timeout));
         let is_urgent = !io.peers.is_crowd()
             || self.last_timeouts.get(Hash::of_service(&call.service)).is_some();

@@ -240,3 +240,20 @@ fn one_slow_holder_closes_no_gate_however_many_of_the_results_are_its_own() {
         assert!(gate.limit.is_none());
     }
 }
+
+#[test]
+fn calls_are_hurried_while_the_way_takes_much_of_their_time() {
+    let (mut gate, mut now) = (Forwarding::<()>::default(), Instant(0));
+    let mut hurries_after = |transits_ms: &mut dyn Iterator<Item = u64>| {
+        for transit in transits_ms.map(ms) {
+            now = now + ms(5);
+            gate.admits(now);
+            gate.observe(HOLDER, (now, true), Transit::Exact(transit), now);
+        }
+        [1000, 30_000].map(|left| gate.hurries(ms(left)))
+    };
+    assert_eq!(hurries_after(&mut [3; 400].into_iter()), [false; 2]);
+    assert_eq!(hurries_after(&mut (3..100)), [false; 2]);
+    assert_eq!(hurries_after(&mut (100..300)), [true, false]);
+    assert_eq!(hurries_after(&mut [3; 40].into_iter()), [false; 2]);
+}

@@ -130,6 +130,11 @@ impl Transits {
         self.surplus >= SURGE_CALLS.into()
     }
 
+    /// How far the last round's transit was above the length of the way.
+    pub fn queue(&self) -> Duration {
+        self.latest.saturating_sub(self.base.unwrap_or(self.latest))
+    }
+
     /// The part of the last round's transit that was a queue beyond the `target`, if any was.
     pub fn unwanted_part(&self, target: Duration) -> Option<f64> {
         let excess = self.latest.checked_sub(self.base? + target)?;
