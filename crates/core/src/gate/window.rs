@@ -10,6 +10,8 @@ pub(super) const QUEUE_TARGET: Duration = torpor_fair::SHORT_WAIT;
 pub(super) const MEMORY: Duration = Duration::from_secs(1);
 /// One call passes this often, because a window may be full of other services' long calls.
 pub(super) const PROBE_AFTER: Duration = Duration::from_millis(25);
+/// So many calls pass any window. With fewer, a host would idle while their answers and the next calls travel.
+const OPEN_MIN: f64 = 4.0;
 /// All calls in a queue tell of it before a cut can show. So it costs a window at most this part of its places.
 const QUEUE_CUT_MAX: f64 = 0.25;
 
@@ -22,7 +24,7 @@ pub(super) struct Window {
 
 impl Window {
     pub fn has_room(&self, open: usize, now: Instant) -> bool {
-        (open as f64) < self.places || now - self.passed_at > PROBE_AFTER
+        (open as f64) < self.places.max(OPEN_MIN) || now - self.passed_at > PROBE_AFTER
     }
 
     pub fn has_ended(&self, now: Instant) -> bool {

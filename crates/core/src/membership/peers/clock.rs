@@ -66,8 +66,8 @@ pub(crate) struct Clock {
     /// Questions go out until it is checked up to here.
     wanted: Instant,
     question: Option<Question>,
-    /// Who answered the last question first. In each tick the nearest gets another try.
-    pub(super) witness: Option<NodeId>,
+    /// Who answered the last question first.
+    witness: Option<NodeId>,
     round_trip: Duration,
     free_checks: FreeChecks,
     delay: CheckDelay,
@@ -349,6 +349,14 @@ impl Peers {
         self.clock.question = Some(question);
     }
 
+    /// Whoever answered first would otherwise stay the witness for good, after one hiccup of a nearer peer.
+    pub(super) fn reconsider_witness(&mut self, now: Instant) {
+        let is_far = |it: &NodeId| self.session(*it).is_none_or(|it| it.watch.lag > LAG_NOISE);
+        if self.clock.witness.as_ref().is_some_and(|it| is_far(it) || self.is_sick(*it)) {
+            self.clock.witness = self.next_witness(&[], now);
+        }
+    }
+
     /// Pool mates and the neighbours in this zone are asked in turn, the nearest first. Only a node that hears none asks others.
     fn next_witness(&self, asked: &[NodeId], now: Instant) -> Option<NodeId> {
         let present = self.in_touch.iter().copied().filter(|node| self.is_present(*node, now));
@@ -363,7 +371,8 @@ impl Peers {
             let status =
                 peer.session.as_ref().filter(|_| peer.shares_group).map(|it| &it.peer_status);
             let delay = status.unwrap_or(&self.peer_status).call_delay;
-            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), lag + delay);
+            let steps = (lag + delay).div_duration_f64(LAG_NOISE) as u32;
+            let distance = (self.is_sick(*node) || self.detours.has_relay(*node), steps);
             (!self.is_responsive(*node, now), !is_usual, turn, !peer.is_on_other_machine, distance)
         })
     }

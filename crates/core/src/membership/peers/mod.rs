@@ -411,7 +411,7 @@ impl Peers {
     }
 
     pub fn heartbeat(&mut self, now: Instant) {
-        self.clock.witness = None;
+        self.reconsider_witness(now);
         self.ticks += 1;
         self.reports.tick(now);
         self.fillers.tick(now);
