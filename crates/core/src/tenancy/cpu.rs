@@ -101,6 +101,10 @@ pub(crate) fn admit(
     if wait_seconds == 0 {
         return Ok(());
     }
+    // A node that had no calls was given next to nothing, which says nothing of the tenant's other nodes.
+    if io.accounts.cpu.wanted_us(tenant) > share_us && quota_grant::asks_for_more_cpu(tenant, io) {
+        return Ok(());
+    }
     let wait = Span(Duration::from_secs(wait_seconds));
     Err(Code::QuotaExceeded.because(format_args!(
         "{tenant} is at its quota of CPU; at this node's share it takes about {wait} to make up for its calls"

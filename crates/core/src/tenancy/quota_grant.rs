@@ -82,6 +82,8 @@ pub(super) struct QuotaGrants {
 struct Known {
     quota_grant: QuotaGrant,
     fresh_until: Instant,
+    /// Its share of the CPU is all that the node had asked for.
+    meets_cpu_demand: bool,
     /// When the node first heard of that quota grant's census.
     census_learned: Instant,
     /// When the latest RPC began, and what it said.
@@ -158,6 +160,7 @@ impl QuotaGrants {
             Known {
                 quota_grant: QuotaGrant::USUAL,
                 fresh_until: now,
+                meets_cpu_demand: false,
                 census_learned: now,
                 asked: None,
                 learned: None,
@@ -333,6 +336,17 @@ pub(crate) fn sample_claims<'a>(
             refresh(&tenant, demand(&tenant, io), has_changed, io);
         }
     }
+}
+
+/// Asks at once for more CPU, unless the node got less than it last asked for. Says whether it may get more.
+pub(super) fn asks_for_more_cpu(tenant: &Name, io: &mut Io) -> bool {
+    let quota_grants = &io.accounts.quota_grants;
+    let may_get_more = quota_grants.known.get(tenant).is_some_and(|it| it.meets_cpu_demand)
+        && quota_grants.has_room_for(tenant);
+    if may_get_more {
+        refresh(tenant, demand(tenant, io), true, io);
+    }
+    may_get_more
 }
 
 /// Asks if that is due, unless the tenant is known to have no quotas.
@@ -567,7 +581,8 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
     let quota_grants = &mut io.accounts.quota_grants;
     quota_grants.asking -= 1;
     let known = quota_grants.entry(tenant, io.now);
-    let (waiting, (asked_at, _)) = known.asking.take().zip(known.asked).expect("it was asked for");
+    let (waiting, (asked_at, asked)) =
+        known.asking.take().zip(known.asked).expect("it was asked for");
     (known.learned, known.answered) =
         (Some(io.now), matches!(found, Some(ShardResponse::QuotaGrant(_))));
     if let Some(ShardResponse::QuotaGrant(mut quota_grant)) = found {
@@ -577,6 +592,7 @@ pub(super) fn learn(tenant: &Name, found: Option<ShardResponse>, io: &mut Io) {
         if quota_grant.census != known.quota_grant.census {
             known.census_learned = io.now;
         }
+        known.meets_cpu_demand = quota_grant.cpu_us >= Some(asked.cpu_us);
         (known.quota_grant, known.fresh_until) = (quota_grant, asked_at + min_elapsed(FRESH_FOR));
         known.grown_bytes -= known.shown_bytes;
     }
