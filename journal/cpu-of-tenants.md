@@ -39,8 +39,11 @@ The scenario `tenants` holds and lifts beside its faults. Random seeds draw the 
 
 Under a quota of 20 ms a second, plain calls, calls with keys, hang-ups, bursts and new names each got 1.0 to 1.2 s in 40 s. Thirty jobs that began together got 3.3 s, and were then refused.
 
-Open: a hold does not cover domains and channels. With the tenant's token, `domain add other HOST` took a held service's domain, which then answered 200 again. `domain remove` and a publish worked too.
-A domain's row lies in its own shard, which cannot read the service's generation. So the edge has to ask for the present owner's generation first, as it does before a write of key-value data.
+A hold did not cover domains and channels. With the tenant's token, `domain add other HOST` took a held service's domain, which then answered 200 again.
+A domain's row lies in its own shard, which cannot read the service's generation. So the edge now reads the name's row and then its owner's generation, directly before each attempt to bind it.
+That costs a tenant's `domain add` two reads, and its publish one. Another tenant that proves the name in DNS can still take it, and a certificate belongs to the name, so neither is held.
 
-Open: `CpuUse` keeps a debt by the tenant's name alone. After a deletion, the name's next owner had a quota too, and got 429 on two of three nodes for 100 s with no call of its own.
+`CpuUse` kept a debt by the tenant's name alone, so the name's next owner got 429 for 100 s with no call of its own. An account now has the number of its ownership.
+A node with no calls could be given a share of one microsecond, and then refused a tenant that used half of its quota. A share that was all that the node asked for now refuses nothing until it has asked again.
+
 Usage by day stayed exact through nine kills and two restores.

@@ -92,7 +92,7 @@ So both stay as they are, until a quiet machine has weighed the two.
 
 ## What it costs
 
-A flood's first half second is served slowly, after up to a third of each call's time. Where thousands of tenants overload a host with one call each, no tenant has a line to judge by. Calls then wait until half of their time is gone.
+A flood's first half second is served slowly, after up to a third of each call's time.
 A guest that needs over half of its time can now miss its deadline where it was refused.
 
 ## A second look
@@ -103,7 +103,7 @@ Ending the trial sooner was not tried, as it would take more bursts for floods.
 
 **A stall on starved cores** does end. One node shared its two cores with two spinning processes, at about 60% of what it could then serve. Its hosts were stopped for 3 s, and clients repeated refused calls. It refused none from 5 s after the stall.
 
-**A lasting overload keeps a long tail, which is open.** These are a development build and the release 0.5.0, on one node with two cores and a machine with a load average over 100. Deadlines are 1 s.
+**A lasting overload kept a long tail.** These are a development build and the release 0.5.0, on one node with two cores and a machine with a load average over 100. Deadlines are 1 s.
 
 | Guest | Times | Successes, 0.5.0 and now | Their p99, ms | Refusals' p99, ms |
 |---|---|---|---|---|
@@ -116,3 +116,37 @@ Most slow refusals come in the first half second, but the slow successes go on. 
 
 Six more floods had trivial guests. None collapsed, though their worst seconds had 41 to 85% of the best.
 One of them answered 16 calls late, at three times the capacity, where the successes' p99 reached 930 ms. That was not traced. The waits of the call thread, the core and the host can add up.
+
+## Hurried calls
+
+The guess above was right. The door shortens a queue only if most answers have waited, and holds back only services that were refused. So one service at a time built a line at its host, up to its first refusal. Only the door saw how much was refused in all.
+
+| Option | Verdict |
+|---|---|
+| The door cuts its window for any one slow answer | One slow holder or ledger would close it for all |
+| A host stays overloaded for longer | It never became so, as the door begins first |
+| Serve the newest call first while a line stands | It would mend a flood's first second too, but a burst's slowest call would wait for the whole burst |
+| **The door has a `Backlog` for each tenant, and marks the calls that it lets in** | The mark travels with a forwarded call. Each line then allows 60 ms. |
+
+A host now also has one `Backlog` for all tenants with hardly any calls waiting, counts the calls that run out of their wait, and takes up to 2 ms between two turns as part of its pace.
+In its model, a flood of 5,000 tenants has a p99 of about 60 ms from its third second. The three changes were not measured apart.
+
+These are one node on two cores with guests of 1 ms, a development build against the release, in one run each at a load average of 120. It was before the window's floor below.
+
+| Times | Build | Successes | Their p99, ms | After the first second | Refusals' p99 |
+|---|---|---|---|---|---|
+| 3 | 0.5.0 | 8,540 | 85 | 83 | 87 |
+| | Hurried | 7,968 | 407 | 62 | 64 |
+| 10 | 0.5.0 | 9,125 | 88 | 85 | 45 |
+| | Hurried | 8,702 | 454 | 62 | 62 |
+
+So the first second stays slow. Until a flood has lasted, it cannot be told from the bursts and stalls for which the rule exists.
+
+**What failed.** Hurried refusals cut the door's window to one place, and a simulated host idled for 12% of the time after a stall. Four calls now pass any window.
+And a host's pace at first counted every short gap, also those with no turn, so a host that had only read its orders refused 163 of 200.
+
+**Late answers on 60 machines.** With the hop at two and three times the peak, the rule served 83% where 0.5.0 served 62 to 66%. But 1,838 and 1,365 answers were late, against 35 and 113, and a few starved entries gave most of a sample.
+Even their refusals took 1.3 s. We infer that a call paid its entry's queue of packets twice, once unseen on the client's side, and then waited 500 ms at a host. Too few were refused for any line to count as overloaded.
+So an entry whose gate sees a queue of over an eighth of a call's time hurries that call. This has a unit test, and had not run on real machines when we wrote this.
+
+**Calls with keys** had 11.7 ms of `queue` there, where a round trip takes about 3.5. Two round trips and a sync are most of that, so fewer wakeups could gain little, and the path is as it was.

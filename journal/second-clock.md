@@ -88,8 +88,8 @@ One run refused 2% of its calls. Between runs with equal settings the median var
 Only a peer in another zone used to count, in case a zone's machines were paused together. So with zones 30 ms apart, every plain call took 32 ms in place of 0.8.
 The promise only ever assumed that two *machines* do not stop together. Now any peer on another machine counts, which is one with another zone or another host in its address.
 
-A node asks a peer of its own zone first, and among equals the one whose bound arrives least behind. A pool of five in three zones leaves one node alone in its zone, so a neighbour there will do.
-Whoever answered first is asked again, which would keep a far peer for good after one hiccup of the near one. So the nearest gets another try in each tick.
+A node asks the peer whose bound arrives least behind, counting that peer's own delay too. Another zone must be nearer by 6 ms, which is that estimate's noise. A sick peer, or one behind a broken link, comes last. A pool of five in three zones leaves one node alone in its zone, so a neighbour there will do. Its answers must not count as [free checks](#riding-on-other-envelopes), or the node would wait for one before each question.
+Whoever answered first is asked again, which would keep a far peer for good after one hiccup of the near one. So a witness that is sick, or over 6 ms away, is chosen anew in each tick. Choosing anew always went by the estimates' noise, and gave up witnesses that had proved quick.
 
 In the simulator, with all peers but one 30 ms away, the p90 of local calls is under 5 ms, also a second after another peer has become the near one. It was not measured between real zones.
 Two virtual machines on one host can be paused together, and Torpor cannot see that they share it.

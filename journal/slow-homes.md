@@ -44,7 +44,27 @@ In three of the four runs in the table, one call of 14,000 got no answer, and in
 It now does, and eight further runs of 8,000 calls lost none. That is the likely cause, as the lost calls themselves were not traced. Nor were the late ones.
 Node's own clients lost none of 37,666 calls through HAProxy, over both versions of HTTP with and without TLS, while each node in turn was throttled. They met 33 closes and 12 changes of an HTTP/2 connection.
 
+## Stalls that the delay missed
+
+On 60 machines, entries that lost 30 to 60% of a core made 88% of the slowest wakes, and kept 75 to 90% of their calls. A machine's stolen time in one second correlated with that of two seconds later by 0.76, so there was time to move them.
+The delay came from one reading of a timer in each tick, without the worst three of 20. Those are the very stalls that make a p99.
+
+| Option | Verdict |
+|---|---|
+| A smaller bonus for the home | The signal is as noisy as before, and each service that moves among equals wakes again |
+| The kernel's count of stolen time | It correlates best, by 0.82, but knows nothing of other programs on the machine |
+| The calls' own `queue` | A tenant's flood at every node would move others' services to and fro |
+| A quicker timer | It wakes an idle node |
+| **The checks of the clock** | A busy node makes hundreds a second. They pass its sockets and its core twice, and no guest. |
+
+The balancer's delay now adds what checks took beyond the quickest, each weighed by the time since the last. A node with `trust_clock` makes none, and goes by its health alone.
+We chose by argument. The rig could not weigh it on a machine with a load average over 100.
+
+## Custom domains
+
+HAProxy looks a host up in a file that the command keeps, before it hashes the name. The list is a survey of all shards, so each page of 1,000 costs one read at every leader, of up to 1,000 rows.
+That is why it is read only every five minutes, and for at most 30 s. It was tested with six domains, and not timed with many.
+
 ## Not done
 
-A custom domain still takes the hop. Its service's position would have to reach the balancer in a list of all domains, and those lie in every shard.
 Over plain HTTP the PROXY header keeps HAProxy from sharing its connections to nodes. In the rig, a stall then made clients open so many that it could not recover at 750 calls a second a machine. `X-Forwarded-For` would let it share them.

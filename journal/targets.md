@@ -13,7 +13,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Random entries: 99.95%, and 180 ms | 99.60%, and 235 ms | Open |
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
-| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. | Met when weak. The rest is missed |
+| The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. A flood's successes have [a p99 of 62 ms after its first second](deadline-rule.md#hurried-calls), against 85, and about 430 with that second, on a busy machine. The rig was not run again. | Met when weak. The rest is missed |
 | Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. | Missed by a little |
 | | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | Half is met by the median |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |

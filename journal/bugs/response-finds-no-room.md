@@ -15,8 +15,9 @@ would find no room: the largest possible one if its tenant holds much, and other
 for each call would leave a small node three calls at a time. Holding responses back in their hosts and holders would only move the loss to the deadline, if the readers stay slow.
 A large one now waits in its cell for room, until its deadline. `calls_that_were_admitted_together_all_find_room_for_their_responses` is expected to fail.
 
-A send queue between two nodes can still overflow, which ends their calls as `lease_lost`. Responses are now [held to a window](late-far-beyond-capacity.md) once they queue, but requests of up to 16 KiB are not.
-The driver could tell the core of a queue that fills, so that it refuses calls for that peer. That is not built, and `a_burst_of_calls_breaks_no_link` is expected to fail.
+A send queue between two nodes could overflow too, which ended their calls as `lease_lost`. The driver now tells the core of a queue that has taken a third of the room that is left.
+The node then gives that peer no new call, and refuses that peer's. The rest is for the calls under way and for one turn's dispatches, so by arithmetic it takes over a thousand bodies of 16 KiB at once to overflow the smallest queue.
+Credit for every envelope would be exact, but needs an acknowledgment on the lane for calls, and most of its envelopes are too small to matter.
 
 **Cost.** A tenant whose unsent responses fill both of its shares has all its calls refused, and on a full node so has a service that once gave a large response. While unsent responses hold over 1/32 of the pool,
 a call takes up to five more locks. `torpor_queue_wait_seconds` has no `body_bytes` any more, as nothing waits there.
