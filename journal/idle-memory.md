@@ -33,6 +33,38 @@ The price is a snapshot for a disk that is put back by more than that.
 
 With no restart, 20 s after the import, it is still 1,227 bytes at this size, against 1,863 before.
 
+## Pages that small blocks kept
+
+By 0.5.0 that figure had grown to about 300 bytes, and later to 319 and 405. That is 10 MiB more in each node, but a count of live blocks found only 9 MiB in all, and 0.7 MiB in filters and indexes. With the C library's allocator a node had 16 MiB, against 29.
+
+Purges are deferred, so what a start frees stays resident for up to 4 s. Each thread takes a page of 64 or 512 KiB for each size that it uses, hundreds in all, and mostly in those seconds.
+A page made from such memory stays wholly resident for a few small blocks. A larger store frees more as it opens, so this looked like a cost for each service.
+
+| One run each, with `--own-code-every 5000` | Bytes a service | 20 s after the import |
+|---|---|---|
+| Before, two runs | 405; 319 | 1,749; 1,836 |
+| Threads empty their caches and collect their pages when idle | 333 | 1,398 |
+| **And nothing freed is kept in a node's first 4 s** | **181** | 1,722 |
+| And nothing freed is ever kept, which halves the rate of large bodies | 160 | 830 |
+
+The last three rows are of a development build. For the last two, a preloaded library set the allocator's option.
+We had expected the threads' own pages to be the cause. Collecting all of them by a signal gave back 5 MiB a node, but the same at idle times hardly moved the figure.
+
+## Dormant JavaScript services
+
+`torpor-bench interpreter --cores 3`, with a small script that has its own answer in each service:
+
+| | Mappings | Descriptors | Memory |
+|---|---|---|---|
+| 100 services, after a restart | 10,997 | 239 | 292 MiB resident |
+| 10,000 | 10,997 | 238 | 299 MiB |
+| None, in another run with `--rest 330` | 10,997 | 238 | 343 MB, with shared pages counted once |
+| 3,000 | 10,997 | 238 | 346 MB |
+| After a call to each | 11,105 | 245 | 378 MB |
+| 330 s later | 11,105 | 245 | 359 MB |
+
+What stays after the calls is probably idle cells, which are bounded, and the load tool's connections. 100,000 were not run, as each deploy takes 65 ms of CPU.
+
 ## Idle CPU
 
 It seemed to grow from 10% of a core to 26% at 100,000 services, even after the store's check had ended. That was the import's

@@ -51,7 +51,7 @@ In `scenario noisy`, modest tenants kept all their calls beside `spinners`, with
 Five times is 0.16 ms a call. Our guests alone took 1.5 ms, so a host and a front that cost nothing would reach half of workerd. It keeps its heaps and has a JIT, and we have neither.
 
 workerd pays 27 to 30 ms for a call whose isolate does not fit. At 2.2 ms a call we draw level once 5% of its calls miss, and reach five times at 37%.
-By Zipf's law those need about 1.4 and 20 times as many active services as fit [calculated], and our own misses would rise too.
+By Zipf's law those need about 1.5 and 40 times as many active services as fit [calculated], and our own misses would rise too.
 
 **70% of the hot capacity** allows 0.5 ms beyond a hot call's 1.15. Loads take about 0.2 ms, and the rest is caches: a guest that is seldom called finds its heap and its page tables in none.
 

@@ -81,11 +81,12 @@ fn start(config: NodeConfig, inheritance: Inheritance) -> anyhow::Result<Success
     let files = Arc::new(CodeFiles::new(&config.data));
     let machine = Machine::measure()?;
     let memory = machine.memory(config.cores, config.memory)?;
-    if memory.is_tight() {
-        Heap::keep_nothing_freed();
-    } else {
-        Heap::defer_purges();
+    // Also while it starts. Reading the store frees much, and each thread's first small blocks would keep that resident.
+    Heap::keep_nothing_freed();
+    if !memory.is_tight() {
         std::thread::Builder::new().name("purge".into()).spawn(|| {
+            std::thread::sleep(Heap::PURGE_INTERVAL);
+            Heap::defer_purges();
             loop {
                 std::thread::sleep(Heap::PURGE_INTERVAL);
                 Heap::purge();
