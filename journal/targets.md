@@ -14,8 +14,8 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | 50,000 wakes in one second: 99.9% | Of 47,394: 99.989% by the map, and 97.8% at random entries | Open |
 | | By the map at 600,000 a second: 99.9% | 96.4%, with load machines that were too small | Open |
 | The peak, in the rig | A p99 of 0.6 times when busy and 0.45 when weak. Under 0.1% fail at 1,500 a second. No late answer in an overload. | [1.18 times when busy, and 0.34 when weak](#on-a-quiet-machine). With the hop at 1,500 a second, 9% to 25% fail, against 26% to 41%. [One flood of ten](deadline-rule.md) had late answers. A flood's successes have [a p99 of 62 ms after its first second](deadline-rule.md#hurried-calls), against 85, and about 430 with that second, on a busy machine. The rig was not run again. | Met when weak. The rest is missed |
-| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. | Missed by a little |
-| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | Not run beside workerd. [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | Half is met by the median |
+| Calls for each core | The waking mix 3 times, and the settled mix twice | Waking: [2.9 times](#on-a-quiet-machine), at 498 calls a second a core. The settled mix was not timed. Since then a waking call takes [about 12% less CPU](real-call-roofline.md), on a busy machine. | Missed by a little |
+| | Waking JavaScript: 5 times workerd. Half the warm CPU for the API and the page. | 0.27 times workerd, in one run on a busy machine: five times is [out of reach](real-call-roofline.md#the-roofline). [On a busy machine](real-apps.md#a-hono-api-and-a-page-against-050), the API takes 0.52, 0.40 and 0.37 times the warm CPU, and the page 0.50, 0.33 and 0.36. | workerd is missed. Half is met by the median |
 | | A small Rust guest on 8 cores: twice `wasmtime serve` | 1.24 times | Open |
 | | The capacity with 55% active: 70% of one hot service's | 30% | Open |
 | | A waiting JavaScript stream: a third of its memory | [174 KiB](faster-javascript.md#the-pages-that-were-left) of its host's memory, against 878 in the same test | Met |
@@ -36,7 +36,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | Bystanders' p99 rises by under a fifth | 1.4 to 2.0 times, with the command and the store on the nodes' cores | Missed |
 | | Twelve nodes restore at 70% of the disk's speed | One node writes code at 490 MB/s, a fifth of that. Twelve on three cores wrote mostly rows at 35 MB/s. | Missed |
 | The release | New features cost a plain call at most 3% | [22% more CPU, and 23% fewer calls](#on-a-quiet-machine) on two full cores. [Paired runs](plain-call.md) on a busy machine found 3.1% ± 1.4. The difference is not explained, and nothing is mended. | Missed |
-| | A dormant service takes under 256 bytes | 289 to 322 | Open |
+| | A dormant service takes under 256 bytes | [181](idle-memory.md#pages-that-small-blocks-kept), in one run of a development build on a busy machine, with the setting made from outside | Met in that run |
 
 ### On a quiet machine
 
