@@ -183,6 +183,8 @@ impl CodeService {
         digest: Digest,
         component: Bytes,
     ) -> Result<(Bundle, ComponentFacts), Problem> {
+        // Before the look at the disk, so that no build can end unseen between the two.
+        let first = self.sharing.first_built(digest);
         let (bytes, files, size_bytes) = (component.clone(), self.files.clone(), component.len());
         let (actual, known) =
             self.pool.run(move || (Digest::of(&bytes), files.claim(digest))).await;
@@ -200,7 +202,13 @@ impl CodeService {
                     .await?;
                 let shared = self.sharing.build(tenant.clone(), digest);
                 let built = shared.get_or_try_init(|| self.build(tenant, digest, component));
-                held(built.await?.clone(), shared)
+                let record = tokio::select! {
+                    biased;
+                    record = first.wait() => record.clone(),
+                    record = built => record?.clone(),
+                };
+                let _another_was_first = first.set(record.clone());
+                held(record, (shared, first))
             }
         };
         let memory_bytes_min = record.header().note - 1;

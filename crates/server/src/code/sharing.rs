@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, SetOnce};
 use tokio::time::{sleep, timeout};
 use torpor_cell::parts::{self, Needs, Packed, Packer, Plan};
 use torpor_cell::{Compiler, Source};
@@ -40,6 +40,8 @@ pub(super) struct Sharing {
     obtaining: Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
     /// Likewise. Tenants are apart, so that none waits in another's place in the queue.
     building: Mutex<HashMap<(Tenant, Digest), Weak<Build>>>,
+    /// Likewise. The first tenant's build that ends does for all.
+    built: Mutex<HashMap<Digest, Weak<SetOnce<Record>>>>,
     /// The oldest first.
     makers: Mutex<VecDeque<(Digest, NodeId)>>,
     /// Each compile of a large engine holds a reference.
@@ -174,10 +176,10 @@ impl CodeService {
 
 impl Sharing {
     pub(super) fn new(bases_bytes: usize) -> std::io::Result<Sharing> {
-        let (obtaining, building, makers, large_compiles) = Default::default();
+        let (obtaining, building, built, makers, large_compiles) = Default::default();
         let packer = Arc::new(Packer::new(bases_bytes));
         let yielding = Pool::start_below("code-images", YIELDING_THREADS, Compiler::NICENESS)?;
-        Ok(Sharing { packer, obtaining, building, makers, large_compiles, yielding })
+        Ok(Sharing { packer, obtaining, building, built, makers, large_compiles, yielding })
     }
 
     pub(super) fn turn(&self, engine: Digest) -> Arc<tokio::sync::Mutex<()>> {
@@ -186,6 +188,10 @@ impl Sharing {
 
     pub(super) fn build(&self, tenant: Tenant, upload: Digest) -> Arc<Build> {
         join(&self.building, (tenant, upload))
+    }
+
+    pub(super) fn first_built(&self, upload: Digest) -> Arc<SetOnce<Record>> {
+        join(&self.built, upload)
     }
 
     pub(super) fn maker(&self, engine: Digest, asker: NodeId) -> NodeId {
