@@ -27,7 +27,7 @@ use torpor_model::Instant;
 use torpor_state::jobs;
 use torpor_state::map::GroupId;
 use torpor_state::planted::Bug;
-use torpor_state::schedules::{BATCH_MAX, ClaimId, Outlook, Place, ScheduleCommand};
+use torpor_state::schedules::{ClaimId, Outlook, Place, ScheduleCommand};
 
 pub(crate) use self::dating::Undated;
 pub(crate) use self::firings::Firings;
@@ -43,6 +43,8 @@ use crate::telemetry::note::Note;
 
 /// Outcomes in one entry. Each rewrites a page of its own, while all other writes wait.
 const RECORD_FIRINGS_MAX: usize = 64;
+/// Others' writes wait behind the entry that takes them, which is about 2 ms of work.
+const TAKEN_TICKS_MAX: usize = 256;
 /// Schedules wait for a clock that went back by less than this, and follow one that went further.
 const SET_BACK_MIN_MS: u64 = 60_000;
 /// Readings that were delayed look like clocks that are wrong or were set back, but do not last.
@@ -323,7 +325,7 @@ impl Scheduler {
             return None;
         }
         // One batch may all be one tenant's, and must still leave room for others.
-        let limit = self.firings.room(io).div_ceil(2).min(BATCH_MAX);
+        let limit = self.firings.room(io).div_ceil(2).min(TAKEN_TICKS_MAX);
         if limit == 0 {
             return None;
         }

@@ -10,6 +10,8 @@
 
 use std::time::Duration;
 
+use std::collections::{BTreeSet, VecDeque};
+
 use bytes::Bytes;
 use torpor_model::Name;
 use torpor_model::tenant::{Ownership, TenantState};
@@ -28,12 +30,18 @@ use crate::wire::TelemetryMessage;
 
 /// No write and no claim of a call that was stopped can take effect after this.
 const LAST_EFFECTS: Duration = LEASE.saturating_mul(2);
+/// A node applies all of its shards' entries on one thread, so others' writes would wait for a step in each. Only one
+/// in so many shards goes on with a long erasure at a time.
+const SHARDS_PER_ERASURE: usize = 5;
 
 pub(super) struct Order {
     pub tenant: Name,
     lifecycle: Lifecycle,
     /// The shards that have not finished the present round.
     awaited: usize,
+    /// Those of them whose erasure waits for its next step, and those that may be taking one.
+    unfinished: VecDeque<Erasure>,
+    erasing: BTreeSet<Hash>,
     began_in: RecoveryEpoch,
     /// Some shard has yet to carry out the last deletion.
     is_undone: bool,
@@ -51,8 +59,12 @@ fn erase(erasure: Erasure, planted: Planted) -> Command {
 impl Order {
     pub fn begin(tenant: Name) -> (Order, Step) {
         let step = Step::of_tenant(&tenant, TenantQuery::Lifecycle);
-        let (lifecycle, began_in) = Default::default();
-        (Order { tenant, lifecycle, awaited: 0, began_in, is_undone: false, lasting: None }, step)
+        let (lifecycle, awaited, unfinished, erasing, began_in, is_undone, lasting) =
+            Default::default();
+        (
+            Order { tenant, lifecycle, awaited, unfinished, erasing, began_in, is_undone, lasting },
+            step,
+        )
     }
 
     pub fn hear(&mut self, found: ShardResponse, io: &mut Io) -> Step {
@@ -102,13 +114,17 @@ impl Order {
             }
             ShardResponse::Standing(_) => self.record(Progress::Spread(self.began_in)),
             ShardResponse::Erased { next: Some(next), .. } => {
-                Step::Send(vec![(next.shard, erase(*next, io.config.planted))])
+                self.erasing.remove(&next.shard);
+                self.unfinished.push_back(*next);
+                self.go_on_erasing(io)
             }
             ShardResponse::Erased { floor, next: None } => {
                 let up_to = floor.max(ordered.floor);
                 self.lifecycle.standing.floor = up_to;
                 if !self.ends_round() {
-                    return Step::Send(Vec::new());
+                    // The answer does not say whose it is.
+                    self.erasing.clear();
+                    return self.go_on_erasing(io);
                 }
                 if self.is_undone {
                     return Step::End(Ok(Ending::Own));
@@ -147,6 +163,17 @@ impl Order {
             let first = Erasure { tenant, number, deletion, floor, shard, from: Bytes::new() };
             erase(first, io.config.planted)
         })
+    }
+
+    fn go_on_erasing(&mut self, io: &Io) -> Step {
+        let mut steps = Vec::new();
+        while self.erasing.len() < io.config.map.shards.len().div_ceil(SHARDS_PER_ERASURE)
+            && let Some(next) = self.unfinished.pop_front()
+        {
+            self.erasing.insert(next.shard);
+            steps.push((next.shard, erase(next, io.config.planted)));
+        }
+        Step::Send(steps)
     }
 
     fn round(&mut self, io: &Io, command: impl Fn(Name, Hash) -> Command) -> Step {
