@@ -1,7 +1,7 @@
 //! Shares a host's memory between tenants, as their calls really take it.
 //!
 //! The total never passes the budget. Anybody may fill the common part, which is most of it. The
-//! rest is for tenants within an equal share of the common part, and for a call that is alone.
+//! rest is for tenants within an equal share of the common part, for a tenant's only call, and for a call that is alone.
 //!
 //! A call that has started is never stopped to make room, so shortage falls on newcomers. Each starts
 //! only if there is room for what it and the others are likely to grow to. Such guesses never stand in
@@ -156,7 +156,7 @@ impl Memory {
         // Beyond the common part, a tenant leaves as much free as it has, and room for a smaller call than its own.
         let spare_bytes = bytes.min(self.budget_bytes / SPARE_DIVISOR);
         let fits = !self.is_crowded_by(bytes.saturating_add(self.waits.wanted_bytes()))
-            || (likely.is_within_share(tenant, bytes, common_bytes)
+            || ((likely.of(tenant) == 0 || likely.is_within_share(tenant, bytes, common_bytes))
                 && likely.of(tenant) + bytes + spare_bytes
                     <= self.free_for_starts(self.budget_bytes))
             || (likely.total_bytes == 0 && needed_bytes <= self.budget_bytes);
@@ -444,11 +444,19 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_calls_that_grow_after_their_start_shut_out_a_modest_tenant() {
+    fn calls_that_grow_together_leave_room_for_a_modest_tenant() {
         let mut memory = Memory::new(100 * MIB);
         assert!((0..20).all(|id| admit(&mut memory, id, &format!("hog{id}"), MIB)));
         (0..1000).for_each(|turn| _ = memory.take(ActivationId(turn % 20), MIB));
-        let is_admitted = admit(&mut memory, 20, "modest", 8 * MIB);
+        assert!(admit(&mut memory, 20, "modest", 8 * MIB));
+    }
+
+    #[test]
+    fn known_issue_calls_that_grow_one_after_another_shut_out_a_modest_tenant() {
+        let mut memory = Memory::new(100 * MIB);
+        assert!(admit(&mut memory, 0, "hog0", MIB) && admit(&mut memory, 1, "hog1", MIB));
+        (0..1000).for_each(|turn| _ = memory.take(ActivationId(turn / 500), MIB));
+        let is_admitted = admit(&mut memory, 2, "modest", MIB / 2);
         torpor_check::expect_failure("memory cannot be taken back", || assert!(is_admitted));
     }
 
