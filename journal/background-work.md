@@ -25,3 +25,15 @@ Syncs were not the cause: with the store in memory, the figures were as bad.
 | Rest after a claim that was slower than the quickest, while several tenants write | Chosen. A claim is a commit, so it sees what others' writes see, and distance cancels out. |
 
 With 20,000 ticks, one run each: a p99 of 230 ms without the rest and 102 with it, and a median of 27 and 21. The tick took 13.4 and 9.7 s, so the machine was busier in the first run, and some of the gain is the machine's.
+
+An entry also reserves at most 256 ticks now. That was not measured by itself. With both changes and at a load of 34, one tick of 15,000 still gave a p99 of 94 ms against 9.5, and 84 ms for calls without keys. Those make no commit, so we suspect a lack of CPU, which nothing here rations.
+
+## Deletions
+
+| Option | Verdict |
+|---|---|
+| Smaller steps | Needs a new command, as a stored entry must end where it did |
+| Each leader rests after a step | Not built. A follower applies the steps of all its leaders, which would still come together. |
+| One shard in five takes a step at a time | Chosen. Every shard still gets its first step at once, so a small tenant goes as quickly as before. A shard that falls silent amid its steps holds the others up until the order begins anew. |
+
+With 15,000 services the p99 was then 19.6 ms, against 13.3 with no such work, and the deletion took 7.5 s. That is one run at a load of 34. The runs before the change had 132 and 191 ms against 80 and 38, with 20,000 services at a load of 100, so they are no fair comparison.

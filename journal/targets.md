@@ -26,7 +26,7 @@ Ratios are against 0.5.0 (`994fd73c`). *Open* means that work on the target has 
 | | A third of the cold call, a fifth of the disk, and an edit in 3 s | [On a busy machine](python-engine.md#what-it-gains), with a framework that three tenants have: 0.12 to 0.27 of the cold call, but 0.62 in one run of six; 0.02 of the disk; 1.4 to 1.7 s | Met |
 | | Django and FastAPI beside CPython, with no target | [On a busy machine](python-ordinary-apps.md#beside-cpython): a cold call in 14 to 25 and 11 to 20 ms, where CPython starts with a second of CPU. A warm call takes 2.4 to 3.4 and 5 to 14 times CPython's CPU. | |
 | A sick machine | Others keep twice their healthy p99, and 99.99% | Five nodes on a busy machine, one run each, against 12 ms: 10 to 12 ms beside slow syncs and lost packets, and 32 beside stolen cores. None failed. After [a fix](health.md#stolen-cores), one run beside stolen cores had 32 ms against a healthy 40, on a very busy machine. Ten nodes were not measured. | Met, in one run each |
-| | Background work keeps others' writes under 30 ms at p99 | [On a very busy machine](background-work.md), 102 ms beside a tick, against 55 with none | Missed |
+| | Background work keeps others' writes under 30 ms at p99 | [Three nodes on a busy machine](background-work.md), one run each: 20 ms beside a deletion and 94 beside a tick, against 10 to 13 | Met for a deletion, and missed for a tick |
 | Jobs | 10,000 a second for one service, 25,000 for many, and a start within 25 ms | On a quiet machine in three runs: 8,829 to 22,525, 9,416 to 15,846, and p99 36 to 175 ms to the end of the job. All were accounted for. That was before [a change that saves a quarter of the busiest thread](jobs.md#the-lanes-that-every-job-passes). | One service: met in one run of three. The others: missed |
 | | Ten million wait in 10 bytes each and no CPU. Another tenant's job starts within 100 ms behind a million. | Only small runs of a debug build, with five nodes on three busy cores: 216 bytes each for 500,000 jobs, with 290 ms of CPU a second against 270 without. Behind 100,000, the worst took 197 ms to its end. | Not measured at full size. The small runs miss. |
 | WebSockets | 200,000 idle ones on 0.2 cores, and a million deliveries a second | A development build on three cores of a very busy machine. 5,000 take 3.9 KiB each (12.2 with TLS), and no CPU that shows. A core makes 68,000 to 520,000 deliveries a second, against Pushpin's 7,000, and 10,000 echoes against 700. All 26,839 calls of another tenant succeeded in four storms. [More](websockets.md#figures) | Memory, Pushpin and bystanders are met at that size. The full size and the p99 are open |
