@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from flask import Flask, abort, render_template_string, request, session
 from flask_sqlalchemy import SQLAlchemy
-from sqlalchemy import JSON, DateTime, Enum, ForeignKey, func, select
+from sqlalchemy import JSON, DateTime, Enum, ForeignKey, create_engine, func, select
 from sqlalchemy.orm import Mapped, mapped_column, relationship
 from werkzeug.security import check_password_hash, generate_password_hash
 
@@ -41,6 +41,17 @@ def create_app() -> Flask:
     @app.get("/readers")
     def readers() -> str:
         return str(Reader.query.count())
+
+    @app.get("/raw")
+    def raw() -> str:
+        cursor = database.engine.raw_connection().cursor()
+        cursor.execute("SELECT count(*) FROM reader")
+        return str(cursor.fetchone()[0])
+
+    @app.get("/other_engine")
+    def other_engine() -> str:
+        with create_engine(os.environ["DATABASE_URL"]).connect() as connection:
+            return str(connection.scalar(select(func.count(Reader.name))))
 
     @app.get("/drop")
     def drop() -> str:

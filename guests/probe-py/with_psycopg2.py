@@ -11,7 +11,7 @@ from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 import psycopg2
-from psycopg2 import errors, extras, sql
+from psycopg2 import errors, extensions, extras, sql
 
 TEXTS = ["", "é'\\'; --", '"{a,b}" %s', "NULL"]
 VALUES = [
@@ -71,6 +71,10 @@ def check_tables(database: Any, cursor: Any) -> None:
         named.itersize = 2
         named.execute("SELECT a FROM t ORDER BY a")
         assert list(named) == [{"a": 1}, {"a": 2}, {"a": 3}]
+    with raises(psycopg2.DataError):
+        cursor.copy_from(io.StringIO("x\ty\n"), "t")
+    assert database.get_transaction_status() == extensions.TRANSACTION_STATUS_INERROR
+    database.rollback()
     cursor.execute("DO $$BEGIN RAISE NOTICE 'noted'; END$$")
     assert database.notices[-1] == "NOTICE:  noted\n"
     with raises(psycopg2.OperationalError):

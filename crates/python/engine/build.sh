@@ -37,7 +37,7 @@ link_engine() {
     grep -E '^(torpor_|__wrap_|shim[:-]|wasi:|cabi_realloc$)')
   local shared=("$sources"/cpython/lib{python3.14,wasi-emulated-*,c}.so)
   "$wasm_ld" -shared --experimental-pic -Bsymbolic --no-export-dynamic --unresolved-symbols=import-dynamic \
-    --wrap={free,realloc,socket,getaddrinfo} "${exports[@]/#/--export=}" -o engine.so ./*.o "$work"/modules/*.o "$rust" \
+    --wrap={free,realloc,socket,getaddrinfo,recv,send} "${exports[@]/#/--export=}" -o engine.so ./*.o "$work"/modules/*.o "$rust" \
     "$work/libpq/libpq.a" "$work"/openssl/lib{ssl,crypto}.a "${shared[@]}"
   linker_cargo run -- engine.wasm engine.so "${shared[@]}"
 }

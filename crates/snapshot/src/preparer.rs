@@ -9,13 +9,14 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::Result;
-use torpor_model::Digest;
 use torpor_model::preparation::PrepareWhen;
+use torpor_model::{Digest, Size};
+use torpor_split::IMAGE_BYTES_MAX;
 use wasmtime::{Config, Engine, InstancePre, Module, OptLevel};
 
 use crate::host::{self, Host, Inputs, World};
 use crate::instance::Instance;
-use crate::memory::{main_module, memory_of, module_with};
+use crate::memory::{main_module, memory_of, module_with, stretches};
 use crate::origin::Origin;
 use crate::preparation::{MARK, Preparation};
 use crate::run::Run;
@@ -155,6 +156,8 @@ impl Preparer {
             if when.is_some() {
                 instance.leave_on_stack(MARK)?;
             }
+            let end = stretches(instance.memory()).last().map_or(0, |it| it.end as u64);
+            run.log.extend((end > IMAGE_BYTES_MAX).then(|| too_large(end)));
             let mut component = with_memory(component, instance.memory())?;
             if let Some(when) = when {
                 // So a node need measure nothing.
@@ -185,6 +188,16 @@ impl Preparer {
             Ok(Prepared { memory: run.instance.seal()?.memory().to_vec(), log: run.log })
         })
     }
+}
+
+fn too_large(bytes: u64) -> String {
+    format!(
+        "warning: the app has {} MiB of memory once it has loaded, and only one within {} shares its engine.\n\
+         So each deploy compiles it whole, and is refused if top-level code has read one of the service's settings. \
+         Load less at the top level.\n",
+        bytes.div_ceil(1 << 20),
+        Size(IMAGE_BYTES_MAX)
+    )
 }
 
 fn world(component: &[u8], settings: Vec<(String, String)>) -> Arc<World> {

@@ -32,6 +32,7 @@ ALL: dict[str, Callable[[Any], None]] = {
     "queue": locks.adapt_queue,
     "requests.adapters": client.adapt_requests,
     "sentry_sdk.worker": threads.adapt_sentry,
+    "sqlalchemy.engine.base": schemas.adapt_engines,
     "sqlalchemy.sql.schema": schemas.adapt,
     "sqlite3.dbapi2": sqlite.adapt,
     "tempfile": temporary.adapt,

@@ -1,18 +1,27 @@
 """SQLAlchemy's `create_all()` in top-level code, which has no network.
 
 It only adds what is missing, so it can be put off and repeated. Each call runs it before the first connection that
-the app takes from that engine, if a table is missing.
+the app takes to that database, if a table is missing.
 """
 
 from collections.abc import Callable
 from functools import wraps
-from importlib import import_module
-from typing import Any
+from typing import Any, NamedTuple
 
 import _torpor
 
 # PostgreSQL's advisory lock, which keeps two calls from making the same table.
 LOCK = int.from_bytes(b"torpor")
+PORT = 5432
+
+
+class Schema(NamedTuple):
+    engine: Any
+    question: str
+    create: Callable[[Any], None]
+
+
+due: list[Schema] = []
 
 
 def question_for(engine: Any, relations: list[Any]) -> str:
@@ -37,25 +46,40 @@ def create_in_turn(connection: Any, create: Callable[[Any], None]) -> None:
         connection.exec_driver_sql("COMMIT")
 
 
-def put_off(engine: Any, relations: list[Any], create: Callable[[Any], None]) -> None:
-    is_due, question = True, question_for(engine, relations)
+def make_missing(schema: Schema, connection: Any) -> None:
+    with connection.begin():
+        is_missing = not connection.exec_driver_sql(schema.question).scalar()
+    if is_missing:
+        create_in_turn(connection, schema.create)
 
-    def on_connect(connection: Any) -> None:
-        nonlocal is_due
-        if not is_due:
-            return
-        is_due = False
+
+def database_of(engine: Any) -> object:
+    return engine.url.host, engine.url.port or PORT, engine.url.database
+
+
+def adapt_engines(base: Any) -> None:
+    """An app takes each connection through that method, and may have another engine for the same database."""
+    plain = base.Engine.raw_connection
+
+    @wraps(plain)
+    def raw_connection(engine: Any, *given: Any, **named: Any) -> Any:
+        raw = plain(engine, *given, **named)
+        taken = [it for it in due if database_of(it.engine) == database_of(engine)]
+        due[:] = [it for it in due if it not in taken]
         try:
-            with connection.begin():
-                is_missing = not connection.exec_driver_sql(question).scalar()
-            if is_missing:
-                create_in_turn(connection, create)
+            for schema in taken:
+                if schema.engine.pool is engine.pool:
+                    make_missing(schema, base.Connection(schema.engine, raw))
+                else:
+                    with schema.engine.connect() as connection:
+                        make_missing(schema, connection)
         except BaseException:
-            is_due = True
-            connection.close()
+            due.extend(taken)
+            raw.close()
             raise
+        return raw
 
-    import_module("sqlalchemy.event").listen(engine, "engine_connect", on_connect)
+    base.Engine.raw_connection = raw_connection
 
 
 def has_hooks(metadata: Any) -> bool:
@@ -92,8 +116,9 @@ def adapt(schema: Any) -> None:
             for it in metadata._sequences.values()
             if it.column is None and not it.optional
         ]
-        put_off(
-            bind, meant + sequences, lambda it: plain(metadata, it, meant, checkfirst)
+        question = question_for(bind, meant + sequences)
+        due.append(
+            Schema(bind, question, lambda it: plain(metadata, it, meant, checkfirst))
         )
 
     schema.MetaData.create_all = create_all

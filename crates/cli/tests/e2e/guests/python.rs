@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
+use torpor_check::expect_failure;
 
 use super::{Streamed, assert_first_piece_arrives};
 use crate::harness::{Cluster, OPEN_LOOPBACK, Origin, repo, run, wait_until};
@@ -280,6 +281,13 @@ fn a_build_or_a_deploy_says_why_an_app_cannot_run() {
     build("app.py", "application = print").fails(1, "has no attribute 'app'");
     build("app.py", "app = 1").fails(1, "app:app is a int, and no WSGI or ASGI app");
     build("app.py", "import os; os.environ['unset']").fails(1, "KeyError: 'unset'");
+    for (mib, warns) in [(40, false), (50, true)] {
+        let app = format!("app, data = print, b'x' * ({mib} << 20)");
+        fs::write(cluster.path("app/app.py"), app).unwrap();
+        let built = cluster.cli(&["build", "app"]);
+        assert_eq!(built.stderr.contains("only one within 64"), warns, "{built:?}");
+        built.ok();
+    }
     // urllib3 does so as it is imported.
     let other = build("app.py", "import socket\ntry: socket.socket()\nexcept OSError: pass\n1 / 0");
     assert!(!other.stderr.contains("network"), "{other:?}");
@@ -330,6 +338,21 @@ fn local_time_follows_tz_as_it_does_on_linux() {
         run(cluster.command(&["deploy", "--build", "app", "--secret", "TZ"]).env("TZ", zone)).ok();
         assert_eq!(ask(""), on_linux(zone), "{zone}");
     }
+}
+
+#[test]
+#[ignore = "needs Python and its registry"]
+fn sqlite_has_local_time() {
+    let cluster = Cluster::start(1);
+    cluster.cli(&["new", "app", "--language", "python"]).ok();
+    let query = "SELECT datetime(0, 'unixepoch'), datetime(0, 'unixepoch', 'localtime')";
+    let app = format!(
+        "import sqlite3\nprint(*sqlite3.connect(':memory:').execute({query:?}).fetchone())"
+    );
+    fs::write(cluster.path("app/app.py"), app + "\napp = print").unwrap();
+    let built = cluster.cli(&["build", "app"]);
+    assert!(built.stderr.contains("1970-01-01 00:00:00 "), "{built:?}");
+    expect_failure("its modifier gives NULL", || assert!(!built.stderr.contains(":00 None")));
 }
 
 #[test]

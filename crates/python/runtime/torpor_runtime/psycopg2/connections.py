@@ -22,8 +22,6 @@ from .results import Result
 READY, BEGUN = 1, 2
 CLOSED, BROKEN = 1, 2
 NOTICES_MAX = 50
-# WASI does not say that a peer has reset a connection, so libpq takes that to be still open.
-LOST = "could not receive data", "could not send data", "SSL SYSCALL error"
 LEVELS = {
     1: "READ COMMITTED",
     2: "REPEATABLE READ",
@@ -245,7 +243,7 @@ class connection:
             return result
         usual = errors.DatabaseError
         message = text(pq.resultErrorMessage(address), self._codec) or self._message()
-        if pq.status(self._native) != CONNECTION_OK or message.startswith(LOST):
+        if pq.status(self._native) != CONNECTION_OK:
             self.closed, usual = BROKEN, OperationalError
         error = errors.error_of(address, message, self._codec, usual)
         error.cursor = asker

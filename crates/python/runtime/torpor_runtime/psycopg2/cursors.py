@@ -6,7 +6,7 @@ from datetime import timezone
 from typing import Any, Self
 
 from .casting import TYPES, Type, string_types
-from .errors import InterfaceError, ProgrammingError, lacking
+from .errors import DatabaseError, InterfaceError, ProgrammingError, lacking
 from .pq import COPY_IN, COPY_OUT, EMPTY_QUERY, TUPLES_OK, pq, take, text, word
 from .quoting import filled, quoted
 from .results import Column, Result
@@ -255,8 +255,13 @@ class cursor:
                 file.write(
                     data.decode(codec) if isinstance(file, io.TextIOBase) else data
                 )
-        while address := pq.getResult(native):
-            self._accept(self.connection._checked(address, self))
+        try:
+            while address := pq.getResult(native):
+                self._accept(self.connection._checked(address, self))
+        except DatabaseError:
+            # libpq learns the transaction's state only after the error.
+            pq.clear(pq.getResult(native))
+            raise
 
     def _copy(
         self, table: str, columns: Iterable[str] | None, way: str, *marks: str

@@ -2,7 +2,9 @@
 
 pub mod servers;
 
-use std::fs;
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::{fs, thread};
 
 use self::servers::{Database, PASSWORD};
 use super::sockets::await_line;
@@ -42,7 +44,7 @@ fn assert_fails(cluster: &Cluster, cause: &str) {
 fn outlive(cluster: &Cluster, postgres: &mut Database) {
     postgres.sql("ALTER TABLE entries ADD CHECK (text <> 'slow' OR pg_sleep(900) IS NULL)").ok();
     let slow = cluster.call(0, SERVICE, "/").post("slow");
-    let slow = std::thread::spawn(move || slow.send());
+    let slow = thread::spawn(move || slow.send());
     let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     wait_until("the statement to run", || postgres.sql(sleepers).ok() == "1\n");
     postgres.kill();
@@ -128,7 +130,8 @@ with contextlib.suppress(OSError), socket.socket() as probe:
 
 /// Deploys that file of `guests/probe-py` with the secrets `DATABASE_URL` and `SECRET_KEY`.
 fn deploy_python(cluster: &Cluster, postgres: &Database, app: &str, requirements: &str, url: &str) {
-    let (file, grant) = (app.split(':').next().unwrap().to_owned() + ".py", grant(postgres));
+    let file = app.split(':').next().unwrap().to_owned() + ".py";
+    let grant = format!("postgres://{}", url.split(['/', '@']).nth(3).unwrap());
     let manifest = format!(
         "name = '{SERVICE}'\nsource = 'app.wasm'\nbuild.python = '{app}'\nlimits.cpu = '30s'\n\
         capabilities.allowed_outbound_hosts = ['{grant}']"
@@ -182,6 +185,36 @@ fn psycopg2_gives_the_values_and_errors_of_its_native_code() {
     assert_eq!(visit(&cluster, "/", "a=b").0, "done");
 }
 
+/// The port of a proxy that resets each connection once its client has sent over 8 KiB.
+fn resetting(port: u16) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let own = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for client in listener.incoming().map(Result::unwrap) {
+            let server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| io::copy(&mut &server, &mut &client));
+                _ = io::copy(&mut (&client).take(8 << 10), &mut &server);
+                // Closing a socket with unread bytes resets it.
+                _ = client.peek(&mut [0]);
+                _ = server.shutdown(Shutdown::Both);
+            });
+        }
+    });
+    own
+}
+
+#[test]
+#[ignore = "needs PostgreSQL, and Python and its registry"]
+fn libpq_knows_that_a_reset_connection_is_closed() {
+    let (cluster, postgres) = (Cluster::start_with(1, &OPEN_LOOPBACK), Database::postgres());
+    let url =
+        postgres.url().replace(&postgres.port.to_string(), &resetting(postgres.port).to_string());
+    let drivers = "psycopg==3.3.11\npsycopg2-binary";
+    deploy_python(&cluster, &postgres, "reset_database:app", drivers, &url);
+    assert_eq!(visit(&cluster, "/", "a=b").0, "closed closed closed closed");
+}
+
 #[test]
 #[ignore = "needs PostgreSQL, and Python and its registry"]
 fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_each_driver() {
@@ -191,8 +224,12 @@ fn flask_and_sqlalchemy_keep_passwords_and_sessions_with_each_driver() {
     for driver in ["pg8000", "psycopg", "psycopg2"] {
         let url = postgres.url().replacen("postgres", &format!("postgresql+{driver}"), 1);
         deploy_python(&cluster, &postgres, "flask_database:create_app()", requirements, &url);
+        for path in ["/raw", "/other_engine"] {
+            assert_eq!(visit(&cluster, path, "a=b").0, "0");
+            assert_eq!(visit(&cluster, "/drop", "a=b").0, "done");
+        }
         // Each of these finds no tables, which top-level code has asked for.
-        std::thread::scope(|scope| {
+        thread::scope(|scope| {
             for _ in 0..4 {
                 scope.spawn(|| assert_eq!(visit(&cluster, "/readers", "a=b").0, "0"));
             }
