@@ -64,3 +64,29 @@ A node's first compile of an engine is still a large job, and takes its turn amo
 | Its CPU, ms | 32.6, 20.9, 25.9 | 9.3, 8.8, 8.2 | 29.3, 18.6, 23.6 | 3.1, 2.3, 2.3 |
 | Warm CPU, ms | 6.7, 4.9, 5.1 | 2.8, 1.6, 1.5 | 4.5, 1.9, 3.7 | 0.35, 0.37, 0.27 |
 | At rest, MB | 1.35 of disk | 70 of memory | 1.13 of disk | 53 of memory |
+
+## What a second reader found
+
+| Find | State |
+|---|---|
+| psycopg 3 took a reset connection to be open, so SQLAlchemy's `pool_pre_ping` raised in place of connecting again | The engine's `recv` and `send` give `ECONNRESET` for WASI's `EIO`. That replaced psycopg2's matching of messages. |
+| `create_all()` never ran for `raw_connection()`, or for a second engine of the same database | It hung on one engine's event, and now runs from the method that gives every connection. |
+| After a failed `COPY`, psycopg2's transaction was "active" | It reads libpq's last result. |
+| SQLite's `'localtime'` and `'utc'` give `NULL` | Open. The CPython that we link has a SQLite built with `OMIT_LOCALTIME`. |
+
+psycopg2 was compared with its native code on 934 values, most of them random, and on 1,125 random steps of transactions, named cursors and copies. No stored row differed.
+It still differs in `rowcount` after some failures, in closing a named cursor whose transaction has ended, in refusing other styles of intervals, and in a `float`'s subclasses and `Float(1)`, which it writes as floats.
+
+### Large memories
+
+`torpor-bench apps` on a release build, three times, with a load average of 110 to 300. The apps hold random text. The first three rows had 9 or 10 services, and the last had 2, on three cores.
+
+| Memory | Cold call, ms | Its CPU, ms | Second call's CPU, ms |
+|---|---|---|---|
+| 30 MiB, in its base | 3.4, 4.3, 2.7 | 20, 24, 18 | 0.9, 1.0, 0.8 |
+| 50 MiB, in its base | 1.4, 5.5, 2.6 | 64, 62, 46 | 0.8, 2.1, 0.7 |
+| 50 MiB, with 20 in no base | 23, 31, 23 | 26, 39, 31 | 18, 24, 18 |
+| 70 MiB, compiled whole | 140, 331, 154 | 153, 160, 156 | 3.5, 4.6, 3.3 |
+
+The cold call is a median, and its CPU a mean, which probably holds the one load of the base. So the cliff at 40 MiB is gone, and a wake costs about 1 ms for each MiB that is in no base.
+There is another at 64 MiB, where an image ends: a deploy took 34 to 36 s of CPU, and a service 100 MB. The build said nothing of that, and now warns.
