@@ -192,8 +192,11 @@ impl Control {
             if status.status().is_some_and(|status| status.is_client_error()) {
                 bail!("GET /v1/node: {}", status.describe());
             }
-            let wanted = status.json().map_or(u64::MAX, |it: NodeStatus| it.wanted_components);
-            if wanted == 0 && ready.status() == Some(StatusCode::OK) {
+            let said = status.json::<NodeStatus>().ok();
+            let wanted = said.as_ref().map_or(u64::MAX, |it| it.wanted_components);
+            // Among hundreds of machines, some are always sick.
+            let is_only_sick = said.is_some_and(|it| it.ready && it.sick.is_some());
+            if wanted == 0 && (is_only_sick || ready.status() == Some(StatusCode::OK)) {
                 return Ok(());
             }
             // Fetching a large catalog may take any time, as long as it moves.
