@@ -1,4 +1,4 @@
-# A secret in a call's path was shown and exported
+# A secret in a call's path was shown and exported (partly open)
 
 **Found by** an independent tester of tenants and domains.
 
@@ -29,9 +29,21 @@ it keeps 8 bytes of that hash, the name and the length. The mask hashes each par
 Both bounds fail closed. A path that would take over 2,048 hashes is `[unknown]`. Once the row has 64 KiB, or about 8,000 values, so is any path that could hold a value which found no room.
 A path that was cut loses as much of its end as the longest former secret has bytes.
 
-**What cannot be mended.** A secret that left the history under 0.5.0 has left nothing behind.
+**A secret with escapes of its own,** such as `a%2Bb`, is sent as it is. The path as sent was searched only if nothing was hidden in the decoded one. So it showed beside another secret, and in every cut path. Now both are always searched.
+
+**The search held up other tenants.** We had taken 2,048 hashes for under a millisecond. With 22 former secrets of 100 bytes, a path of 190 with an escape took 5.8 ms on a busy machine.
+A read of 958 such records kept the thread for control requests for 5.6 s, and the export has one thread too. A read now yields after each path. An export gives each tenant 250 ms of CPU in a request, and its other paths are `[unknown]`.
+
+**Open.** A secret that has left the history still shows in these cases. In the first, a prune also reveals it in records that had hidden it.
+
+| Case | Why | Expected failure |
+|---|---|---|
+| One line of it, or the value without its outer spaces, or with its own escapes decoded or spelt otherwise | A fingerprint is of the whole value. `apply` has no key to hash other forms, so the node that seals a value would have to add them. | `a_former_secret_is_hidden_in_each_form_in_which_a_present_one_is` |
+| After `torpor tenant restore` | That deploys the newest generation through the API, which takes no fingerprints. Secrets of the backup's earlier generations show too. | `a_former_secret_is_hidden_after_its_tenant_is_restored` |
+| It left under 0.5.0 | Nothing of it was kept, so this cannot be mended. | `a_secret_that_0_5_pruned_can_be_found_in_a_path` |
 
 **Cost.** With export on, a node reads from a shard's leader for each generation that it has calls of: once, or twice if the history is shortened. Spans of calls with no generation lose their path.
 
 **Tests.** `no_record_or_span_shows_a_secret_in_its_path`, `no_record_or_span_shows_a_secret_whose_generations_are_pruned`,
-`a_prune_reveals_no_former_secret_that_a_client_went_on_sending` and `no_record_or_span_shows_a_secret_that_is_sent_after_it_has_left_the_history`.
+`a_prune_reveals_no_former_secret_that_a_client_went_on_sending`, `no_record_or_span_shows_a_secret_that_is_sent_after_it_has_left_the_history`,
+`a_former_secret_with_escapes_is_hidden_beside_another_and_in_a_cut_path` and `a_long_search_for_former_secrets_holds_up_no_other_request_or_span`.

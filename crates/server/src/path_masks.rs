@@ -3,6 +3,7 @@
 //! A call's entry does not know its service's secrets, and many calls reach no node that does. So whoever
 //! shows a record asks for them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
@@ -87,19 +88,28 @@ impl PathMask {
         // The cut may have split an escape.
         let end = path.rfind('%').filter(|at| !is_whole && at + 3 > path.len());
         let decoded = decode(&path[..end.unwrap_or(path.len())]);
-        match self.hide_in(&decoded, is_whole)? {
-            hidden if hidden != decoded => Some(utf8_percent_encode(&hidden, ESCAPED).to_string()),
-            hidden if hidden == path => Some(hidden),
-            _ => self.hide_in(path, is_whole),
+        let mut places = self.former_in(&decoded, is_whole)?;
+        // A secret may have escapes of its own, and is then sent as it is.
+        let as_sent = if decoded == path { Vec::new() } else { self.former_in(path, true)? };
+        for secret in as_sent.iter().map(|it| decode(&path[it.clone()])) {
+            places.extend(decoded.match_indices(&secret).map(|(at, it)| at..at + it.len()));
         }
+        Some(match self.mask.line_and(&decoded, is_whole, &places) {
+            hidden if hidden == decoded => self.mask.line_and(path, is_whole, &as_sent),
+            hidden => utf8_percent_encode(&hidden, ESCAPED).to_string(),
+        })
     }
 
-    fn hide_in(&self, text: &str, is_whole: bool) -> Option<String> {
-        let places = match &self.former {
-            Some(it) => it.fingerprints.find((&it.key, &it.service), text, is_whole)?,
-            None => Vec::new(),
-        };
-        Some(self.mask.line_and(text, is_whole, &places))
+    /// Whether one path may take milliseconds.
+    pub fn is_costly(&self) -> bool {
+        self.former.is_some()
+    }
+
+    fn former_in(&self, text: &str, is_whole: bool) -> Option<Vec<Range<usize>>> {
+        match &self.former {
+            Some(it) => it.fingerprints.find((&it.key, &it.service), text, is_whole),
+            None => Some(Vec::new()),
+        }
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use torpor_core::telemetry::calls::Record;
 use torpor_model::ServiceId;
@@ -18,6 +20,8 @@ const READS_MAX: usize = 64;
 /// Beyond it, all masks are read again.
 const KEPT_BYTES_MAX: usize = 4 << 20;
 const ENTRY_BYTES: usize = 200;
+/// For finding former secrets in one tenant's spans of one request, as all other spans wait for that.
+const SEARCH_CPU_MAX: Duration = Duration::from_millis(250);
 
 pub(crate) struct Paths {
     source: Arc<(Inputs, Option<SecretKey>)>,
@@ -54,9 +58,16 @@ impl Paths {
                 self.masks.insert(service, mask);
             }
         }
+        let mut spent = HashMap::default();
         for Queued { item, .. } in items {
             let mask = self.mask_for(item).filter(|it| it.covers(item.1.generation(), 0));
-            let path = mask.and_then(|it| it.hide(&item.1.begun.path));
+            let path = mask.and_then(|mask| match mask.is_costly() {
+                true => {
+                    let spent = spent.entry(item.0.tenant.clone()).or_default();
+                    hide_in_time(mask, &item.1.begun.path, spent)
+                }
+                false => mask.hide(&item.1.begun.path),
+            });
             item.1.begun.path = path.as_deref().unwrap_or(UNKNOWN).into();
         }
     }
@@ -65,4 +76,15 @@ impl Paths {
         let generation = record.generation()?;
         self.masks.get(service).filter(|it| it.newest >= generation)
     }
+}
+
+fn hide_in_time(mask: &PathMask, path: &str, spent: &mut Duration) -> Option<String> {
+    if *spent >= SEARCH_CPU_MAX {
+        return None;
+    }
+    let before = clock_gettime(ClockId::ThreadCPUTime);
+    let hidden = mask.hide(path);
+    *spent +=
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - before).unwrap_or_default();
+    hidden
 }

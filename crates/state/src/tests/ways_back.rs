@@ -90,3 +90,22 @@ fn a_receipt_is_for_its_author_alone_unless_0_3_left_it() {
         }
     }
 }
+
+#[test]
+fn a_secret_that_0_5_pruned_can_be_found_in_a_path() {
+    let is_found = |is_pruned_by_0_5: bool| {
+        let mut group = Group::with_code();
+        if !is_pruned_by_0_5 {
+            group.migrate();
+        }
+        group.change(with_secret("a", "old", 100)).unwrap();
+        group.change(with_secret("b", "new", 100)).unwrap();
+        let token = Token { incarnation: Incarnation(1), number: 1 };
+        group.run(Command::Prune(AnonymousPrune(service("s"), 1, token).into()));
+        group.migrate();
+        let former = crate::secrets::former(&group, &service("s")).unwrap();
+        former.find((&SecretKey([1; 32]), &service("s")), "/old", true) != Some(vec![])
+    };
+    assert!(is_found(false));
+    torpor_check::expect_failure("0.5.0 kept nothing of it", || assert!(is_found(true)));
+}

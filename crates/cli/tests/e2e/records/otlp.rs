@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use super::{CAPABLE, digest, id, record};
 use crate::harness::process::{self, Owned, Signal};
@@ -329,6 +330,90 @@ fn no_record_or_span_shows_a_secret_that_is_sent_after_it_has_left_the_history()
     (0..100).for_each(|it| set(&cluster, "OTHER", &format!("filler-{it:03}")));
     is_hidden(&cluster, "/rolled-over", "hush-third");
     is_hidden(&cluster, "/long-ago", "hush%20first");
+}
+
+/// Gives `hello` these secrets, and then deletes and prunes them.
+fn retire_secrets(cluster: &Cluster, values: &[impl AsRef<str>]) {
+    let path = |number| format!("S/hello/secrets/FORMER_{number}");
+    for (number, value) in values.iter().enumerate() {
+        let put = cluster.control(0, &path(number)).post(value.as_ref().to_owned()).method("PUT");
+        put.send().json(200);
+        cluster.control(0, &path(number)).method("DELETE").send().json(200);
+    }
+    cluster.cli(&["prune", "hello", "--keep", "1"]).ok();
+}
+
+fn recorded_path(cluster: &Cluster, path: &str) -> String {
+    cluster.call(0, "hello", path).send().text();
+    let newest = cluster.control(0, "S/hello/requests?limit=1").send().json(200);
+    newest["items"][0]["path"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_former_secret_with_escapes_is_hidden_beside_another_and_in_a_cut_path() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    retire_secrets(&cluster, &["hush-plain", "hush%2Bsigned%3D"]);
+    assert_eq!(recorded_path(&cluster, "/hush%2Bsigned%3D"), "/[secret]");
+    assert_eq!(recorded_path(&cluster, "/hush-plain/hush%2Bsigned%3D"), "/[secret]/[secret]");
+    let cut = recorded_path(&cluster, &format!("/hush%2Bsigned%3D/{}", "x".repeat(200)));
+    assert!(cut.starts_with("/[secret]/x"), "{cut}");
+}
+
+#[test]
+fn a_former_secret_is_hidden_in_each_form_in_which_a_present_one_is() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    retire_secrets(&cluster, &["hush-first\nhush-second", "hush-spaced ", "hush%2Bsigned"]);
+    for path in ["/hush-second", "/hush-spaced", "/hush+signed"] {
+        let shown = recorded_path(&cluster, path);
+        torpor_check::expect_failure("a fingerprint is of the whole value, as it was set", || {
+            assert_eq!(shown, "/[secret]");
+        });
+    }
+}
+
+#[test]
+fn a_former_secret_is_hidden_after_its_tenant_is_restored() {
+    let cluster = Cluster::start(1);
+    cluster.deploy_hello("hi");
+    retire_secrets(&cluster, &["hush-first"]);
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["tenant", "delete", "default"]).ok();
+    cluster.cli(&["tenant", "restore", "saved", "default"]).ok();
+    let shown = recorded_path(&cluster, "/hush-first");
+    torpor_check::expect_failure("that brings back only the newest generation", || {
+        assert_eq!(shown, "/[secret]");
+    });
+}
+
+#[test]
+fn a_long_search_for_former_secrets_holds_up_no_other_request_or_span() {
+    let (mut cluster, receiver) = (Cluster::start(1), Origin::start("http"));
+    cluster.deploy_hello("hi");
+    cluster.deploy("other", CAPABLE, "");
+    // With these, each of the paths takes nearly as many hashes as it may.
+    retire_secrets(&cluster, &Vec::from_iter((0..22).map(|it| format!("{it:0100}"))));
+    export_to(&mut cluster, &format!("endpoint = '{}'", receiver.url));
+    let path = format!("/%41{}", "y".repeat(186));
+    (0..500).for_each(|_| _ = cluster.call(0, "hello", &path).send().text());
+    let last = cluster.call(0, "other", "/bystander").send();
+
+    let read = cluster.control(0, "S/hello/requests?limit=500");
+    let (began, mut longest_wait) = (Instant::now(), Duration::ZERO);
+    let reader = std::thread::spawn(move || read.send().json(200).to_string());
+    while !reader.is_finished() {
+        let asked = Instant::now();
+        cluster.anonymous(0, "/readyz").send();
+        longest_wait = longest_wait.max(asked.elapsed());
+    }
+    assert!(longest_wait < began.elapsed() / 2, "{longest_wait:?} of {:?}", began.elapsed());
+    assert!(!reader.join().unwrap().contains("[unknown]"));
+
+    let exported = wait_for("the span", || {
+        Some(receiver.requests().concat()).filter(|it| it.contains(id(&last)))
+    });
+    assert!([&path, "[unknown]", "/bystander"].iter().all(|it| exported.contains(it)));
 }
 
 #[test]

@@ -59,6 +59,10 @@ impl ControlEdge {
                 let mask =
                     mask.as_ref().filter(|it| it.covers(record.generation, record.unix_us / 1000));
                 record.path = mask.and_then(|it| it.hide(&record.path)).unwrap_or(UNKNOWN.into());
+                // All tenants' control requests share this thread.
+                if mask.is_some_and(PathMask::is_costly) {
+                    tokio::task::yield_now().await;
+                }
             }
         }
         Ok(render::reply(reply, Some(&service), &head.method))
