@@ -145,6 +145,15 @@ So the first second stays slow. Until a flood has lasted, it cannot be told from
 **What failed.** Hurried refusals cut the door's window to one place, and a simulated host idled for 12% of the time after a stall. Four calls now pass any window.
 And a host's pace at first counted every short gap, also those with no turn, so a host that had only read its orders refused 163 of 200.
 
+**What a second reader found.** Both showed in the host's model, with guests of 1 ms.
+
+| Fault | Before | Fix |
+|---|---|---|
+| One tenant whose own calls ran out of their waits made the whole host hurry | A neighbour lost 45 of a burst of 66 | A refusal counts only while eight tenants are ready, and if the call could wait for over 20 ms |
+| The short wait kept itself going after a flood | With bursts of 100 calls each 200 ms, which is half of the capacity, 40% were refused for good | 20 ms of idleness end it |
+
+Steady calls at 90% of the capacity ended it before, too. A tenant's own `Backlog` has no such end, so by our reading its own bursts at that pace can keep it overloaded.
+
 **Late answers on 60 machines.** With the hop at two and three times the peak, the rule served 83% where 0.5.0 served 62 to 66%. But 1,838 and 1,365 answers were late, against 35 and 113, and a few starved entries gave most of a sample.
 Even their refusals took 1.3 s. We infer that a call paid its entry's queue of packets twice, once unseen on the client's side, and then waited 500 ms at a host. Too few were refused for any line to count as overloaded.
 So an entry whose gate sees a queue of over an eighth of a call's time hurries that call. This has a unit test, and had not run on real machines when we wrote this.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use torpor_fair::{Backlog, HURRIED_WAIT, Pace};
+use torpor_fair::{Backlog, HURRIED_WAIT, Pace, SHORT_WAIT};
 use torpor_model::activation::{ActivationId, ActivationLease};
 use torpor_model::{Code, Instant, Name, Problem, ServiceId};
 
@@ -23,6 +23,8 @@ const SERVICES_REMEMBERED_PER_TENANT: usize = 64;
 const CALM_COLD_CALLS_MAX: u32 = 3;
 /// So that one dear call at the start of a burst does not set its tenant's pace.
 const CREDITED_CALLS: u32 = 4;
+/// With fewer tenants ready, a call that waits too long has its own tenant to blame.
+const CROWD_TENANTS_MIN: usize = 8;
 /// A host that is off its core for longer is stalled, which says nothing of its pace.
 const GAP_MAX: Duration = Duration::from_millis(2);
 /// How far either of a service's new and CPU-bound calls may get ahead of the other.
@@ -45,6 +47,7 @@ pub struct Scheduler {
     clock: LineClock,
     /// Of the tenants that have too few calls waiting to be judged by a line of their own.
     crowd: Backlog,
+    last_turn_at: Instant,
     /// The tenants that get no turn for now.
     held: BTreeMap<Name, Seat>,
     cpu_bound_tenants: u32,
@@ -114,7 +117,7 @@ struct Call {
     cold: bool,
     /// It gives its tenant a head start: it is short and has begun, or in a storm, it is warm.
     ahead: bool,
-    /// Where it counts until its first turn. None if it is refused as it arrives.
+    /// Where it counts until its first turn, if anywhere.
     line: Option<Line>,
     used: Duration,
     due: Instant,
@@ -123,8 +126,17 @@ struct Call {
 
 impl Default for Scheduler {
     fn default() -> Scheduler {
-        let (calls, due, clock, crowd, held, cpu_bound_tenants, cold_calls, strangers) =
-            Default::default();
+        let (
+            calls,
+            due,
+            clock,
+            crowd,
+            last_turn_at,
+            held,
+            cpu_bound_tenants,
+            cold_calls,
+            strangers,
+        ) = Default::default();
         let tenants = Fair::new(TENANTS_REMEMBERED);
         Scheduler {
             calls,
@@ -132,6 +144,7 @@ impl Default for Scheduler {
             due,
             clock,
             crowd,
+            last_turn_at,
             held,
             cpu_bound_tenants,
             cold_calls,
@@ -167,6 +180,10 @@ impl Scheduler {
         lease: &ActivationLease,
         cold: bool,
     ) -> Instant {
+        // A host with time to spare is not overloaded, whatever its short waits have refused.
+        if !self.tenants.any_ready() && now - self.last_turn_at > SHORT_WAIT {
+            self.crowd = Backlog::default();
+        }
         let (tenant, time) = (self.tenants.join(&service.tenant), self.clock.read(now));
         let Tenant { services, new_calls, pace, backlog, .. } = &mut self.tenants[tenant];
         let service = services.join(&service.service);
@@ -183,6 +200,8 @@ impl Scheduler {
         let line = if *new_calls < CREDITED_CALLS as usize { Line::Crowd } else { Line::Tenants };
         let line = backlog.admits(expected, turn_by - now, now).then_some(line);
         let due = if line.is_some() { turn_by } else { now };
+        // The refusal of a call that can hardly wait says nothing of the host.
+        let line = line.filter(|it| *it == Line::Tenants || turn_by - now > SHORT_WAIT);
         let (lane, ahead, used) = Default::default();
         self.cold_calls += u32::from(cold);
         let call = Call {
@@ -261,6 +280,7 @@ impl Scheduler {
             }
         }
         self.shift(id, None);
+        self.last_turn_at = now;
         Some(Decision::Run(id))
     }
 
@@ -269,6 +289,8 @@ impl Scheduler {
         let &(_, id) = self.due.first().filter(|(due, _)| *due <= now)?;
         let Call { tenant, line, .. } = self.calls[&id];
         match line {
+            Some(Line::Crowd)
+                if !self.is_held(tenant) && self.tenants.ready() < CROWD_TENANTS_MIN => {}
             Some(Line::Crowd) if !self.is_held(tenant) => self.crowd.count_refused(1, now),
             Some(_) => self.tenants[tenant].backlog.count_refused(1, now),
             None => {}

@@ -23,6 +23,7 @@ struct Call {
     service: String,
     arrives: Instant,
     work: Duration,
+    turn_wait: Duration,
 }
 
 /// `rate` calls a second. A `#` in the name stands for each of `spread` numbers in turn.
@@ -31,6 +32,7 @@ fn stream(service: &str, spread: u64, rate: u64, seconds: u64, work: Duration) -
         service: service.replace('#', &(index % spread).to_string()),
         arrives: Instant(index * 1_000_000_000 / rate),
         work,
+        turn_wait: TURN_WAIT,
     };
     (0..rate * seconds).map(call).collect()
 }
@@ -60,7 +62,7 @@ fn run<const N: usize>(streams: [Vec<Call>; N]) -> [Results; N] {
     loop {
         while let Some((stream, call)) = plan.pop_if(|(_, call)| call.arrives <= now) {
             let id = ActivationId(plan.len() as u64);
-            let (turn_by, deadline) = (call.arrives + TURN_WAIT, call.arrives + DEADLINE);
+            let (turn_by, deadline) = (call.arrives + call.turn_wait, call.arrives + DEADLINE);
             let lease = ActivationLease {
                 id,
                 generation: Generation(1),
@@ -179,6 +181,33 @@ fn a_lasting_flood_of_many_tenants_keeps_no_call_waiting_for_long() {
     for times in [lasting.done, lasting.refused] {
         assert!(p99(&times) <= HURRIED_WAIT + 2 * SLICE, "{:?}", p99(&times));
     }
+}
+
+#[test]
+fn one_tenants_refused_calls_shorten_no_other_tenants_wait() {
+    let brief = Duration::from_micros(200);
+    for (spinners, turn_wait) in [(1, brief), (10, brief), (1, ms(30))] {
+        let hasty = stream("hasty/s#", 1000, 100, 3, ms(50)).into_iter();
+        let [_, modest, hasty, _] = run([
+            stream("modest/s", 1, 10, 3, ms(1)),
+            burst("modest/s", 1, 200 / (spinners + 2), ms(2000), ms(1)),
+            hasty.map(|call| Call { turn_wait, ..call }).collect(),
+            stream("spinner#/s", spinners, 2 * spinners, 3, SPIN),
+        ]);
+        assert!(hasty.refused.len() > 100);
+        assert_eq!(modest.refused.len(), 0, "beside {spinners}, and waits of {turn_wait:?}");
+    }
+}
+
+#[test]
+fn short_waits_end_with_the_flood_though_bursts_follow_it() {
+    let bursts = |from: u64| {
+        let times = (0..5).map(|it| ms(from + 200 * it));
+        times.flat_map(|at| burst("t#/s", 150, 150, at, ms(1))).collect()
+    };
+    let [flood, _, later] = run([stream("t#/s", 5000, 3000, 2, ms(1)), bursts(2000), bursts(3000)]);
+    assert!(flood.refused.len() > 3000);
+    assert_eq!(later.refused.len(), 0);
 }
 
 #[test]
