@@ -9,6 +9,7 @@ use torpor_model::Instant;
 use torpor_model::activation::ActivationId;
 use torpor_state::map::NodeId;
 
+use super::node_index;
 use crate::clock::longest;
 use crate::process::STEP_DELAY_MAX;
 use crate::scenarios;
@@ -43,6 +44,11 @@ impl World {
         // The step that gives a replay also discards the run, and a freeze can come between the two.
         let is_replayed = |it: &Call| it.id == call && it.answer().is_some_and(|it| it.replayed);
         if self.process(holder).is_cancelling(run) && scenarios::calls(self).any(is_replayed) {
+            return true;
+        }
+        // The history has no stopped clock for a node with every replica. But a new member's clock has run on.
+        let is_forwarded = |it: &Call| it.id == call && it.entry != node_index(holder);
+        if self.may_be_unaware(holder) && scenarios::calls(self).any(is_forwarded) {
             return true;
         }
         let Abandoned { calls, cancelled, thaws } = &self.observer.abandoned;

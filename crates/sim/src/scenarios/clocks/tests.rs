@@ -1,6 +1,7 @@
 //! A leader whose disk stalls as it claims a tick loses none, whatever else happens to it.
 
 mod bodies;
+mod lone;
 mod nearest;
 mod responses;
 
