@@ -94,6 +94,15 @@ Whoever answered first is asked again, which would keep a far peer for good afte
 In the simulator, with all peers but one 30 ms away, the p90 of local calls is under 5 ms, also a second after another peer has become the near one. It was not measured between real zones.
 Two virtual machines on one host can be paused together, and Torpor cannot see that they share it.
 
+Four tests with one seed each failed while the witness was chosen anew in each tick. With the final rule and 30 seeds they fail too, so the witness was not the cause. None showed a wrong answer.
+
+| Test | Seeds that fail | What happens |
+|---|---|---|
+| `a_move_on_slow_disks_leaves_no_key_undecided` | 17 | With syncs of 400 ms, keys are `undecided` after 6 to 10 s. The audit passes. |
+| `a_body_passes_those_of_a_tenant_that_fills_its_link` | 16 | The body takes 1.5 to 2.2 s. In the one trace that we read, its head, its pieces and its result each waited 0.6 s at the narrow link. |
+| `calls_that_run_together_stop_at_the_quota` | 1 | Seven outcomes of 200,000 bytes and their rows pass the test's limit by 2,376 bytes. The manual allows more. |
+| `a_tenant_with_no_quota_runs_any_number_of_slow_writers` | 1 | One call of 100 waits 190 ms at its simulated host, and succeeds |
+
 ## Riding on other envelopes
 
 A check needs an envelope that leaves after the call came, and an answer to it. So it can ride on other traffic only by waiting for some. `cf8b2664` waits up to 1 ms for a dispatch or an RPC to any
