@@ -72,6 +72,18 @@ These are linear estimates, for two million services of 350 KB on 400 machines.
 | The same with an hour's outcomes at 30,000 keys a second, two rows each | **About 17 minutes.** One command reads all rows, and most pages of outcomes are new each time. |
 | A restore: each node reads 9 GB of code and writes 3 million rows | About a minute for a node. All read 3.6 TB, so a store that gives 100 Gbit/s takes five minutes. One machine took 75. |
 
+## What a test through a faulty proxy found
+
+| Fault | Cause | Now |
+|---|---|---|
+| One bad read of a manifest or an index made `--keep` delete the objects of a sound backup, which stayed in the list. A daily backup went whole, with no warning. | What could not be read named nothing | An object's name has the number of the backup that sent it, so all up to that backup's number stay. Deleting nothing at all would let one damaged daily backup fill the bucket. |
+| A command reported a backup that had no objects | While its manifest was under way, a rival made that number and the next, and deleted the first. So the conditional write succeeded. | The command lists the manifests again, and withdraws its own if there is a later one. The newest is never deleted, so that always shows. |
+| A node with no key made backups that a restore with the key calls altered | The signature was optional | The backup fails |
+| A drill fired ticks and ran jobs once it had grown | Only founders got the setting | `node invite` asks a member for it. A note from the founding would outlive the drill, and stop a real cluster's schedules. |
+| `tenant restore --replace` failed, was run again, and had lifted a hold | The purge ends the hold, and only the first run knew of it | A run that fails sets the hold again. One that is interrupted says so. |
+
+Sixteen backups ran beside kills, freezes and growth from three shards to seven. The twelve that were restored had every acknowledged write, and each key fitted its write.
+
 ## What is left
 
 - The walk reads four shards at a time in one process. More processes, or shards that send their own pages, would make its time fall with the cluster's size too.

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use serde_json::{Value, json};
@@ -287,6 +288,11 @@ enum Fault {
     LosesAnswer,
     /// It says that it has stored each object.
     Forgets,
+    /// It finds nothing under a path that has this.
+    Hides(&'static str),
+    /// It makes the fault [`Fault::HasManifest`], and keeps the next manifest for as long as that lasts.
+    AwaitsManifest,
+    HasManifest,
 }
 
 /// Stands before the server, and takes one request on each connection.
@@ -301,6 +307,7 @@ fn proxy(s3: &S3) -> (String, Arc<Mutex<Fault>>) {
         let line = request.iter().position(|it| *it == b'\n')? + 1;
         let (is_put, is_manifest) =
             (request.starts_with(b"PUT"), request[..line].ends_with(b".json HTTP/1.1\r\n"));
+        let first_line = String::from_utf8_lossy(&request[..line]).into_owned();
         request.splice(line..line, *b"connection: close\r\n");
         let mock = |status| {
             format!(
@@ -308,7 +315,12 @@ fn proxy(s3: &S3) -> (String, Arc<Mutex<Fault>>) {
             )
         };
         let (fault, mut answer) = (*shared.lock().unwrap(), Vec::new());
+        if fault == Fault::AwaitsManifest && is_put && is_manifest {
+            *shared.lock().unwrap() = Fault::HasManifest;
+            wait_until("its release", || *shared.lock().unwrap() != Fault::HasManifest);
+        }
         match fault {
+            Fault::Hides(it) if first_line.contains(it) => answer = mock("404 Not Found").into(),
             Fault::Full if is_put => answer = mock("507 Insufficient Storage").into(),
             Fault::Forgets if is_put => answer = mock("200 OK").into(),
             Fault::Silent => _ = client.read(&mut [0]),
@@ -342,8 +354,7 @@ fn a_bucket_that_is_full_silent_or_forgetful_gets_no_backup_until_it_is_well() {
     let (address, fault) = proxy(&s3);
     let once = |with: Fault| {
         *fault.lock().unwrap() = with;
-        let mut command = s3.command(&cluster, &["cluster", "backup", BUCKET]);
-        run(command.env("AWS_ENDPOINT_URL", format!("http://{address}")))
+        run(&mut back_up_through(&cluster, &s3, &address, &[]))
     };
     once(Fault::LosesAnswer).ok();
     cluster.deploy_hello("two");
@@ -363,6 +374,66 @@ fn a_bucket_that_is_full_silent_or_forgetful_gets_no_backup_until_it_is_well() {
     for number in numbers(&cluster, &s3) {
         check(&cluster, &s3, &["--number", &number.to_string()]).ok();
     }
+}
+
+fn back_up_through(cluster: &Cluster, s3: &S3, proxy: &str, flags: &[&str]) -> Command {
+    let mut command = s3.command(cluster, &[&["cluster", "backup", BUCKET], flags].concat());
+    command.env("AWS_ENDPOINT_URL", format!("http://{proxy}"));
+    command
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn keep_deletes_nothing_of_a_backup_that_it_could_not_read() {
+    let (cluster, s3) = (Cluster::start(1), S3::start());
+    cluster.deploy("app", CAPABLE, STORES);
+    for value in ["first", "second"] {
+        guest(&cluster, 0, "app", &format!("kv default set k\n{value}"));
+        back_up(&cluster, &s3, &[]).ok();
+    }
+    let (address, fault) = proxy(&s3);
+    for (hidden, keep) in [
+        ("/data/1-", &["--keep", "9"][..]),
+        ("/1.json", &["--keep", "9"]),
+        ("/1.json", &["--keep", "1", "--keep-daily", "9"]),
+    ] {
+        *fault.lock().unwrap() = Fault::Hides(hidden);
+        let ran = run(&mut back_up_through(&cluster, &s3, &address, keep));
+        check(&cluster, &s3, &["--number", "1"]).ok();
+        assert!(ran.stderr.contains("[1] are damaged"), "{ran:?}");
+    }
+    back_up(&cluster, &s3, &["--keep", "1"]).ok();
+    assert_eq!(numbers(&cluster, &s3), [6]);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_manifest_that_comes_after_a_rival_has_deleted_its_number_is_no_backup() {
+    let (cluster, s3) = (Cluster::start(1), S3::start());
+    let (address, fault) = proxy(&s3);
+    *fault.lock().unwrap() = Fault::AwaitsManifest;
+    let mut late = back_up_through(&cluster, &s3, &address, &[]);
+    std::thread::scope(|scope| {
+        let late = scope.spawn(|| run(&mut late));
+        wait_until("the manifest", || *fault.lock().unwrap() == Fault::HasManifest);
+        (0..2).for_each(|_| _ = back_up(&cluster, &s3, &["--keep", "1"]).ok());
+        *fault.lock().unwrap() = Fault::None;
+        late.join().unwrap().fails(1, "another command");
+    });
+    assert_eq!(numbers(&cluster, &s3), [2]);
+    check(&cluster, &s3, &[]).ok();
+}
+
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_node_that_cannot_sign_makes_no_backup() {
+    let (mut cluster, s3) = (Cluster::start(1), S3::start());
+    cluster.kill(0);
+    fs::remove_file(cluster.path(".torpor/n1.credentials/secrets.key")).unwrap();
+    cluster.restart(0);
+    cluster.wait_ready(0);
+    back_up(&cluster, &s3, &[]).fails(1, "torpor secret key");
+    check(&cluster, &s3, &[]).fails(1, "no backup was ever finished");
 }
 
 #[test]

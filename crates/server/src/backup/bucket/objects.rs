@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
@@ -155,8 +155,14 @@ impl Bucket {
             Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
             Err(error) => return Err(failure(error)),
         }
-        let stored = self.get(&path).await?.context("the bucket has lost the new manifest")?;
-        ensure!(stored == bytes, RIVAL);
+        let stored = self.get(&path).await?;
+        ensure!(stored.as_ref().is_none_or(|it| *it == bytes), RIVAL);
+        // While the request was under way, a rival may have made and deleted this number, with all its objects.
+        if self.numbers().await?.last() > Some(&number) {
+            self.delete_manifests(&[number]).await.context(RIVAL)?;
+            bail!(RIVAL);
+        }
+        ensure!(stored.is_some(), "the bucket has lost the new manifest");
         Ok(())
     }
 

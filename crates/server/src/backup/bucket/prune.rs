@@ -1,6 +1,7 @@
 //! Deleting the backups of a bucket that are not to be kept. Nothing else ever deletes one.
 //!
 //! Manifests go first, and then the objects that none names any more. So if it is broken off, each backup is whole or gone.
+//! A manifest or an index that cannot be read may be sound the next time, so all that it could name stays.
 
 use std::collections::HashSet;
 use std::num::NonZeroUsize;
@@ -71,7 +72,8 @@ pub(super) async fn prune(bucket: Bucket, newest: u64, keep: Keep) -> anyhow::Re
     let (numbers, stamps) = (bucket.numbers().await?, bucket.stamps().await?);
     anyhow::ensure!(numbers.last() == Some(&newest), "another command is adding backups here");
     let (mut quota, mut pruned) = (Quota::new(keep), Pruned::default());
-    let mut named = HashSet::<ObjectName>::new();
+    // A backup names no object with a higher number than its own.
+    let (mut named, mut newest_unread) = (HashSet::<ObjectName>::new(), None);
     for number in numbers.into_iter().rev() {
         if quota.is_spent() {
             pruned.deleted.push(number);
@@ -80,11 +82,12 @@ pub(super) async fn prune(bucket: Bucket, newest: u64, keep: Keep) -> anyhow::Re
         let manifest = match bucket.manifest(number).await? {
             Ok(manifest) if quota.wants(manifest.started_unix_ms) => manifest,
             Err(error) if error.is::<Newer>() => return Err(error),
-            Err(_) if quota.newest > 0 => {
+            Err(_) => {
+                newest_unread.get_or_insert(number);
                 pruned.damaged.push(number);
                 continue;
             }
-            _ => {
+            Ok(_) => {
                 pruned.deleted.push(number);
                 continue;
             }
@@ -100,7 +103,10 @@ pub(super) async fn prune(bucket: Bucket, newest: u64, keep: Keep) -> anyhow::Re
                     is_whole &= stamps.get(&it.name) == Some(&it.stamp);
                     named.insert(it.name);
                 }),
-                Err(error) if error.is::<Damaged>() => is_whole = false,
+                Err(error) if error.is::<Damaged>() => {
+                    newest_unread.get_or_insert(number);
+                    is_whole = false;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -111,7 +117,8 @@ pub(super) async fn prune(bucket: Bucket, newest: u64, keep: Keep) -> anyhow::Re
     }
     pruned.deleted.reverse();
     bucket.delete_manifests(&pruned.deleted).await?;
-    let unnamed = stamps.into_keys().filter(|it| it.number <= newest && !named.contains(it));
+    let known = newest_unread.map_or(0, |it| it + 1)..=newest;
+    let unnamed = stamps.into_keys().filter(|it| known.contains(&it.number) && !named.contains(it));
     bucket.delete_data(unnamed.collect()).await?;
     Ok(pruned)
 }

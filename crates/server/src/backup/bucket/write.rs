@@ -387,6 +387,10 @@ impl BucketWriter {
         run.count(|it| it.rows = manifest.rows());
         manifest.number = Some(number);
         manifest.signature = ask_signature(&manifest, post).await?;
+        ensure!(
+            manifest.signature.is_some(),
+            "the node has no secrets.key to sign it with, so a restore would refuse it: see `torpor secret key`"
+        );
 
         let bucket = self.bucket.clone();
         let stamps = start(async move { bucket.stamps().await }).await?;
