@@ -267,16 +267,34 @@ impl Restore<'_> {
         &self,
         shard: &SavedShard<'_>,
         saved: &SavedService,
+        values: Values<'_, impl Iterator<Item = anyhow::Result<(usize, SavedValue)>>>,
+    ) -> anyhow::Result<Restored> {
+        let id = &ServiceId { tenant: self.target.clone(), service: saved.id.service.clone() };
+        let Some(replaced) = self.make_room(id, shard, &release(saved).stable).await? else {
+            return Ok(Restored { service: id.service.clone(), generation: None, values: 0 });
+        };
+        let is_held = replaced.is_held;
+        exit::took_partial_effect(format_args!(
+            "Run the command again, which goes on with this service.{}",
+            if is_held { " It was on hold: see that it is afterwards." } else { "" }
+        ));
+        let filled = self.fill((id, saved), shard, replaced, values).await;
+        // The purge has ended the hold, and the next run knows only of one that it finds.
+        if filled.is_err() && is_held {
+            _ = self.client.hold(id, true).await;
+        }
+        filled
+    }
+
+    async fn fill(
+        &self,
+        (id, saved): (&ServiceId, &SavedService),
+        shard: &SavedShard<'_>,
+        Replaced { mut domains, is_held }: Replaced,
         mut values: Values<'_, impl Iterator<Item = anyhow::Result<(usize, SavedValue)>>>,
     ) -> anyhow::Result<Restored> {
         let (client, Release { stable, canary }) = (self.client, release(saved));
-        let id = &ServiceId { tenant: self.target.clone(), service: saved.id.service.clone() };
         let mut restored = Restored { service: id.service.clone(), generation: None, values: 0 };
-        let Some(Replaced { mut domains, is_held }) = self.make_room(id, shard, stable).await?
-        else {
-            return Ok(restored);
-        };
-        exit::took_partial_effect("Run the command again, which goes on with this service.");
         let others = saved.domains.iter().filter(|it| *id == saved.id && !domains.contains(it));
         domains.extend(others.cloned().collect::<Vec<_>>());
 

@@ -161,3 +161,17 @@ fn a_service_is_replaced_only_when_asked_and_no_call_sees_half_of_its_data() {
     cluster.deploy("app", CAPABLE, STORES);
     assert_eq!(guest(&cluster, 0, "app", "kv other keys"), "old");
 }
+
+#[test]
+fn a_replacement_that_fails_and_is_run_again_keeps_a_hold() {
+    let cluster = Cluster::start(1);
+    cluster.deploy("app", CAPABLE, STORES);
+    guest(&cluster, 0, "app", &format!("kv default set k\n{}", "v".repeat(400_000)));
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    cluster.cli(&["hold", "app"]).ok();
+    cluster.cli(&["tenant", "quota", "--key-value", "100KiB"]).ok();
+    restore(&cluster, &["--service", "app", "--replace"]).fails(5, "quota_exceeded");
+    cluster.cli(&["tenant", "quota", "--key-value", "none"]).ok();
+    assert_eq!(restore(&cluster, &["--service", "app"]).json()["services"][0]["values"], 1);
+    cluster.call(0, "app", "/").send().problem(403, "tenant_suspended");
+}
