@@ -93,6 +93,7 @@ The suspension lowers a shard's floor, so each reports the highest that it has h
 ## What is left
 
 - A change still gets `key_reused` if it is older than the walk and than all of its tenant's audit trail, and an earlier attempt of it went unanswered. It may then truly be a repeat.
+  `known_issue_a_new_change_that_is_older_than_the_migration_and_went_unanswered_is_refused` is expected to fail.
 - A token that format 5 erased with its tenant has left nothing, and the audit trail keeps only a tenant's last 1,000 entries. A repeat with such a token's `secret` makes it again.
 - A tenant that 0.4.0 revived is suspended if its shard later goes back to before the upgrade. The two histories look the same.
 - The simulator's stand-in for format 5 is a planted bug, which no released program has. So its scenarios are tests (`sim/scenarios/recovery/copies/old_deletions.rs`), and no sweep reaches them.

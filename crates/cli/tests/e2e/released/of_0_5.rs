@@ -4,7 +4,7 @@ use super::of_0_4::{
     assert_tenants_go_on, assert_whole, opens_alone_and_takes_a_member, restores_whole,
 };
 use super::*;
-use crate::harness::{raw, run};
+use crate::harness::{Ran, raw, run};
 
 const RELEASE: &str = "0.5.0";
 /// It went on from n1 alone, and the others are shut out.
@@ -148,35 +148,61 @@ fn the_operators_new_key_for_a_name_that_has_changed_hands_needs_a_date_of_its_p
 
     // As if it had waited for a slow switch.
     let owned_since = trail(&cluster, "t0").last().unwrap()["unix_ms"].as_u64().unwrap() / 1000;
+    // Once the fixture is a day old, this one is refused for its age alone.
+    let earlier = dated("t0", owned_since - 60);
+    assert!([422, 503].contains(&earlier.status), "{earlier:?}");
     assert_eq!(dated("t0", owned_since.max(unix_seconds() - 3600)).json(201)["generation"], 3);
     assert_eq!(cluster.change(&["rollback", "a", "--tenant", "t0"]), 4);
 }
 
-#[test]
-fn a_command_whose_only_attempt_is_older_than_the_migration_sends_it_again() {
+/// Deletes a service that is not there, through a proxy that dates the command to before the cluster ran.
+/// Its first attempt is held, and then passed on or lost.
+fn delete_in_a_slow_switch(loses_first: bool) -> Ran {
     let mut cluster = unpack(UNCONFIRMED);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy = listener.local_addr().unwrap().to_string();
     cluster.up(&[]);
     let (node, started) = (cluster.file.nodes[0].control.clone(), unix_seconds());
-    // It holds the first change, and dates it to before the cluster ran.
     std::thread::spawn(move || {
-        let mut is_first = true;
+        let mut first_date = None;
         for client in listener.incoming() {
             let (mut client, mut node) = (client.unwrap(), raw::connect(&node));
-            let mut request = crate::late_orders::read_request(&client);
-            if request.starts_with(b"DELETE") && std::mem::take(&mut is_first) {
+            let request = String::from_utf8(crate::late_orders::read_request(&client)).unwrap();
+            let mut request = request.replacen("\r\n", "\r\nconnection: close\r\n", 1);
+            if request.starts_with("DELETE") && first_date.is_none() {
+                let date = request.lines().find(|it| it.starts_with("torpor-sent: "));
+                first_date = Some(date.unwrap().to_owned());
                 std::thread::sleep(std::time::Duration::from_secs(2));
-                let text = String::from_utf8(request).unwrap();
-                let sent = text.lines().find_map(|it| it.strip_prefix("torpor-sent: ")).unwrap();
-                request = text.replace(sent, &(started - 3600).to_string()).into();
+                if loses_first {
+                    continue;
+                }
             }
-            raw::send(&mut node, &request);
+            if let Some(date) = &first_date {
+                request = request.replace(date, &format!("torpor-sent: {}", started - 3600));
+            }
+            raw::send(&mut node, request.as_bytes());
             std::thread::spawn(move || std::io::copy(&mut node, &mut client));
         }
     });
     let mut command = cluster.command(&["delete", "a", "--tenant", "ended", "--server", &proxy]);
-    run(command.env("TORPOR_TOKEN", &cluster.file.token)).fails(1, "no service");
+    run(command.env("TORPOR_TOKEN", &cluster.file.token))
+}
+
+#[test]
+fn a_command_whose_only_attempt_is_older_than_the_migration_sends_it_again() {
+    delete_in_a_slow_switch(false).fails(1, "no service");
+}
+
+#[test]
+fn known_issue_a_new_change_that_is_older_than_the_migration_and_went_unanswered_is_refused() {
+    let ran = delete_in_a_slow_switch(true);
+    assert!(
+        ["no service", "may have been used"].iter().any(|it| ran.stderr.contains(it)),
+        "{ran:?}"
+    );
+    torpor_check::expect_failure("it looks like the last owner's", || {
+        assert!(ran.stderr.contains("no service"), "{ran:?}");
+    });
 }
 
 #[test]
@@ -221,7 +247,7 @@ fn a_tenant_in_doubt_that_is_resumed_for_its_new_owner_keeps_nothing_of_the_form
                 assert_eq!(owner(tenant, service).body, "second");
                 continue;
             }
-            former += 1;
+            former += usize::from(was == "first");
             assert_eq!(owner(tenant, service).status, 404);
             let history = format!("/v1/tenants/{tenant}/services/{service}/generations");
             assert_eq!(
