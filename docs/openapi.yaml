@@ -1469,6 +1469,7 @@ components:
         token: {description: The digest of that token, type: string}
         certificates: {description: Changes with its authorities and its certificate. An update is only for the ones that it names., type: string}
         authorities: {description: "The certificates of the authorities that it trusts, in PEM", type: string}
+        drill: {description: "Present if it runs a drill, which an invited member takes over", type: boolean}
     SignedUpdate:
       type: object
       additionalProperties: false

@@ -291,6 +291,7 @@ fn serve(
         keyring,
         files: Pool::start("control-files", 1)?,
         without_tls: config.control_without_tls,
+        is_drill: config.drill,
         secret_key,
         health,
         inputs: inputs.clone(),

@@ -457,3 +457,20 @@ fn a_drill_serves_calls_and_leaves_schedules_and_jobs_alone() {
     wait_ticking(&cluster, 0);
     wait_until("the job", || state(&cluster) == "done");
 }
+
+#[test]
+fn a_node_that_is_invited_to_a_drill_takes_part_in_it() {
+    let mut cluster = Cluster::start(1);
+    let joins_drill = |cluster: &Cluster, name: &str| {
+        let token = crate::members::invite(cluster, name, "127.0.0.2");
+        fs::write(cluster.path("token"), token).unwrap();
+        cluster.cli(&["node", "join", "token"]).ok();
+        torpor_server::NodeConfig::load(&cluster.path(name).join("node.toml")).unwrap().drill
+    };
+    cluster.cli(&["cluster", "backup", "saved"]).ok();
+    assert!(!joins_drill(&cluster, "n2"));
+    retire(&mut cluster);
+    restore(&cluster, &["--nodes", "1", "--drill"]).ok();
+    cluster.up(&[]);
+    assert!(joins_drill(&cluster, "n3"));
+}

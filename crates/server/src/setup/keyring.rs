@@ -138,6 +138,7 @@ impl Keyring {
             token: Some(keys.operator.digest),
             certificates: Some(keys.certificates),
             authorities: keys.authorities.clone(),
+            drill: false,
         }
     }
 

@@ -41,6 +41,9 @@ pub struct Holder {
     /// The certificates of the authorities that it trusts, in PEM. An update leaves them out.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub authorities: String,
+    /// Whether it runs a [drill](crate::NodeConfig::drill), which a member that it admits takes over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drill: bool,
 }
 
 impl Holder {

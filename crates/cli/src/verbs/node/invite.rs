@@ -29,10 +29,12 @@ pub async fn run(arguments: Arguments, settings: &Settings) -> anyhow::Result<()
     let inviter = Inviter::open(&secrets).context("inviting takes the secrets of the founding")?;
     let client = settings.client()?;
     let domain = client.entry().await?.1.domain;
-    let config = founder.config(&domain, sizing.cores, sizing.cells);
+    let mut config = founder.config(&domain, sizing.cores, sizing.cells);
     config.validate().map_err(|error| Exit::Usage.because(format_args!("{error:#}")))?;
 
-    inviter.check(&client.get("/v1/node/credentials".into()).await?)?;
+    let holder = client.get("/v1/node/credentials".into()).await?;
+    inviter.check(&holder)?;
+    config.drill = holder.drill;
     let name = &founder.name;
     let (cluster, zone, peer) = (inviter.cluster_id().clone(), founder.zone, founder.peer);
     let body = JoinBody { cluster, zone, peer };

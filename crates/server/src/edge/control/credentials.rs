@@ -6,10 +6,11 @@ use torpor_model::Problem;
 use super::{ControlEdge, parse, render};
 use crate::driver::ControlSeat;
 use crate::edge::{Answer, Body};
+use crate::setup::rotation::Holder;
 
 impl ControlEdge {
     pub(super) fn holder(&self) -> Answer {
-        render::json(StatusCode::OK, &self.keyring.holder())
+        render::json(StatusCode::OK, &Holder { drill: self.is_drill, ..self.keyring.holder() })
     }
 
     pub(super) async fn update_credentials(

@@ -85,6 +85,7 @@ pub(crate) struct ControlEdge {
     /// For the few requests that wait for a disk outside the store.
     pub files: Pool,
     pub without_tls: bool,
+    pub is_drill: bool,
     pub secret_key: Option<SecretKey>,
     pub health: Health,
     pub proofs: crate::proofs::Proofs,
