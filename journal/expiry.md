@@ -24,6 +24,11 @@ Only the chosen options were built, so the others rest on reasoning.
 One entry removes up to 1,024 keys or 4 MiB. For the rest it leaves a time in the account, up to which keys count as gone. That time must not last: clocks that were a year ahead
 for a moment would make each new key expire at once. So it is cleared with the last of those keys, and while it is set the service is due at once, whatever the clocks say.
 
+That left the seconds of the removal itself. On three real nodes, 200,000 keys expired under clocks that were an hour ahead, and the clocks went back. A key that was then set for ten minutes got its 200, and was gone at once.
+Now such a write gets `shard_unavailable` until the mark is cleared. Within a second of the mark it is taken as before, as a healthy leader may date a write just before the entry that it follows.
+
+Limiting the mark to the keys that existed when it was set would refuse nothing. But it takes a mark for each step of the clocks, and a removal that passes over live keys.
+
 ## Freed bytes are told exactly
 
 A write's sender reports its growth to the byte, and a leader reports in steps of 64 KiB. Keys that senders add and the leader removes would so have raised the tenant's account

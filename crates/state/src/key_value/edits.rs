@@ -90,7 +90,9 @@ fn of_batch<'a>(
             }
             Write::Expire(_) => old()?.map(|old| Value { expires_ms, ..old }),
         };
-        edits.insert(key, new.filter(|it| !it.expires_ms.is_some_and(|ms| store.has_passed(ms))));
+        let expires_ms = new.as_ref().and_then(|it| it.expires_ms);
+        let has_passed = expires_ms.map_or(Ok(false), |ms| store.has_passed(ms))?;
+        edits.insert(key, new.filter(|_| !has_passed));
     }
     Ok((edits, if holds { BatchResult::Committed(sums) } else { BatchResult::Failed(failed) }))
 }

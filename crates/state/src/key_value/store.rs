@@ -16,6 +16,8 @@ use crate::rows::{DiskError, Key, Rows, RowsMut, Stop};
 pub(super) const READ_BYTES_MAX: usize = 8 * OPERATION_BYTES_MAX;
 /// Values may be large, so only this many are in memory at once.
 pub(super) const SCAN_ROWS: usize = 32;
+/// Healthy clocks can be so far behind the time that the log has reached.
+const BEHIND_LOG_MS_MAX: u64 = 1000;
 
 #[derive(Clone, PartialEq)]
 pub(super) struct Value {
@@ -55,8 +57,18 @@ impl<'a> Store<'a> {
     }
 
     /// Whether a key with this expiry is gone as soon as it is set.
-    pub fn has_passed(&self, unix_ms: u64) -> bool {
-        unix_ms <= self.present.reached_ms
+    ///
+    /// Keys that expired under clocks which were ahead are hidden by their time alone. Until the last is removed,
+    /// that would hide a new key with an earlier time too, so it is refused.
+    pub fn has_passed(&self, unix_ms: u64) -> Result<bool, Stop> {
+        let (reached_ms, expiring) = (self.present.reached_ms, self.account.expiring);
+        let gone_ms = expiring.map_or(0, |it| it.gone_ms);
+        if reached_ms < unix_ms && unix_ms <= gone_ms && gone_ms - reached_ms > BEHIND_LOG_MS_MAX {
+            let detail =
+                "the clocks have gone back, and keys that expired before are still being removed";
+            return Err(Code::ShardUnavailable.because(detail).into());
+        }
+        Ok(unix_ms <= reached_ms)
     }
 
     fn unless_expired(

@@ -157,6 +157,27 @@ fn keys_that_expire_together_are_hidden_at_once_and_then_leave_nothing() {
 }
 
 #[test]
+fn a_new_key_is_not_lost_among_those_that_expired_before_the_clocks_went_back() {
+    let mut group = Group::default();
+    group.write_at(1, batch([set("old", "", 5000), set("other", "", 5000)])).unwrap();
+    let conditions = vec![("old".into(), Condition::Present)];
+    let failed = group.write_at(9000, KeyValueOp::Batch(Batch { conditions, writes: Vec::new() }));
+    assert_eq!(failed, Ok(KeyValueReply::Batch(BatchResult::Failed(vec![0]))));
+    // That answer alone has put their end into the log.
+    assert!(group.entries("", 9).is_empty());
+
+    let new = || batch([set("late", "", 9001), set("new", "", 5000)]);
+    assert_eq!(group.write_at(2, new()), Err(Code::ShardUnavailable));
+    assert!(group.entries("", 9).is_empty());
+    group.write_at(2, batch([set("late", "", 9001)])).unwrap();
+    // With healthy clocks, a write may be dated just before the entry that it follows.
+    group.write_at(8990, batch([set("brief", "", 8995)])).unwrap();
+    group.visit(3);
+    group.write_at(4, new()).unwrap();
+    assert_eq!(group.entries("", 9), ["late= 9001", "new= 5000"]);
+}
+
+#[test]
 fn a_key_expires_while_its_service_is_deleted_and_a_purge_takes_its_timer() {
     let mut group = Group::default();
     group.upload("s", "code", 0);
