@@ -57,7 +57,47 @@ Half of its time went into scans of the lanes: each has the store sort its recen
 The profiles before and after are one each, on three busy cores, and the second is of a debug build. The rates have not been taken again in a release build. What remains is about twenty
 changes of rows for each job, of which four are its receipt's. The next step is to apply different shards on different threads.
 
-At rest, 500,000 jobs over 5,000 services took 108 MB more on five nodes after a cold restart, in a debug build. That is more than ten million may take, and we have not found what holds it.
+### What holds memory at rest
+
+500,000 jobs over 5,000 services took 108 MB more on five nodes after a cold restart, or 216 bytes each. That sum counts five replicas, and most of it is a cache that was still filling.
+
+One node of a release build then got delayed jobs of 200 bytes for 20 services, on a busy machine. Each figure is one reading of its processes' anonymous memory, 10 s after a kill and a start.
+
+| Jobs | MB more than with none | Bytes for each job | Bytes for each job since the row above | MB more before the kill |
+|---|---|---|---|---|
+| 100,000 | 7.0 | 70 | 70 | 41 |
+| 500,000 | 16.3 | 33 | 23 | 64 |
+| 1,000,000 | 23.0 | 23 | 13 | 79 |
+| 2,000,000 | 28.2 | 14 | 5.2 | 96 |
+| 5,000,000 | 33.2 | 6.6 | 1.7 | 117 |
+
+The last column is from 20 s after the sends, so it has what their load left in caches and in the allocator. It had not levelled off, and was not traced.
+`heaptrack`, with `TORPOR_PLAIN_HEAP=1`, showed what the node held after a start with 5.2 million:
+
+| Held by | MB | Bound |
+|---|---|---|
+| Summaries of segments, with their filters. `Scrub::warm` loads them after a start. | 17.2 | Half of the store's cache, which is 16 MiB at most. It was reached. |
+| Directories of runs, which stay in memory | 6.8 | None: 1.3 bytes for each job. It follows the bytes stored, so larger jobs take more. |
+| The replayed journal | 0.4 | The store's changes in memory. The first guess had blamed this. |
+
+The heap had nothing of the dispatcher's that grows with the jobs. At that slope ten million take about 42 MB on each replica, which is 4 bytes a job. Five replicas together take 21, and so miss
+the target of 10. That is an extrapolation, and leaves out what 100,000 services add.
+
+Without the warm summaries the five would be near the target, but the first lookups after a start would read the disk twice. They serve all rows and not only jobs, so they stay.
+
+## A record from outside
+
+A script that shares no code with the project sent jobs by a call, by the control API and from JavaScript, with keys, delays, failures, cancels and retries of dead jobs. Each guest reported its start,
+its progress and its end to the script. Beside them ran keys that expire, and batches that move amounts between accounts.
+
+| Nodes | Jobs | Guests started | Faults | Broken |
+|---|---|---|---|---|
+| 3 | 3,937 | 6,585 | 15 | Nothing |
+| 5 | 4,862 | 8,206 | 21 | Nothing |
+| 3, with one wrong clock at a time | 5,112 | 8,518 | 16 | [One job started about 10 ms early](bugs/wrong-clock-shortens-delay.md) |
+
+The faults were kills and freezes of leaders and of all nodes, whole and partial cuts, killed cell hosts, and emptied disks. No job was lost, had too many guests or two at once,
+ran an old generation, or ran after its cancel. 130 ran again after a success, each beside a fault, as the manual allows.
 
 ## Wrong guesses
 

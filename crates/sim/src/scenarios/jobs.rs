@@ -291,6 +291,32 @@ mod tests {
         }
     }
 
+    /// The peers' readings come over slow links, and each job is sent as those get fast again.
+    #[test]
+    fn a_leader_with_a_wrong_clock_starts_no_job_before_its_delay() {
+        let early_jobs = |error_ms| {
+            let mut world = World::new(Plan::default(), Setup::calm(3), Dice::new(0), None);
+            let service = deployed(&mut world).unwrap();
+            let leader = world.leader_of(world.shard_of(&service)).unwrap();
+            world.machines[leader].clock.set_wall_error(error_ms);
+            world.run_for(secs(5));
+            let is_early = |_: &u32| {
+                world.setup.weather.delay_max = ms(40);
+                world.run_for(secs(1));
+                world.setup.weather.delay_max = ms(1);
+                let draft = JobDraft { delay: secs(1), ..JobDraft::of(&service, "/echo") };
+                let number = send(&mut world, draft).unwrap();
+                lateness(&mut world, number).unwrap();
+                let job = &world.clients.jobs.all[number];
+                job.runs[0].start < job.first_sent + secs(1)
+            };
+            (0..40).filter(is_early).count()
+        };
+        assert_eq!(early_jobs(0), 0);
+        let early = early_jobs(-3_600_000);
+        torpor_check::expect_failure("a wrong clock shortens a delay", || assert_eq!(early, 0));
+    }
+
     fn deployed(world: &mut World) -> Script<ServiceId> {
         world.nodes().for_each(|node| world.start(node));
         world.clients.jobs.settings = Some(JobSettings { public: true, ..JobSettings::default() });
