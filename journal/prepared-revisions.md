@@ -89,7 +89,7 @@ Fuel counts each round, in millions, so a build stays reproducible.
 **Metering everything failed.** A build took about 2.5 s more of CPU, though that run also had a slightly larger engine. And a Python test's warm-up was repeated, so its app showed a list twice.
 So only JavaScript builds with warm-ups are metered. They write the repeats into the component, and a node just plays those.
 
-**No default warm-up yet.** `GET /` would save Nuxt and TanStack a quarter. But an app may keep the origin of its first request, so such a guess must also be run for another host, and dropped if that shows.
+**No default warm-up.** `GET /` would save Nuxt and TanStack a quarter. But an app may keep the origin of its first request, and [no check shows every such case](warm-up.md#why-they-are-gone).
 
 ## What a second reader found
 

@@ -50,7 +50,9 @@ A `random.Random()` with no seed is seeded anew in each call. The seed of `hash`
 
 ## Default warm-ups
 
-Few people write a warm-up, so a Worker or a `build.main` gets two guesses: its first page, and a path that only its router sees. A guess must never fail a build or change an answer, so it is dropped at any doubt.
+We built these in eb9a4080, and [took them out again](#why-they-are-gone).
+
+Few people write a warm-up, so a Worker or a `build.main` got two guesses: its first page, and a path that only its router sees. A guess must never fail a build or change an answer, so it is dropped at any doubt.
 
 | Doubt | How it shows | Met in |
 |---|---|---|
@@ -69,4 +71,20 @@ Warm CPU in ms, in three runs on a busy machine, each with both builds:
 | React Router | 16, 9.2, 8.5 | 15, 9.0, 9.6 | 1.28 to 1.49 |
 | Express, whose `/` is a 404 | 0.76, 0.58, 1.05 | 0.62, 0.58, 1.01 | |
 
-A guess cannot reach a route that needs a body or a token, such as one with a validator. Python has no default.
+A guess cannot reach a route that needs a body or a token, such as one with a validator. Python had no default.
+
+### Why they are gone
+
+A second reader wrote small Workers that are right in Node, where an app has one origin. Each passed all the checks above.
+
+| The handler | What every call then got |
+|---|---|
+| `secure ??= url.protocol === "https:"` | `false`, which would take `Secure` off its cookies |
+| `domain ??=` the host without its first label | `invalid` |
+| `site ??=` one of two, chosen by the host | The wrong one |
+| Counts each key's requests, and allows one | 429, as the guess had used up the limit |
+| Streams without end, or loops on a missing parameter | No call: the build had not ended after 100 s |
+
+Another scheme, another suffix and a limit of fuel would mend three rows. Nothing mends the third: a build does not know the true host, and any two that it makes up
+take the same branch. Refusing every app that reads its URL would refuse every router. The gain was a third for two frameworks, and each build paid about 2 s of CPU for the metered engine.
+So only an app's author can say that a request is harmless, and one line of `build.warm_up` does that.

@@ -44,7 +44,8 @@ pub struct Build {
     /// The configuration of a Worker, which names its `main`. The commands may change it.
     #[serde(skip)]
     worker: Option<PathBuf>,
-    warm_up: Option<Vec<WarmUp>>,
+    #[serde(default)]
+    warm_up: Vec<WarmUp>,
     /// The `source` beside this table, which a script or an app is made into.
     #[serde(skip)]
     source: Option<PathBuf>,
@@ -115,19 +116,12 @@ impl Build {
             ensure!(is_component, "the build writes `source`, so its name must end in .wasm");
         }
         ensure!(
-            self.warm_up.iter().all(Vec::is_empty) || has_app,
+            self.warm_up.is_empty() || has_app,
             "no step of the build uses warm_up: it needs `script` or `python`"
         );
         // A manifest in the working directory has an empty folder, which no process can enter.
         let workdir = Path::new(".").join(folder).join(self.workdir);
         Ok(Build { workdir, source: source.map(|it| folder.join(it)), ..self })
-    }
-
-    /// For one that bundles its own `main`, and names no warm-up.
-    pub fn guess_warm_ups(&mut self, variables: &[String]) {
-        if self.main.is_some() {
-            self.warm_up.get_or_insert_with(|| WarmUp::guesses(variables));
-        }
     }
 
     /// The files that `watch` names now. A folder, or a final `**`, stands for all that is in it.
@@ -194,8 +188,7 @@ impl Build {
     async fn componentize(&self, script: &Path) -> anyhow::Result<(Vec<u8>, String)> {
         output::progress(format_args!("Loading {}", script.display()));
         let bytes = read_at_most(&self.workdir.join(script), SCRIPT_BYTES_MAX, "a script")?;
-        let (warm_up, now, seed) =
-            (self.warm_up.clone().unwrap_or_default(), SystemTime::now(), rand::random());
+        let (warm_up, now, seed) = (self.warm_up.clone(), SystemTime::now(), rand::random());
         let build =
             move || torpor_js::componentize(text_file::decode(&bytes)?, &warm_up, now, seed);
         let built = tokio::task::spawn_blocking(build).await?;
@@ -209,7 +202,7 @@ impl Build {
         secrets: &[String],
     ) -> anyhow::Result<(Vec<u8>, String)> {
         let (folder, target, output) = (self.workdir.clone(), target.clone(), source.to_owned());
-        let (warm_ups, mut hidden) = (self.warm_up.clone().unwrap_or_default(), secrets.to_vec());
+        let (warm_ups, mut hidden) = (self.warm_up.clone(), secrets.to_vec());
         hidden.extend([TOKEN_VARIABLE, LOGIN_VARIABLE].map(String::from));
         let build = move || {
             let build = torpor_python::Build {

@@ -114,13 +114,6 @@ pub fn file_of(path: PathBuf) -> PathBuf {
 impl Manifest {
     /// Reads a manifest, a Worker's configuration with the manifest beside it, or a folder's.
     pub fn read(path: &Path) -> anyhow::Result<Manifest> {
-        let mut manifest = Manifest::as_written(path)?;
-        let variables = Vec::from_iter(manifest.variables.keys().cloned());
-        manifest.builds.iter_mut().for_each(|it| it.guess_warm_ups(&variables));
-        Ok(manifest)
-    }
-
-    fn as_written(path: &Path) -> anyhow::Result<Manifest> {
         let path = &file_of(path.into());
         let folder = config::project_of(path);
         let (own, worker) = match config::is_config(path) {

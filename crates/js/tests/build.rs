@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use torpor_js::{Built, componentize};
 use torpor_model::preparation::PrepareWhen;
-use torpor_snapshot::{Preparer, WarmUp, prepare_when};
+use torpor_snapshot::{Preparer, prepare_when};
 
 /// On 9 February 2031.
 const NOW_MS: u64 = 1_928_400_000_000;
@@ -146,33 +146,6 @@ fn preparing_repeats_warm_ups_as_often_as_the_build_has() {
     let (preparer, settings) = (Preparer::compile(&component), vec![("FIRST".into(), "10".into())]);
     let prepared = preparer.unwrap().prepare(&component, settings, SystemTime::now(), [0; 32]);
     assert_eq!(prepared.unwrap().log, "11\n12\n13\n");
-}
-
-#[test]
-fn a_guessed_warm_up_is_dropped_in_silence_unless_it_is_harmless() {
-    let is_kept = |top: &str, code: &str| {
-        let (source, now) = (format!("{top}; {}", handler(code)), SystemTime::UNIX_EPOCH);
-        let with = |warm_ups: &[WarmUp]| componentize(&source, warm_ups, now, 0).unwrap();
-        let built = with(&WarmUp::guesses(&["SET".into()]));
-        assert_eq!(built.log, "", "{code}");
-        built.component != with(&[]).component
-    };
-    assert!(is_kept("", "console.log(request.url); kept = new URL(request.url).pathname"));
-    assert!(is_kept("", "kept = 1; return new Response('', { status: 404 })"));
-    assert!(is_kept("", "kept = [env.UNSET]"));
-    assert!(is_kept("process.env.SET", "kept = [env.SET]"));
-    for code in [
-        "kept = [env.SET]",
-        "kept = new URL(request.url).origin",
-        "kept = request.headers.get('host')",
-        "kept = Date.now()",
-        "kept = crypto.randomUUID()",
-        "kept = env.DATABASE.length",
-        "kept = 1; await open().get('a').catch(() => {})",
-        "kept = 1; return new Response('', { status: 401 })",
-    ] {
-        assert!(!is_kept("", code), "{code}");
-    }
 }
 
 #[test]

@@ -102,11 +102,7 @@ impl PrepareWhen {
     }
 
     pub fn applies_to(&self, revision: &Revision) -> bool {
-        self.applies_to_names(revision.variables.keys().chain(revision.secrets.0.keys()))
-    }
-
-    pub fn applies_to_names<'a>(&self, set: impl IntoIterator<Item = &'a String>) -> bool {
-        let mut set = set.into_iter();
+        let mut set = revision.variables.keys().chain(revision.secrets.0.keys());
         match self {
             PrepareWhen::OneIsSet(names) => set.any(|name| names.contains(name)),
             PrepareWhen::AnyIsSet => set.next().is_some(),

@@ -7,9 +7,6 @@
 //! |---|---|---|
 //! | A time, or an insecure random number | A warning. Packages take those for private names as they load. | It is dropped |
 //! | Secure random bytes | It fails | It is dropped |
-//!
-//! A guessed warm-up is also dropped if it fails or keeps its host. It is dropped too if it is the first to read one of the
-//! manifest's variables, as each deploy would then wait for a preparation.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -47,7 +44,7 @@ pub(crate) struct Run<'a> {
     pub instance: Instance,
     /// What the app has printed, and warnings.
     pub log: String,
-    /// What a node must send: the program's warm-ups but for dropped guesses, and then their repeats.
+    /// What a node must send: the program's warm-ups, and then their repeats.
     pub sent: Vec<WarmUp>,
 }
 
@@ -70,7 +67,7 @@ impl<'a> Run<'a> {
             started,
             instance,
             log: String::new(),
-            sent: program.warm_ups.iter().filter(|it| !it.is_guess()).cloned().collect(),
+            sent: program.warm_ups.clone(),
         })
     }
 
@@ -106,15 +103,6 @@ impl<'a> Run<'a> {
         let mut kept = Vec::new();
         for request in &self.program.warm_ups {
             let before = self.instance.memory().to_vec();
-            if request.is_guess() {
-                if self.is_harmless(request, &before)? {
-                    kept.push(request);
-                    self.sent.push(request.clone());
-                } else {
-                    self.instance = self.instance_with(&before)?;
-                }
-                continue;
-            }
             let answered = self.instance.warm_up(request, self.for_warm_up(self.inputs.unix_ms, 0));
             answered.with_context(|| format!("the warm-up {request} failed"))?;
             self.log += &self.instance.log();
@@ -131,32 +119,16 @@ impl<'a> Run<'a> {
         if kept.is_empty() || !self.instance.is_metered() { Ok(()) } else { self.repeat(&kept) }
     }
 
-    /// Sends a guess.
-    fn is_harmless(&mut self, guess: &WarmUp, before: &[u8]) -> Result<bool> {
-        let has_read = |run: &Run| {
-            anyhow::Ok(
-                run.copy()?
-                    .settings_read()?
-                    .is_some_and(|it| it.applies_to_names(&guess.variables)),
-            )
-        };
-        let had_read = has_read(self)?;
-        let answered = self.instance.warm_up(guess, self.for_warm_up(self.inputs.unix_ms, 0));
-        Ok(answered.is_ok()
-            && (had_read || !has_read(self)?)
-            && !self.keeps_inputs(guess, before)?)
-    }
-
     /// Nearly every check of a token reads the clock. That is harmless if the time leaves no trace.
     fn keeps_inputs(&self, request: &WarmUp, before: &[u8]) -> Result<bool> {
         let taken = self.instance.taken();
-        if taken == Taken::default() && !request.is_guess() {
+        if taken == Taken::default() {
             return Ok(false);
         }
         let near = (0..NEAR_CLOCKS).map(|step| self.inputs.unix_ms + (NEAREST_MS << (2 * step)));
-        let (other, near) = (request.elsewhere(), near.filter(|_| taken.time));
+        let near = near.filter(|_| taken.time);
         Ok(!self
-            .keeps_nothing(&self.sealed()?, before, near, |it, inputs| it.warm_up(&other, inputs)))
+            .keeps_nothing(&self.sealed()?, before, near, |it, inputs| it.warm_up(request, inputs)))
     }
 
     /// Whether `step` takes `before` to the memory of `sealed` at other times, and with other random numbers.

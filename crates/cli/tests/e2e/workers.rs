@@ -215,21 +215,16 @@ fn a_page_of_sveltekit_is_rendered_and_then_hydrated() {
 
 #[test]
 #[ignore = "needs Node and its registry"]
-fn a_worker_is_warmed_up_unless_it_says_otherwise() {
+fn a_worker_sees_no_request_before_its_first_call_unless_it_names_one() {
     let cluster = Cluster::start(1);
-    let source = "let router; const mode = process.env.MODE; export default { fetch(request, env) {
-        if (env.MODE === 'fails' && request.url.includes('invalid')) throw new Error('no');
-        const was = router; router ??= 'ready'; return new Response(`${mode} ${was}`) } }";
+    let source = "let first; export default {
+        fetch: (request) => new Response(first ??= new URL(request.url).pathname) }";
     fs::write(cluster.path("app.js"), source).unwrap();
     fs::write(cluster.path("wrangler.toml"), "name = 'warm'\nmain = 'app.js'").unwrap();
-    for (manifest, expected) in [
-        ("", "undefined ready"),
-        ("variables.MODE = 'set'", "set ready"),
-        ("variables.MODE = 'fails'", "fails undefined"),
-        ("build.warm_up = []", "undefined undefined"),
-    ] {
+    for (manifest, expected) in [("", "/real"), ("build.warm_up = [{ path = '/named' }]", "/named")]
+    {
         fs::write(cluster.path("torpor.toml"), manifest).unwrap();
         cluster.change(&["deploy", "--build"]);
-        assert_eq!(cluster.call(0, "warm", "/").send().text(), expected);
+        assert_eq!(cluster.call(0, "warm", "/real").send().text(), expected);
     }
 }
