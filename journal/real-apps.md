@@ -67,7 +67,7 @@ For the first Hono app after the large one they grew by 1.4 MiB there and 6.9 Mi
 
 ## Beside workerd
 
-One run of `torpor-bench apps` on `guests/apps/workers.sh`, with four copies of each app, a development build of the node, and a load average of 167. Times are in ms, with workerd's after the slash.
+One run of `torpor-bench apps` on `guests/apps/workers.sh`, with four copies of each app, a development build of the node, and a load average of 167. Default warm-ups, which are [now gone](warm-up.md#why-they-are-gone), existed at the time. They saved Nuxt and TanStack Start about a third of their warm CPU. Times are in ms, with workerd's after the slash.
 
 | App | Cold call | Second call's CPU | Warm CPU | Disk, MB | Deploy's CPU |
 |---|---|---|---|---|---|
@@ -141,3 +141,17 @@ esbuild follows a framework's source maps by itself, if its build has written an
 An unknown import was found by the linker, after the compile. The compiler now first links a copy whose functions have no instructions.
 
 The AI SDK's long stream has [an entry of its own](streams-in-javascript.md).
+
+## What a second reader found
+
+About 80 cases of streams and of `node:http`'s client ran beside Node 24, with axios, got, node-fetch and the AWS SDK's handler among them. So did 599 random pipes with errors, ends and slow stages, and none of those differed.
+
+| Fault | Cause |
+|---|---|
+| A small `Buffer` in a stream of bytes emptied all others, and later ones threw | The stream transferred the pool that they share. Node marks that pool with a private symbol, which our streams and `structuredClone` did not know. They now throw, as Node does. |
+| node-fetch overflowed the stack at each answer | Its headers extend `URLSearchParams` and build `entries` on `keys`. Our `keys` called `entries`. |
+| got did not retry, and errors said `ErrorCode::ConnectionRefused` | A failed request had no `code`, and its message was Rust's debug text |
+| A request with `Expect: 100-continue` hung, and the AWS SDK's waited for its timeout | `continue` was never emitted |
+| A repeated `etag` or `content-type` was joined, where Node keeps the first | The message was filled from `Headers`, which joins them |
+
+Still unlike Node: a locked stream's error has no `code`, `structuredClone` cannot transfer a stream, and `util.inspect` shows a stream's inner state.

@@ -9,7 +9,7 @@ use rquickjs::convert::List;
 use wasip2::clocks::monotonic_clock;
 use wasip2::http::outgoing_handler;
 use wasip2::http::types::{
-    Fields, FutureIncomingResponse, HeaderError, IncomingBody, IncomingRequest, Method,
+    ErrorCode, Fields, FutureIncomingResponse, HeaderError, IncomingBody, IncomingRequest, Method,
     OutgoingBody, OutgoingRequest, OutgoingResponse, ResponseOutparam, Scheme, http_error_code,
 };
 use wasip2::io::poll::{Pollable, poll};
@@ -106,11 +106,25 @@ fn fields(headers: Headers) -> Result<Fields> {
     Ok(fields)
 }
 
+/// Its message is WASI's name for it, with any limit.
+fn named(code: ErrorCode) -> Failure {
+    let debug = format!("{code:?}");
+    let name = debug.trim_start_matches("ErrorCode::").split('(').next().unwrap_or_default();
+    let limit = match code {
+        ErrorCode::InternalError(Some(text)) => return text.into(),
+        ErrorCode::HttpRequestBodySize(limit) | ErrorCode::HttpResponseBodySize(limit) => limit,
+        ErrorCode::HttpRequestHeaderSectionSize(limit)
+        | ErrorCode::HttpResponseHeaderSectionSize(limit) => limit.map(u64::from),
+        _ => None,
+    };
+    limit.map_or_else(|| name.into(), |limit| format!("{name}: over {limit} bytes").into())
+}
+
 fn broken(error: StreamError) -> Failure {
     match error {
         StreamError::Closed => "the body's receiver has left".into(),
         StreamError::LastOperationFailed(error) => {
-            http_error_code(&error).map_or_else(|| error.to_debug_string().into(), Failure::from)
+            http_error_code(&error).map_or_else(|| error.to_debug_string().into(), named)
         }
     }
 }
@@ -163,7 +177,7 @@ fn send(
         .and(request.set_path_with_query(Some(&target)))
         .or(Err("the URL cannot be sent"))?;
     let body = request.body();
-    let awaited = outgoing_handler::handle(request, None)?;
+    let awaited = outgoing_handler::handle(request, None).map_err(named)?;
     Ok(List((writing(body), keep(Resource::Awaited(awaited)))))
 }
 
@@ -174,7 +188,7 @@ fn answer(handle: Handle) -> Result<Option<Answer>> {
     let polled: Result<_> = with!(handle, Resource::Awaited(awaited) => Ok(awaited.get()));
     let Some(answer) = polled? else { return Ok(None) };
     close(handle)?;
-    let response = answer.expect("it is taken once")?;
+    let response = answer.expect("it is taken once").map_err(named)?;
     let status = response.status();
     let reason = http::StatusCode::from_u16(status)?.canonical_reason().unwrap_or_default();
     Ok(Some(List((status, reason, listed(response.headers()), reading(response.consume())))))

@@ -3,12 +3,13 @@
 import { Blob, File } from "./blobs.js";
 import { CryptoKey } from "./crypto/key.js";
 import { isProxy } from "./environment.js";
+import { UNTRANSFERABLE } from "./values.js";
 
 const ERRORS = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 const KINDS = [Map, Set, Date, RegExp, ArrayBuffer, Boolean, Number, String, WeakMap, WeakSet, Promise];
 
 export function structuredClone(value: unknown, options?: { transfer?: Iterable<unknown> }): unknown {
-  const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer && !it.detached ? it : refuse(it)));
+  const moved = Array.from(options?.transfer ?? [], (it) => (it instanceof ArrayBuffer && !it.detached && !(UNTRANSFERABLE in it) ? it : refuse(it)));
   if (new Set(moved).size < moved.length) {
     refuse(moved[0]);
   }

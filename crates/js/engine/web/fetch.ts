@@ -16,6 +16,18 @@ const REDIRECTS_MAX = 20;
 const OF_THE_BODY = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
 /** WASI has no place for the words after a status, so a request with this header gets any unusual ones in the same. */
 const REASON = "torpor-reason";
+/** Node's codes for WASI's. Packages decide by them whether to retry. */
+const CODES: Record<string, string> = {
+  ConnectionReadTimeout: "ETIMEDOUT",
+  ConnectionRefused: "ECONNREFUSED",
+  ConnectionTerminated: "ECONNRESET",
+  ConnectionTimeout: "ETIMEDOUT",
+  ConnectionWriteTimeout: "ETIMEDOUT",
+  DnsError: "ENOTFOUND",
+  HttpProtocolError: "ECONNRESET",
+  HttpRequestDenied: "EACCES",
+  HttpResponseIncomplete: "ECONNRESET",
+};
 const CREDENTIALS = ["authorization", "cookie", "proxy-authorization"];
 /** Those beyond the first four cannot be unpacked. Any other name is no coding, and is ignored as browsers do. */
 const FORMATS = new Map(Object.entries({ gzip: "gzip", "x-gzip": "gzip", deflate: "deflate", br: "brotli", zstd: "zstd", compress: "compress" }));
@@ -93,8 +105,10 @@ export async function exchange({ method, url, headers, content = new Uint8Array(
   } catch (error) {
     giveUp(error);
     signal?.throwIfAborted();
+    const { message } = error as Error;
+    const cause = Object.assign(new Error(`${url.origin}: ${message}`, failure ? { cause: failure } : {}), CODES[message] && { code: CODES[message] });
     // Packages that retry know a network's error by these very words.
-    throw new TypeError("fetch failed", { cause: new Error(`${url.origin}: ${(error as Error).message}`, failure ? { cause: failure } : {}) });
+    throw new TypeError("fetch failed", { cause });
   }
 }
 

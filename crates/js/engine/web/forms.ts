@@ -2,7 +2,7 @@
 
 import { Blob, File } from "./blobs.js";
 import { native } from "./native.js";
-import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
+import { ENTRIES, entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
 import { exactText, INNER, joined, textOf, utf8 } from "./values.js";
 
 type Value = string | File;
@@ -27,12 +27,12 @@ export class FormData extends Pairs<Value> {
     }
   }
 
-  entries(): IteratorObject<[string, Value]> {
+  [ENTRIES](): IteratorObject<[string, Value]> {
     return entriesOf(() => this.#list);
   }
 
   get(name: unknown): Value | null {
-    return this.getAll(name)[0] ?? null;
+    return valuesNamed(this.#list, textOf(name))[0] ?? null;
   }
 
   getAll(name: unknown): Value[] {

@@ -1,7 +1,7 @@
 // `Headers`. Names are kept in lower case, and each character of a value stands for a byte.
 
 import type { Pair } from "./native.js";
-import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
+import { ENTRIES, entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
 import { INNER, pairsOf } from "./values.js";
 
 export const TOKEN = /^[!#$%&'*+.^_`|~0-9A-Za-z-]+$/;
@@ -56,7 +56,7 @@ export class Headers extends Pairs<string> {
     return headers;
   }
 
-  entries(): IteratorObject<Pair> {
+  [ENTRIES](): IteratorObject<Pair> {
     let seen: Pair[];
     let sorted: Pair[];
     return entriesOf(() => (seen === this[INNER] ? sorted : (sorted = combined((seen = this[INNER])))));

@@ -1,22 +1,29 @@
 // What headers, queries and forms have in common: a list of names and values, in which a name may repeat.
 
+/** A subclass may build its `entries` on `keys`, so no method here calls another that it can replace. */
+export const ENTRIES = Symbol("entries");
+
 export abstract class Pairs<Value> {
-  abstract entries(): IteratorObject<[string, Value]>;
+  abstract [ENTRIES](): IteratorObject<[string, Value]>;
+
+  entries(): IteratorObject<[string, Value]> {
+    return this[ENTRIES]();
+  }
 
   [Symbol.iterator](): IteratorObject<[string, Value]> {
-    return this.entries();
+    return this[ENTRIES]();
   }
 
   keys(): IteratorObject<string> {
-    return unclosable(this.entries().map((pair) => pair[0]));
+    return unclosable(this[ENTRIES]().map((pair) => pair[0]));
   }
 
   values(): IteratorObject<Value> {
-    return unclosable(this.entries().map((pair) => pair[1]));
+    return unclosable(this[ENTRIES]().map((pair) => pair[1]));
   }
 
   forEach(visit: (value: Value, name: string, all: this) => void, self?: unknown): void {
-    this.entries().forEach((pair) => visit.call(self, pair[1], pair[0], this));
+    this[ENTRIES]().forEach((pair) => visit.call(self, pair[1], pair[0], this));
   }
 }
 

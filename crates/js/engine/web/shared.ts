@@ -19,4 +19,4 @@ export { waitUntil } from "./service.js";
 export { ReadableStream, WritableStream } from "./streams/index.js";
 export { TextDecoder, TextEncoder } from "./text.js";
 export { URL, URLSearchParams } from "./urls.js";
-export { bytesOf, define, exactText, ignore, INNER, isBinary, joined, utf8 } from "./values.js";
+export { bytesOf, define, exactText, ignore, INNER, isBinary, joined, UNTRANSFERABLE, utf8 } from "./values.js";

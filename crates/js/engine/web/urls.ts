@@ -1,7 +1,7 @@
 // `URL` and `URLSearchParams`.
 
 import { native, type Pair } from "./native.js";
-import { entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
+import { ENTRIES, entriesOf, Pairs, valuesNamed, withOnly } from "./pairs.js";
 import { INNER, pairsOf, textOf } from "./values.js";
 
 /** The origin follows them. */
@@ -100,12 +100,12 @@ export class URLSearchParams extends Pairs<string> {
     return this[INNER].list.length;
   }
 
-  entries(): IteratorObject<Pair> {
+  [ENTRIES](): IteratorObject<Pair> {
     return entriesOf(() => this[INNER].list);
   }
 
   get(name: unknown): string | null {
-    return this.getAll(name)[0] ?? null;
+    return valuesNamed(this[INNER].list, textOf(name))[0] ?? null;
   }
 
   getAll(name: unknown): string[] {

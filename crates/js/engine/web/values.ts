@@ -5,6 +5,9 @@ import { native } from "./native.js";
 /** The key of what an object shares with the other modules here, and not with a service. */
 export const INNER = Symbol("inner");
 
+/** Marks the `ArrayBuffer` that small `Buffer`s share. To transfer it would empty them all. */
+export const UNTRANSFERABLE = Symbol("untransferable");
+
 export function textOf(value: unknown): string {
   return `${value}`.toWellFormed();
 }

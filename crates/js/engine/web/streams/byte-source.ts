@@ -1,6 +1,6 @@
 // The state of a stream of bytes, whose reader may bring its own buffers. A buffer is transferred whenever it changes hands.
 
-import { INNER, integerOf } from "../values.js";
+import { INNER, integerOf, UNTRANSFERABLE } from "../values.js";
 import { type Callback, innerOf, requireInner } from "./options.js";
 import { type Read, Source } from "./source.js";
 import { Queue } from "./steps.js";
@@ -39,6 +39,9 @@ export function classOf(view: View): ViewClass {
 export function viewOf(given: unknown, mayBeEmpty = false): View {
   if (!ArrayBuffer.isView(given) || !(given.buffer instanceof ArrayBuffer) || given.buffer.detached || !(mayBeEmpty || given.byteLength)) {
     throw new TypeError("expected a view of an ArrayBuffer that is neither empty nor detached");
+  }
+  if (UNTRANSFERABLE in given.buffer) {
+    throw new TypeError("this Buffer shares its memory with others, so a stream of bytes cannot take it: give it `new Uint8Array(buffer)`");
   }
   return given as View;
 }

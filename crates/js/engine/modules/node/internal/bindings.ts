@@ -5,7 +5,7 @@ const { ignore, isProxy, native, stub } = engine;
 const lacking = (name: string, present: object) => new Proxy(present, { get: (_, key) => Reflect.get(present, key) ?? stub(`${name}.${String(key)}`) });
 const systemErrors = () => new Map<number, [string, string]>(native.packed("fact:errors"));
 const ONLY_ENUMERABLE = 2;
-const privateSymbols: Record<string | symbol, symbol> = {};
+const privateSymbols: Record<string | symbol, symbol> = { untransferable_object_private_symbol: engine.UNTRANSFERABLE };
 
 /** Only an object of the class passes that method's own check. */
 function passes(method: (this: any, ...given: any[]) => unknown): (value: unknown) => boolean {

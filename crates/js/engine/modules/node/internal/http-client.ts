@@ -56,6 +56,10 @@ class ClientRequest extends OutgoingMessage {
     this.socket._httpMessage = this;
     this.socket.on("drain", () => this.emit("drain"));
     engine.nextTick(() => this.emit("socket", this.socket));
+    // The node passes on no interim response, and a client may send its body without one.
+    if (/100-continue/i.test(this.getHeader("expect"))) {
+      engine.nextTick(() => this.destroyed || this.emit("continue"));
+    }
     const abort = () => this.destroy(new (require("internal/errors").AbortError)(undefined, { cause: signal.reason }));
     signal?.addEventListener("abort", abort);
     if (signal?.aborted) {

@@ -62,9 +62,10 @@ function socketFor(write: (chunk: Uint8Array, done: Callback) => void): any {
 
 /** Gives it the headers and the body of a request or a response. */
 function fill(message: any, source: Request | Response, more: string[] = []): any {
-  const lines = [...[...source.headers].flat(), ...more];
+  const lines = [...source.headers[engine.INNER].flat(), ...more];
   let reader: { read(): Promise<{ done: boolean; value?: Uint8Array }> } | undefined;
   const end = () => Object.assign(message, { complete: true }).push(null);
+  const abort = (cause: unknown) => message.destroy(Object.assign(new Error("aborted", { cause }), { code: "ECONNRESET" }));
   message._addHeaderLines(lines, lines.length);
   message._read = () => {
     if (!message._consuming) {
@@ -72,7 +73,7 @@ function fill(message: any, source: Request | Response, more: string[] = []): an
     }
     reader ??= source.body?.getReader();
     const pass = ({ done, value }: { done: boolean; value?: Uint8Array }) => (done ? end() : value!.length ? message.push(value) : message._read());
-    return reader ? reader.read().then(pass, (error) => message.destroy(error)) : end();
+    return reader ? reader.read().then(pass, abort) : end();
   };
   return Object.assign(message, { complete: !source.body, httpVersion: "1.1", httpVersionMajor: 1, httpVersionMinor: 1 });
 }
