@@ -147,6 +147,7 @@ impl Body {
         if !read && version != Version::HTTP_2 {
             exchange.activity().is_draining = upload.is_none();
         } else if !read {
+            unread.iter_mut().for_each(|it| it.rest.withdraw_invitation());
             let lingering = exchange.linger();
             let discard_from = exchange.activity().discard_from.take();
             spawn_unless_done(Box::pin(async move {

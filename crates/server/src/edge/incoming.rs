@@ -43,6 +43,13 @@ impl Incoming {
         Incoming::Http2(Inflow { stream, left, aside: VecDeque::new(), invitation })
     }
 
+    /// For a body that is only discarded. A client that waits for `100 Continue` need not send it.
+    pub fn withdraw_invitation(&mut self) {
+        if let Incoming::Http2(body) = self {
+            body.invitation = None;
+        }
+    }
+
     /// For while its reader is behind. Takes the frames that have come, and opens no window for them.
     ///
     /// `h2` would keep each apart, and ends a connection that has many small ones. Is ready once no more can come.

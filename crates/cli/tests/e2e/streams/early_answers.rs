@@ -321,3 +321,16 @@ fn an_http2_client_that_expects_an_invitation_gets_it_before_the_echos_head() {
     let is_final = Vec::from_iter(heads.take(2).map(|(.., block)| block[0] == STATUS_200));
     assert_eq!(is_final, [false, true]);
 }
+
+#[test]
+fn an_http2_client_that_is_refused_unread_gets_no_invitation() {
+    const STATUS_404: u8 = 0x8d;
+    let cluster = Cluster::start(1);
+    let mut socket = raw::connect(&cluster.file.nodes[0].calls);
+    let fields = [("expect", "100-continue"), ("content-length", "3000000")];
+    let head = raw::head(1, "absent.default.localhost", "/", &fields, 0);
+    raw::send(&mut socket, &[raw::opening(), head].concat());
+    let mut frames = std::iter::repeat_with(|| raw::read_frame(&mut socket));
+    let (.., first) = frames.find(|(kind, ..)| *kind == raw::HEADERS).unwrap();
+    assert_eq!(first[0], STATUS_404);
+}
