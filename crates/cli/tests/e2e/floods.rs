@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::Signal;
 
 use crate::harness::{
     Ask, Cluster, LONG_SLEEP, PATIENCE, PROBE, process, raw, wait_for, wait_until,
@@ -19,8 +19,7 @@ const STREAMS: u32 = 4000;
 const STALL: Duration = Duration::from_secs(1);
 
 fn small_node() -> Cluster {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    crate::harness::process::allow_many_files();
     let mut cluster = Cluster::start(1);
     cluster.configure(0, "memory", format!("{MEMORY_MIB}MiB"));
     cluster.power_cut();

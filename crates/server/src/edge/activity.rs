@@ -285,9 +285,14 @@ impl Activity {
         Poll::Pending
     }
 
+    /// What a socket or stream of `bytes` counts as, with its TLS. Over HTTP/2 that is a plain connection.
+    pub fn bytes_if_held(&self, bytes: usize) -> usize {
+        if self.is_http2 { CONNECTION_BYTES } else { self.fixed_bytes - CONNECTION_BYTES + bytes }
+    }
+
     /// It has left hyper, and holds `bytes` in place of that one's buffers and task.
     pub fn leave_hyper(&mut self, bytes: usize) {
-        self.fixed_bytes = self.fixed_bytes - CONNECTION_BYTES + bytes;
+        self.fixed_bytes = self.bytes_if_held(bytes);
         (self.input_growth, self.output_growth, self.unfinished_bytes, self.task) = (0, 0, 0, None);
     }
 

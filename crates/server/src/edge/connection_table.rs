@@ -20,7 +20,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use torpor_fair::{Budget, Permit, Tenant};
+use torpor_fair::{Budget, Limit, Permit, Tenant};
 use torpor_model::overload::Overload;
 use torpor_model::{Name, Problem};
 
@@ -38,6 +38,8 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(5);
 const STEP_BYTES: usize = 8 << 10;
 /// Idle connections give up this part of all places at a time.
 const BATCH_PARTS: usize = 32;
+/// Shares are counted in parts of a place, since a connection with many bytes takes more than one.
+const UNITS_PER_PLACE: usize = 16;
 
 /// A number of connections, and the memory that they hold.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,11 +79,10 @@ pub(crate) struct ConnectionTable {
     places: Arc<Semaphore>,
     bytes: AtomicUsize,
     register: Mutex<Register>,
-    /// The places below `crowded`, each of which stands for `place_bytes`.
+    /// The places below `crowded`, which divide its bytes evenly.
     tenants: Budget,
-    place_bytes: usize,
     /// The part of those places that WebSockets and held streams may take, which no eviction frees.
-    pub(super) held: Budget,
+    held: Budget,
     pub(super) closing: Closing,
     pub avoidance: super::avoidance::Avoidance,
     pub catching_up: super::catching_up::CatchingUp,
@@ -121,7 +122,6 @@ pub(super) enum Charge {
 impl ConnectionTable {
     pub(super) fn new(backlog: Backlog, bound: Crowd) -> ConnectionTable {
         let crowded = bound.sixteenths(14);
-        let places = crowded.connections.min(crowded.bytes / stepped(CONNECTION_BYTES));
         ConnectionTable {
             backlog,
             bound,
@@ -129,9 +129,8 @@ impl ConnectionTable {
             places: Arc::new(Semaphore::new(bound.connections)),
             bytes: AtomicUsize::new(0),
             register: Mutex::default(),
-            tenants: Budget::new(places),
-            held: Budget::new(places * 7 / 8),
-            place_bytes: crowded.bytes / places.max(1),
+            tenants: Budget::new(crowded.connections * UNITS_PER_PLACE),
+            held: Budget::new(crowded.connections * 7 / 8 * UNITS_PER_PLACE),
             closing: Closing::default(),
             avoidance: Default::default(),
             catching_up: Default::default(),
@@ -190,12 +189,10 @@ impl ConnectionTable {
         self.crowd().reaches(self.bound.sixteenths(4))
     }
 
-    pub(super) fn place_for_held(&self, tenant: &Name, bytes: usize) -> Option<Permit> {
-        self.held.try_acquire(Some(tenant.clone()), self.places_for(bytes))
-    }
-
-    fn places_for(&self, bytes: usize) -> usize {
-        stepped(bytes).div_ceil(self.place_bytes)
+    /// A connection counts by its part of the tighter bound.
+    fn units_for(&self, bytes: usize) -> usize {
+        let all = self.crowded.connections * UNITS_PER_PLACE;
+        (stepped(bytes) * all).div_ceil(self.crowded.bytes).max(UNITS_PER_PLACE)
     }
 
     fn crowd(&self) -> Crowd {
@@ -242,10 +239,10 @@ impl ConnectionTable {
         !staying.reaches(self.crowded)
     }
 
-    fn charge(&self, tenant: &Tenant, places: usize) -> Result<Charge, Problem> {
-        let few = self.crowded.sixteenths(1).bytes / self.place_bytes;
+    fn charge(&self, tenant: &Tenant, units: usize) -> Result<Charge, Problem> {
+        let few = self.crowded.connections * UNITS_PER_PLACE / 16;
         loop {
-            return match self.tenants.try_acquire(tenant.clone(), places) {
+            return match take(&self.tenants, tenant.clone(), units) {
                 Some(claim) => Ok(Charge::Tenant(claim)),
                 None if self.tenants.held(tenant) <= few => Ok(Charge::Nobody),
                 None if self.free_idle_places(tenant) => continue,
@@ -273,7 +270,8 @@ impl ConnectionTable {
             register.present.values().filter_map(|it| Some((unused_since(&it.lock())?, it))),
         );
         idle.sort_unstable_by_key(|(since, _)| *since);
-        let (found, batch) = (idle.len(), self.tenants.bound().div_ceil(BATCH_PARTS));
+        let usual = self.tenants.bound() / self.units_for(CONNECTION_BYTES);
+        let (found, batch) = (idle.len(), usual.div_ceil(BATCH_PARTS));
         for (_, shared) in idle.into_iter().take(batch) {
             let mut activity = shared.lock();
             if unused_since(&activity).is_some() {
@@ -354,14 +352,39 @@ fn stepped(bytes: usize) -> usize {
     bytes.next_multiple_of(STEP_BYTES)
 }
 
+/// A place is one thing to the share rule, so its first unit decides. Otherwise nobody could have the last one.
+fn deciding(units: usize) -> usize {
+    units - (UNITS_PER_PLACE - 1)
+}
+
+fn take(budget: &Budget, tenant: Tenant, units: usize) -> Option<Permit> {
+    let mut permit = budget.try_acquire(tenant, deciding(units))?;
+    permit.resize(units);
+    Some(permit)
+}
+
 impl ConnectionSlot {
+    /// Whether a socket or stream of `bytes` would get a place now.
+    pub(super) fn may_hold(&self, tenant: &Name, bytes: usize) -> bool {
+        let units = deciding(self.held_units(bytes));
+        self.table.held.has_room(&Some(tenant.clone()), units, Limit::Share)
+    }
+
+    pub(super) fn place_for_held(&self, tenant: &Name, bytes: usize) -> Option<Permit> {
+        take(&self.table.held, Some(tenant.clone()), self.held_units(bytes))
+    }
+
+    fn held_units(&self, bytes: usize) -> usize {
+        self.table.units_for(self.activity.lock().bytes_if_held(bytes))
+    }
+
     /// Counts the connection for the tenant of this request.
     pub(super) fn serve(&self, tenant: Option<&Name>) -> Result<(), Problem> {
         super::turns::note(tenant);
         let mut activity = self.activity.lock();
         activity.is_shared |= activity.tenant.as_ref().is_some_and(|last| Some(last) != tenant);
         activity.tenant = tenant.cloned();
-        let places = self.table.places_for(activity.bytes());
+        let units = self.table.units_for(activity.bytes());
         let is_counted =
             matches!(&activity.charge, Charge::Tenant(it) if it.tenant().as_ref() == tenant);
         drop(activity);
@@ -371,7 +394,7 @@ impl ConnectionSlot {
         // Its tenant's connections may have grown beyond their share since.
         if !is_counted || self.is_memory_short() {
             self.activity.lock().charge = Charge::OverShare;
-            let charge = self.table.charge(&tenant.cloned(), places)?;
+            let charge = self.table.charge(&tenant.cloned(), units)?;
             self.activity.lock().charge = charge;
         }
         Ok(())
@@ -420,7 +443,7 @@ impl ConnectionSlot {
         if bytes != before {
             self.table.bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
             if let Charge::Tenant(permit) = &mut activity.charge {
-                permit.resize(self.table.places_for(bytes));
+                permit.resize(self.table.units_for(bytes));
             }
         }
         drop(activity);

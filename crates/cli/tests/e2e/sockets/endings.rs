@@ -9,7 +9,7 @@ use tungstenite::Message;
 use super::{
     Client, GUEST, HOST, TAKES, has_logged, hold, open, open_with, publish, serving, upgrade,
 };
-use crate::harness::process::{Signal, signal};
+use crate::harness::process::{Signal, allow_many_files, signal};
 use crate::harness::{expect_refusals, raw, wait_until};
 
 #[test]
@@ -128,6 +128,7 @@ fn a_drain_and_a_stop_spread_their_closes_and_leave_other_nodes_sockets_alone() 
 
 #[test]
 fn a_tenant_gets_only_its_share_of_connections_and_calls_still_have_room() {
+    allow_many_files();
     let mut cluster = serving(1);
     cluster.cli(&["tenant", "create", "second"]).ok();
     cluster.change(&["deploy", "--tenant", "second"]);
@@ -147,6 +148,8 @@ fn a_tenant_gets_only_its_share_of_connections_and_calls_still_have_room() {
         String::from_utf8_lossy(&refusal.once().unwrap().body)
             .contains("no room for more connections")
     });
+    // At 8 KiB each. Counted as other connections, fewer than 900 fit.
+    assert!(held.len() > 2000, "{} are held", held.len());
     assert_eq!(cluster.call(0, "chat", "/").send().status, 200);
     let mut other = open_with(|| raw::connect(address), "chat.second.localhost", "/ws/");
     assert_eq!([other.ask("hi"), held[0].ask("hi")], ["hi", "hi"]);

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::Shutdown;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use torpor_check::channels::{self, Publish, Published, Socket, Subscription};
 use torpor_model::{Instant, ServiceId};
 
@@ -84,8 +83,7 @@ fn a_socket_on_a_frozen_node_gets_every_publish_that_succeeded_or_is_closed() {
 #[test]
 fn another_tenant_does_not_wait_behind_sockets_that_hang_up_at_once() {
     const CROWD: usize = 1000;
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    crate::harness::process::allow_many_files();
     let cluster = serving(1);
     cluster.cli(&["tenant", "create", "second"]).ok();
     cluster.change(&["deploy", "--tenant", "second"]);

@@ -19,7 +19,7 @@ use http::request::Parts;
 use http::{HeaderMap, Method, Version};
 use torpor_core::channels::ChannelEvent;
 use torpor_core::upgrade::DRAIN_MAX;
-use torpor_fair::{Limit, Permit};
+use torpor_fair::Permit;
 use torpor_grip::{Conversation, frames, hold};
 use torpor_model::call::{Call, Reply, Response};
 use torpor_model::channel::socket_call::{SocketCall, may_hold};
@@ -36,6 +36,7 @@ pub(in crate::edge) use self::wire::Transport;
 use super::cookies::Author;
 use super::underway::Opened;
 use crate::budget::no_room_for;
+use crate::edge::activity::request_weight;
 use crate::edge::catching_up::Place;
 use crate::edge::{Answer, ConnectionSlot, ConnectionTable, headers};
 use crate::sockets::{HeldSockets, Kind, Socket};
@@ -94,7 +95,7 @@ fn handshake(head: &Parts) -> Option<Result<String, ()>> {
 /// Tells the holder of a call that is a handshake.
 pub(super) fn mark(call: &mut Call, head: &Parts, slot: &ConnectionSlot) -> Result<(), Problem> {
     let Some(key) = handshake(head) else { return Ok(()) };
-    if !slot.table.held.has_room(&Some(call.service.tenant.clone()), 1, Limit::Share) {
+    if !slot.may_hold(&call.service.tenant, HELD_BYTES + request_weight(head)) {
         return Err(no_room_for("connections"));
     }
     let id = u64::from_be_bytes(call.ids.own.0);
@@ -172,7 +173,7 @@ impl Holding {
         (head, slot): (&Parts, &ConnectionSlot),
     ) -> (Socket, Option<Permit>) {
         let socket = self.sockets.open(wish.service.clone(), wish.generation, wish.kind);
-        let place = slot.table.place_for_held(&wish.service.tenant, HELD_BYTES + more_bytes);
+        let place = slot.place_for_held(&wish.service.tenant, HELD_BYTES + more_bytes);
         if place.is_none() {
             socket.mailbox.close(Closure::OVERLOADED);
         }
