@@ -37,6 +37,7 @@ Of the 147 cases of `h2spec --strict`, three failed before.
 | An invalid preface | It was answered as HTTP/1. That is still so without TLS, where one port takes both versions. |
 
 Now all 147 pass over TLS, and 146 without. One more fails in a quarter of the runs, before and after: it overflows the window of a stream that our 404 may have ended already. The suite was run by hand.
+A client of our own confirmed the cause: an open stream was reset in 60 tries of 60, and one whose answer had ended in none of 20.
 
 ## What it costs
 

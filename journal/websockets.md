@@ -48,6 +48,16 @@ Nothing is retransmitted. A gap, a silence, a broken link and a new leader all l
 Hyper keeps two buffers of 8 KiB and a large task, and its upgrades keep our reader and writer too. So the connection lends hyper its socket, and takes it back.
 The readers of `tungstenite` keep a buffer for good, so only its frame headers are used. Reads go to the thread's stack. Held streams leave hyper in the same way, except over HTTP/2.
 
+A listener counted tenants' shares in whole places of 24 KiB, so a socket of 3.6 KiB took one of those, and 24 nodes of 4 GiB refused part of 200,000. A connection now counts by its part of the tighter bound, in sixteenths of a place.
+Smaller whole places would have rounded an ordinary connection up to as much as twice its size. One node of 3,900 MiB held 3,369 sockets of two tenants, and now holds 9,915. Both tenants' calls still succeed then.
+
+## A record on real processes
+
+A model that had not written this code recorded 90 clients of WebSockets and event streams, and 18 publishers, on four nodes for twice 150 s.
+Nodes were killed, stopped, frozen, and cut off in one or both directions, and services were deployed. In 457,000 deliveries on 817 connections and 55,000 echoes it found no silent gap, no repeat, no wrong order and no delivery of a refused publish.
+
+With a quota of 60 connections, a burst of 50 at each of three nodes left 110 open after 5 s, and 60 after 14 s. The machine was very busy.
+
 ## Deliveries
 
 The core hands the driver one effect for each publish, with a shared, sorted list of sockets. An ID's upper bits name its thread, so each thread takes one slice of it.

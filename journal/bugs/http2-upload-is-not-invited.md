@@ -5,5 +5,6 @@
 **Cause.** Hyper sends no interim answer over HTTP/2. That client sends its body after 1 s without one, but never once it has a final status.
 
 **Fix.** The edge [serves HTTP/2 with `h2`](../http2-on-h2.md), which can send one. It does so when the body is first asked for, as over HTTP/1, and so not for a call that is refused unread.
+At first such a call was invited all the same, because discarding its body asked for it. The invitation is now withdrawn before that.
 
-**Test.** `an_http2_client_that_expects_an_invitation_gets_it_before_the_echos_head`.
+**Test.** `an_http2_client_that_expects_an_invitation_gets_it_before_the_echos_head` and `an_http2_client_that_is_refused_unread_gets_no_invitation`.
