@@ -44,10 +44,12 @@ A page made from such memory stays wholly resident for a few small blocks. A lar
 |---|---|---|
 | Before, two runs | 405; 319 | 1,749; 1,836 |
 | Threads empty their caches and collect their pages when idle | 333 | 1,398 |
-| **And nothing freed is kept in a node's first 4 s** | **181** | 1,722 |
+| And nothing freed is kept in a node's first 4 s | 181 | 1,722 |
 | And nothing freed is ever kept, which halves the rate of large bodies | 160 | 830 |
+| **As it is now: the node itself keeps nothing freed for 4 s.** Two runs, on five and three shared cores | **202; 187** | 1,665; 1,583 |
 
-The last three rows are of a development build. For the last two, a preloaded library set the allocator's option.
+All rows but the first are of development builds, on a busy machine. For the third and fourth, a preloaded library set the allocator's option.
+In the last row's runs the program was on a disk and the data in memory. They missed the tool's other targets: about 1,000 imports a second, and restarts that took over 1.5 times as long as with 10,000 services.
 We had expected the threads' own pages to be the cause. Collecting all of them by a signal gave back 5 MiB a node, but the same at idle times hardly moved the figure.
 
 ## Dormant JavaScript services

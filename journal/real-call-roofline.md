@@ -36,6 +36,16 @@ The lending was not timed alone. It gives a host at 4 GiB about 45% more room, w
 **The price of longer slices.** A quick call can wait 2 ms behind an ordinary one, where it waited 0.5. Beside a call that has used 10 ms, slices are short as before.
 In `scenario noisy`, modest tenants kept all their calls beside `spinners`, with a p99 of 22 ms against 26 beside nobody. `all` showed nothing: on five shared cores the sender itself was a second late, for both builds.
 
+The waits add up over tenants whose calls stay under 10 ms, which no noise of that scenario has. With eight tenants that keep one core busy, a quick call had these times in ms, in two alternating runs of 300 calls on a busy machine:
+
+| Beside calls of | p50 | p99 | 0.5.0's p50 | 0.5.0's p99 |
+|---|---|---|---|---|
+| None | 1.9; 2.0 | 12.7; 7.9 | 2.0; 1.8 | 5.7; 5.4 |
+| 9 ms | 2.3; 2.4 | **16.6; 15.6** | 1.9; 1.5 | **4.3; 5.1** |
+| 50 ms | 1.9; 2.1 | 3.9; 4.8 | 1.6; 1.3 | 2.9; 2.4 |
+
+`scenario noisy --services 2000 --noises nobody,spinners,hogs,flood` lost no modest call in either build. Beside `spinners`, the p99 of plain calls was 9.4 ms against 0.5.0's 9.1. That of keyed calls was 23 against 9, and the tool marked that row as missed. Each build ran once.
+
 ## What failed
 
 | Idea | Result |
