@@ -121,8 +121,11 @@ impl Firings {
 
     /// That command has been applied.
     pub(super) fn claimed(&mut self, io: &mut Io) {
-        self.window.claimed(|delay| io.rpcs.log_window.rest(delay, io.now), io.now);
-        self.backlog.claimed().for_each(|tick| self.make_ready(tick, io.now, io));
+        let ticks = Vec::from_iter(self.backlog.claimed());
+        let grace_left = ticks.iter().map(|it| it.expires_at - io.now).min().unwrap_or_default();
+        let rest = |delay| io.rpcs.log_window.rest(delay, io.now);
+        self.window.claimed(rest, (self.backlog.waiting(), grace_left), io.now);
+        ticks.into_iter().for_each(|tick| self.make_ready(tick, io.now, io));
     }
 
     pub(super) fn poll(&mut self, io: &mut Io) {

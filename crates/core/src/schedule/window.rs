@@ -4,7 +4,8 @@
 //! up other calls. The window's size follows the share of refusals and not their number. The backlog keeps that
 //! share small for a tenant whose firings are all refused, as long as others have ticks that wait.
 //!
-//! A claim is a commit like any other. If it was slow, so were other tenants' writes, and the next claim waits.
+//! A claim is a commit like any other. If it was slow, so were other tenants' writes, and the next claim waits,
+//! unless that could cost ticks their grace.
 
 use std::time::Duration;
 
@@ -68,11 +69,19 @@ impl Window {
     }
 
     /// `rest` says how long to wait after a delay, if other tenants are writing.
-    pub fn claimed(&mut self, rest: impl FnOnce(Duration) -> Option<Duration>, now: Instant) {
+    ///
+    /// So many ticks are `waiting`, with about that much grace left. Rests may take half of it.
+    pub fn claimed(
+        &mut self,
+        rest: impl FnOnce(Duration) -> Option<Duration>,
+        (waiting, grace_left): (usize, Duration),
+        now: Instant,
+    ) {
         let took = now - self.claimed_at;
         self.quickest_claim = self.quickest_claim.min(took);
         let rest = (took - self.quickest_claim).checked_sub(CLAIM_DELAY_MAX).and_then(rest);
-        self.rests_until = rest.map(|it| now + it.min(REST_MAX));
+        let has_time = REST_MAX * waiting.div_ceil(self.size) as u32 <= grace_left / 2;
+        self.rests_until = rest.filter(|_| has_time).map(|it| now + it.min(REST_MAX));
     }
 
     /// When it may next have room.
@@ -109,5 +118,32 @@ impl Window {
     fn grow(&mut self, overhead: Duration) {
         self.overhead = (self.overhead * (OVERHEAD_PARTS - 1) + overhead) / OVERHEAD_PARTS;
         self.size = CALLS_MAX.min(self.size + 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it rests after a quick claim and then one that took `took_ms`.
+    fn rests(took_ms: u64, is_shared: bool, waiting: usize, grace_left_s: u64) -> bool {
+        let (mut window, left) = (Window::default(), (waiting, Duration::from_secs(grace_left_s)));
+        for took in [1, took_ms].map(Duration::from_millis) {
+            window.claiming(Instant(0));
+            window.claimed(|delay| is_shared.then_some(delay), left, Instant(0) + took);
+        }
+        window.claims_max() == 0
+    }
+
+    #[test]
+    fn it_rests_only_after_a_slow_claim_beside_other_tenants() {
+        assert!(rests(20, true, 1000, 60));
+        assert!(!rests(2, true, 1000, 60) && !rests(20, false, 1000, 60));
+    }
+
+    #[test]
+    fn it_does_not_rest_if_the_waiting_ticks_need_their_grace() {
+        assert!(rests(20, true, 10_000, 60));
+        assert!(!rests(20, true, 10_000, 20));
     }
 }
