@@ -65,6 +65,22 @@ async fn a_peer_that_never_stores_holds_no_code_of_uploads_that_were_answered() 
 }
 
 #[tokio::test]
+async fn an_upload_that_waits_for_a_compiler_takes_what_another_tenants_has_built() {
+    let ((_dir, code), component) = (start(), b"\0asm\x0d\0\x01\0");
+    let (digest, tenant) = (Digest::of(component), Some("late".parse().unwrap()));
+    let other_tenant = async {
+        while code.compiles.levels()[0].depth == 0 {
+            tokio::task::yield_now().await;
+        }
+        assert!(code.sharing.first_built(digest).set(record(component).with_note(8)).is_ok());
+    };
+    let (built, ()) =
+        tokio::join!(code.compile(tenant, digest, component[..].into()), other_tenant);
+    assert_eq!(built.unwrap().1.memory_bytes_min, 7);
+    assert_eq!(code.compiles.levels()[0].depth, 0);
+}
+
+#[tokio::test]
 async fn code_is_read_while_writes_hang_and_a_peer_is_refused_while_reads_do() {
     let ((_dir, code), record) = (start(), record(b"component"));
     code.store(vec![record.clone()]).await.unwrap();
