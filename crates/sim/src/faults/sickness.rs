@@ -21,8 +21,8 @@ const RETRANSMITS_MAX: u32 = 5;
 /// Of a node's packets, both ways.
 #[derive(Clone, Copy)]
 pub struct Loss {
-    percent: u32,
-    until: Instant,
+    pub percent: u32,
+    pub until: Instant,
 }
 
 impl Loss {

@@ -1,5 +1,8 @@
 //! One machine after another is half broken, and calls at the others are as quick as ever.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use torpor_check::history::Call;
